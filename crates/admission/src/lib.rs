@@ -1,0 +1,1 @@
+//! Permit pool and wait queue.

@@ -1,0 +1,3 @@
+//! The `barrow` command.
+
+fn main() {}

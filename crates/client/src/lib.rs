@@ -1,0 +1,1 @@
+//! S3 and admin client for the tools and tests.

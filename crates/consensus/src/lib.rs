@@ -1,0 +1,1 @@
+//! Proposer and acceptor of one replicated register.

@@ -1,0 +1,1 @@
+//! One disk: shard files, registers and I/O scheduling.

@@ -1,0 +1,1 @@
+//! Reed-Solomon 8+4, stripe layout and block checksums.

@@ -1,0 +1,1 @@
+//! MD5, SHA-256 and S3 checksums of request bodies.

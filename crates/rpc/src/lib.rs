@@ -1,0 +1,1 @@
+//! Authenticated node-to-node calls and streams.

@@ -1,0 +1,88 @@
+//! Clock, random numbers and task spawning behind one seam.
+//!
+//! The `disk` and `store` crates reach all three through an [`Environment`], so that the same code
+//! runs in production and in a seeded simulation. Monotonic time and timers come from
+//! `tokio::time`, which the simulation pauses and advances.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle};
+
+/// The sources of nondeterminism of one node.
+pub trait Host: Send + Sync + 'static {
+    /// Returns wall-clock time in milliseconds since the Unix epoch. It may jump either way.
+    fn get_unix_time_ms(&self) -> u64;
+
+    /// Returns a uniform random number. It is not suitable for secrets.
+    fn generate_u64(&self) -> u64;
+
+    /// Runs `task` until it finishes or the node stops.
+    fn spawn_task(&self, task: BoxFuture<'static, ()>);
+}
+
+/// A shared handle to a [`Host`].
+#[derive(Clone)]
+pub struct Environment(Arc<dyn Host>);
+
+impl Environment {
+    pub fn new(host: Arc<dyn Host>) -> Self {
+        Self(host)
+    }
+
+    /// Uses the system clock and the current Tokio runtime. Panics outside a runtime.
+    pub fn from_system() -> Self {
+        Self::new(Arc::new(SystemHost(tokio::runtime::Handle::current())))
+    }
+
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.0.get_unix_time_ms()
+    }
+
+    pub fn generate_u64(&self) -> u64 {
+        self.0.generate_u64()
+    }
+
+    /// Returns a uniform random number in `0.0..1.0`.
+    pub fn generate_fraction(&self) -> f64 {
+        (self.generate_u64() >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Returns a uniform random duration below `maximum`.
+    pub fn generate_jitter(&self, maximum: Duration) -> Duration {
+        maximum.mul_f64(self.generate_fraction())
+    }
+
+    /// Runs `task` in the background, detached from the caller.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn_task(task.boxed());
+    }
+
+    /// Runs `task` in the background. The handle yields its output, and cancels it when dropped.
+    pub fn spawn_scoped<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (task, handle) = task.remote_handle();
+        self.spawn_task(task);
+        handle
+    }
+}
+
+struct SystemHost(tokio::runtime::Handle);
+
+impl Host for SystemHost {
+    fn get_unix_time_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    fn generate_u64(&self) -> u64 {
+        // Ballots and attempt ids must differ between machines, so the seed comes from the kernel.
+        rand::random()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+}

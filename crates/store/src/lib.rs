@@ -1,0 +1,1 @@
+//! The distributed object store.

@@ -1,0 +1,1 @@
+//! Configuration, cluster map and placement.

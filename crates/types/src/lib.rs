@@ -1,0 +1,26 @@
+//! Identifiers and records that the other crates share.
+//!
+//! Disks form sets of [`SET_SIZE`] members. An [`ObjectKey`] hashes to a [`RegisterId`], whose slot
+//! selects the set. Each attempt to upload a part is a [`PartInfo`] with one shard per member, and
+//! a [`Manifest`] lists the attempts that make up an [`ObjectInfo`].
+//!
+//! Most of these types are stored on disk or sent between nodes, so their field order is part of a
+//! versioned format; see [`encoding`].
+
+mod checksum;
+mod cluster;
+pub mod encoding;
+mod key;
+mod object;
+mod part;
+
+pub use checksum::{Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest};
+pub use cluster::{
+    ClusterId, DiskId, Incarnation, MemberIndex, MemberSet, NodeId, READ_QUORUM, SET_SIZE, SetId,
+    WRITE_QUORUM,
+};
+pub use key::{InvalidUploadId, ObjectKey, RegisterId, UploadId, UploadRef};
+pub use object::{ETag, Holders, ObjectAttributes, ObjectData, ObjectInfo, Timestamp};
+pub use part::{
+    MAX_PART_COUNT, MAX_PART_SIZE, Manifest, ManifestHash, PartInfo, PartNumber, PartVersion,
+};

@@ -1,0 +1,64 @@
+//! Parts of an upload, and the manifest that lists them.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::encoding::Versioned;
+use crate::{Checksum, Md5Digest, MemberIndex, ObjectKey, SET_SIZE, Timestamp, UploadId};
+
+pub const MAX_PART_COUNT: PartNumber = 10_000;
+pub const MAX_PART_SIZE: u64 = 5 << 30;
+
+/// From 1 to [`MAX_PART_COUNT`].
+pub type PartNumber = u16;
+
+/// Orders the attempts to upload one part number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartVersion {
+    pub counter: u32,
+    /// Random; breaks ties between equal counters.
+    pub attempt_id: u64,
+}
+
+impl PartVersion {
+    /// Returns the index of the shard that `member` stores. The mapping rotates with the attempt,
+    /// so that reads of data shards load all members evenly.
+    pub fn get_shard_index(&self, member: MemberIndex) -> usize {
+        (member + (self.attempt_id % SET_SIZE as u64) as usize) % SET_SIZE
+    }
+}
+
+/// One immutable attempt whose whole body was received and verified.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartInfo {
+    pub number: PartNumber,
+    pub version: PartVersion,
+    /// Length of the body in bytes, before encoding.
+    pub size: u64,
+    pub md5: Md5Digest,
+    pub checksum: Option<Checksum>,
+    pub modified: Timestamp,
+}
+
+/// The immutable part list of an object, in ascending part number. Every holder stores a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub key: ObjectKey,
+    pub upload_id: UploadId,
+    pub parts: Vec<PartInfo>,
+}
+
+impl Versioned for Manifest {
+    const FORMAT_NAME: &str = "manifest";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// SHA-256 of an encoded [`Manifest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ManifestHash(pub [u8; 32]);
+
+impl ManifestHash {
+    pub fn from_encoded(encoded_manifest: &[u8]) -> Self {
+        Self(Sha256::digest(encoded_manifest).into())
+    }
+}
