@@ -1,1 +1,13 @@
 //! Authenticated node-to-node calls and streams.
+//!
+//! This crate moves opaque bytes; the messages belong to `barrow-store`. A node sends through a
+//! [`Transport`] and answers through a [`Service`]. Calls are small and share one connection per
+//! peer. A [`Stream`] has a connection to itself, so neither a call nor another stream ever waits
+//! behind its bytes.
+
+mod transport;
+
+pub use transport::{
+    Frame, FrameReceiver, FrameSender, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, RpcError, Service,
+    Stream, Transport,
+};
