@@ -1,0 +1,70 @@
+//! Block checksums that are bound to the block's position.
+
+use barrow_types::encoding::encode_value;
+use barrow_types::{PartNumber, PartVersion, UploadId};
+use crc_fast::{CrcAlgorithm, Digest};
+
+use crate::{CHECKSUM_SIZE, STORED_BLOCK_SIZE};
+
+/// A digest of the upload id, part number and version of one attempt. Each block checksum covers
+/// it, the shard index and the stripe index, so an intact block at a wrong position is rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartIdentity(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("block {stripe_index} of shard {shard_index} does not match its checksum")]
+pub struct CorruptBlock {
+    pub shard_index: usize,
+    pub stripe_index: u64,
+}
+
+impl PartIdentity {
+    pub fn new(upload_id: UploadId, part_number: PartNumber, version: PartVersion) -> Self {
+        Self(crc_fast::crc64_nvme(&encode_value(&(upload_id, part_number, version))))
+    }
+
+    /// Verifies `stored_blocks`, a run of whole blocks of shard `shard_index` that begins at stripe
+    /// `first_stripe`. The caller checks that the run has the expected length.
+    pub fn verify_blocks(
+        self,
+        shard_index: usize,
+        first_stripe: u64,
+        stored_blocks: &[u8],
+    ) -> Result<(), CorruptBlock> {
+        for (stripe_index, stored) in (first_stripe..).zip(stored_blocks.chunks(STORED_BLOCK_SIZE))
+        {
+            let is_valid = stored.split_last_chunk().is_some_and(|(block, checksum)| {
+                self.compute_checksum(shard_index, stripe_index, &[block]) == *checksum
+            });
+            if !is_valid {
+                return Err(CorruptBlock { shard_index, stripe_index });
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets the last bytes of `stored_block` to the checksum of the bytes before them.
+    pub(crate) fn write_checksum(
+        self,
+        shard_index: usize,
+        stripe_index: u64,
+        stored_block: &mut [u8],
+    ) {
+        let (block, checksum) = stored_block.split_at_mut(stored_block.len() - CHECKSUM_SIZE);
+        checksum.copy_from_slice(&self.compute_checksum(shard_index, stripe_index, &[block]));
+    }
+
+    /// Returns the checksum of the block that is the concatenation of `chunks`.
+    pub(crate) fn compute_checksum(
+        self,
+        shard_index: usize,
+        stripe_index: u64,
+        chunks: &[impl AsRef<[u8]>],
+    ) -> [u8; CHECKSUM_SIZE] {
+        let position = [self.0, shard_index as u64, stripe_index].map(u64::to_le_bytes);
+        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+        digest.update(position.as_flattened());
+        chunks.iter().for_each(|chunk| digest.update(chunk.as_ref()));
+        digest.finalize().to_le_bytes()
+    }
+}

@@ -1,0 +1,92 @@
+//! The systematic Cauchy Reed-Solomon code, on the best SIMD kernel that the CPU supports.
+
+use std::sync::LazyLock;
+
+use barrow_buffer::AlignedBuffer;
+use bytes::Bytes;
+use rusty_erasure::{Coder, Matrix};
+
+use crate::{
+    CHECKSUM_SIZE, DATA_SHARD_COUNT, PARITY_SHARD_COUNT, PartIdentity, SHARD_COUNT,
+    STORED_BLOCK_SIZE,
+};
+
+static CODER: LazyLock<Coder> = LazyLock::new(|| {
+    Matrix::cauchy(DATA_SHARD_COUNT, PARITY_SHARD_COUNT)
+        .and_then(rusty_erasure::coder)
+        .expect("8+4 is a valid code")
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReconstructError {
+    #[error("{0} shards are present, but decoding needs {DATA_SHARD_COUNT}")]
+    TooFewShards(usize),
+    #[error("the source shards differ in length or end inside a checksum")]
+    InvalidLength,
+}
+
+/// Computes the parity of one stripe. Each data block is a list of chunks, and has the length of
+/// each parity block.
+pub(crate) fn compute_parity(
+    data_blocks: [&[Bytes]; DATA_SHARD_COUNT],
+    mut parity_blocks: [&mut [u8]; PARITY_SHARD_COUNT],
+) {
+    let mut later_chunks = data_blocks.map(|chunks| chunks.iter());
+    let mut inputs: [&[u8]; DATA_SHARD_COUNT] = Default::default();
+    // Each step encodes the longest run that is contiguous in all 8 blocks.
+    while !parity_blocks[0].is_empty() {
+        for (input, chunks) in inputs.iter_mut().zip(&mut later_chunks) {
+            if input.is_empty() {
+                *input = chunks.next().expect("data blocks are as long as parity blocks");
+            }
+        }
+        let length = inputs.iter().fold(usize::MAX, |length, input| length.min(input.len()));
+        let mut outputs = parity_blocks.each_mut().map(|block| &mut block[..length]);
+        CODER
+            .encode(&inputs.map(|input| &input[..length]), &mut outputs)
+            .expect("all slices have the same length");
+        inputs = inputs.map(|input| &input[length..]);
+        parity_blocks = parity_blocks.map(|block| &mut block[length..]);
+    }
+}
+
+/// Recomputes the shards `target_indexes`, checksums included, and returns them in that order.
+///
+/// `sources` is indexed by shard. At least 8 entries must hold the same run of stored blocks,
+/// beginning at stripe `first_stripe`. The caller must have verified them: the output gets valid
+/// checksums whatever the input is.
+pub fn reconstruct_shards(
+    identity: PartIdentity,
+    first_stripe: u64,
+    sources: [Option<&[u8]>; SHARD_COUNT],
+    target_indexes: &[usize],
+) -> Result<Vec<Bytes>, ReconstructError> {
+    let lengths = || sources.iter().flatten().map(|source| source.len());
+    let plan = CODER
+        .decode_plan(&sources.map(|source| source.is_some()), target_indexes)
+        .map_err(|_| ReconstructError::TooFewShards(lengths().count()))?;
+    let length = lengths().max().unwrap_or_default();
+    if lengths().any(|other| other != length)
+        || (1..=CHECKSUM_SIZE).contains(&(length % STORED_BLOCK_SIZE))
+    {
+        return Err(ReconstructError::InvalidLength);
+    }
+    if target_indexes.is_empty() {
+        return Ok(Vec::new());
+    }
+
+    let mut targets: Vec<_> =
+        target_indexes.iter().map(|_| AlignedBuffer::allocate(length)).collect();
+    for (stripe_index, start) in (first_stripe..).zip((0..length).step_by(STORED_BLOCK_SIZE)) {
+        let end = length.min(start + STORED_BLOCK_SIZE);
+        let block = start..end - CHECKSUM_SIZE;
+        let inputs = sources.map(|source| source.map(|source| &source[block.clone()]));
+        let mut outputs: Vec<_> =
+            targets.iter_mut().map(|shard| &mut shard[block.clone()]).collect();
+        CODER.recover_with(&plan, &inputs, &mut outputs).expect("all slices have the same length");
+        for (target, &shard_index) in targets.iter_mut().zip(target_indexes) {
+            identity.write_checksum(shard_index, stripe_index, &mut target[start..end]);
+        }
+    }
+    Ok(targets.into_iter().map(AlignedBuffer::freeze).collect())
+}

@@ -1,0 +1,111 @@
+//! The `x-amz-checksum-*` family, and the digests of multipart objects.
+
+use barrow_types::{Checksum, ChecksumAlgorithm, ChecksumType, ETag, PartInfo};
+use crc_fast::CrcAlgorithm;
+use md5::{Digest, Md5};
+use sha1::Sha1;
+use sha2::Sha256;
+
+pub(crate) struct ChecksumHasher {
+    algorithm: ChecksumAlgorithm,
+    state: State,
+}
+
+enum State {
+    Crc(Box<crc_fast::Digest>),
+    Sha1(Sha1),
+    Sha256(Sha256),
+}
+
+impl ChecksumHasher {
+    pub(crate) fn new(algorithm: ChecksumAlgorithm) -> Self {
+        let state = match get_crc_algorithm(algorithm) {
+            Some(crc) => State::Crc(Box::new(crc_fast::Digest::new(crc))),
+            None if algorithm == ChecksumAlgorithm::Sha1 => State::Sha1(Sha1::new()),
+            None => State::Sha256(Sha256::new()),
+        };
+        Self { algorithm, state }
+    }
+
+    pub(crate) fn update(&mut self, data: &[u8]) {
+        match &mut self.state {
+            State::Crc(crc) => crc.update(data),
+            State::Sha1(sha1) => sha1.update(data),
+            State::Sha256(sha256) => sha256.update(data),
+        }
+    }
+
+    pub(crate) fn finish(self) -> Checksum {
+        let algorithm = self.algorithm;
+        match self.state {
+            State::Crc(crc) => encode_crc(algorithm, crc.finalize()),
+            State::Sha1(sha1) => Checksum { algorithm, digest: sha1.finalize().to_vec() },
+            State::Sha256(sha256) => Checksum { algorithm, digest: sha256.finalize().to_vec() },
+        }
+    }
+}
+
+/// Returns the length in bytes of a digest of `algorithm`.
+pub fn get_digest_length(algorithm: ChecksumAlgorithm) -> usize {
+    match algorithm {
+        ChecksumAlgorithm::Crc32 | ChecksumAlgorithm::Crc32c => 4,
+        ChecksumAlgorithm::Crc64Nvme => 8,
+        ChecksumAlgorithm::Sha1 => 20,
+        ChecksumAlgorithm::Sha256 => 32,
+    }
+}
+
+pub fn compute_checksum(algorithm: ChecksumAlgorithm, data: &[u8]) -> Checksum {
+    let mut hasher = ChecksumHasher::new(algorithm);
+    hasher.update(data);
+    hasher.finish()
+}
+
+/// Returns the ETag of a multipart object.
+pub fn combine_etags(parts: &[PartInfo]) -> ETag {
+    let md5 = parts.iter().fold(Md5::new(), |md5, part| md5.chain_update(part.md5));
+    ETag { md5: md5.finalize().into(), part_count: Some(parts.len() as u16) }
+}
+
+/// Returns the checksum of a multipart object. Returns `None` if a part has no checksum of
+/// `algorithm`, or if `checksum_type` is `FullObject` and `algorithm` is not a CRC.
+pub fn combine_checksums(
+    algorithm: ChecksumAlgorithm,
+    checksum_type: ChecksumType,
+    parts: &[PartInfo],
+) -> Option<Checksum> {
+    let digests = parts.iter().map(|part| {
+        let checksum = part.checksum.as_ref()?;
+        (checksum.algorithm == algorithm).then_some(checksum.digest.as_slice())
+    });
+    let digests: Vec<_> = digests.collect::<Option<_>>()?;
+    match checksum_type {
+        ChecksumType::Composite => Some(compute_checksum(algorithm, &digests.concat())),
+        ChecksumType::FullObject => {
+            let crc_algorithm = get_crc_algorithm(algorithm)?;
+            // Each of these CRCs is zero for empty input.
+            let crc = digests.iter().zip(parts).fold(0, |crc, (digest, part)| {
+                crc_fast::checksum_combine(crc_algorithm, crc, decode_crc(digest), part.size)
+            });
+            Some(encode_crc(algorithm, crc))
+        }
+    }
+}
+
+fn get_crc_algorithm(algorithm: ChecksumAlgorithm) -> Option<CrcAlgorithm> {
+    match algorithm {
+        ChecksumAlgorithm::Crc32 => Some(CrcAlgorithm::Crc32IsoHdlc),
+        ChecksumAlgorithm::Crc32c => Some(CrcAlgorithm::Crc32Iscsi),
+        ChecksumAlgorithm::Crc64Nvme => Some(CrcAlgorithm::Crc64Nvme),
+        ChecksumAlgorithm::Sha1 | ChecksumAlgorithm::Sha256 => None,
+    }
+}
+
+fn encode_crc(algorithm: ChecksumAlgorithm, crc: u64) -> Checksum {
+    let bytes = crc.to_be_bytes();
+    Checksum { algorithm, digest: bytes[bytes.len() - get_digest_length(algorithm)..].to_vec() }
+}
+
+fn decode_crc(digest: &[u8]) -> u64 {
+    digest.iter().fold(0, |crc, &byte| crc << 8 | u64::from(byte))
+}
