@@ -1,0 +1,101 @@
+//! Quorum sizes, and counting replies of members that may lose state.
+
+use serde::{Deserialize, Serialize};
+
+/// The sizes that define a register's fault tolerance. Any read quorum and any write quorum share
+/// `read + write - member_count` members, which masks one fewer members that have lost state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Quorums {
+    pub member_count: usize,
+    /// Members needed in each phase of a read.
+    pub read: usize,
+    /// Members needed in each phase of a change.
+    pub write: usize,
+}
+
+impl Quorums {
+    /// Returns how many peers with data a member must merge before it votes. A member with data
+    /// counts itself, so that exactly `read` survivors can restart.
+    pub fn get_catch_up_peer_count(&self, is_blank: bool) -> usize {
+        if is_blank { self.read } else { self.read - 1 }
+    }
+}
+
+/// For each member, the number of its latest start that the holder of the vector knows of.
+///
+/// A member that starts takes a higher number and stores it on each peer before it copies that
+/// peer's state. A peer's reply to a proposer therefore either precedes the copy, which then
+/// includes its effect, or reveals the start, which voids what the member replied before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StartVector(Vec<u64>);
+
+impl StartVector {
+    pub fn get_start_number(&self, member: usize) -> u64 {
+        self.0.get(member).copied().unwrap_or(0)
+    }
+
+    pub fn record_start(&mut self, member: usize) {
+        self.0.resize(self.0.len().max(member + 1), 0);
+        self.0[member] += 1;
+    }
+
+    /// Raises each number to that in `other`.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        for (number, other_number) in self.0.iter_mut().zip(&other.0) {
+            *number = (*number).max(*other_number);
+        }
+    }
+
+    /// Returns whether merging `other` would change nothing.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.0.iter().enumerate().all(|(member, &number)| number <= self.get_start_number(member))
+    }
+}
+
+/// The replies of one phase, without those that predate a known start of their sender.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Tally<T> {
+    known_starts: StartVector,
+    /// Indexed by member.
+    replies: Vec<Option<T>>,
+}
+
+impl<T: PartialEq> Tally<T> {
+    pub fn add_reply(&mut self, member: usize, starts: &StartVector, reply: T) {
+        self.replies.resize_with(self.replies.len().max(member + 1), || None);
+        for (sender, earlier_reply) in self.replies.iter_mut().enumerate() {
+            if starts.get_start_number(sender) > self.known_starts.get_start_number(sender) {
+                *earlier_reply = None;
+            }
+        }
+        self.known_starts.merge(starts);
+        if starts.get_start_number(member) == self.known_starts.get_start_number(member) {
+            self.replies[member] = Some(reply);
+        }
+    }
+
+    pub fn count_replies(&self, expected: &T) -> usize {
+        self.replies.iter().flatten().filter(|&reply| reply == expected).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reply_from_before_a_start_is_not_counted_in_either_arrival_order() {
+        let before = StartVector::default();
+        let mut after = StartVector::default();
+        after.record_start(0);
+
+        for replies in [[(0, &before), (1, &after)], [(1, &after), (0, &before)]] {
+            let mut tally = Tally::default();
+            replies.into_iter().for_each(|(member, starts)| tally.add_reply(member, starts, ()));
+            assert_eq!(tally.count_replies(&()), 1);
+            tally.add_reply(2, &before, ());
+            assert_eq!(tally.count_replies(&()), 2);
+        }
+    }
+}
