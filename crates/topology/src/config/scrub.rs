@@ -1,0 +1,7 @@
+//! The `[scrub]` section: background verification of stored shards.
+
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ScrubConfig {}
