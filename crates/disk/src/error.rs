@@ -1,0 +1,46 @@
+//! The failures of a disk operation.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::DiskState;
+
+pub type DiskResult<T> = Result<T, DiskError>;
+
+/// Only [`DiskError::NotFound`] and [`DiskError::MissingShards`] say that the disk lacks data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum DiskError {
+    #[error("the file does not exist")]
+    NotFound,
+    #[error("the disk lacks {count} of the shards that the manifest lists")]
+    MissingShards { count: usize },
+    #[error("the disk is full")]
+    Full,
+    #[error("the disk's queue is full")]
+    Overloaded,
+    #[error("the disk does not complete any I/O")]
+    Stalled,
+    #[error("the disk is {0}")]
+    NotServing(DiskState),
+    /// The text names the data.
+    #[error("{0} is corrupt")]
+    Corrupt(String),
+    /// The text names the argument and its value.
+    #[error("invalid argument: {0}")]
+    InvalidArgument(String),
+    /// The text is the operating system's message.
+    #[error("I/O error: {0}")]
+    Io(String),
+}
+
+impl From<io::Error> for DiskError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::NotFound,
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            io::ErrorKind::UnexpectedEof => Self::Corrupt("a truncated file".into()),
+            _ => Self::Io(error.to_string()),
+        }
+    }
+}

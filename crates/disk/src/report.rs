@@ -1,0 +1,72 @@
+//! What a disk says about itself in every reply.
+
+use std::fmt;
+use std::time::Duration;
+
+use barrow_types::Incarnation;
+use serde::{Deserialize, Serialize};
+
+use crate::Space;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskState {
+    Opening,
+    /// Empty, and no peer is known to be formatted.
+    Unformatted,
+    /// Empty, and its directory is not a mount point.
+    Unmounted,
+    /// Labelled for another position, layout or cluster.
+    Foreign,
+    /// Open, but it must not vote or say what it lacks.
+    CatchingUp,
+    Serving,
+    Failed,
+}
+
+impl fmt::Display for DiskState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Opening => "opening",
+            Self::Unformatted => "unformatted",
+            Self::Unmounted => "unmounted",
+            Self::Foreign => "foreign",
+            Self::CatchingUp => "catching up",
+            Self::Serving => "serving",
+            Self::Failed => "failed",
+        })
+    }
+}
+
+/// Shard bytes transferred per second of busy time. Queueing and isolated stragglers do not lower
+/// it. Small shards do, so compare it only between the disks of one set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceRate {
+    pub bytes_per_second: u64,
+    /// Time since the last measured transfer finished.
+    pub age: Duration,
+}
+
+/// The measurements of a disk's I/O scheduler.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskLoad {
+    /// `None` until two writes have finished.
+    pub write_rate: Option<ServiceRate>,
+    /// `None` until two reads have finished.
+    pub read_rate: Option<ServiceRate>,
+    /// Bytes of the shard reads and writes that are queued or running.
+    pub backlog_bytes: u64,
+    /// How long several jobs have been running without any job finishing. One straggler on an
+    /// otherwise idle disk is not a stall.
+    pub stall_age: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub incarnation: Incarnation,
+    pub state: DiskState,
+    pub load: DiskLoad,
+    pub space: Space,
+    /// Whether the disk refuses new shards to protect its reserve for metadata.
+    pub is_full: bool,
+}

@@ -1,0 +1,126 @@
+//! A directory of the host's file system, and the threads that access it.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
+use tokio::runtime::{Builder, Runtime};
+
+use super::{Executor, File, FileSystem, Job, OpenMode, Space};
+
+pub struct LocalFileSystem {
+    root: PathBuf,
+}
+
+impl LocalFileSystem {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root }
+    }
+}
+
+impl FileSystem for LocalFileSystem {
+    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        let file = fs::OpenOptions::new()
+            .read(mode != OpenMode::Create)
+            .write(mode != OpenMode::Read)
+            .create(mode != OpenMode::Read)
+            .truncate(mode == OpenMode::Create)
+            .open(self.root.join(path))?;
+        Ok(Box::new(LocalFile(file)))
+    }
+
+    fn get_file_size(&self, path: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.root.join(path))?.len())
+    }
+
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        fs::rename(self.root.join(source), self.root.join(destination))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(path))
+    }
+
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        fs::create_dir(self.root.join(path))
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
+        fs::read_dir(self.root.join(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn sync_directory(&self, path: &str) -> io::Result<()> {
+        fs::File::open(self.root.join(path))?.sync_all()
+    }
+
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        fs::remove_dir(self.root.join(path))
+    }
+
+    fn get_space(&self) -> io::Result<Space> {
+        let statistics = rustix::fs::statvfs(&self.root)?;
+        Ok(Space {
+            total_bytes: statistics.f_blocks * statistics.f_frsize,
+            available_bytes: statistics.f_bavail * statistics.f_frsize,
+        })
+    }
+
+    fn is_mount_point(&self) -> io::Result<bool> {
+        let status = rustix::fs::statx(CWD, &self.root, AtFlags::empty(), StatxFlags::empty())?;
+        Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    }
+}
+
+struct LocalFile(fs::File);
+
+impl File for LocalFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(data, offset)
+    }
+
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.0.set_len(size)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+/// The blocking pool of a private Tokio runtime, whose threads start on demand and exit when idle.
+/// Each disk has its own, so that a stalled disk cannot occupy the threads of another.
+pub struct ThreadPool(Option<Runtime>);
+
+impl ThreadPool {
+    pub fn new() -> Self {
+        let runtime = Builder::new_current_thread().thread_name("barrow-disk").build();
+        Self(Some(runtime.expect("a runtime without drivers acquires no resource")))
+    }
+}
+
+impl Executor for ThreadPool {
+    fn spawn_job(&self, job: Job) {
+        self.0.as_ref().expect("the runtime is present until drop").spawn_blocking(job);
+    }
+}
+
+impl Drop for ThreadPool {
+    fn drop(&mut self) {
+        // Dropping a runtime joins its threads, which never return from a stalled disk.
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

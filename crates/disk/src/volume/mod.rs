@@ -1,0 +1,93 @@
+//! The seam between a disk and the operating system.
+//!
+//! A [`Volume`] is a synchronous [`FileSystem`] plus an [`Executor`] that runs the jobs that call
+//! it. Production uses a directory and a thread pool; the simulation replaces both.
+
+mod local;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use local::{LocalFileSystem, ThreadPool};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Reads an existing file.
+    Read,
+    /// Writes an empty file, which is created or truncated.
+    Create,
+    /// Reads and writes a file, which is created if it is missing.
+    ReadWrite,
+}
+
+/// The capacity of a file system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+/// The files of one disk. Paths are relative to its root, which is `""`, and use `/`.
+///
+/// Every method may block, and fails with the [`io::ErrorKind`] of the POSIX call. A created,
+/// renamed or removed entry survives power loss only after `sync_directory` of its directory.
+pub trait FileSystem: Send + Sync + 'static {
+    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>>;
+    fn get_file_size(&self, path: &str) -> io::Result<u64>;
+    /// Moves a file, possibly to another directory, and replaces `destination` atomically.
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;
+    fn remove_file(&self, path: &str) -> io::Result<()>;
+    /// Creates one directory, whose parent must exist.
+    fn create_directory(&self, path: &str) -> io::Result<()>;
+    /// Returns the names of the entries, in any order.
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
+    fn sync_directory(&self, path: &str) -> io::Result<()>;
+    /// Removes an empty directory.
+    fn remove_directory(&self, path: &str) -> io::Result<()>;
+    fn get_space(&self) -> io::Result<Space>;
+    /// Returns whether a file system is mounted at the root.
+    fn is_mount_point(&self) -> io::Result<bool>;
+}
+
+/// An open file. Its contents and size survive power loss only after `sync_data`.
+pub trait File: Send + Sync + 'static {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
+    fn get_size(&self) -> io::Result<u64>;
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+
+    /// Writes the concatenation of `chunks`, bypassing the page cache where that is faster.
+    fn write_extent_at(&self, chunks: &[&[u8]], offset: u64) -> io::Result<()> {
+        self.write_all_at(&chunks.concat(), offset)
+    }
+}
+
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs blocking jobs. The caller bounds how many run at once, and no job waits for another.
+pub trait Executor: Send + Sync + 'static {
+    /// Returns at once, and runs `job` later.
+    fn spawn_job(&self, job: Job);
+}
+
+/// The storage under one disk.
+#[derive(Clone)]
+pub struct Volume {
+    pub(crate) file_system: Arc<dyn FileSystem>,
+    pub(crate) executor: Arc<dyn Executor>,
+}
+
+impl Volume {
+    pub fn new(file_system: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
+        Self { file_system, executor }
+    }
+
+    /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.
+    pub fn from_directory(root: impl Into<PathBuf>) -> Self {
+        Self::new(Arc::new(LocalFileSystem::new(root.into())), Arc::new(ThreadPool::new()))
+    }
+}
