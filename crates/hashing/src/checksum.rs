@@ -6,6 +6,8 @@ use md5::{Digest, Md5};
 use sha1::Sha1;
 use sha2::Sha256;
 
+use crate::crc_polynomial::CrcPolynomial;
+
 pub(crate) struct ChecksumHasher {
     algorithm: ChecksumAlgorithm,
     state: State,
@@ -82,10 +84,10 @@ pub fn combine_checksums(
     match checksum_type {
         ChecksumType::Composite => Some(compute_checksum(algorithm, &digests.concat())),
         ChecksumType::FullObject => {
-            let crc_algorithm = get_crc_algorithm(algorithm)?;
+            let polynomial = CrcPolynomial::for_algorithm(algorithm)?;
             // Each of these CRCs is zero for empty input.
             let crc = digests.iter().zip(parts).fold(0, |crc, (digest, part)| {
-                crc_fast::checksum_combine(crc_algorithm, crc, decode_crc(digest), part.size)
+                polynomial.combine_crcs(crc, decode_crc(digest), part.size)
             });
             Some(encode_crc(algorithm, crc))
         }
@@ -108,4 +110,66 @@ fn encode_crc(algorithm: ChecksumAlgorithm, crc: u64) -> Checksum {
 
 fn decode_crc(digest: &[u8]) -> u64 {
     digest.iter().fold(0, |crc, &byte| crc << 8 | u64::from(byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use ChecksumAlgorithm::*;
+    use barrow_types::{PartVersion, Timestamp};
+
+    use super::{ChecksumAlgorithm, ChecksumType, Digest, Md5, PartInfo};
+    use super::{combine_checksums, combine_etags, compute_checksum};
+
+    fn describe_parts(algorithm: ChecksumAlgorithm, bodies: &[&str]) -> Vec<PartInfo> {
+        let describe_part = |(number, body): (u16, &&str)| PartInfo {
+            number,
+            version: PartVersion { counter: 1, attempt_id: 1 },
+            size: body.len() as u64,
+            md5: Md5::digest(body).into(),
+            checksum: Some(compute_checksum(algorithm, body.as_bytes())),
+            modified: Timestamp(0),
+        };
+        (1..).zip(bodies).map(describe_part).collect()
+    }
+
+    #[test]
+    fn checksums_match_the_standard_check_values() {
+        for (algorithm, expected) in [
+            (Crc32, "cbf43926"),
+            (Crc32c, "e3069283"),
+            (Crc64Nvme, "ae8b14860a799888"),
+            (Sha1, "f7c3bc1d808e04732adf679965ccc34ca7ae3441"),
+            (Sha256, "15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225"),
+        ] {
+            assert_eq!(hex::encode(compute_checksum(algorithm, b"123456789").digest), expected);
+        }
+    }
+
+    #[test]
+    fn full_object_checksum_equals_the_checksum_of_the_concatenated_parts() {
+        let bodies = [&"first".repeat(100_001), "", "second", "x"];
+        for algorithm in [Crc32, Crc32c, Crc64Nvme] {
+            let parts = describe_parts(algorithm, &bodies);
+            let expected = compute_checksum(algorithm, bodies.concat().as_bytes());
+            assert_eq!(
+                combine_checksums(algorithm, ChecksumType::FullObject, &parts),
+                Some(expected)
+            );
+        }
+    }
+
+    #[test]
+    fn composite_checksum_and_etag_cover_the_part_digests() {
+        let parts = describe_parts(Crc32, &["a", "b"]);
+        let expected = compute_checksum(Crc32, &hex::decode("e8b7be4371beeff9").unwrap());
+        assert_eq!(combine_checksums(Crc32, ChecksumType::Composite, &parts), Some(expected));
+        assert_eq!(combine_etags(&parts).to_string(), "96e024ba2074fe77e8e965ba43a704be-2");
+    }
+
+    #[test]
+    fn unsupported_combinations_have_no_checksum() {
+        let parts = describe_parts(Sha1, &["a", "b"]);
+        assert_eq!(combine_checksums(Sha1, ChecksumType::FullObject, &parts), None);
+        assert_eq!(combine_checksums(Crc32, ChecksumType::Composite, &parts), None);
+    }
 }

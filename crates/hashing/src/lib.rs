@@ -5,6 +5,7 @@
 
 mod body;
 mod checksum;
+mod crc_polynomial;
 
 pub use body::{BodyDigests, BodyHasher, HashOptions};
 pub use checksum::{combine_checksums, combine_etags, compute_checksum, get_digest_length};

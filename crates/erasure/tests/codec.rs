@@ -1,0 +1,190 @@
+//! Checks the shard format against an independent implementation, and decoding against every loss.
+
+use std::array;
+
+use barrow_erasure::*;
+use barrow_types::{PartVersion, UploadId};
+use bytes::Bytes;
+use sha2::{Digest, Sha256};
+
+const UPLOAD_ID: UploadId = UploadId { number: 1, nonce: 2 };
+const VERSION: PartVersion = PartVersion { counter: 4, attempt_id: 5 };
+const PART_SIZES: [usize; 10] =
+    [0, 1, 7, 8, 9, 4096, STRIPE_SIZE - 1, STRIPE_SIZE, STRIPE_SIZE + 1, 2 * STRIPE_SIZE + 12_345];
+
+type Shards = [Vec<u8>; SHARD_COUNT];
+
+fn get_identity() -> PartIdentity {
+    PartIdentity::new(UPLOAD_ID, 3, VERSION)
+}
+
+fn generate_part(size: usize) -> Bytes {
+    (1..=size as u64)
+        .map(|n| (n * n).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes()[0])
+        .collect()
+}
+
+fn encode_in_chunks(mut part: Bytes, mut get_chunk_size: impl FnMut() -> usize) -> Shards {
+    let mut shards = Shards::default();
+    let mut append_segments = |segments: ShardSegments| {
+        shards.iter_mut().zip(segments).for_each(|(shard, segment)| shard.extend(segment.concat()));
+    };
+    let mut encoder = PartEncoder::new(get_identity());
+    while !part.is_empty() {
+        encoder.push_chunk(part.split_to(get_chunk_size().min(part.len())));
+        assert_eq!(encoder.get_segment_length() % STORED_BLOCK_SIZE, 0);
+        append_segments(encoder.take_segments());
+    }
+    append_segments(encoder.finish());
+    shards
+}
+
+fn encode_part(part: &Bytes) -> Shards {
+    encode_in_chunks(part.clone(), || usize::MAX)
+}
+
+/// The format as `docs/erasure-coding.md` specifies it, one bit at a time and with no library.
+mod reference {
+    use super::Shards;
+
+    fn multiply_in_field(left: u8, right: u8) -> u8 {
+        (0..8).rev().fold(0, |product, bit| {
+            (product << 1) ^ ((product >> 7) * 0x1d) ^ ((right >> bit & 1) * left)
+        })
+    }
+
+    fn compute_crc(data: &[u8]) -> u64 {
+        let shift_bit = |crc: u64, _| (crc >> 1) ^ ((crc & 1) * 0x9a6c_9329_ac4b_c9b5);
+        !data.iter().fold(!0, |crc, &byte| (0..8).fold(crc ^ u64::from(byte), shift_bit))
+    }
+
+    fn compute_parity_block(shard_index: u8, stripe: &[u8]) -> Vec<u8> {
+        let mut parity = vec![0; stripe.len() / 8];
+        for (data_index, block) in (0..).zip(stripe.chunks(parity.len())) {
+            let is_inverse = |&value: &u8| multiply_in_field(value, shard_index ^ data_index) == 1;
+            let coefficient = (1..=255).find(is_inverse).unwrap();
+            for (output, &input) in parity.iter_mut().zip(block) {
+                *output ^= multiply_in_field(coefficient, input);
+            }
+        }
+        parity
+    }
+
+    pub fn encode_part(part: &[u8]) -> Shards {
+        let identity = compute_crc(&[1, 2, 3, 4, 5]);
+        let mut shards = Shards::default();
+        for (stripe_index, stripe) in (0..).zip(part.chunks(8 * 65_528)) {
+            let mut stripe = stripe.to_vec();
+            stripe.resize(stripe.len().next_multiple_of(8), 0);
+            let data = stripe.chunks(stripe.len() / 8).map(<[u8]>::to_vec);
+            let blocks = data.chain((8..12).map(|index| compute_parity_block(index, &stripe)));
+            for ((shard_index, block), shard) in (0..).zip(blocks).zip(&mut shards) {
+                let position = [identity, shard_index, stripe_index].map(u64::to_le_bytes);
+                shard.extend(&block);
+                shard
+                    .extend(compute_crc(&[position.as_flattened(), &block].concat()).to_le_bytes());
+            }
+        }
+        shards
+    }
+}
+
+#[test]
+fn shards_equal_the_reference_for_any_chunking() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for size in PART_SIZES {
+        let part = generate_part(size);
+        let expected = reference::encode_part(&part);
+        assert_eq!(PartLayout::new(size as u64).get_shard_length(), expected[0].len() as u64);
+        for max_chunk_size in [3, 20_000, 1 << 20] {
+            let shards = encode_in_chunks(part.clone(), || random.usize(..max_chunk_size));
+            assert!(shards == expected, "size {size}, chunks below {max_chunk_size} bytes");
+        }
+    }
+}
+
+#[test]
+fn shards_match_the_published_test_vector() {
+    let shards = encode_part(&"barrow".repeat(100_000).into());
+    assert_eq!(
+        hex::encode(Sha256::digest(shards.concat())),
+        "63b8c5cb667fd71ae02a2a49e44872a64b6adb88e73bfba1e21a016a29d648ad"
+    );
+}
+
+#[test]
+fn all_495_losses_of_four_shards_are_reconstructed() {
+    let shards = encode_part(&generate_part(STRIPE_SIZE + 1001));
+    let losses: Vec<_> = (0..1u16 << SHARD_COUNT).filter(|mask| mask.count_ones() == 4).collect();
+    assert_eq!(losses.len(), 495);
+    for mask in losses {
+        let lost: Vec<_> = (0..SHARD_COUNT).filter(|index| mask >> index & 1 == 1).collect();
+        let sources = array::from_fn(|index| (!lost.contains(&index)).then(|| &shards[index][..]));
+        let rebuilt = reconstruct_shards(get_identity(), 0, sources, &lost).unwrap();
+        assert!(rebuilt.iter().eq(lost.iter().map(|&index| &shards[index])), "lost {lost:?}");
+    }
+}
+
+#[test]
+fn reconstruction_refuses_too_few_or_uneven_sources() {
+    let shards = encode_part(&generate_part(1000));
+    let mut sources = array::from_fn(|index| (index < 7).then(|| &shards[index][..]));
+    let reconstruct = |sources| reconstruct_shards(get_identity(), 0, sources, &[11]);
+    assert_eq!(reconstruct(sources), Err(ReconstructError::TooFewShards(7)));
+    sources[7] = Some(&shards[7][1..]);
+    assert_eq!(reconstruct(sources), Err(ReconstructError::InvalidLength));
+}
+
+#[test]
+fn extents_locate_any_range_inside_its_stripes() {
+    let mut random = fastrand::Rng::with_seed(2);
+    for size in PART_SIZES {
+        let (part, layout) = (generate_part(size), PartLayout::new(size as u64));
+        let shards = encode_part(&part);
+        for _ in 0..100 {
+            let start = random.usize(..=size);
+            let end = size.min(random.usize(start..=2 * size));
+            let range = start as u64..end as u64;
+            let shard_range = layout.get_shard_range(layout.get_stripe_range(range.clone()));
+            let mut actual = Vec::<u8>::new();
+            for DataExtent { shard_index, shard_offset, length, .. } in
+                layout.get_data_extents(range)
+            {
+                assert!(shard_range.contains(&shard_offset));
+                actual.extend(&shards[shard_index][shard_offset as usize..][..length]);
+            }
+            assert!(actual == part[start..end], "size {size}, range {start}..{end}");
+        }
+    }
+}
+
+#[test]
+fn verification_rejects_damaged_blocks() {
+    let [mut shard, ..] = encode_part(&generate_part(STRIPE_SIZE + 100));
+    assert_eq!(get_identity().verify_blocks(0, 0, &shard), Ok(()));
+    let expected = Err(CorruptBlock { shard_index: 0, stripe_index: 1 });
+    for length in STORED_BLOCK_SIZE + 1..shard.len() {
+        assert_eq!(get_identity().verify_blocks(0, 0, &shard[..length]), expected);
+    }
+    for bit in STORED_BLOCK_SIZE * 8..shard.len() * 8 {
+        shard[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(get_identity().verify_blocks(0, 0, &shard), expected);
+        shard[bit / 8] ^= 1 << (bit % 8);
+    }
+    shard[STORED_BLOCK_SIZE..].fill(0);
+    assert_eq!(get_identity().verify_blocks(0, 0, &shard), expected);
+}
+
+#[test]
+fn verification_rejects_intact_blocks_at_a_wrong_position() {
+    let [shard, ..] = encode_part(&generate_part(100));
+    assert!(get_identity().verify_blocks(1, 0, &shard).is_err());
+    assert!(get_identity().verify_blocks(0, 1, &shard).is_err());
+    for other in [
+        PartIdentity::new(UploadId { nonce: 9, ..UPLOAD_ID }, 3, VERSION),
+        PartIdentity::new(UPLOAD_ID, 9, VERSION),
+        PartIdentity::new(UPLOAD_ID, 3, PartVersion { attempt_id: 9, ..VERSION }),
+    ] {
+        assert!(other.verify_blocks(0, 0, &shard).is_err());
+    }
+}
