@@ -1,0 +1,14 @@
+//! Reports on the cluster and on single objects.
+
+use crate::routing::Router;
+use crate::{Store, StoreOptions};
+
+pub(crate) struct State {}
+
+impl State {
+    pub(crate) fn new(_options: &StoreOptions) -> Self {
+        Self {}
+    }
+}
+
+pub(crate) fn add_routes(_router: &mut Router) {}
