@@ -1,0 +1,1 @@
+//! Disks that return with old or empty state.

@@ -1,0 +1,1 @@
+//! Complete, Abort and their races.

@@ -1,0 +1,1 @@
+//! Full, unmounted and foreign disks.

@@ -1,0 +1,1 @@
+//! The commands and endpoints that operators use.

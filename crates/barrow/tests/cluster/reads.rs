@@ -1,0 +1,1 @@
+//! Reads with missing, slow and corrupt shards.

@@ -1,0 +1,1 @@
+//! Uploads with slow, stalled and dead disks.

@@ -1,0 +1,201 @@
+//! Attempts, backoff and the choice of endpoint.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use http::StatusCode;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::body::{BodySignals, build_body};
+use crate::connection::{ConnectionPool, build_tls_connector};
+use crate::signing::sign_request;
+use crate::{
+    Credentials, Endpoint, Error, PayloadMode, Request, Response, Result, StreamingResponse,
+};
+
+const SYSTEM_CA_CERTIFICATES: &str = "/etc/ssl/certs/ca-certificates.crt";
+const MAX_BACKOFF: Duration = Duration::from_secs(20);
+
+/// Settings of a [`Client`]. Attempts, backoff and timeouts default to those of boto3.
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// Attempts go to these in turn. An endpoint that is listed twice gets twice the share.
+    pub endpoints: Vec<Endpoint>,
+    pub credentials: Credentials,
+    /// PEM file of the authorities to trust for HTTPS, in place of the system's.
+    pub ca_certificate: Option<PathBuf>,
+    /// How PutObject and UploadPart send their bodies.
+    pub payload_mode: PayloadMode,
+    pub max_attempts: u32,
+    /// Upper bound of the random delay before the first retry. It doubles with each retry.
+    pub initial_backoff: Duration,
+    /// An attempt fails when no byte moves for this long.
+    pub timeout: Duration,
+    /// How long a body waits for `100 Continue`.
+    pub continue_timeout: Duration,
+    /// `SO_SNDBUF` of each socket; `None` leaves it to the kernel.
+    pub send_buffer_size: Option<usize>,
+}
+
+impl ClientOptions {
+    pub fn new(endpoints: Vec<Endpoint>, credentials: Credentials) -> Self {
+        Self {
+            endpoints,
+            credentials,
+            ca_certificate: None,
+            payload_mode: PayloadMode::Unsigned,
+            max_attempts: 3,
+            initial_backoff: Duration::from_secs(1),
+            timeout: Duration::from_secs(60),
+            continue_timeout: Duration::from_secs(1),
+            send_buffer_size: None,
+        }
+    }
+}
+
+/// Counts of the attempts that a client and its clones have finished.
+#[derive(Clone, Debug, Default)]
+pub struct Statistics {
+    pub attempt_count: u64,
+    /// Failed attempts by [`Error::get_code`].
+    pub error_counts: BTreeMap<String, u64>,
+}
+
+/// A handle to pooled connections. Clones share them.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) options: Arc<ClientOptions>,
+    pools: Arc<[Arc<ConnectionPool>]>,
+    next_pool_index: Arc<AtomicUsize>,
+    statistics: Arc<Mutex<Statistics>>,
+}
+
+impl Client {
+    pub fn new(options: ClientOptions) -> Result<Self> {
+        let endpoints = &options.endpoints;
+        if endpoints.is_empty() {
+            return Err(Error::InvalidOption("the list of endpoints is empty".to_owned()));
+        }
+        let path = options.ca_certificate.as_deref().unwrap_or(Path::new(SYSTEM_CA_CERTIFICATES));
+        let uses_tls = endpoints.iter().any(|endpoint| endpoint.uses_tls);
+        let connector = uses_tls.then(|| build_tls_connector(path)).transpose()?;
+        let create_pool = |endpoint: &Endpoint| {
+            Arc::new(ConnectionPool::new(endpoint.clone(), connector.clone()))
+        };
+        Ok(Self {
+            pools: endpoints.iter().map(create_pool).collect(),
+            next_pool_index: Arc::default(),
+            statistics: Arc::default(),
+            options: Arc::new(options),
+        })
+    }
+
+    /// Returns a new client whose options are those of `self` after `change`.
+    pub fn with_options(&self, change: impl FnOnce(&mut ClientOptions)) -> Result<Self> {
+        let mut options = ClientOptions::clone(&self.options);
+        change(&mut options);
+        Self::new(options)
+    }
+
+    /// Returns a clone that counts its attempts separately, from zero.
+    pub fn with_new_statistics(&self) -> Self {
+        Self { statistics: Arc::default(), ..self.clone() }
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        self.statistics.lock().clone()
+    }
+
+    /// Sends `request` with retries. A status other than 2xx is an error.
+    pub async fn send(&self, request: &Request) -> Result<Response> {
+        self.send_and_read(request, StreamingResponse::read_to_end).await
+    }
+
+    /// Sends `request` once and returns at the response's headers, whatever its status.
+    pub async fn send_once(&self, request: &Request) -> Result<StreamingResponse> {
+        self.send_to_pool(self.select_pool(&[]), request).await
+    }
+
+    /// Repeats `request` and `read_response` until both succeed or no retry is allowed.
+    pub(crate) async fn send_and_read<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: &Request,
+        read_response: impl Fn(StreamingResponse) -> F,
+    ) -> Result<T> {
+        let mut failed_endpoints = Vec::new();
+        let mut backoff = self.options.initial_backoff;
+        loop {
+            let pool = self.select_pool(&failed_endpoints);
+            let attempt = async {
+                read_response(self.send_to_pool(pool, request).await?.check_status().await?).await
+            };
+            // Boxing keeps the futures of all callers small.
+            let result = Box::pin(attempt).await;
+            self.statistics.lock().attempt_count += 1;
+            let error = match result {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            let code = error.get_code().to_owned();
+            *self.statistics.lock().error_counts.entry(code).or_default() += 1;
+            failed_endpoints.push(&pool.endpoint);
+            if !error.is_retryable() || failed_endpoints.len() as u32 >= self.options.max_attempts {
+                return Err(error);
+            }
+            sleep(backoff.mul_f64(fastrand::f64())).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    /// Rotates through the endpoints as a load balancer does, and avoids `excluded` if it can.
+    fn select_pool(&self, excluded: &[&Endpoint]) -> &Arc<ConnectionPool> {
+        let take_next_pool =
+            || &self.pools[self.next_pool_index.fetch_add(1, Ordering::Relaxed) % self.pools.len()];
+        std::iter::repeat_with(take_next_pool)
+            .take(self.pools.len())
+            .find(|pool| !excluded.contains(&&pool.endpoint))
+            .unwrap_or_else(take_next_pool)
+    }
+
+    async fn send_to_pool(
+        &self,
+        pool: &Arc<ConnectionPool>,
+        request: &Request,
+    ) -> Result<StreamingResponse> {
+        let options = &*self.options;
+        let signals = Arc::new(BodySignals::default());
+        let continue_timeout = request.expects_continue.then_some(options.continue_timeout);
+        let mut message = sign_request(request, &pool.endpoint, options).await?.map(|chunks| {
+            build_body(chunks, continue_timeout, request.body_fault.clone(), signals.clone())
+        });
+        let callback_signals = signals.clone();
+        hyper::ext::on_informational(&mut message, move |response| {
+            if response.status() == StatusCode::CONTINUE {
+                callback_signals.continue_received.notify_one();
+            }
+        });
+
+        let mut connection =
+            timeout(options.timeout, pool.take_connection(options.send_buffer_size))
+                .await
+                .map_err(|_| Error::Timeout(options.timeout))??;
+        let (head, body) = tokio::select! {
+            response = connection.sender.send_request(message) => response?.into_parts(),
+            () = signals.wait_until_idle(options.timeout) => {
+                return Err(Error::Timeout(options.timeout));
+            }
+        };
+        Ok(StreamingResponse {
+            status: head.status,
+            headers: head.headers,
+            body,
+            timeout: options.timeout,
+            connection: Some(connection),
+            pool: pool.clone(),
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! Endpoints and their pools of HTTP/1.1 connections.
+
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use http::Uri;
+use http::uri::Authority;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::body::RequestBody;
+use crate::{Error, Result};
+
+/// Older connections are not reused, because a request could cross the server's idle close.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
+
+/// The URL of an S3 server, such as `http://store1:9000`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    pub(crate) uses_tls: bool,
+    pub(crate) authority: Authority,
+}
+
+impl Endpoint {
+    /// Returns the host and port in the form that `TcpStream::connect` takes.
+    pub fn get_address(&self) -> (&str, u16) {
+        let default_port = if self.uses_tls { 443 } else { 80 };
+        let host = self.authority.host().trim_matches(['[', ']']);
+        (host, self.authority.port_u16().unwrap_or(default_port))
+    }
+}
+
+impl FromStr for Endpoint {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse_uri = |uri: Uri| {
+            let scheme = uri.scheme_str().filter(|scheme| matches!(*scheme, "http" | "https"))?;
+            let authority = uri.authority().filter(|_| uri.path() == "/")?.clone();
+            let has_valid_port = authority.port().is_some() || authority == authority.host();
+            has_valid_port.then_some(Self { uses_tls: scheme == "https", authority })
+        };
+        text.parse().ok().and_then(parse_uri).ok_or_else(|| {
+            Error::InvalidOption(format!("endpoint {text:?} is not http[s]://HOST[:PORT]"))
+        })
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}://{}", if self.uses_tls { "https" } else { "http" }, self.authority)
+    }
+}
+
+/// Builds a connector that trusts the certificates in the PEM file at `path`.
+pub(crate) fn build_tls_connector(path: &Path) -> Result<TlsConnector> {
+    let describe_error = |error: &dyn fmt::Display| {
+        Error::InvalidOption(format!("cannot load CA certificates from {path:?}: {error}"))
+    };
+    let mut roots = rustls::RootCertStore::empty();
+    let certificates = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+        .map_err(|error| describe_error(&error))?;
+    roots.add_parsable_certificates(certificates);
+    if roots.is_empty() {
+        return Err(describe_error(&"the file contains no valid certificate"));
+    }
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange but builds with only gcc")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let config = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default TLS versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}
+
+/// An open connection. Dropping it closes the socket.
+pub(crate) struct Connection {
+    pub sender: SendRequest<RequestBody>,
+    _task: AbortOnDropHandle<hyper::Result<()>>,
+}
+
+pub(crate) struct ConnectionPool {
+    pub endpoint: Endpoint,
+    tls_connector: Option<TlsConnector>,
+    idle_connections: Mutex<Vec<(Connection, Instant)>>,
+}
+
+impl ConnectionPool {
+    pub fn new(endpoint: Endpoint, tls_connector: Option<TlsConnector>) -> Self {
+        let tls_connector = tls_connector.filter(|_| endpoint.uses_tls);
+        Self { endpoint, tls_connector, idle_connections: Mutex::default() }
+    }
+
+    pub async fn take_connection(&self, send_buffer_size: Option<usize>) -> Result<Connection> {
+        while let Some(mut connection) = self.take_idle_connection() {
+            if connection.sender.ready().await.is_ok() {
+                return Ok(connection);
+            }
+        }
+        let stream = self
+            .open_stream(send_buffer_size)
+            .await
+            .map_err(|cause| Error::Connect { endpoint: self.endpoint.to_string(), cause })?;
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        Ok(Connection { sender, _task: AbortOnDropHandle::new(tokio::spawn(driver)) })
+    }
+
+    pub fn return_connection(&self, connection: Connection) {
+        self.idle_connections.lock().push((connection, Instant::now()));
+    }
+
+    fn take_idle_connection(&self) -> Option<Connection> {
+        let mut connections = self.idle_connections.lock();
+        let expired_count = connections.partition_point(|(_, time)| time.elapsed() > MAX_IDLE_TIME);
+        connections.drain(..expired_count);
+        connections.pop().map(|(connection, _)| connection)
+    }
+
+    async fn open_stream(
+        &self,
+        send_buffer_size: Option<usize>,
+    ) -> io::Result<Either<TcpStream, tokio_rustls::client::TlsStream<TcpStream>>> {
+        let (host, port) = self.endpoint.get_address();
+        let stream = TcpStream::connect((host, port)).await?;
+        stream.set_nodelay(true)?;
+        if let Some(size) = send_buffer_size {
+            socket2::SockRef::from(&stream).set_send_buffer_size(size)?;
+        }
+        let Some(connector) = &self.tls_connector else { return Ok(Either::Left(stream)) };
+        let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        Ok(Either::Right(connector.connect(server_name, stream).await?))
+    }
+}

@@ -1,0 +1,70 @@
+//! A request before it is signed.
+
+use http::Method;
+
+use crate::{BodyFault, Payload, PayloadMode};
+
+/// A path-style request. The path and the query are given without percent-encoding.
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub(crate) method: Method,
+    pub(crate) path: String,
+    pub(crate) query: Vec<(String, String)>,
+    pub(crate) headers: Vec<(String, String)>,
+    pub(crate) payload: Payload,
+    pub(crate) payload_mode: PayloadMode,
+    pub(crate) expects_continue: bool,
+    pub(crate) body_fault: Option<BodyFault>,
+}
+
+impl Request {
+    pub fn new(method: Method, path: impl Into<String>) -> Self {
+        Self {
+            method,
+            path: path.into(),
+            query: Vec::new(),
+            headers: Vec::new(),
+            payload: "".into(),
+            payload_mode: PayloadMode::Signed,
+            expects_continue: false,
+            body_fault: None,
+        }
+    }
+
+    pub fn for_object(method: Method, bucket: &str, key: &str) -> Self {
+        Self::new(method, format!("/{bucket}/{key}"))
+    }
+
+    pub fn with_query(mut self, name: &str, value: impl ToString) -> Self {
+        self.query.push((name.to_owned(), value.to_string()));
+        self
+    }
+
+    /// Adds a signed header. It replaces one that the client would generate under the same name.
+    pub fn with_header(mut self, name: &str, value: impl ToString) -> Self {
+        self.headers.push((name.to_owned(), value.to_string()));
+        self
+    }
+
+    pub fn with_body(self, payload: impl Into<Payload>) -> Self {
+        Self { payload: payload.into(), ..self }
+    }
+
+    pub fn with_payload_mode(self, payload_mode: PayloadMode) -> Self {
+        Self { payload_mode, ..self }
+    }
+
+    /// Holds the body back until `100 Continue` arrives or `continue_timeout` passes.
+    pub fn with_expect_continue(self) -> Self {
+        Self { expects_continue: true, ..self }
+    }
+
+    pub fn with_body_fault(self, fault: BodyFault) -> Self {
+        Self { body_fault: Some(fault), ..self }
+    }
+
+    pub(crate) fn get_header(&self, name: &str) -> Option<&str> {
+        let header = self.headers.iter().find(|(other, _)| other.eq_ignore_ascii_case(name));
+        header.map(|(_, value)| value.as_str())
+    }
+}
