@@ -1,1 +1,87 @@
-//! Permit pool and wait queue.
+//! Decides which requests a node serves now, which wait and which it refuses.
+//!
+//! Stock S3 clients try a part three times and then abort the whole upload, so a refusal is
+//! expensive and a wait is cheap. [`Admission`] therefore puts a long queue in front of a fixed
+//! number of permits for request bodies. All of its decisions are made by a synchronous state
+//! machine, `Scheduler`. Every other class of request has a plain FIFO [`Pool`] of its own, so that
+//! it stays prompt while the queue of bodies is full.
+
+mod admission;
+mod pool;
+mod refusals;
+mod scheduler;
+
+use std::time::Duration;
+
+use barrow_types::{PartNumber, SetId, UploadId};
+use serde::{Deserialize, Serialize};
+
+pub use admission::{Admission, Permit};
+pub use pool::{Pool, PoolPermit};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Requests that are served at once.
+    pub permits: usize,
+    /// Requests that wait at once.
+    pub queue_limit: usize,
+    /// The longest wait of any request.
+    pub queue_timeout: Duration,
+}
+
+/// The order in which waiting requests get permits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum QueueOrder {
+    /// Retries first, then equal shares for sets and for uploads.
+    #[default]
+    Fair,
+    /// Arrival order. It gives every request the same wait, but is off because one slow set can
+    /// take every permit and a part can be refused three times. Turn it on only to measure the
+    /// fair order against it; see `journal/admission.md`.
+    Fifo,
+}
+
+/// A request with a body.
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    /// The set that will store the body.
+    pub set: SetId,
+    /// `None` for PutObject.
+    pub part: Option<(UploadId, PartNumber)>,
+    /// The attempt number that the client declares, from 1.
+    pub attempt: u32,
+    /// Shortens [`Limits::queue_timeout`] for a client that abandons requests sooner.
+    pub timeout: Option<Duration>,
+}
+
+/// Why a request got no permit. S3 answers both with `SlowDown`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the node's request queue is full")]
+    QueueFull,
+    #[error("no permit became available within the queue timeout")]
+    Timeout,
+}
+
+impl Refusal {
+    fn get_label(self) -> &'static str {
+        match self {
+            Self::QueueFull => "queue_full",
+            Self::Timeout => "timeout",
+        }
+    }
+}
+
+/// A snapshot of one node's [`Admission`]. Peaks and counts cover the life of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmissionStatus {
+    pub permits: usize,
+    pub permits_in_use: usize,
+    pub permits_in_use_peak: usize,
+    pub queue_limit: usize,
+    pub queue_depth: usize,
+    pub queue_depth_peak: usize,
+    pub granted_count: u64,
+    pub refused_count: u64,
+}

@@ -1,0 +1,258 @@
+//! The admission policy as a synchronous state machine. The caller supplies the time.
+
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use barrow_types::{PartNumber, SetId, UploadId};
+use tokio::time::Instant;
+
+use crate::refusals::RefusalHistory;
+use crate::{AdmissionStatus, Limits, QueueOrder, Refusal, Request};
+
+/// A set keeps its share for this long after its last request. Without it, a slow set would take
+/// each permit in the gap between a fast set's reply and that client's next request.
+const SHARE_RETENTION: Duration = Duration::from_secs(10);
+
+/// Identifies a request from [`Scheduler::submit_request`] until it is refused or removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket {
+    sequence: u64,
+    set: SetId,
+    upload: Option<UploadId>,
+}
+
+pub(crate) type Decision = (Ticket, Result<(), Refusal>);
+
+struct Waiter {
+    ticket: Ticket,
+    part_number: Option<PartNumber>,
+    retry_count: u32,
+    arrival: Instant,
+    /// Halfway to `deadline`. From then on, avoiding a refusal matters more than fairness.
+    urgent_from: Instant,
+    deadline: Instant,
+}
+
+/// The lowest priority value gets the next permit.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    Urgent { retry_count: Reverse<u32>, deadline: Instant },
+    Normal { set_permits: usize, upload_permits: usize },
+}
+
+#[derive(Default)]
+struct UploadState {
+    permits_in_use: usize,
+    waiters: Vec<Waiter>,
+}
+
+struct SetState {
+    permits_in_use: usize,
+    queue_depth: usize,
+    last_active: Instant,
+    /// All PutObject requests share the entry `None`.
+    uploads: BTreeMap<Option<UploadId>, UploadState>,
+}
+
+pub(crate) struct Scheduler {
+    limits: Limits,
+    order: QueueOrder,
+    status: AdmissionStatus,
+    sets: BTreeMap<SetId, SetState>,
+    refusals: RefusalHistory,
+    next_sequence: u64,
+    decisions: Vec<Decision>,
+}
+
+impl Scheduler {
+    pub(crate) fn new(limits: Limits, order: QueueOrder) -> Self {
+        let Limits { permits, queue_limit, .. } = limits;
+        Self {
+            limits,
+            order,
+            status: AdmissionStatus { permits, queue_limit, ..AdmissionStatus::default() },
+            sets: BTreeMap::new(),
+            refusals: RefusalHistory::default(),
+            next_sequence: 0,
+            decisions: Vec::new(),
+        }
+    }
+
+    pub(crate) fn get_status(&self) -> AdmissionStatus {
+        self.status
+    }
+
+    /// Returns the grants and refusals since the last call.
+    pub(crate) fn drain_decisions(&mut self) -> impl Iterator<Item = Decision> {
+        self.decisions.drain(..)
+    }
+
+    /// Adds a request. The caller must call [`Self::expire_request`] at the returned deadline.
+    pub(crate) fn submit_request(&mut self, request: Request, now: Instant) -> (Ticket, Instant) {
+        let (upload, part_number) = request.part.unzip();
+        let ticket = Ticket { sequence: self.next_sequence, set: request.set, upload };
+        self.next_sequence += 1;
+        let timeout = request.timeout.unwrap_or(Duration::MAX).min(self.limits.queue_timeout);
+        let refusal_count = request.part.map_or(0, |part| self.refusals.take_count(part));
+        let deadline = now + timeout;
+        let set = self.sets.entry(request.set).or_insert_with(|| SetState {
+            permits_in_use: 0,
+            queue_depth: 0,
+            last_active: now,
+            uploads: BTreeMap::new(),
+        });
+        set.uploads.entry(upload).or_default().waiters.push(Waiter {
+            ticket,
+            part_number,
+            retry_count: refusal_count.max(request.attempt.saturating_sub(1)),
+            arrival: now,
+            urgent_from: now + timeout / 2,
+            deadline,
+        });
+        set.queue_depth += 1;
+        self.status.queue_depth += 1;
+
+        self.grant_permits(now);
+        if self.status.queue_depth > self.limits.queue_limit {
+            self.refuse_request(self.select_victim(), Refusal::QueueFull, now);
+        }
+        self.status.queue_depth_peak = self.status.queue_depth_peak.max(self.status.queue_depth);
+        (ticket, deadline)
+    }
+
+    /// Ends the wait of `ticket`, if it still waits.
+    pub(crate) fn expire_request(&mut self, ticket: Ticket, now: Instant) {
+        // Time alone can make a request eligible for a permit that was reserved for other sets.
+        self.grant_permits(now);
+        self.refuse_request(ticket, Refusal::Timeout, now);
+    }
+
+    /// Withdraws a waiting request, or releases the permit of a granted one.
+    pub(crate) fn remove_request(&mut self, ticket: Ticket, now: Instant) {
+        if self.take_waiter(ticket).is_none() {
+            self.add_permits(ticket, -1);
+        }
+        self.remove_idle_upload(ticket, now);
+        self.grant_permits(now);
+    }
+
+    /// Returns false once waiting no longer absorbs the load on `set`, which shows in its retries:
+    /// they go first, so if they wait long or fill the queue, parts will run out of attempts.
+    pub(crate) fn accepts_new_upload(&self, set: SetId, now: Instant) -> bool {
+        let retries = || self.iterate_waiters().map(|entry| entry.2).filter(|w| w.retry_count > 0);
+        let arrivals = retries().filter(|retry| retry.ticket.set == set).map(|retry| retry.arrival);
+        arrivals.min().is_none_or(|oldest| {
+            now - oldest < self.limits.queue_timeout / 2
+                && retries().count() <= (self.limits.queue_limit / 2).max(self.limits.permits)
+        })
+    }
+
+    fn iterate_waiters(&self) -> impl Iterator<Item = (&SetState, &UploadState, &Waiter)> {
+        let uploads =
+            self.sets.values().flat_map(|set| set.uploads.values().map(move |u| (set, u)));
+        uploads.flat_map(|(set, upload)| upload.waiters.iter().map(move |w| (set, upload, w)))
+    }
+
+    fn grant_permits(&mut self, now: Instant) {
+        while self.status.permits_in_use < self.limits.permits && self.status.queue_depth > 0 {
+            self.sets.retain(|_, set| {
+                !set.uploads.is_empty() || now < set.last_active + SHARE_RETENTION
+            });
+            let Some(ticket) = self.select_next(now) else { return };
+            self.take_waiter(ticket);
+            self.add_permits(ticket, 1);
+            self.status.granted_count += 1;
+            self.decisions.push((ticket, Ok(())));
+        }
+    }
+
+    fn select_next(&self, now: Instant) -> Option<Ticket> {
+        let candidates = self.iterate_waiters().filter_map(|(set, upload, waiter)| {
+            Some((self.compute_priority(set, upload, waiter, now)?, waiter.ticket))
+        });
+        candidates.min().map(|(_, ticket)| ticket)
+    }
+
+    /// Returns `None` if the waiter's set may not take another permit.
+    ///
+    /// A slow set is one that accumulates permits, so no speed is measured. A set may always have
+    /// an equal share, and more while it leaves as many free as it holds. Urgent requests leave
+    /// only a quarter of the permits to the other sets, because refusing them fails uploads.
+    fn compute_priority(
+        &self,
+        set: &SetState,
+        upload: &UploadState,
+        waiter: &Waiter,
+        now: Instant,
+    ) -> Option<Priority> {
+        if self.order == QueueOrder::Fifo {
+            return Some(Priority::Normal { set_permits: 0, upload_permits: 0 });
+        }
+        let (permits, set_permits) = (self.limits.permits, set.permits_in_use);
+        let is_within_share = set_permits * self.sets.len() < permits
+            || set_permits < permits - self.status.permits_in_use;
+        if waiter.retry_count > 0 || now >= waiter.urgent_from {
+            let (retry_count, deadline) = (Reverse(waiter.retry_count), waiter.deadline);
+            (is_within_share || set_permits * 4 < permits * 3)
+                .then_some(Priority::Urgent { retry_count, deadline })
+        } else {
+            // Each PutObject is an upload of its own, which holds no other permit.
+            let upload_permits = waiter.ticket.upload.map_or(0, |_| upload.permits_in_use);
+            is_within_share.then_some(Priority::Normal { set_permits, upload_permits })
+        }
+    }
+
+    /// Selects the request that leaves an overfull queue: among those with the most attempts left,
+    /// the newest of the set and upload that occupy most of the queue.
+    fn select_victim(&self) -> Ticket {
+        let candidates = self.iterate_waiters().map(|(set, upload, waiter)| {
+            let rank = (Reverse(waiter.retry_count), set.queue_depth, upload.waiters.len());
+            ((self.order == QueueOrder::Fair).then_some(rank), waiter.ticket)
+        });
+        candidates.max().expect("an overfull queue has a waiter").1
+    }
+
+    fn refuse_request(&mut self, ticket: Ticket, refusal: Refusal, now: Instant) {
+        let Some(waiter) = self.take_waiter(ticket) else { return };
+        if let Some(part) = ticket.upload.zip(waiter.part_number) {
+            self.refusals.set_count(part, waiter.retry_count.saturating_add(1));
+        }
+        self.remove_idle_upload(ticket, now);
+        self.status.refused_count += 1;
+        self.decisions.push((ticket, Err(refusal)));
+    }
+
+    fn take_waiter(&mut self, ticket: Ticket) -> Option<Waiter> {
+        let set = self.sets.get_mut(&ticket.set)?;
+        let waiters = &mut set.uploads.get_mut(&ticket.upload)?.waiters;
+        let index = waiters.iter().position(|waiter| waiter.ticket == ticket)?;
+        set.queue_depth -= 1;
+        self.status.queue_depth -= 1;
+        Some(waiters.swap_remove(index))
+    }
+
+    fn add_permits(&mut self, ticket: Ticket, change: isize) {
+        let set = self.sets.get_mut(&ticket.set).expect("a ticket keeps its set");
+        let upload = set.uploads.get_mut(&ticket.upload).expect("a ticket keeps its upload");
+        let status = &mut self.status;
+        for count in
+            [&mut upload.permits_in_use, &mut set.permits_in_use, &mut status.permits_in_use]
+        {
+            *count = count.strict_add_signed(change);
+        }
+        status.permits_in_use_peak = status.permits_in_use_peak.max(status.permits_in_use);
+    }
+
+    fn remove_idle_upload(&mut self, ticket: Ticket, now: Instant) {
+        let set = self.sets.get_mut(&ticket.set).expect("a ticket keeps its set");
+        set.last_active = now;
+        let upload = &set.uploads[&ticket.upload];
+        if upload.permits_in_use == 0 && upload.waiters.is_empty() {
+            set.uploads.remove(&ticket.upload);
+        }
+    }
+}

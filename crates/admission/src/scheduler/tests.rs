@@ -1,0 +1,98 @@
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(50);
+
+struct Fixture {
+    scheduler: Scheduler,
+    now: Instant,
+    decisions: BTreeMap<Ticket, Result<(), Refusal>>,
+}
+
+impl Fixture {
+    fn new(permits: usize, queue_limit: usize) -> Self {
+        let limits = Limits { permits, queue_limit, queue_timeout: TIMEOUT };
+        let scheduler = Scheduler::new(limits, QueueOrder::Fair);
+        Self { scheduler, now: Instant::now(), decisions: BTreeMap::new() }
+    }
+
+    fn submit_attempt(&mut self, set: u32, upload: u64, part: PartNumber, attempt: u32) -> Ticket {
+        let part = Some((UploadId { number: 1, nonce: upload }, part));
+        let request = Request { set: SetId(set), part, attempt, timeout: None };
+        self.scheduler.submit_request(request, self.now).0
+    }
+
+    fn submit_parts<const N: usize>(&mut self, set: u32, upload: u64) -> [Ticket; N] {
+        std::array::from_fn(|index| self.submit_attempt(set, upload, index as PartNumber + 1, 1))
+    }
+
+    fn remove_request(&mut self, ticket: Ticket) {
+        self.scheduler.remove_request(ticket, self.now);
+    }
+
+    fn get_decision(&mut self, ticket: Ticket) -> Option<Result<(), Refusal>> {
+        self.decisions.extend(self.scheduler.drain_decisions());
+        self.decisions.get(&ticket).copied()
+    }
+}
+
+#[test]
+fn refused_part_goes_first_without_an_attempt_header() {
+    let mut fixture = Fixture::new(1, 8);
+    let [holder, refused, older] = fixture.submit_parts(0, 1);
+    fixture.scheduler.expire_request(refused, fixture.now);
+    assert_eq!(fixture.get_decision(refused), Some(Err(Refusal::Timeout)));
+    let retry = fixture.submit_attempt(0, 1, 2, 1);
+    fixture.remove_request(holder);
+    assert_eq!(fixture.get_decision(retry), Some(Ok(())));
+    assert_eq!(fixture.get_decision(older), None);
+}
+
+#[test]
+fn retry_displaces_the_newest_first_attempt_from_a_full_queue() {
+    let mut fixture = Fixture::new(1, 2);
+    let [_, older, newer] = fixture.submit_parts(0, 1);
+    let retry = fixture.submit_attempt(0, 1, 9, 2);
+    assert_eq!(fixture.get_decision(newer), Some(Err(Refusal::QueueFull)));
+    assert_eq!([older, retry].map(|ticket| fixture.get_decision(ticket)), [None, None]);
+}
+
+#[test]
+fn upload_with_fewer_permits_goes_first_until_another_request_is_urgent() {
+    let mut fixture = Fixture::new(3, 8);
+    let [first, _, _, waiting] = fixture.submit_parts(0, 1);
+    let [other_first, other_second] = fixture.submit_parts(0, 2);
+    fixture.remove_request(first);
+    assert_eq!(fixture.get_decision(other_first), Some(Ok(())));
+    fixture.now += TIMEOUT / 2;
+    fixture.remove_request(other_first);
+    assert_eq!(fixture.get_decision(waiting), Some(Ok(())));
+    assert_eq!(fixture.get_decision(other_second), None);
+}
+
+#[test]
+fn slow_set_leaves_permits_to_a_recently_active_set() {
+    let mut fixture = Fixture::new(8, 64);
+    let [fast] = fixture.submit_parts(0, 1);
+    fixture.remove_request(fast);
+    let slow: [Ticket; 20] = fixture.submit_parts(1, 2);
+    assert_eq!(fixture.scheduler.get_status().permits_in_use, 4);
+    for part in 30..40 {
+        fixture.submit_attempt(1, 2, part, 2);
+    }
+    assert_eq!(fixture.scheduler.get_status().permits_in_use, 6);
+    fixture.now += SHARE_RETENTION;
+    fixture.remove_request(slow[0]);
+    assert_eq!(fixture.scheduler.get_status().permits_in_use, 8);
+}
+
+#[test]
+fn new_uploads_are_refused_only_on_a_set_whose_retries_wait_long() {
+    let mut fixture = Fixture::new(1, 8);
+    fixture.submit_parts::<12>(0, 1);
+    fixture.now += TIMEOUT / 2;
+    fixture.submit_attempt(0, 1, 20, 2);
+    assert!(fixture.scheduler.accepts_new_upload(SetId(0), fixture.now));
+    fixture.now += TIMEOUT / 2;
+    assert!(!fixture.scheduler.accepts_new_upload(SetId(0), fixture.now));
+    assert!(fixture.scheduler.accepts_new_upload(SetId(1), fixture.now));
+}
