@@ -5,9 +5,11 @@
 //! set. Every disk stores the map that it was formatted with.
 
 mod config;
+mod description;
 mod map;
 mod placement;
 
 pub use config::*;
+pub use description::{ClusterDescription, DiskDescription, NodeDescription};
 pub use map::{ClusterMap, NodeLayout};
 pub use placement::LayoutError;
