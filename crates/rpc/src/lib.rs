@@ -5,8 +5,12 @@
 //! peer. A [`Stream`] has a connection to itself, so neither a call nor another stream ever waits
 //! behind its bytes.
 
+mod tcp;
+mod tls;
 mod transport;
 
+pub use tcp::{NodeAddress, TcpOptions, TcpTransport, bind_listener};
+pub use tls::{TlsError, TlsIdentity};
 pub use transport::{
     Frame, FrameReceiver, FrameSender, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, RpcError, Service,
     Stream, Transport,

@@ -1,0 +1,135 @@
+//! The wire format of a stream.
+//!
+//! A frame is the size of its header and of its payload, each a big-endian `u32`, followed by
+//! both. [`END_MARKER`] ends one direction, after which the connection can carry another stream.
+
+use std::io::{self, IoSlice};
+
+use barrow_buffer::AlignedBuffer;
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+
+use super::check_size;
+use super::connection::write_slices;
+use crate::{Frame, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, RpcError};
+
+const PREFIX_SIZE: usize = 8;
+const END_MARKER: [u8; PREFIX_SIZE] = [0xff; PREFIX_SIZE];
+
+#[derive(Clone, Copy)]
+pub(super) struct FramePrefix {
+    header_size: usize,
+    payload_size: usize,
+}
+
+impl FramePrefix {
+    pub(super) fn for_frame(header: &[u8], payload: &[Bytes]) -> Result<Self, RpcError> {
+        Self::new(header.len(), payload.iter().map(Bytes::len).sum())
+    }
+
+    fn new(header_size: usize, payload_size: usize) -> Result<Self, RpcError> {
+        check_size(header_size, MAX_MESSAGE_SIZE)?;
+        check_size(payload_size, MAX_PAYLOAD_SIZE)?;
+        Ok(Self { header_size, payload_size })
+    }
+
+    fn from_bytes(bytes: [u8; PREFIX_SIZE]) -> Result<Self, RpcError> {
+        let sizes = u64::from_be_bytes(bytes);
+        Self::new((sizes >> 32) as usize, sizes as u32 as usize)
+    }
+
+    fn to_bytes(self) -> [u8; PREFIX_SIZE] {
+        ((self.header_size as u64) << 32 | self.payload_size as u64).to_be_bytes()
+    }
+}
+
+pub(super) async fn write_frame(
+    writer: &mut (impl AsyncWrite + Unpin),
+    prefix: FramePrefix,
+    header: &[u8],
+    payload: &[Bytes],
+) -> io::Result<()> {
+    let prefix = prefix.to_bytes();
+    let chunks = [&prefix, header].into_iter().chain(payload.iter().map(Bytes::as_ref));
+    let mut slices: Vec<_> = chunks.map(IoSlice::new).collect();
+    write_slices(writer, &mut slices).await
+}
+
+pub(super) async fn write_end_marker(writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    write_slices(writer, &mut [IoSlice::new(&END_MARKER)]).await
+}
+
+/// Holds a partly received frame, so that a cancelled read loses nothing.
+#[derive(Default)]
+pub(super) struct FrameReader {
+    prefix: PartialBuffer<[u8; PREFIX_SIZE]>,
+    header: Option<PartialBuffer<Vec<u8>>>,
+    payload: Option<PartialBuffer<AlignedBuffer>>,
+}
+
+impl FrameReader {
+    /// Returns `None` for the end marker, and reads no byte past it.
+    pub(super) async fn read_frame(
+        &mut self,
+        reader: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Option<Frame>> {
+        fill_buffer(reader, &mut self.prefix.bytes, &mut self.prefix.filled_size).await?;
+        if self.prefix.bytes == END_MARKER {
+            return Ok(None);
+        }
+        let prefix = FramePrefix::from_bytes(self.prefix.bytes).map_err(io::Error::other)?;
+        let header =
+            self.header.get_or_insert_with(|| PartialBuffer::new(vec![0; prefix.header_size]));
+        fill_buffer(reader, &mut header.bytes, &mut header.filled_size).await?;
+        if prefix.payload_size > 0 {
+            let allocate_payload =
+                || PartialBuffer::new(AlignedBuffer::allocate(prefix.payload_size));
+            let payload = self.payload.get_or_insert_with(allocate_payload);
+            fill_buffer(reader, &mut payload.bytes, &mut payload.filled_size).await?;
+        }
+        let Self { header, payload, .. } = std::mem::take(self);
+        Ok(Some(Frame {
+            header: header.map(|header| header.bytes.into()).unwrap_or_default(),
+            payload: payload.map(|payload| payload.bytes.freeze()).unwrap_or_default(),
+        }))
+    }
+
+    /// Fails if the peer sends a frame instead of the end marker.
+    pub(super) async fn read_end_marker(
+        &mut self,
+        reader: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<()> {
+        fill_buffer(reader, &mut self.prefix.bytes, &mut self.prefix.filled_size).await?;
+        if self.prefix.bytes == END_MARKER {
+            Ok(())
+        } else {
+            Err(io::ErrorKind::InvalidData.into())
+        }
+    }
+}
+
+#[derive(Default)]
+struct PartialBuffer<T> {
+    bytes: T,
+    filled_size: usize,
+}
+
+impl<T> PartialBuffer<T> {
+    fn new(bytes: T) -> Self {
+        Self { bytes, filled_size: 0 }
+    }
+}
+
+async fn fill_buffer(
+    reader: &mut (impl AsyncRead + Unpin),
+    buffer: &mut [u8],
+    filled_size: &mut usize,
+) -> io::Result<()> {
+    while *filled_size < buffer.len() {
+        match reader.read(&mut buffer[*filled_size..]).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            byte_count => *filled_size += byte_count,
+        }
+    }
+    Ok(())
+}

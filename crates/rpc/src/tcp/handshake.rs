@@ -1,0 +1,274 @@
+//! Mutual authentication of a new connection.
+//!
+//! ```text
+//! client -> server   hello
+//! server -> client   hello, proof
+//! client -> server   proof
+//! ```
+//!
+//! A proof is an HMAC, keyed with the cluster secret, of the prover's role and both hellos. The
+//! hellos contain fresh nonces, so a proof cannot be replayed. Under TLS it also covers a value
+//! exported from the session, so it cannot be relayed through another session.
+
+use std::io;
+use std::time::Duration;
+
+use barrow_types::{ClusterId, NodeId};
+use bytes::{Buf, BufMut};
+use hmac::{Hmac, KeyInit, Mac};
+use rustls::pki_types::ServerName;
+use sha2::Sha256;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+
+use super::TcpOptions;
+use super::connection::{Connection, ConnectionKind};
+
+const MAGIC: [u8; 6] = *b"barrow";
+/// Covers the handshake, the framing and the messages of `barrow-store`.
+const PROTOCOL_VERSION: u16 = 1;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const PROOF_SIZE: usize = 32;
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
+
+type PendingSocket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum HandshakeError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("no handshake within {HANDSHAKE_TIMEOUT:?}")]
+    Timeout,
+    #[error("the peer does not speak the node-to-node protocol, or its tls.rpc setting differs")]
+    Protocol,
+    #[error("the peer has protocol version {0}, but this node has version {PROTOCOL_VERSION}")]
+    Version(u16),
+    #[error("the peer's configuration has a different {0}")]
+    Mismatch(&'static str),
+}
+
+/// What each side states about itself. On the wire it follows the magic and the version.
+#[derive(Clone, Copy)]
+pub(super) struct Hello {
+    pub(super) kind: ConnectionKind,
+    pub(super) node: NodeId,
+    /// Changes each time the node's process starts.
+    pub(super) instance_id: u64,
+    cluster_id: ClusterId,
+    map_digest: [u8; 32],
+    nonce: u128,
+}
+
+impl Hello {
+    const SIZE: usize = 1 + 4 + 8 + 16 + 32 + 16;
+
+    fn to_bytes(self) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        bytes.put_u16(PROTOCOL_VERSION);
+        bytes.put_u8(self.kind as u8);
+        bytes.put_u32(self.node.0);
+        bytes.put_u64(self.instance_id);
+        bytes.put_slice(&self.cluster_id.0);
+        bytes.put_slice(&self.map_digest);
+        bytes.put_u128(self.nonce);
+        bytes
+    }
+
+    async fn read_from(socket: &mut PendingSocket) -> Result<Self, HandshakeError> {
+        let [magic @ .., version_high, version_low] = read_array::<8>(socket).await?;
+        let version = u16::from_be_bytes([version_high, version_low]);
+        if magic != MAGIC {
+            return Err(HandshakeError::Protocol);
+        } else if version != PROTOCOL_VERSION {
+            return Err(HandshakeError::Version(version));
+        }
+        let mut bytes = &read_array::<{ Self::SIZE }>(socket).await?[..];
+        let kind = match bytes.get_u8() {
+            0 => ConnectionKind::Control,
+            1 => ConnectionKind::Stream,
+            _ => return Err(HandshakeError::Protocol),
+        };
+        Ok(Self {
+            kind,
+            node: NodeId(bytes.get_u32()),
+            instance_id: bytes.get_u64(),
+            cluster_id: ClusterId(std::array::from_fn(|_| bytes.get_u8())),
+            map_digest: std::array::from_fn(|_| bytes.get_u8()),
+            nonce: bytes.get_u128(),
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Role {
+    Client = 0,
+    Server = 1,
+}
+
+/// The HMAC state after everything that both proofs cover.
+struct Transcript(Hmac<Sha256>);
+
+impl Transcript {
+    fn compute_proof(&self, role: Role) -> [u8; PROOF_SIZE] {
+        self.0.clone().chain_update([role as u8]).finalize().into_bytes().into()
+    }
+
+    fn verify_proof(&self, role: Role, proof: [u8; PROOF_SIZE]) -> Result<(), HandshakeError> {
+        let result = self.0.clone().chain_update([role as u8]).verify_slice(&proof);
+        result.map_err(|_| HandshakeError::Mismatch("cluster.secret"))
+    }
+}
+
+/// Opens and accepts the connections of one node. Both return the peer's authenticated hello.
+pub(super) struct Authenticator {
+    pub(super) options: TcpOptions,
+    instance_id: u64,
+    map_digest: [u8; 32],
+}
+
+impl Authenticator {
+    pub(super) fn new(options: TcpOptions) -> Self {
+        Self { instance_id: rand::random(), map_digest: options.map.compute_digest(), options }
+    }
+
+    pub(super) async fn open_connection(
+        &self,
+        node: NodeId,
+        kind: ConnectionKind,
+    ) -> Result<(Connection, Hello), HandshakeError> {
+        // Boxed, so that the futures of callers that reuse a connection stay small.
+        let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(self.run_client(node, kind)));
+        handshake.await.map_err(|_| HandshakeError::Timeout)?
+    }
+
+    pub(super) async fn accept_connection(
+        &self,
+        stream: TcpStream,
+    ) -> Result<(Connection, Hello), HandshakeError> {
+        let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(self.run_server(stream)));
+        handshake.await.map_err(|_| HandshakeError::Timeout)?
+    }
+
+    async fn run_client(
+        &self,
+        node: NodeId,
+        kind: ConnectionKind,
+    ) -> Result<(Connection, Hello), HandshakeError> {
+        let address = &self.options.addresses[node.0 as usize];
+        let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+        stream.set_nodelay(true)?;
+        let mut socket = match &self.options.tls {
+            None => Either::Left(stream),
+            Some(tls) => {
+                let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
+                let connector = TlsConnector::from(tls.client_config.clone());
+                Either::Right(Box::new(connector.connect(name, stream).await?.into()))
+            }
+        };
+        let client_hello = self.create_hello(kind);
+        write_message(&mut socket, &client_hello.to_bytes()).await?;
+        let server_hello = Hello::read_from(&mut socket).await?;
+        self.check_hello(&server_hello)?;
+        if server_hello.node != node {
+            return Err(HandshakeError::Mismatch("node at this address"));
+        }
+        let transcript = self.build_transcript(&socket, client_hello, server_hello)?;
+        transcript.verify_proof(Role::Server, read_array(&mut socket).await?)?;
+        write_message(&mut socket, &transcript.compute_proof(Role::Client)).await?;
+        Ok((finish_connection(socket, kind)?, server_hello))
+    }
+
+    async fn run_server(&self, stream: TcpStream) -> Result<(Connection, Hello), HandshakeError> {
+        stream.set_nodelay(true)?;
+        let mut socket = match &self.options.tls {
+            None => Either::Left(stream),
+            Some(tls) => {
+                let acceptor = TlsAcceptor::from(tls.server_config.clone());
+                Either::Right(Box::new(acceptor.accept(stream).await?.into()))
+            }
+        };
+        let client_hello = Hello::read_from(&mut socket).await?;
+        let server_hello = self.create_hello(client_hello.kind);
+        let transcript = self.build_transcript(&socket, client_hello, server_hello)?;
+        let mut reply = server_hello.to_bytes();
+        reply.extend(transcript.compute_proof(Role::Server));
+        // The reply precedes the check, so that the client too can report what differs.
+        write_message(&mut socket, &reply).await?;
+        self.check_hello(&client_hello)?;
+        transcript.verify_proof(Role::Client, read_array(&mut socket).await?)?;
+        Ok((finish_connection(socket, client_hello.kind)?, client_hello))
+    }
+
+    fn create_hello(&self, kind: ConnectionKind) -> Hello {
+        Hello {
+            kind,
+            node: self.options.local_node,
+            instance_id: self.instance_id,
+            cluster_id: self.options.map.cluster_id,
+            map_digest: self.map_digest,
+            nonce: rand::random(),
+        }
+    }
+
+    fn check_hello(&self, hello: &Hello) -> Result<(), HandshakeError> {
+        if hello.cluster_id != self.options.map.cluster_id {
+            Err(HandshakeError::Mismatch("cluster.id"))
+        } else if hello.map_digest != self.map_digest
+            || hello.node.0 as usize >= self.options.addresses.len()
+        {
+            Err(HandshakeError::Mismatch("layout of nodes and disks"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn build_transcript(
+        &self,
+        socket: &PendingSocket,
+        client_hello: Hello,
+        server_hello: Hello,
+    ) -> io::Result<Transcript> {
+        let mut hmac = Hmac::new_from_slice(self.options.secret.expose_value().as_bytes())
+            .expect("HMAC accepts keys of any length");
+        Mac::update(&mut hmac, &[client_hello.to_bytes(), server_hello.to_bytes()].concat());
+        if let Either::Right(stream) = socket {
+            let channel_binding = match stream.as_ref() {
+                TlsStream::Client(stream) => {
+                    stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)
+                }
+                TlsStream::Server(stream) => {
+                    stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)
+                }
+            };
+            Mac::update(&mut hmac, &channel_binding.map_err(io::Error::other)?);
+        }
+        Ok(Transcript(hmac))
+    }
+}
+
+fn finish_connection(socket: PendingSocket, kind: ConnectionKind) -> io::Result<Connection> {
+    match socket {
+        Either::Left(stream) => {
+            kind.configure_socket(&stream)?;
+            Ok(Connection::new(Box::new(stream), kind))
+        }
+        Either::Right(stream) => {
+            kind.configure_socket(stream.get_ref().0)?;
+            Ok(Connection::new(stream, kind))
+        }
+    }
+}
+
+async fn write_message(socket: &mut PendingSocket, message: &[u8]) -> io::Result<()> {
+    socket.write_all(message).await?;
+    socket.flush().await
+}
+
+async fn read_array<const SIZE: usize>(socket: &mut PendingSocket) -> io::Result<[u8; SIZE]> {
+    let mut array = [0; SIZE];
+    socket.read_exact(&mut array).await?;
+    Ok(array)
+}

@@ -1,0 +1,139 @@
+//! The [`Transport`] over TCP, with optional TLS. journal/transport.md gives the measurements.
+//!
+//! Connections open on first use and close when idle, so their number follows the traffic and not
+//! the size of the cluster.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `handshake`, `connection` | Authenticate and configure a connection |
+//! | `peer` | Pool the connections to one node, and track its outages |
+//! | `server` | Accept connections |
+//! | `control` | Multiplex calls |
+//! | `stream`, `half`, `frame` | Carry a stream, and release its connection for reuse |
+//! | `local` | Deliver a node's calls and streams to itself |
+
+mod connection;
+mod control;
+mod frame;
+mod half;
+mod handshake;
+mod local;
+mod peer;
+mod server;
+mod stream;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use barrow_topology::{ClusterMap, Secret};
+use barrow_types::NodeId;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+pub use self::connection::bind_listener;
+use self::handshake::Authenticator;
+use self::peer::Peer;
+use crate::{MAX_MESSAGE_SIZE, RpcError, Service, Stream, TlsIdentity, Transport};
+
+/// The limit over all peers.
+const MAX_IDLE_CONNECTIONS: usize = 4096;
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug)]
+pub struct NodeAddress {
+    /// Resolved at each connection attempt. Under TLS, the node's certificate must be valid for it.
+    pub host: String,
+    pub port: u16,
+}
+
+#[derive(Clone)]
+pub struct TcpOptions {
+    pub local_node: NodeId,
+    pub map: Arc<ClusterMap>,
+    /// Indexed by `NodeId`.
+    pub addresses: Vec<NodeAddress>,
+    pub secret: Secret,
+    pub tls: Option<TlsIdentity>,
+}
+
+pub struct TcpTransport {
+    authenticator: Arc<Authenticator>,
+    peers: Vec<Arc<Peer>>,
+    service: OnceLock<Arc<dyn Service>>,
+    call_count: metrics::Counter,
+    stream_count: metrics::Counter,
+}
+
+impl TcpTransport {
+    pub fn new(options: TcpOptions) -> Arc<Self> {
+        let nodes = options.map.list_nodes();
+        let authenticator = Arc::new(Authenticator::new(options));
+        let pool_capacity = Arc::new(Semaphore::new(MAX_IDLE_CONNECTIONS));
+        let create_peer = |node| Peer::new(node, authenticator.clone(), pool_capacity.clone());
+        Arc::new(Self {
+            peers: nodes.map(create_peer).map(Arc::new).collect(),
+            authenticator,
+            service: OnceLock::new(),
+            call_count: metrics::counter!("barrow_rpc_calls_total"),
+            stream_count: metrics::counter!("barrow_rpc_streams_total"),
+        })
+    }
+
+    /// Serves `service` on `listener` until the runtime stops. This is separate from `new` because
+    /// the service itself needs the transport.
+    pub fn start_server(self: &Arc<Self>, listener: TcpListener, service: Arc<dyn Service>) {
+        assert!(self.service.set(service.clone()).is_ok(), "the server was already started");
+        tokio::spawn(server::accept_connections(self.clone(), listener, service));
+        let transport = self.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(IDLE_CHECK_INTERVAL).await;
+                transport.close_idle_connections(Instant::now());
+            }
+        });
+    }
+
+    fn close_idle_connections(&self, now: Instant) {
+        self.peers.iter().for_each(|peer| peer.close_idle_connections(now));
+    }
+
+    fn get_peer(&self, node: NodeId) -> &Arc<Peer> {
+        &self.peers[node.0 as usize]
+    }
+
+    fn get_local_service(&self, node: NodeId) -> Option<Arc<dyn Service>> {
+        self.service.get().filter(|_| node == self.authenticator.options.local_node).cloned()
+    }
+}
+
+#[async_trait]
+impl Transport for TcpTransport {
+    fn call(&self, node: NodeId, request: Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> {
+        if let Err(error) = check_size(request.len(), MAX_MESSAGE_SIZE) {
+            return future::err(error).boxed();
+        }
+        self.call_count.increment(1);
+        if let Some(service) = self.get_local_service(node) {
+            return local::call_service(service, request);
+        }
+        let pending_reply = self.get_peer(node).start_call(request);
+        async move { pending_reply?.receive_reply().await }.boxed()
+    }
+
+    async fn open_stream(&self, node: NodeId) -> Result<Stream, RpcError> {
+        self.stream_count.increment(1);
+        match self.get_local_service(node) {
+            Some(service) => Ok(local::open_stream(service)),
+            None => self.get_peer(node).open_stream().await,
+        }
+    }
+}
+
+fn check_size(size: usize, limit: usize) -> Result<(), RpcError> {
+    if size <= limit { Ok(()) } else { Err(RpcError::TooLarge { size, limit }) }
+}

@@ -1,0 +1,228 @@
+//! The outgoing connections to one node.
+//!
+//! After a failed attempt to connect, the peer is in an outage: callers fail at once, and one
+//! background probe reconnects. The outage ends when the probe succeeds, when the peer connects to
+//! this node, or when nobody has asked for the peer during a probe. So an idle cluster sends
+//! nothing, and no caller is refused because of an old failure.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_types::NodeId;
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::io::AsyncBufReadExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::task::unconstrained;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::connection::{Connection, ConnectionKind};
+use super::control::{CallDriver, CallQueue, PendingReply};
+use super::handshake::Authenticator;
+use super::stream::create_stream;
+use crate::{RpcError, Stream};
+
+/// A connection that was unused for this long is closed.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(20);
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) struct Peer {
+    node: NodeId,
+    authenticator: Arc<Authenticator>,
+    /// One permit per idle stream connection, shared by all peers.
+    pool_capacity: Arc<Semaphore>,
+    state: Mutex<PeerState>,
+}
+
+#[derive(Default)]
+struct PeerState {
+    /// The peer's process at the latest handshake in either direction.
+    instance_id: Option<u64>,
+    control: Option<ControlConnection>,
+    /// Ordered by release time, oldest first.
+    idle_connections: Vec<IdleConnection>,
+    outage: Option<Outage>,
+    /// Keeps a dead peer from being logged once per outage.
+    logged_failure: Option<String>,
+}
+
+struct ControlConnection {
+    queue: CallQueue,
+    is_established: bool,
+    used_at: Instant,
+}
+
+struct IdleConnection {
+    connection: Connection,
+    released_at: Instant,
+    _pool_permit: OwnedSemaphorePermit,
+}
+
+struct Outage {
+    error: RpcError,
+    has_refused_caller: bool,
+    _probe: AbortOnDropHandle<()>,
+}
+
+impl PeerState {
+    fn check_outage(&mut self) -> Result<(), RpcError> {
+        let Some(outage) = &mut self.outage else { return Ok(()) };
+        outage.has_refused_caller = true;
+        Err(outage.error.clone())
+    }
+}
+
+impl Peer {
+    pub(super) fn new(
+        node: NodeId,
+        authenticator: Arc<Authenticator>,
+        pool_capacity: Arc<Semaphore>,
+    ) -> Self {
+        Self { node, authenticator, pool_capacity, state: Mutex::default() }
+    }
+
+    pub(super) fn start_call(self: &Arc<Self>, request: Bytes) -> Result<PendingReply, RpcError> {
+        let used_at = Instant::now();
+        let mut state = self.state.lock();
+        if let Some(control) = state.control.as_mut().filter(|control| !control.queue.is_closed()) {
+            control.used_at = used_at;
+            return control.queue.start_call(request);
+        }
+        state.check_outage()?;
+        let (mut queue, driver) = CallQueue::new();
+        let reply = queue.start_call(request);
+        state.control = Some(ControlConnection { queue, is_established: false, used_at });
+        tokio::spawn(self.clone().run_control_connection(driver));
+        reply
+    }
+
+    pub(super) async fn open_stream(self: &Arc<Self>) -> Result<Stream, RpcError> {
+        let connection = match self.take_idle_connection() {
+            Some(connection) => connection,
+            None => self.open_stream_connection().await?,
+        };
+        let peer = self.clone();
+        Ok(create_stream(connection, move |connection| peer.release_connection(connection)))
+    }
+
+    /// Records a successful handshake with the peer's process `instance_id`.
+    pub(super) fn record_handshake(&self, instance_id: u64) {
+        let mut state = self.state.lock();
+        state.outage = None;
+        if state.logged_failure.take().is_some() {
+            tracing::info!(peer = self.get_name(), "the peer is reachable");
+        }
+        // A machine that lost power closed nothing, so its old connections still appear open.
+        if state.instance_id.replace(instance_id) != Some(instance_id) {
+            state.idle_connections.clear();
+            state.control.take_if(|control| control.is_established);
+        }
+    }
+
+    pub(super) fn close_idle_connections(&self, now: Instant) {
+        let is_expired = |used_at| now - used_at >= IDLE_TIMEOUT;
+        let mut state = self.state.lock();
+        state.idle_connections.retain(|idle| !is_expired(idle.released_at));
+        state
+            .control
+            .take_if(|control| is_expired(control.used_at) && !control.queue.has_pending_calls());
+    }
+
+    fn get_name(&self) -> &str {
+        &self.authenticator.options.map.get_node(self.node).name
+    }
+
+    async fn run_control_connection(self: Arc<Self>, mut driver: CallDriver) {
+        let connection = match self.open_connection(ConnectionKind::Control).await {
+            Ok(connection) => connection,
+            Err(error) => return driver.fail_calls(&error),
+        };
+        if let Some(control) = &mut self.state.lock().control {
+            control.is_established = true;
+        }
+        if let Err(error) = driver.run_calls(connection).await {
+            tracing::debug!(peer = self.get_name(), %error, "lost the control connection");
+            // The same cause has probably broken the pooled connections.
+            self.state.lock().idle_connections.clear();
+        }
+        driver.fail_calls(&RpcError::Disconnected);
+    }
+
+    /// The attempt outlives a cancelled caller. Otherwise callers with short timeouts would never
+    /// detect an outage.
+    async fn open_stream_connection(self: &Arc<Self>) -> Result<Connection, RpcError> {
+        self.state.lock().check_outage()?;
+        let (sender, receiver) = oneshot::channel();
+        let peer = self.clone();
+        tokio::spawn(async move {
+            let result = peer.open_connection(ConnectionKind::Stream).await;
+            if let Err(Ok(connection)) = sender.send(result) {
+                peer.release_connection(connection);
+            }
+        });
+        receiver.await.unwrap_or(Err(RpcError::Disconnected))
+    }
+
+    /// Takes the newest usable connection, so that surplus connections expire.
+    fn take_idle_connection(&self) -> Option<Connection> {
+        loop {
+            let mut connection = self.state.lock().idle_connections.pop()?.connection;
+            // An idle connection becomes readable only by closing. Tokio tracks readiness, so this
+            // check normally makes no system call.
+            if unconstrained(connection.socket.fill_buf()).now_or_never().is_none() {
+                return Some(connection);
+            }
+        }
+    }
+
+    fn release_connection(&self, connection: Connection) {
+        if let Ok(permit) = self.pool_capacity.clone().try_acquire_owned() {
+            let idle =
+                IdleConnection { connection, released_at: Instant::now(), _pool_permit: permit };
+            self.state.lock().idle_connections.push(idle);
+        }
+    }
+
+    async fn open_connection(
+        self: &Arc<Self>,
+        kind: ConnectionKind,
+    ) -> Result<Connection, RpcError> {
+        let result = self.authenticator.open_connection(self.node, kind).await;
+        let (connection, hello) = result.map_err(|error| self.record_failure(error.to_string()))?;
+        self.record_handshake(hello.instance_id);
+        Ok(connection)
+    }
+
+    fn record_failure(self: &Arc<Self>, reason: String) -> RpcError {
+        metrics::counter!("barrow_rpc_connect_failures_total").increment(1);
+        let mut state = self.state.lock();
+        if state.logged_failure.replace(reason.clone()).as_ref() != Some(&reason) {
+            tracing::warn!(peer = self.get_name(), reason, "cannot connect to the peer");
+        }
+        let error = RpcError::Unreachable { reason };
+        state.outage.get_or_insert_with(|| Outage {
+            error: error.clone(),
+            has_refused_caller: false,
+            _probe: AbortOnDropHandle::new(tokio::spawn(self.clone().run_probes())),
+        });
+        error
+    }
+
+    async fn run_probes(self: Arc<Self>) {
+        let mut delay = MIN_PROBE_DELAY;
+        loop {
+            sleep(delay).await;
+            if let Ok(connection) = self.open_connection(ConnectionKind::Stream).await {
+                return self.release_connection(connection);
+            }
+            let is_unused = |outage: &mut Outage| !std::mem::take(&mut outage.has_refused_caller);
+            if self.state.lock().outage.take_if(is_unused).is_some() {
+                return;
+            }
+            delay = MAX_PROBE_DELAY.min(2 * delay);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Accepts connections from other nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::AsyncBufReadExt;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::TcpTransport;
+use super::connection::{Connection, ConnectionKind};
+use super::control::serve_calls;
+use super::handshake::HandshakeError;
+use super::stream::create_stream;
+use crate::Service;
+
+/// Bounds the descriptors that unauthenticated connections hold.
+const MAX_PENDING_HANDSHAKES: usize = 1024;
+/// `accept` fails without waiting while the process is out of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) async fn accept_connections(
+    transport: Arc<TcpTransport>,
+    listener: TcpListener,
+    service: Arc<dyn Service>,
+) {
+    let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+        let (stream, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a node-to-node connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let (transport, service) = (transport.clone(), service.clone());
+        tokio::spawn(async move {
+            let (connection, hello) = match transport.authenticator.accept_connection(stream).await
+            {
+                Ok(accepted) => accepted,
+                // A peer closes the connection when its caller is cancelled during the handshake.
+                Err(HandshakeError::Io(error)) => {
+                    return tracing::debug!(%address, %error, "the handshake was interrupted");
+                }
+                Err(error) => return tracing::warn!(%address, %error, "refused a connection"),
+            };
+            drop(permit);
+            transport.get_peer(hello.node).record_handshake(hello.instance_id);
+            match hello.kind {
+                ConnectionKind::Control => serve_calls(connection, service).await,
+                ConnectionKind::Stream => {
+                    spawn_next_stream(&Handle::current(), connection, service)
+                }
+            }
+        });
+    }
+}
+
+/// Serves the next stream on `connection`. Only the client closes idle connections, so a stream
+/// never starts on one that the server is closing. TCP keepalive detects a dead client.
+fn spawn_next_stream(runtime: &Handle, mut connection: Connection, service: Arc<dyn Service>) {
+    runtime.spawn(async move {
+        if connection.socket.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
+            let (runtime, next_service) = (Handle::current(), service.clone());
+            let release_connection =
+                move |connection| spawn_next_stream(&runtime, connection, next_service);
+            service.handle_stream(create_stream(connection, release_connection)).await;
+        }
+    });
+}
