@@ -1,13 +1,37 @@
 //! Reads objects from any 8 holders.
+//!
+//! A byte range is cut into windows of about 8 MiB (`window`). Each window is fetched by its own
+//! task (`fetch`), from the members that a `plan` selects, and every block is verified before use.
+//! A `reader` keeps a bounded number of windows in flight, so memory does not depend on the size
+//! of the object.
 
-use crate::StoreError;
-use crate::routing::Router;
-use crate::{Store, StoreOptions};
-use barrow_types::{Manifest, ManifestHash, ObjectInfo, ObjectKey, UploadRef};
-use bytes::Bytes;
-use futures::stream::BoxStream;
+mod fetch;
+mod lease;
+mod manifest;
+mod plan;
+mod reader;
+mod shard_call;
+mod window;
+
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_types::{ObjectData, ObjectInfo, ObjectKey, UploadRef};
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::routing::Router;
+use crate::{Store, StoreError, StoreOptions};
+pub(crate) use fetch::FetchRequest;
+use reader::ObjectReader;
+pub(crate) use window::Window;
+
+/// Bytes that all readers of a node may fetch before their consumers ask for them.
+const NODE_READ_AHEAD_BYTES: usize = 256 << 20;
 
 /// Verified bytes of an object. After an error the consumer must break its connection.
 pub type ObjectStream = BoxStream<'static, Result<Bytes, StoreError>>;
@@ -17,28 +41,51 @@ impl Store {
     /// that an unreadable object fails before the response starts.
     pub async fn read_object(
         &self,
-        _key: &ObjectKey,
-        _object: &ObjectInfo,
-        _range: Range<u64>,
+        key: &ObjectKey,
+        object: &ObjectInfo,
+        range: Range<u64>,
     ) -> Result<ObjectStream, StoreError> {
-        todo!()
-    }
-
-    pub async fn load_manifest(
-        &self,
-        _upload: UploadRef,
-        _hash: ManifestHash,
-    ) -> Result<Arc<Manifest>, StoreError> {
-        todo!()
+        if range.is_empty() {
+            return Ok(stream::empty().boxed());
+        }
+        let (manifest_hash, holders) = match &object.data {
+            ObjectData::Inline(data) => {
+                let chunk = data.slice(range.start as usize..range.end as usize);
+                return Ok(stream::iter([Ok(chunk)]).boxed());
+            }
+            ObjectData::Sharded { manifest, holders, .. } => (*manifest, holders.get_members()),
+        };
+        let upload = UploadRef::new(key, object.upload_id);
+        let manifest = self.load_manifest(upload, manifest_hash).await?;
+        let mut reader = ObjectReader::new(self.clone(), upload, holders, manifest, range);
+        let first_chunks = reader.read_window().await?;
+        let later_chunks = stream::try_unfold(reader, |mut reader| async move {
+            Ok::<_, StoreError>(reader.read_window().await?.map(|chunks| (chunks, reader)))
+        });
+        let windows = stream::iter(first_chunks.map(Ok)).chain(later_chunks);
+        Ok(windows.map_ok(|chunks| stream::iter(chunks).map(Ok)).try_flatten().boxed())
     }
 }
 
-pub(crate) struct State {}
+pub(crate) struct State {
+    manifests: Mutex<manifest::ManifestCache>,
+    read_ahead_bytes: Arc<Semaphore>,
+    /// Moving average of the time that a successful shard read takes.
+    typical_latency: Mutex<Duration>,
+}
 
 impl State {
     pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
+        Self {
+            manifests: Mutex::default(),
+            read_ahead_bytes: Arc::new(Semaphore::new(NODE_READ_AHEAD_BYTES)),
+            typical_latency: Mutex::default(),
+        }
     }
 }
 
-pub(crate) fn add_routes(_router: &mut Router) {}
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_stream_call::<shard_call::ReadShard>();
+    router.add_disk_call::<manifest::ReadManifest>();
+    router.add_disk_call::<lease::RenewLease>();
+}

@@ -1,31 +1,84 @@
-//! Rebuilds shards from 8 others.
+//! Rebuilds shards from 8 others, for Complete, backfill and repair.
+//!
+//! The node that rebuilds reads each window once, however many shards it computes from it, and
+//! streams the results to their disks while it reads the next window.
 
-use crate::StoreError;
+mod shard_call;
+
+use std::time::Duration;
+
+use barrow_disk::IoClass;
+use barrow_types::{MemberIndex, MemberSet, PartInfo, UploadRef};
+use futures::future::join_all;
+
+use crate::read::{FetchRequest, Window};
 use crate::routing::Router;
-use crate::{Store, StoreOptions};
-use barrow_types::{MemberSet, PartInfo, UploadRef};
+use crate::{Store, StoreError};
+use shard_call::{RebuiltShardWriter, WriteRebuiltShard};
+
+/// Short, because every caller retries with a newer view of the sources.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Store {
     /// Decodes `part` from 8 of `sources`, and stages and commits its shards on `targets`.
     /// Returns the targets that committed.
     pub(crate) async fn rebuild_part(
         &self,
-        _upload: UploadRef,
-        _part: &PartInfo,
-        _sources: MemberSet,
-        _targets: MemberSet,
-        _class: barrow_disk::IoClass,
+        upload: UploadRef,
+        part: &PartInfo,
+        sources: MemberSet,
+        targets: MemberSet,
+        class: IoClass,
     ) -> Result<MemberSet, StoreError> {
-        todo!()
+        let disks = self.map.get_members(self.map.get_set(upload.register));
+        let call = WriteRebuiltShard { upload, part: part.clone(), class };
+        let open_stream = |member: MemberIndex| {
+            RebuiltShardWriter::open_stream(self, disks[member], call.clone())
+        };
+        let mut writers = join_all(targets.iter().map(open_stream)).await;
+
+        let mut fetches = Window::split_range(upload, part.clone(), 0..part.size).map(|window| {
+            let request = FetchRequest {
+                window,
+                required: targets,
+                // A target with a corrupt block still has intact ones, which may be indispensable.
+                sources: sources | targets,
+                holders: sources - targets,
+                class,
+                retry_timeout: RETRY_TIMEOUT,
+            };
+            let store = self.clone();
+            self.environment.spawn_scoped(async move { store.fetch_window(&request).await })
+        });
+        let mut next_fetch = fetches.next();
+        while let Some(fetch) = next_fetch
+            && !writers.iter().all(RebuiltShardWriter::has_failed)
+        {
+            let shards = fetch.await?;
+            next_fetch = fetches.next();
+            let sends = targets.iter().zip(&mut writers).map(|(member, writer)| {
+                writer.send_blocks(shards[member].clone().expect("required shards are present"))
+            });
+            join_all(sends).await;
+        }
+
+        let commits = targets.iter().zip(writers).map(|(member, writer)| async move {
+            writer.wait_for_commit().await.then_some(member)
+        });
+        let committed: MemberSet = join_all(commits).await.into_iter().flatten().collect();
+        metrics::counter!("barrow_shards_rebuilt_total").increment(committed.len() as u64);
+        Ok(committed)
     }
 }
 
-pub(crate) struct State {}
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_stream_call::<WriteRebuiltShard>();
+}
+
+pub(crate) struct State;
 
 impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
+    pub(crate) fn new(_options: &crate::StoreOptions) -> Self {
+        Self
     }
 }
-
-pub(crate) fn add_routes(_router: &mut Router) {}

@@ -1,0 +1,117 @@
+//! Fetches the shards of one window, with hedging and retries.
+
+use std::time::Duration;
+
+use barrow_disk::{DiskError, IoClass};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SetId};
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep};
+
+use super::plan::FetchPlan;
+use super::window::{Window, WindowShards};
+use crate::{CallError, Store, StoreError};
+
+/// Below this delay, scheduling noise and one seek explain a late reply.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// Limits the influence that one slow set has on the hedging of reads from other sets.
+const MAX_TYPICAL_LATENCY: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct FetchRequest {
+    pub window: Window,
+    /// The members whose shards to return, read or reconstructed.
+    pub required: MemberSet,
+    /// The members that may be asked.
+    pub sources: MemberSet,
+    /// The sources that are expected to have their shard. The others are a last resort.
+    pub holders: MemberSet,
+    pub class: IoClass,
+    /// How long to retry while too few members are available.
+    pub retry_timeout: Duration,
+}
+
+impl Store {
+    /// Returns verified shards of `request.window` that include those of `request.required`.
+    pub(crate) async fn fetch_window(
+        &self,
+        request: &FetchRequest,
+    ) -> Result<WindowShards, StoreError> {
+        let set = self.map.get_set(request.window.upload.register);
+        let (health, random_bits) = (self.get_set_health(set), self.environment.generate_u64());
+        let mut plan =
+            FetchPlan::new(request.required, request.sources, request.holders, health, random_bits);
+        let mut shards = WindowShards::default();
+        let mut reads = FuturesUnordered::new();
+        let started_at = Instant::now();
+
+        while !plan.is_complete() {
+            reads.extend(plan.start_reads().iter().map(|member| {
+                self.read_from_member(set, member, request).map(move |result| (member, result))
+            }));
+            if plan.is_blocked() {
+                if !plan.allow_retry() || started_at.elapsed() >= request.retry_timeout {
+                    let (available_count, required_count) = (plan.count_available(), READ_QUORUM);
+                    return Err(StoreError::NoQuorum { set, available_count, required_count });
+                }
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                Some((member, result)) = reads.next() => match result {
+                    Ok(shard) => {
+                        shards[member] = Some(shard);
+                        plan.record_success(member);
+                    }
+                    Err(error) if is_bad_shard(&error) => plan.record_unusable(member),
+                    Err(_) => plan.record_unavailable(member),
+                },
+                () = sleep(self.get_hedge_delay(started_at.elapsed())), if plan.can_hedge() => {
+                    metrics::counter!("barrow_read_hedges_total").increment(1);
+                    plan.mark_overdue();
+                }
+            }
+        }
+        // Cancels the reads that lost a race, before they use disk bandwidth.
+        drop(reads);
+        request.window.reconstruct_missing(&mut shards, request.required);
+        Ok(shards)
+    }
+
+    /// Returns how long to wait for the next reply, given that the previous one took `elapsed`.
+    ///
+    /// The delay is relative to the other replies. Under saturation all of them are late, so
+    /// hedges do not add to the overload.
+    fn get_hedge_delay(&self, elapsed: Duration) -> Duration {
+        MIN_HEDGE_DELAY + 3 * elapsed.max(*self.read.typical_latency.lock())
+    }
+
+    async fn read_from_member(
+        &self,
+        set: SetId,
+        member: MemberIndex,
+        request: &FetchRequest,
+    ) -> Result<Bytes, CallError> {
+        let (disk, window) = (self.map.get_members(set)[member], &request.window);
+        let started_at = Instant::now();
+        let result = self.read_verified_shard(disk, window, request.class).await;
+        match &result {
+            Ok(_) if request.class == IoClass::Client => {
+                let mut typical = self.read.typical_latency.lock();
+                *typical = (*typical * 31 + started_at.elapsed().min(MAX_TYPICAL_LATENCY)) / 32;
+            }
+            Err(error) if is_bad_shard(error) && request.holders.contains(member) => {
+                metrics::counter!("barrow_read_bad_shards_total").increment(1);
+                self.report_bad_shard(disk, window.upload, &window.part);
+            }
+            _ => {}
+        }
+        result
+    }
+}
+
+fn is_bad_shard(error: &CallError) -> bool {
+    matches!(error, CallError::Disk(DiskError::NotFound | DiskError::Corrupt(_)))
+}
