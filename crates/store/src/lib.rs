@@ -35,7 +35,7 @@ use barrow_runtime::Environment;
 use barrow_topology::{ClusterMap, StoreConfig};
 use barrow_types::{NodeId, Timestamp};
 
-pub use error::{CallError, StoreError};
+pub use error::{CallError, PartDefect, StoreError};
 pub use write::{Body, BodyDigests, BodyError};
 
 use routing::Router;

@@ -1,16 +1,38 @@
-//! Deletes the files of ended uploads, and expires idle uploads.
+//! Deletes the files of ended uploads, and aborts uploads that nobody will finish.
+//!
+//! The only permission to delete is [`KeyRecord::get_retention`] on a value that 9 members have
+//! accepted. The gateway that commits a change announces its result (`release`), and each disk
+//! also applies the rule to all its files periodically (`sweep`), because messages get lost and
+//! stragglers write late. The same pass aborts abandoned uploads (`expiry`).
+//!
+//! [`KeyRecord::get_retention`]: crate::namespace::KeyRecord::get_retention
+
+mod release;
+
+use std::collections::BTreeSet;
+
+use barrow_types::{DiskId, UploadRef};
+use parking_lot::Mutex;
+
+pub(crate) use release::{list_file_owners, list_releases};
 
 use crate::routing::Router;
 use crate::{Store, StoreOptions};
 
-pub(crate) struct State {}
+#[derive(Default)]
+pub(crate) struct State {
+    /// Deletions that are waiting for a grace period or for leases.
+    pending_deletions: Mutex<BTreeSet<(DiskId, UploadRef)>>,
+}
 
 impl State {
     pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
+        Self::default()
     }
 }
 
-pub(crate) fn add_routes(_router: &mut Router) {}
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_disk_call::<release::ReleaseFiles>();
+}
 
 pub(crate) fn start_tasks(_store: &Store) {}

@@ -1,14 +1,54 @@
 //! Buckets, keys and uploads.
+//!
+//! Every bucket and every key has a register. Its value, a [`BucketRecord`] or a [`KeyRecord`], is
+//! a state machine without I/O that decides all races. The other files of this module sequence
+//! those transitions with the work on shards and manifests. `docs/uploads.md` explains why each
+//! sequence is safe.
 
+mod assembly;
+mod bucket_record;
+mod buckets;
+mod completion;
+mod conditions;
+mod holders;
+mod key_record;
+mod manifests;
+mod objects;
+mod put;
+mod registers;
+mod requests;
+mod uploads;
+
+pub use bucket_record::{BucketGeneration, BucketInfo, BucketRecord, DeletionEpoch};
+pub use buckets::BucketCreation;
+pub use conditions::{ETagPattern, WriteConditions};
+pub use key_record::{
+    CompletionEpoch, CompletionStart, KeyError, KeyRecord, MAX_UPLOADS_PER_KEY, MultipartSettings,
+    PartListDigest, PublishedObject, Retention, Upload, UploadKind, UploadState,
+};
+pub use put::MAX_INLINE_SIZE;
+pub use requests::{CompleteRequest, ListedPart, PutRequest, UploadParts};
+
+pub(crate) use put::IsPutRunning;
+
+use crate::StoreOptions;
 use crate::routing::Router;
-use crate::{Store, StoreOptions};
 
-pub(crate) struct State {}
+#[derive(Default)]
+pub(crate) struct State {
+    known_buckets: buckets::KnownBuckets,
+    running_puts: put::RunningPuts,
+    rebuild_locks: holders::RebuildLocks,
+}
 
 impl State {
     pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
+        Self::default()
     }
 }
 
-pub(crate) fn add_routes(_router: &mut Router) {}
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_disk_call::<manifests::StoreManifest>();
+    router.add_disk_call::<holders::RebuildShards>();
+    router.add_node_call::<IsPutRunning>();
+}

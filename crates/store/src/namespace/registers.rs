@@ -1,0 +1,55 @@
+//! Typed access to the registers of keys and buckets.
+
+use barrow_types::{ObjectKey, RegisterId};
+
+use super::{BucketRecord, KeyError, KeyRecord, MAX_UPLOADS_PER_KEY};
+use crate::garbage::{list_file_owners, list_releases};
+use crate::{Store, StoreError};
+
+impl From<KeyError> for StoreError {
+    fn from(error: KeyError) -> Self {
+        match error {
+            KeyError::NoSuchKey => Self::NoSuchKey,
+            KeyError::NoSuchUpload => Self::NoSuchUpload,
+            KeyError::PreconditionFailed => Self::PreconditionFailed,
+            KeyError::TooManyUploads => Self::TooManyUploads { limit: MAX_UPLOADS_PER_KEY },
+            KeyError::OtherCompletion(_) | KeyError::EpochEnded => Self::Contended,
+            KeyError::OutcomeForgotten => Self::OutcomeUnknown,
+        }
+    }
+}
+
+impl Store {
+    pub(crate) async fn read_key(&self, key: &ObjectKey) -> Result<KeyRecord, StoreError> {
+        self.read_register(RegisterId::for_key(key)).await
+    }
+
+    /// Commits `change`, and then tells the set's disks which files it has made garbage.
+    pub(crate) async fn change_key<T: Send>(
+        &self,
+        key: &ObjectKey,
+        change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
+    ) -> Result<T, StoreError> {
+        let register = RegisterId::for_key(key);
+        let change_and_list_releases = |record: &mut KeyRecord| {
+            let owners = list_file_owners(record);
+            let result = change(record);
+            Ok((result, list_releases(owners, record)))
+        };
+        let (result, releases) = self.change_register(register, change_and_list_releases).await?;
+        self.announce_releases(register, releases);
+        Ok(result)
+    }
+
+    pub(super) async fn read_bucket(&self, name: &str) -> Result<BucketRecord, StoreError> {
+        self.read_register(RegisterId::for_bucket(name)).await
+    }
+
+    pub(super) async fn change_bucket<T: Send>(
+        &self,
+        name: &str,
+        change: impl Fn(&mut BucketRecord) -> T + Send + Sync,
+    ) -> Result<T, StoreError> {
+        self.change_register(RegisterId::for_bucket(name), |record| Ok(change(record))).await
+    }
+}

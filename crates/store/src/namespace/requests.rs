@@ -1,0 +1,68 @@
+//! Arguments and results of the object operations.
+
+use barrow_types::{
+    Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest, ObjectAttributes, ObjectKey, PartInfo,
+    PartNumber, UploadId,
+};
+
+use super::WriteConditions;
+
+#[derive(Clone, Debug)]
+pub struct PutRequest {
+    pub key: ObjectKey,
+    pub attributes: ObjectAttributes,
+    pub conditions: WriteConditions,
+}
+
+/// One entry of the part list of a Complete.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedPart {
+    pub number: PartNumber,
+    pub md5: Md5Digest,
+    pub checksum: Option<Checksum>,
+}
+
+impl From<&PartInfo> for ListedPart {
+    fn from(part: &PartInfo) -> Self {
+        Self { number: part.number, md5: part.md5, checksum: part.checksum.clone() }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct CompleteRequest {
+    pub key: ObjectKey,
+    pub upload_id: UploadId,
+    pub parts: Vec<ListedPart>,
+    /// The minimum size of every part but the last.
+    pub min_part_size: u64,
+    pub expected_size: Option<u64>,
+    /// The composite or full-object checksum, without a `-N` suffix.
+    pub expected_checksum: Option<Checksum>,
+    pub expected_checksum_type: Option<ChecksumType>,
+    pub conditions: WriteConditions,
+}
+
+impl CompleteRequest {
+    /// Returns a request without a minimum part size, expected values or conditions.
+    pub fn new(key: ObjectKey, upload_id: UploadId, parts: Vec<ListedPart>) -> Self {
+        Self {
+            key,
+            upload_id,
+            parts,
+            min_part_size: 0,
+            expected_size: None,
+            expected_checksum: None,
+            expected_checksum_type: None,
+            conditions: WriteConditions::default(),
+        }
+    }
+}
+
+/// The parts of a multipart upload that has not ended.
+#[derive(Clone, Debug)]
+pub struct UploadParts {
+    /// What CreateMultipartUpload declared.
+    pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+    /// The winning attempt of every part, in ascending part number.
+    pub parts: Vec<PartInfo>,
+}

@@ -1,0 +1,122 @@
+//! The life of a multipart upload, except for its completion.
+
+use std::time::Duration;
+
+use barrow_types::{
+    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, UploadId,
+    UploadRef,
+};
+use tokio::time::{Instant, sleep};
+
+use super::{CompletionEpoch, MultipartSettings, Upload, UploadKind, UploadParts};
+use crate::{Body, Store, StoreError};
+
+/// How long a request waits for another request's completion epoch before it ends that epoch. The
+/// other gateway may have crashed; if it has not, it starts a new epoch and loses no rebuilt shard.
+const COMPLETION_TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Store {
+    pub async fn create_upload(
+        &self,
+        key: &ObjectKey,
+        attributes: ObjectAttributes,
+        checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+    ) -> Result<UploadId, StoreError> {
+        let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
+        let settings = MultipartSettings { bucket_generation, attributes, checksum };
+        let (nonce, initiated) = (self.environment.generate_u64(), self.get_timestamp());
+        let creation = self.change_key(key, |record| {
+            record.create_upload(key, nonce, initiated, UploadKind::Multipart(settings.clone()))
+        });
+        Ok(creation.await??)
+    }
+
+    pub async fn get_upload_settings(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<MultipartSettings, StoreError> {
+        Ok(self.read_upload(key, id).await?.0)
+    }
+
+    /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
+    pub async fn upload_part(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+        number: PartNumber,
+        body: &mut dyn Body,
+    ) -> Result<PartInfo, StoreError> {
+        self.wait_until_open(key, id).await?;
+        let written = self.write_part(UploadRef::new(key, id), number, body).await?;
+        // An epoch that begins after this read takes its inventory after the part's commits.
+        self.wait_until_open(key, id).await?;
+        Ok(written.info)
+    }
+
+    pub async fn list_parts(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<UploadParts, StoreError> {
+        let resolved = self.resolve_parts(UploadRef::new(key, id)).await;
+        // Read last: an upload that still exists had lost no file to garbage collection above.
+        let (bucket, settings) =
+            futures::join!(self.get_bucket(&key.bucket), self.get_upload_settings(key, id));
+        let (generation, settings) = (bucket?.generation, settings?);
+        if settings.bucket_generation != generation {
+            return Err(StoreError::NoSuchUpload);
+        }
+        let parts = resolved?.parts.into_values().map(|part| part.info).collect();
+        Ok(UploadParts { checksum: settings.checksum, parts })
+    }
+
+    /// Success means that the upload will never be published.
+    pub async fn abort_upload(&self, key: &ObjectKey, id: UploadId) -> Result<(), StoreError> {
+        self.read_upload(key, id).await?;
+        Ok(self.change_key(key, |record| record.abort_upload(id)).await??)
+    }
+
+    /// Returns once `epoch` has ended, and ends it if that takes too long.
+    pub(super) async fn wait_for_epoch_end(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+        epoch: CompletionEpoch,
+    ) -> Result<(), StoreError> {
+        let deadline = Instant::now() + COMPLETION_TAKEOVER_TIMEOUT;
+        while Instant::now() < deadline {
+            sleep(COMPLETION_POLL_INTERVAL).await;
+            let record = self.read_key(key).await?;
+            if record.find_upload(id).and_then(Upload::get_running_epoch) != Some(epoch) {
+                return Ok(());
+            }
+        }
+        self.change_key(key, |record| record.reopen_upload(id, epoch)).await
+    }
+
+    /// Succeeds if the upload was open at some time during the call.
+    async fn wait_until_open(&self, key: &ObjectKey, id: UploadId) -> Result<(), StoreError> {
+        if let (_, Some(epoch)) = self.read_upload(key, id).await? {
+            self.wait_for_epoch_end(key, id, epoch).await?;
+            // An upload that outlives an epoch has been reopened.
+            self.read_upload(key, id).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the settings and the running epoch of a multipart upload.
+    async fn read_upload(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<(MultipartSettings, Option<CompletionEpoch>), StoreError> {
+        if let Some(upload) = self.read_key(key).await?.find_upload(id)
+            && let Some(settings) = upload.get_settings()
+        {
+            return Ok((settings.clone(), upload.get_running_epoch()));
+        }
+        Err(self.explain_absence(&key.bucket, StoreError::NoSuchUpload).await)
+    }
+}
