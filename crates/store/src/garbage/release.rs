@@ -48,7 +48,9 @@ impl DiskCall for ReleaseFiles {
 
     async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<(), DiskError> {
         for (id, retention) in self.releases {
-            store.apply_retention(disk, UploadRef { register: self.register, id }, retention).await?;
+            store
+                .apply_retention(disk, UploadRef { register: self.register, id }, retention)
+                .await?;
         }
         Ok(())
     }
@@ -94,7 +96,11 @@ impl Store {
         });
     }
 
-    async fn delete_after_leases(&self, disk: &LocalDisk, upload: UploadRef) -> Result<(), DiskError> {
+    async fn delete_after_leases(
+        &self,
+        disk: &LocalDisk,
+        upload: UploadRef,
+    ) -> Result<(), DiskError> {
         let grace_period = self.config.garbage.grace_period;
         while let Deletion::Deferred(delay) = disk.delete_upload(upload, grace_period).await? {
             tokio::time::sleep(delay).await;
@@ -104,7 +110,11 @@ impl Store {
 }
 
 /// Readers use only what the manifest lists, so the other files need no grace period.
-async fn trim_upload(disk: &LocalDisk, upload: UploadRef, hash: ManifestHash) -> Result<(), DiskError> {
+async fn trim_upload(
+    disk: &LocalDisk,
+    upload: UploadRef,
+    hash: ManifestHash,
+) -> Result<(), DiskError> {
     let encoded_manifest = match disk.read_manifest(upload, hash).await {
         // The disk is not a holder. It keeps its shards for repair, and trims afterwards.
         Err(DiskError::NotFound) => return Ok(()),

@@ -58,16 +58,22 @@ impl Store {
             for disk in self.map.get_members(*set) {
                 let (sets, scans) = batches.entry(disk.node).or_default();
                 sets.push(*set);
-                scans.push(DiskScanRequest { disk_index: disk.index, start: start.clone(), limit: *limit });
+                scans.push(DiskScanRequest {
+                    disk_index: disk.index,
+                    start: start.clone(),
+                    limit: *limit,
+                });
             }
         }
         let mut replies = FuturesUnordered::new();
         for (node, (sets, scans)) in batches {
             let call = ScanIndexes { selection: selection.clone(), scans, disk_timeout };
-            replies.push(self.call_node(node, &call).map(|reply| (sets, reply.unwrap_or_default())));
+            replies
+                .push(self.call_node(node, &call).map(|reply| (sets, reply.unwrap_or_default())));
         }
 
-        let mut scans: SetScans = requests.iter().map(|request| (request.set, Vec::new())).collect();
+        let mut scans: SetScans =
+            requests.iter().map(|request| (request.set, Vec::new())).collect();
         let (started, mut incomplete_set_count) = (Instant::now(), requests.len());
         let mut deadline = started + 2 * disk_timeout;
         while let Ok(Some((sets, reply))) = timeout_at(deadline, replies.next()).await {

@@ -12,8 +12,8 @@ use barrow_types::{ObjectInfo, ObjectKey};
 use serde::{Deserialize, Serialize};
 
 use super::{ObjectSummary, UploadSummary};
+use crate::listing::pending::RegisterRecord;
 use crate::namespace::{BucketGeneration, BucketRecord, CompletionEpoch, KeyRecord, Upload};
-use crate::register::RegisterRecord;
 
 pub(super) const BUCKET_SCOPE: &str = "b";
 pub(super) const ALL_UPLOADS_SCOPE: &str = "u";
@@ -61,7 +61,10 @@ impl RegisterRecord for KeyRecord {
         let ObjectKey { bucket, key } = self.get_key();
         let mut entries = Vec::new();
         if let Some(object) = self.get_object() {
-            entries.push(create_entry(format_object_scope(bucket) + key, &ObjectSummary::from(object)));
+            entries.push(create_entry(
+                format_object_scope(bucket) + key,
+                &ObjectSummary::from(object),
+            ));
         }
         if !self.get_uploads().is_empty() {
             let uploads: Vec<_> = self.get_uploads().iter().map(IndexedUpload::from).collect();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use barrow_disk::registers::IndexRow;
+use crate::listing::pending::IndexRow;
 use barrow_types::SetId;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use super::fetch::SetScanRequest;
 use super::selection::{Position, Selection};
 use super::tally::{Sighting, tally_scans};
-use crate::register::RegisterRecord;
+use crate::listing::pending::RegisterRecord;
 use crate::{Store, StoreError};
 
 /// Registers that one listing reads at a time.
@@ -59,7 +59,8 @@ impl<'a> Merge<'a> {
             let scanned = self.take_scanned(count - names.len());
             if !scanned.is_empty() {
                 let settlements = stream::iter(scanned).map(|it| self.settle_name::<R>(it));
-                let settled: Vec<_> = settlements.buffered(SETTLE_CONCURRENCY).try_collect().await?;
+                let settled: Vec<_> =
+                    settlements.buffered(SETTLE_CONCURRENCY).try_collect().await?;
                 names.extend(settled.into_iter().flatten());
             } else if !self.scan_further(count - names.len()).await? {
                 break;
@@ -83,7 +84,8 @@ impl<'a> Merge<'a> {
         // Keys are hashed, so each set has about an equal share of a page. Common prefixes occur
         // in many sets at once, which the growth from round to round covers.
         let share = count.min(MAX_SCAN_LIMIT).div_ceil(self.positions.len());
-        let limit = ((2 * share + 4) << (2 * self.round_count.min(5))).min(count).min(MAX_SCAN_LIMIT);
+        let limit =
+            ((2 * share + 4) << (2 * self.round_count.min(5))).min(count).min(MAX_SCAN_LIMIT);
         self.round_count += 1;
 
         let last_needed = self.sightings.keys().nth(count - 1);
@@ -115,8 +117,11 @@ impl<'a> Merge<'a> {
     ) -> Result<Option<Found>, StoreError> {
         sightings.sort_by_key(|(_, sighting)| !sighting.is_committed);
         for (set, Sighting { name, row, is_committed }) in sightings {
-            let summary =
-                if is_committed { Some(row.summary.clone()) } else { self.read_summary::<R>(&row).await? };
+            let summary = if is_committed {
+                Some(row.summary.clone())
+            } else {
+                self.read_summary::<R>(&row).await?
+            };
             let summary = summary.filter(|summary| (self.filter)(&row.key, summary));
             if self.selection.find_common_prefix(&row.key).is_none() {
                 return Ok(summary.map(|summary| (name, Some(summary))));
@@ -134,7 +139,7 @@ impl<'a> Merge<'a> {
     ) -> Result<Option<Bytes>, StoreError> {
         metrics::counter!("barrow_listing_register_reads_total").increment(1);
         // Boxed, to keep the future small for the usual name, which needs no read.
-        let record = self.store.read_register::<R>(row.register).boxed().await?;
+        let record = self.store.read_register_pending::<R>(row.register).boxed().await?;
         let mut entries = record.get_index_entries().into_iter();
         Ok(entries.find(|entry| entry.key == row.key).map(|entry| entry.summary))
     }

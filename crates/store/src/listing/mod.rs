@@ -9,6 +9,7 @@ mod fetch;
 mod index;
 mod merge;
 mod page;
+mod pending;
 mod selection;
 mod tally;
 
@@ -21,8 +22,8 @@ pub(crate) use disk_scan::list_open_uploads;
 pub(crate) use index::IndexedUpload;
 pub use page::{ListEntry, ListPage, ListRequest, ObjectSummary, UploadSummary};
 
+use crate::listing::pending::RegisterRecord;
 use crate::namespace::{BucketInfo, BucketRecord, KeyRecord};
-use crate::register::RegisterRecord;
 use crate::routing::Router;
 use crate::{Store, StoreError};
 use index::{BUCKET_SCOPE, format_object_scope, format_upload_scope};
@@ -93,7 +94,8 @@ impl Store {
         }
         let is_visible = |key: &[u8], upload: &IndexedUpload| {
             upload.bucket_generation == Some(generation)
-                && (key != request.start_after.as_bytes() || Some(upload.summary.id) > upload_id_marker)
+                && (key != request.start_after.as_bytes()
+                    || Some(upload.summary.id) > upload_id_marker)
         };
         // A malformed entry passes the filter, so that decoding it below reports the error.
         let filter = |index_key: &[u8], summary: &[u8]| {
@@ -109,7 +111,8 @@ impl Store {
                 ListEntry::CommonPrefix(prefix) => entries.push(ListEntry::CommonPrefix(prefix)),
                 ListEntry::Key(key, uploads) => {
                     let visible = uploads.into_iter().filter(|it| is_visible(key.as_bytes(), it));
-                    entries.extend(visible.map(|upload| ListEntry::Key(key.clone(), upload.summary)));
+                    entries
+                        .extend(visible.map(|upload| ListEntry::Key(key.clone(), upload.summary)));
                 }
             }
         }

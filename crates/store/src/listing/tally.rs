@@ -1,6 +1,6 @@
 //! Combines the scans of the members of one set.
 
-use barrow_disk::registers::IndexRow;
+use crate::listing::pending::IndexRow;
 use barrow_types::READ_QUORUM;
 use bytes::Bytes;
 
@@ -20,7 +20,10 @@ pub(super) struct Sighting {
 /// order. A name that 8 members lack is omitted: an acknowledged change reached 9 of the 12.
 ///
 /// Panics if there are fewer than 8 scans.
-pub(super) fn tally_scans(selection: &Selection, scans: Vec<DiskScan>) -> (Position, Vec<Sighting>) {
+pub(super) fn tally_scans(
+    selection: &Selection,
+    scans: Vec<DiskScan>,
+) -> (Position, Vec<Sighting>) {
     let mut ends: Vec<_> = scans.iter().map(|scan| scan.end.clone()).collect();
     ends.sort();
     let end = ends[ends.len() - READ_QUORUM].clone();

@@ -75,7 +75,8 @@ impl CompleteRequest {
             return Err(StoreError::SizeMismatch { expected, actual: object.size });
         }
         let (checksum_type, checksum) = object.checksum.clone().unzip();
-        let is_type_wrong = self.expected_checksum_type.zip(checksum_type).is_some_and(|(a, b)| a != b);
+        let is_type_wrong =
+            self.expected_checksum_type.zip(checksum_type).is_some_and(|(a, b)| a != b);
         let is_value_wrong = self.expected_checksum.is_some() && self.expected_checksum != checksum;
         if is_type_wrong || is_value_wrong { Err(StoreError::ChecksumMismatch) } else { Ok(()) }
     }

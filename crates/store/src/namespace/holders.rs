@@ -67,7 +67,8 @@ impl<'a> HolderSearch<'a> {
         respondents: MemberSet,
     ) -> Result<StoredManifest, RoundFailure> {
         let health = self.store.get_set_health(self.set);
-        let candidates = choose_holders(parts, respondents, self.suspects, health.slow | health.failed);
+        let candidates =
+            choose_holders(parts, respondents, self.suspects, health.slow | health.failed);
         if candidates.len() < WRITE_QUORUM {
             let error = StoreError::from_write_quorum(self.set, candidates.len());
             return Err(RoundFailure(MemberSet::EMPTY, error));
@@ -87,8 +88,12 @@ impl<'a> HolderSearch<'a> {
     fn prepare_rebuild(&self, part: &ResolvedPart, candidates: MemberSet) -> Option<RebuildShards> {
         let (upload, sources) = (self.upload, part.holders);
         let targets = candidates - part.holders - part.pending;
-        (!targets.is_empty())
-            .then(|| RebuildShards { upload, part: part.info.clone(), sources, targets })
+        (!targets.is_empty()).then(|| RebuildShards {
+            upload,
+            part: part.info.clone(),
+            sources,
+            targets,
+        })
     }
 
     async fn request_rebuild(&self, call: RebuildShards) -> Result<(), RoundFailure> {

@@ -54,7 +54,9 @@ pub enum KeyError {
 pub enum UploadKind {
     Multipart(MultipartSettings),
     /// A PutObject that `gateway` is running. Clients never see its id.
-    Put { gateway: NodeId },
+    Put {
+        gateway: NodeId,
+    },
 }
 
 /// What CreateMultipartUpload fixes for the object.

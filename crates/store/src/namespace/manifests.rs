@@ -127,7 +127,8 @@ impl StoredManifest {
         let recorded = self.get_members();
         self.receive_reply().await;
         let deadline = Instant::now() + LATE_HOLDER_BATCH_WINDOW;
-        while !self.pending.is_empty() && timeout_at(deadline, self.receive_reply()).await.is_ok() {}
+        while !self.pending.is_empty() && timeout_at(deadline, self.receive_reply()).await.is_ok() {
+        }
         let (late, replied, id) = (self.get_members() - recorded, self.holders, self.upload_id);
         if late.is_empty() {
             return Ok(());
