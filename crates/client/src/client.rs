@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use barrow_topology::Config;
 use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -54,6 +55,21 @@ impl ClientOptions {
             continue_timeout: Duration::from_secs(1),
             send_buffer_size: None,
         }
+    }
+
+    /// Uses the admin key of `config` and the endpoints of all its nodes, in their order.
+    pub fn from_config(config: &Config) -> Result<Self> {
+        let key = config.load_admin_key().map_err(Box::new)?;
+        let credentials = Credentials {
+            secret_key: key.secret.expose_value().to_owned(),
+            access_key: key.id,
+            region: config.s3.region.clone(),
+        };
+        let endpoints = config.map.list_nodes().map(|node| config.get_endpoint(node).parse());
+        Ok(Self {
+            ca_certificate: config.get_s3_tls().map(|tls| tls.ca_certificate.clone()),
+            ..Self::new(endpoints.collect::<Result<_>>()?, credentials)
+        })
     }
 }
 

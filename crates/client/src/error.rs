@@ -25,6 +25,8 @@ pub enum Error {
     InvalidRequest(#[from] http::Error),
     #[error("{0}")]
     InvalidOption(String),
+    #[error(transparent)]
+    InvalidConfig(#[from] Box<barrow_topology::ConfigError>),
 }
 
 impl Error {
@@ -39,6 +41,7 @@ impl Error {
             Self::InvalidResponse(_) => "InvalidResponse",
             Self::InvalidRequest(_) => "InvalidRequest",
             Self::InvalidOption(_) => "InvalidOption",
+            Self::InvalidConfig(_) => "InvalidConfig",
         }
     }
 

@@ -7,24 +7,14 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use barrow_client::Credentials;
+use barrow_topology::{ClusterDescription, NodeDescription};
 use parking_lot::Mutex;
-use serde::Deserialize;
 
 use crate::ports::reserve_ports;
 use crate::process::Process;
 use crate::{Cluster, Node, wait_until};
 
 const PORTS_PER_NODE: usize = 2;
-
-/// The contents of `cluster.json`.
-#[derive(Deserialize)]
-struct Description {
-    config: PathBuf,
-    access_key: String,
-    secret_key: String,
-    ca_certificate: Option<PathBuf>,
-    nodes: Vec<Node>,
-}
 
 /// The shape and settings of a [`Cluster`]. The default is 12 nodes with one disk each.
 #[derive(Clone, Debug)]
@@ -95,23 +85,21 @@ impl ClusterBuilder {
         let log_path = directory.path().join("launcher.log");
         let launcher = Process::spawn(&mut command, &log_path)?;
 
-        let description_path = cluster_directory.join("cluster.json");
+        let description_path = cluster_directory.join(ClusterDescription::FILE_NAME);
         let is_settled = || async { Ok(description_path.exists() || launcher.has_exited()) };
         let outcome = wait_until("the cluster accepts writes", is_settled).await;
         let log = fs::read_to_string(log_path)?;
         outcome.with_context(|| format!("{command:?} printed:\n{log}"))?;
         ensure!(!launcher.has_exited(), "{command:?} failed:\n{log}");
 
-        let Description { config, access_key, secret_key, ca_certificate, mut nodes } =
+        let ClusterDescription { config, access_key, secret_key, ca_certificate, nodes } =
             serde_json::from_slice(&fs::read(description_path)?)?;
-        for (node_index, node) in nodes.iter_mut().enumerate() {
-            node.log_path = cluster_directory.join(format!("node{node_index}/server.log"));
-            node.disks.iter_mut().for_each(|disk| disk.node_index = node_index);
-        }
-        let open_process = |node: &Node| Process::from_pid(node.initial_pid).map(Mutex::new);
+        let open_process =
+            |node: &NodeDescription| Process::from_pid(node.pid as i32).map(Mutex::new);
+        let build_node = |(index, node)| Node::new(index, node, &cluster_directory);
         Ok(Cluster {
             processes: nodes.iter().map(open_process).collect::<Result<_>>()?,
-            nodes,
+            nodes: nodes.into_iter().enumerate().map(build_node).collect(),
             credentials: Credentials { access_key, secret_key, region: "us-east-1".to_owned() },
             config_path: config,
             ca_certificate,

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_client::{Client, ClientOptions, Credentials, Endpoint, Method, Request};
+use barrow_topology::{DiskDescription, NodeDescription};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use serde::Deserialize;
 use tempfile::TempDir;
 
 use crate::ports::PortReservation;
@@ -21,20 +21,25 @@ use crate::{ResourceUsage, wait_until};
 const KEEP_DIRECTORY_VARIABLE: &str = "BARROW_KEEP_CLUSTER";
 const INITIAL_BACKOFF: Duration = Duration::from_millis(250);
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Node {
     pub name: String,
     /// The URL of the S3 API.
     pub endpoint: String,
     pub disks: Vec<Disk>,
-    #[serde(skip)]
     pub log_path: PathBuf,
-    #[serde(rename = "pid")]
-    pub(crate) initial_pid: i32,
     command: Vec<String>,
 }
 
 impl Node {
+    pub(crate) fn new(index: usize, description: NodeDescription, directory: &Path) -> Self {
+        let NodeDescription { name, endpoint, command, disks, .. } = description;
+        let build_disk = |DiskDescription { id, path }| Disk { id, path, node_index: index };
+        let disks = disks.into_iter().map(build_disk).collect();
+        let log_path = directory.join(format!("node{index}/server.log"));
+        Self { name, endpoint, disks, log_path, command }
+    }
+
     pub fn get_endpoint(&self) -> Endpoint {
         self.endpoint.parse().expect("cluster.json has valid endpoints")
     }
@@ -45,12 +50,11 @@ impl Node {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Disk {
     pub id: String,
     pub path: PathBuf,
     /// Index into [`Cluster::nodes`].
-    #[serde(skip)]
     pub node_index: usize,
 }
 

@@ -1,0 +1,20 @@
+//! `barrow bench` and `barrow demo`.
+//!
+//! A `Load` applies a `Workload` to any S3 endpoint and writes what happens into a `Recording`.
+//! Recordings of several machines merge into one, and a `Report` summarizes it. A scenario runs a
+//! load against a local cluster while it injects faults, and compares the figures with targets.
+
+mod command;
+mod demo;
+mod histogram;
+mod load;
+mod local_cluster;
+mod recording;
+mod report;
+mod scenario;
+mod target;
+mod workload;
+mod zipf;
+
+pub use command::{BenchArguments, run_bench};
+pub use demo::{DemoArguments, run_demo};

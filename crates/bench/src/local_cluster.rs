@@ -1,0 +1,53 @@
+//! What the demo and the scenarios need to run a cluster of this executable and to clean it up.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow};
+use barrow_testkit::ClusterBuilder;
+use clap::Args;
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(Args, Debug)]
+pub(crate) struct LocalClusterArguments {
+    /// Where to create the cluster's temporary directory [default: $TMPDIR or /tmp]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Override a configuration key of the cluster
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_setting)]
+    settings: Vec<(String, String)>,
+}
+
+fn parse_setting(text: &str) -> Result<(String, String), &'static str> {
+    let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
+}
+
+impl LocalClusterArguments {
+    /// Describes a cluster with default settings, except that it accepts scaled-down parts.
+    pub fn configure_cluster(&self) -> Result<ClusterBuilder> {
+        let builder = ClusterBuilder::new(std::env::current_exe()?)
+            .with_parent_directory(self.dir.clone().unwrap_or_else(std::env::temp_dir))
+            .with_setting("s3.min_part_size", "64KiB");
+        Ok(self
+            .settings
+            .iter()
+            .fold(builder, |builder, (key, value)| builder.with_setting(key, value)))
+    }
+}
+
+pub(crate) async fn wait_for_interrupt() -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = tokio::signal::ctrl_c() => Ok(result?),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+/// Drops `task` on SIGINT or SIGTERM, so that its destructors remove the cluster.
+pub(crate) async fn run_until_interrupt<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        result = wait_for_interrupt() => result.and(Err(anyhow!("interrupted"))),
+        result = task => result,
+    }
+}

@@ -1,0 +1,138 @@
+//! `barrow bench scenario`: named experiments on a local cluster, each with its targets.
+//!
+//! Disks and parts are scaled down together, which preserves queueing times while a scenario fits a
+//! small machine. `--scale` multiplies both.
+
+mod drift;
+mod extremes;
+mod failures;
+mod findings;
+mod harness;
+mod hoarding;
+mod overload;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+
+use self::findings::Findings;
+use self::harness::{KIB, MB, MIB};
+use self::hoarding::ClientFault;
+use crate::command::print_result;
+use crate::local_cluster::LocalClusterArguments;
+
+#[derive(Args, Debug)]
+#[command(arg_required_else_help = true)]
+pub(crate) struct ScenarioArguments {
+    /// Scenarios to run, one after another. Each takes 1 to 4 minutes and up to 30 GB
+    #[arg(value_name = "NAME", required_unless_present = "all")]
+    scenarios: Vec<Scenario>,
+    /// Run every scenario
+    #[arg(long, conflicts_with = "scenarios")]
+    all: bool,
+    /// Multiply part sizes and disk bandwidths, and so the space needed, by this factor
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=64))]
+    scale: u64,
+    /// Print one line of JSON per scenario
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: LocalClusterArguments,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Scenario {
+    /// Masters of 3,000 parts while 3% of shard writes straggle
+    #[value(name = "drift-3")]
+    Drift3,
+    /// Masters of 3,000 parts while 10% of shard writes straggle
+    #[value(name = "drift-10")]
+    Drift10,
+    /// Masters of 3,000 parts while each disk in turn is slow
+    DriftSlowDisk,
+    /// Masters of 3,000 parts while each node in turn is killed and restarted
+    DriftRestarts,
+    /// 4 disks of one of 3 sets run at 1 MB/s
+    SlowSet,
+    /// More connections than there are permits send their bodies at 1 kB/s
+    TricklingClients,
+    /// More connections than there are permits go idle in mid-body
+    IdleClients,
+    /// More connections than there are permits close in mid-body
+    VanishingClients,
+    /// A disk stalls permanently at peak
+    StalledDisk,
+    /// A node is paused permanently at peak
+    PausedNode,
+    /// A node is killed at peak
+    KilledNode,
+    /// Each node in turn is drained and restarted at peak
+    RollingRestart,
+    /// A few nodes get most connections, and a few keys most range reads
+    Skew,
+    /// 5 of 12 disks are slow at peak, and then recover
+    Recovery,
+    /// 12 times more parts arrive than there are permits
+    #[value(name = "overload-12x")]
+    Overload12x,
+    /// 36 times more parts arrive than there are permits, which overflows the queues
+    #[value(name = "overload-36x")]
+    Overload36x,
+    /// Stragglers, a slow disk and a dead disk, with parts of 64 KiB on disks of 5 MB/s
+    SmallParts,
+    /// The same faults, with parts of 64 MiB on disks of 50 MB/s
+    LargeParts,
+    /// The same faults, with parts of 8 MiB on disks of 5 MB/s
+    SlowDisks,
+    /// The same faults, with parts of 8 MiB on uncapped disks
+    FastDisks,
+}
+
+impl Scenario {
+    async fn run(self, arguments: &ScenarioArguments) -> Result<Findings> {
+        match self {
+            Self::Drift3 => drift::run_stragglers(arguments, 3).await,
+            Self::Drift10 => drift::run_stragglers(arguments, 10).await,
+            Self::DriftSlowDisk => drift::run_moving_slow_disk(arguments).await,
+            Self::DriftRestarts => drift::run_restarts(arguments).await,
+            Self::SlowSet => hoarding::run_slow_set(arguments).await,
+            Self::TricklingClients => hoarding::run_clients(arguments, ClientFault::Trickle).await,
+            Self::IdleClients => hoarding::run_clients(arguments, ClientFault::Idle).await,
+            Self::VanishingClients => {
+                hoarding::run_clients(arguments, ClientFault::Disconnect).await
+            }
+            Self::StalledDisk => failures::run_stalled_disk(arguments).await,
+            Self::PausedNode => failures::run_paused_node(arguments).await,
+            Self::KilledNode => failures::run_killed_node(arguments).await,
+            Self::RollingRestart => failures::run_rolling_restart(arguments).await,
+            Self::Skew => overload::run_skew(arguments).await,
+            Self::Recovery => overload::run_recovery(arguments).await,
+            Self::Overload12x => overload::run_overload(arguments, 12).await,
+            Self::Overload36x => overload::run_overload(arguments, 36).await,
+            Self::SmallParts => extremes::run_capped(arguments, 64 * KIB, 5 * MB).await,
+            Self::LargeParts => extremes::run_capped(arguments, 64 * MIB, 50 * MB).await,
+            Self::SlowDisks => extremes::run_capped(arguments, 8 * MIB, 5 * MB).await,
+            Self::FastDisks => extremes::run_uncapped(arguments, 8 * MIB).await,
+        }
+    }
+}
+
+/// Runs the selected scenarios. The exit status is 1 if any target was missed.
+pub(crate) async fn run_scenarios(arguments: ScenarioArguments) -> Result<ExitCode> {
+    let scenarios = if arguments.all { Scenario::value_variants() } else { &arguments.scenarios };
+    let mut exit_code = ExitCode::SUCCESS;
+    for scenario in scenarios {
+        let value = scenario.to_possible_value().expect("no scenario is hidden");
+        let name = value.get_name();
+        eprintln!("{name}: {}", value.get_help().expect("every scenario has a description"));
+        let result = scenario.run(&arguments).await;
+        let mut findings = result.with_context(|| format!("scenario {name} did not finish"))?;
+        findings.scenario = name.to_owned();
+        print_result(&findings, arguments.json)?;
+        if !findings.meets_targets() {
+            exit_code = ExitCode::FAILURE;
+        }
+    }
+    Ok(exit_code)
+}
