@@ -1,1 +1,30 @@
 //! The S3 and admin HTTP API.
+//!
+//! [`serve`] runs a listener. Each request passes through these modules in order:
+//!
+//! 1. `server` and `connection` own the socket: TLS, limits, and closing without a reset.
+//! 2. `service` assigns the request id, runs the steps below, and logs the outcome.
+//! 3. `authentication` verifies the signature of the headers.
+//! 4. `routing` selects the operation and refuses what is not supported.
+//! 5. `admission` waits for a permit. No body is read, and no `100 Continue` sent, before it.
+//! 6. `operations` calls the store, with one file per family. `payload` decodes and verifies the
+//!    body as the store pulls it.
+//!
+//! `protocol` holds the text formats of headers and documents, and does no I/O.
+
+pub mod admin;
+mod admission;
+mod authentication;
+mod connection;
+mod error;
+mod operations;
+mod payload;
+mod protocol;
+mod request;
+mod response;
+mod routing;
+mod server;
+mod service;
+
+pub use payload::chunked;
+pub use server::{ServerOptions, bind_listener, serve};

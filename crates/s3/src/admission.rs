@@ -1,0 +1,145 @@
+//! Assigns each request to a bounded pool, so that one class of request cannot starve another.
+
+use std::time::Duration;
+
+use barrow_admission::{Admission, Limits, Permit, Pool, PoolPermit};
+use barrow_topology::S3Config;
+use barrow_types::{PartNumber, RegisterId, SetId, UploadId};
+
+use crate::error::{ErrorCode, Result};
+use crate::protocol::client::{ClientKind, get_attempt_number};
+use crate::request::Request;
+use crate::routing::Operation;
+
+/// Below the 31 s after which the CRT client abandons a request.
+const SHORT_QUEUE_TIMEOUT: Duration = Duration::from_secs(25);
+/// Below the 6 s after which the Rust SDK abandons a body that is not being read.
+const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Pools {
+    /// Parts, objects and copies.
+    bodies: Admission,
+    /// GetObject, until the last byte is sent.
+    reads: Pool,
+    /// Complete and Abort.
+    completions: Pool,
+    /// Every other S3 operation.
+    metadata: Pool,
+    pub admin: Pool,
+    /// Health checks and metrics, which need no signature.
+    pub monitoring: Pool,
+}
+
+impl Pools {
+    pub fn new(bodies: Admission) -> Self {
+        let create_pool = |class, permits, queue_limit| {
+            Pool::new(class, Limits { permits, queue_limit, queue_timeout: SHORT_QUEUE_TIMEOUT })
+        };
+        Self {
+            bodies,
+            reads: create_pool("read", 256, 2048),
+            completions: create_pool("completion", 128, 1024),
+            metadata: create_pool("metadata", 128, 2048),
+            admin: create_pool("admin", 64, 256),
+            monitoring: create_pool("monitoring", 64, 256),
+        }
+    }
+
+    /// Returns `None` for the operations that call [`Request::acquire_body_permit`] instead.
+    pub async fn acquire_pool_permit(&self, operation: Operation) -> Result<Option<PoolPermit>> {
+        use Operation::*;
+        let pool = match operation {
+            PutObject | CopyObject | UploadPart | UploadPartCopy => return Ok(None),
+            GetObject => &self.reads,
+            CompleteMultipartUpload | AbortMultipartUpload => &self.completions,
+            _ => &self.metadata,
+        };
+        Ok(Some(pool.acquire_permit().await?))
+    }
+}
+
+impl Request {
+    /// Waits for the right to write a part, or an object if `part` is `None`.
+    pub async fn acquire_body_permit(
+        &self,
+        part: Option<(UploadId, PartNumber)>,
+    ) -> Result<Permit> {
+        // A SlowDown costs a client less of its retry quota than a timeout does.
+        let timeout = match ClientKind::from_headers(&self.head.headers) {
+            ClientKind::Crt => Some(SHORT_QUEUE_TIMEOUT),
+            ClientKind::RustSdk => Some(RUST_SDK_QUEUE_TIMEOUT),
+            ClientKind::Other => None,
+        };
+        let (set, attempt) = (self.get_set(), get_attempt_number(&self.head.headers));
+        let request = barrow_admission::Request { set, part, attempt, timeout };
+        Ok(self.service.pools.bodies.acquire_permit(request).await?)
+    }
+
+    /// Refuses a new upload if the queue cannot absorb its parts, so that running uploads finish.
+    pub fn admit_new_upload(&self) -> Result<()> {
+        if self.service.pools.bodies.accepts_new_upload(self.get_set()) {
+            return Ok(());
+        }
+        Err(ErrorCode::SlowDown.with_message("The node has no capacity for another upload."))
+    }
+
+    /// Returns the monitor for a body that is read under [`Self::acquire_body_permit`].
+    pub fn create_upload_monitor(&self) -> RateMonitor {
+        let admission = Some(self.service.pools.bodies.clone());
+        RateMonitor { admission, ..RateMonitor::new(&self.service.config) }
+    }
+
+    fn get_set(&self) -> SetId {
+        self.get_store().map.get_set(RegisterId::for_key(&self.target))
+    }
+}
+
+/// Takes the permit from a client that sends too slowly.
+///
+/// Only time spent waiting for the client counts, so backpressure from the disks never does.
+pub(crate) struct RateMonitor {
+    /// If present, the minimum rate applies only while a request waits in its queue.
+    admission: Option<Admission>,
+    min_bytes_per_second: u64,
+    max_lag: Duration,
+    idle_timeout: Duration,
+    /// How far the client is behind the minimum rate. Sending faster earns no credit.
+    lag: Duration,
+    idle_time: Duration,
+}
+
+impl RateMonitor {
+    /// The longest wait for the client between two calls of [`Self::record_wait`].
+    pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+    pub fn new(config: &S3Config) -> Self {
+        Self {
+            admission: None,
+            min_bytes_per_second: config.min_body_rate.as_u64(),
+            max_lag: config.max_body_lag,
+            idle_timeout: config.idle_timeout,
+            lag: Duration::ZERO,
+            idle_time: Duration::ZERO,
+        }
+    }
+
+    /// Records that waiting for `duration` yielded `byte_count` bytes.
+    pub fn record_wait(&mut self, duration: Duration, byte_count: usize) -> Result<()> {
+        // A longer wait means that this process was paused, which is not the client's fault.
+        let duration = duration.min(Self::CHECK_INTERVAL);
+        let rate = self.min_bytes_per_second;
+        let allowance = Duration::from_secs_f64(byte_count as f64 / rate as f64);
+        self.lag = (self.lag + duration).saturating_sub(allowance).min(self.max_lag);
+        self.idle_time = if byte_count == 0 { self.idle_time + duration } else { Duration::ZERO };
+
+        let has_waiters = |admission: &Admission| admission.get_status().queue_depth > 0;
+        let message = if self.idle_time >= self.idle_timeout {
+            format!("No byte of the body arrived for {:?}.", self.idle_timeout)
+        } else if self.lag == self.max_lag && self.admission.as_ref().is_none_or(has_waiters) {
+            format!("The body arrived at less than {rate} bytes per second.")
+        } else {
+            return Ok(());
+        };
+        Err(ErrorCode::RequestTimeout.with_message(message))
+    }
+}

@@ -1,0 +1,204 @@
+//! Verifies Signature Version 4 in the `Authorization` header or in a presigned URL.
+
+use std::time::{Duration, SystemTime};
+
+use barrow_signature::{
+    ALGORITHM, CanonicalRequest, ChunkSigner, Signature, Signer, format_timestamp, parse_timestamp,
+    payload,
+};
+use barrow_topology::AccessKey;
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue};
+
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::payload::PayloadSigning;
+use crate::protocol::headers::HeaderMapExt;
+use crate::protocol::query::Query;
+use crate::protocol::time::parse_http_date;
+
+const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
+const MAX_PRESIGNED_LIFETIME: Duration = Duration::from_hours(7 * 24);
+const PAYLOAD_HASH_HEADER: &str = "x-amz-content-sha256";
+
+pub(crate) struct Authentication {
+    pub access_key: AccessKey,
+    pub signing: PayloadSigning,
+}
+
+/// What a request states about its own signature.
+struct Claim<'a> {
+    /// `ACCESS_KEY/DATE/REGION/s3/aws4_request`
+    credential: &'a str,
+    signed_headers: &'a str,
+    signature: &'a str,
+    payload_hash: &'a str,
+    time: SystemTime,
+    /// The error for a malformed field, which depends on where the fields are.
+    malformed_code: ErrorCode,
+}
+
+/// Verifies everything but the body, and then adds the `x-amz-*` query parameters to the headers.
+pub(crate) fn authenticate_request(
+    head: &mut Parts,
+    query: &Query,
+    access_keys: &[AccessKey],
+    now: SystemTime,
+) -> Result<Authentication> {
+    let claim = parse_claim(&head.headers, query, now)?;
+    let create_scope_error = || {
+        claim.malformed_code.with_message(format!(
+            "The credential {:?} is not ACCESS_KEY/DATE/REGION/s3/aws4_request with the date of \
+             the request.",
+            claim.credential
+        ))
+    };
+    let (key_id, scope) = claim.credential.split_once('/').ok_or_else(create_scope_error)?;
+    let access_key = access_keys.iter().find(|key| key.id == key_id).ok_or_else(|| {
+        ErrorCode::InvalidAccessKeyId.with_message(format!("The key {key_id:?} does not exist."))
+    })?;
+    // Any region is accepted, so that a client needs no setting besides the endpoint and its key.
+    let region = scope.split('/').nth(1).unwrap_or_default();
+    let signer = Signer::new(access_key.secret.expose_value(), region, claim.time);
+    if signer.get_scope() != scope {
+        return Err(create_scope_error());
+    }
+    check_signed_headers(&head.headers, claim.signed_headers)?;
+    let signature = signer.sign_request(&CanonicalRequest {
+        method: &head.method,
+        path: head.uri.path(),
+        query: head.uri.query().unwrap_or_default(),
+        headers: &head.headers,
+        signed_headers: claim.signed_headers,
+        payload_hash: claim.payload_hash,
+    });
+    if Signature::from_hex(claim.signature) != Some(signature) {
+        let message = "The signature does not match the request. Check the secret key.";
+        return Err(ErrorCode::SignatureDoesNotMatch.with_message(message));
+    }
+    let signing = PayloadSigning::parse(claim.payload_hash, ChunkSigner::new(signer, signature))?;
+    copy_query_to_headers(query, &mut head.headers)?;
+    Ok(Authentication { access_key: access_key.clone(), signing })
+}
+
+fn parse_claim<'a>(headers: &'a HeaderMap, query: &'a Query, now: SystemTime) -> Result<Claim<'a>> {
+    let authorization = headers.get_text("authorization")?.filter(|text| !text.is_empty());
+    match (authorization, query.contains("X-Amz-Algorithm")) {
+        (Some(authorization), false) => parse_header_claim(authorization, headers, now),
+        (None, true) => parse_presigned_claim(headers, query, now),
+        (Some(_), true) => Err(ErrorCode::InvalidArgument
+            .with_message("A request cannot have both Authorization and X-Amz-Algorithm.")),
+        (None, false) if query.contains("AWSAccessKeyId") => Err(create_algorithm_error()),
+        (None, false) => Err(ErrorCode::AccessDenied.with_message("The request is not signed.")),
+    }
+}
+
+fn parse_header_claim<'a>(
+    authorization: &'a str,
+    headers: &'a HeaderMap,
+    now: SystemTime,
+) -> Result<Claim<'a>> {
+    let malformed_code = ErrorCode::AuthorizationHeaderMalformed;
+    let Some((ALGORITHM, fields)) = authorization.split_once(' ') else {
+        return Err(create_algorithm_error());
+    };
+    let get_field = |name: &str| {
+        let get_value = |field: &'a str| field.trim().strip_prefix(name)?.strip_prefix('=');
+        let value = fields.split(',').find_map(get_value);
+        value.ok_or_else(|| malformed_code.with_message(format!("Authorization has no {name}.")))
+    };
+    let time = match headers.get_text("x-amz-date")? {
+        Some(text) => parse_timestamp(text),
+        None => headers.get_text("date")?.and_then(parse_http_date),
+    };
+    let time = time.ok_or_else(|| {
+        ErrorCode::AccessDenied.with_message("A valid x-amz-date or Date header is required.")
+    })?;
+    if time + MAX_CLOCK_SKEW < now || now + MAX_CLOCK_SKEW < time {
+        return Err(ErrorCode::RequestTimeTooSkewed.with_message(format!(
+            "The request time {} is more than {MAX_CLOCK_SKEW:?} from the server time {}.",
+            format_timestamp(time),
+            format_timestamp(now),
+        )));
+    }
+    Ok(Claim {
+        credential: get_field("Credential")?,
+        signed_headers: get_field("SignedHeaders")?,
+        signature: get_field("Signature")?,
+        payload_hash: headers.get_text(PAYLOAD_HASH_HEADER)?.ok_or_else(|| {
+            ErrorCode::InvalidRequest.with_message(format!("{PAYLOAD_HASH_HEADER} is required."))
+        })?,
+        time,
+        malformed_code,
+    })
+}
+
+fn parse_presigned_claim<'a>(
+    headers: &'a HeaderMap,
+    query: &'a Query,
+    now: SystemTime,
+) -> Result<Claim<'a>> {
+    let malformed_code = ErrorCode::AuthorizationQueryParametersError;
+    let create_error = |name| malformed_code.with_message(format!("{name} is absent or invalid."));
+    let get_field = |name| query.get_value(name).ok_or_else(|| create_error(name));
+    if get_field("X-Amz-Algorithm")? != ALGORITHM {
+        return Err(create_algorithm_error());
+    }
+    let time = parse_timestamp(get_field("X-Amz-Date")?);
+    let time = time.ok_or_else(|| create_error("X-Amz-Date"))?;
+    let seconds = get_field("X-Amz-Expires")?.parse::<i64>();
+    let seconds = seconds.map_err(|_| create_error("X-Amz-Expires"))?;
+    let lifetime = Duration::from_secs(seconds.max(0) as u64);
+    if lifetime > MAX_PRESIGNED_LIFETIME {
+        let message = format!("X-Amz-Expires is {lifetime:?}, above {MAX_PRESIGNED_LIFETIME:?}.");
+        return Err(malformed_code.with_message(message));
+    }
+    if now + MAX_CLOCK_SKEW < time {
+        return Err(ErrorCode::AccessDenied.with_message("Request is not valid yet."));
+    }
+    if time + lifetime < now {
+        return Err(ErrorCode::AccessDenied.with_message("Request has expired."));
+    }
+    let payload_hash = headers.get_text(PAYLOAD_HASH_HEADER)?;
+    let payload_hash = query.get_value("X-Amz-Content-Sha256").or(payload_hash);
+    Ok(Claim {
+        credential: get_field("X-Amz-Credential")?,
+        signed_headers: get_field("X-Amz-SignedHeaders")?,
+        signature: get_field("X-Amz-Signature")?,
+        payload_hash: payload_hash.unwrap_or(payload::UNSIGNED),
+        time,
+        malformed_code,
+    })
+}
+
+fn create_algorithm_error() -> S3Error {
+    let message = format!("The signature version is not supported. Please use {ALGORITHM}.");
+    ErrorCode::InvalidRequest.with_message(message)
+}
+
+/// Refuses unsigned `x-amz-*` headers, which could turn a presigned PUT into a copy of any object.
+fn check_signed_headers(headers: &HeaderMap, signed_headers: &str) -> Result<()> {
+    let names = headers.keys().map(HeaderName::as_str);
+    // The payload hash has its own line in the canonical request.
+    let names = names.filter(|&name| name.starts_with("x-amz-") && name != PAYLOAD_HASH_HEADER);
+    let is_signed = |name| signed_headers.split(';').any(|signed| signed == name);
+    match names.chain(["host"]).find(|&name| !is_signed(name)) {
+        Some(name) => {
+            Err(ErrorCode::AccessDenied.with_message(format!("The header {name} is not signed.")))
+        }
+        None => Ok(()),
+    }
+}
+
+/// SDKs move headers into the query when they presign a request.
+fn copy_query_to_headers(query: &Query, headers: &mut HeaderMap) -> Result<()> {
+    // The JavaScript SDK adds the checksum of an empty body to every URL that it presigns.
+    let placeholder = ("x-amz-checksum-crc32", "AAAAAA==");
+    for (name, value) in query.iter().filter(|&parameter| parameter != placeholder) {
+        if name.to_ascii_lowercase().starts_with("x-amz-") {
+            let header = HeaderName::try_from(name).ok().zip(HeaderValue::try_from(value).ok());
+            let (name, value) = header.ok_or_else(|| S3Error::from_invalid_value(name, value))?;
+            headers.entry(name).or_insert(value);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,196 @@
+//! S3's error codes, and the mapping of the other crates' errors to them.
+
+use barrow_admission::Refusal;
+use barrow_store::StoreError;
+use http::header::RETRY_AFTER;
+use http::{HeaderName, StatusCode};
+
+use crate::payload::chunked::ChunkError;
+use crate::protocol::xml::XmlWriter;
+use crate::request::RequestId;
+use crate::response::{Response, ResponseExt, respond_with_xml};
+
+pub(crate) type Result<T, E = S3Error> = std::result::Result<T, E>;
+
+/// Each name is the `<Code>` that the client receives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub(crate) enum ErrorCode {
+    AccessControlListNotSupported,
+    AccessDenied,
+    AuthorizationHeaderMalformed,
+    AuthorizationQueryParametersError,
+    BadDigest,
+    BucketNotEmpty,
+    EntityTooLarge,
+    EntityTooSmall,
+    IncompleteBody,
+    InsufficientStorage,
+    InternalError,
+    InvalidAccessKeyId,
+    InvalidArgument,
+    InvalidBucketName,
+    InvalidChunkSizeError,
+    InvalidDigest,
+    InvalidLocationConstraint,
+    InvalidPart,
+    InvalidPartOrder,
+    InvalidRange,
+    InvalidRequest,
+    InvalidStorageClass,
+    InvalidTag,
+    InvalidURI,
+    KeyTooLongError,
+    MalformedTrailerError,
+    MalformedXML,
+    MaxMessageLengthExceeded,
+    MetadataTooLarge,
+    MethodNotAllowed,
+    MissingContentLength,
+    NoSuchBucket,
+    NoSuchBucketPolicy,
+    NoSuchCORSConfiguration,
+    NoSuchKey,
+    NoSuchLifecycleConfiguration,
+    NoSuchTagSet,
+    NoSuchUpload,
+    NotImplemented,
+    ObjectLockConfigurationNotFoundError,
+    PreconditionFailed,
+    ReplicationConfigurationNotFoundError,
+    RequestTimeTooSkewed,
+    RequestTimeout,
+    ServerSideEncryptionConfigurationNotFoundError,
+    ServiceUnavailable,
+    SignatureDoesNotMatch,
+    SlowDown,
+    XAmzContentSHA256Mismatch,
+}
+
+use ErrorCode::*;
+
+impl ErrorCode {
+    pub fn with_message(self, message: impl Into<String>) -> S3Error {
+        S3Error { code: self, message: message.into(), headers: Vec::new() }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{code}: {message}")]
+pub(crate) struct S3Error {
+    pub code: ErrorCode,
+    pub message: String,
+    headers: Vec<(HeaderName, String)>,
+}
+
+impl S3Error {
+    /// `name` is a header or a query parameter.
+    pub fn from_invalid_value(name: &str, value: &str) -> Self {
+        let name = name.escape_debug();
+        InvalidArgument.with_message(format!("{value:?} is not a valid value of {name}."))
+    }
+
+    pub fn from_unsupported(feature: impl AsRef<str>) -> Self {
+        NotImplemented.with_message(format!("{} is not supported.", feature.as_ref()))
+    }
+
+    pub fn with_header(mut self, name: HeaderName, value: String) -> Self {
+        self.headers.push((name, value));
+        self
+    }
+
+    pub fn get_status(&self) -> StatusCode {
+        match self.code {
+            AccessDenied
+            | InvalidAccessKeyId
+            | InvalidChunkSizeError
+            | RequestTimeTooSkewed
+            | SignatureDoesNotMatch => StatusCode::FORBIDDEN,
+            NoSuchBucket
+            | NoSuchBucketPolicy
+            | NoSuchCORSConfiguration
+            | NoSuchKey
+            | NoSuchLifecycleConfiguration
+            | NoSuchTagSet
+            | NoSuchUpload
+            | ObjectLockConfigurationNotFoundError
+            | ReplicationConfigurationNotFoundError
+            | ServerSideEncryptionConfigurationNotFoundError => StatusCode::NOT_FOUND,
+            MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            BucketNotEmpty => StatusCode::CONFLICT,
+            MissingContentLength => StatusCode::LENGTH_REQUIRED,
+            PreconditionFailed => StatusCode::PRECONDITION_FAILED,
+            InvalidRange => StatusCode::RANGE_NOT_SATISFIABLE,
+            InternalError => StatusCode::INTERNAL_SERVER_ERROR,
+            NotImplemented => StatusCode::NOT_IMPLEMENTED,
+            ServiceUnavailable | SlowDown => StatusCode::SERVICE_UNAVAILABLE,
+            InsufficientStorage => StatusCode::INSUFFICIENT_STORAGE,
+            _ => StatusCode::BAD_REQUEST,
+        }
+    }
+
+    pub fn add_elements(&self, xml: &mut XmlWriter) {
+        xml.add_element("Code", self.code);
+        xml.add_element("Message", &self.message);
+    }
+
+    pub fn to_document(&self, request_id: RequestId) -> XmlWriter {
+        let mut xml = XmlWriter::without_namespace("Error");
+        self.add_elements(&mut xml);
+        xml.add_element("RequestId", request_id);
+        xml
+    }
+
+    pub fn into_response(self, request_id: RequestId) -> Response {
+        let mut response = respond_with_xml(self.to_document(request_id));
+        *response.status_mut() = self.get_status();
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            // Some clients honour one, in seconds, and some the other, in milliseconds.
+            response.set_header(RETRY_AFTER, 1);
+            response.set_header("x-amz-retry-after", 1000);
+        }
+        self.headers.into_iter().for_each(|(name, value)| response.set_header(name, value));
+        response
+    }
+}
+
+impl From<StoreError> for S3Error {
+    fn from(error: StoreError) -> Self {
+        // Every transient failure is a 500 or 503, because stock clients do not retry a 409.
+        let code = match error {
+            StoreError::NoQuorum { .. } | StoreError::Contended => ServiceUnavailable,
+            StoreError::OutcomeUnknown | StoreError::UnreadableRecord { .. } => InternalError,
+            StoreError::StorageFull { .. } => InsufficientStorage,
+            StoreError::Body => IncompleteBody,
+            StoreError::NoSuchBucket => NoSuchBucket,
+            StoreError::BucketNotEmpty => BucketNotEmpty,
+            StoreError::NoSuchKey => NoSuchKey,
+            StoreError::NoSuchUpload => NoSuchUpload,
+            StoreError::PreconditionFailed => PreconditionFailed,
+            StoreError::EmptyPartList => MalformedXML,
+            StoreError::InvalidPartOrder { .. } => InvalidPartOrder,
+            StoreError::InvalidPart { .. } => InvalidPart,
+            StoreError::PartTooSmall { .. } => EntityTooSmall,
+            StoreError::TooManyUploads { .. } | StoreError::SizeMismatch { .. } => InvalidRequest,
+            StoreError::ChecksumMismatch => BadDigest,
+        };
+        code.with_message(format!("The request failed because {error}."))
+    }
+}
+
+impl From<Refusal> for S3Error {
+    fn from(refusal: Refusal) -> Self {
+        SlowDown.with_message(format!("Please reduce your request rate: {refusal}."))
+    }
+}
+
+impl From<ChunkError> for S3Error {
+    fn from(error: ChunkError) -> Self {
+        let code = match error {
+            ChunkError::MalformedChunk | ChunkError::Truncated => IncompleteBody,
+            ChunkError::ChunkTooSmall => InvalidChunkSizeError,
+            ChunkError::MalformedTrailer => MalformedTrailerError,
+            ChunkError::SignatureMismatch => SignatureDoesNotMatch,
+        };
+        code.with_message(error.to_string())
+    }
+}

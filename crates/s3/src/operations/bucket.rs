@@ -1,0 +1,140 @@
+//! Buckets, and the fixed answers about their settings that clients ask for.
+
+use barrow_store::StoreError;
+use barrow_topology::Right;
+use http::StatusCode;
+use http::header::LOCATION;
+use serde::Deserialize;
+
+use crate::error::{ErrorCode, Result};
+use crate::payload::Payload;
+use crate::protocol::query::parse_count;
+use crate::protocol::target::check_bucket_name;
+use crate::protocol::time::format_iso_date;
+use crate::protocol::xml::{XmlWriter, parse_document};
+use crate::request::Request;
+use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct CreateBucketConfiguration {
+    #[serde(default)]
+    location_constraint: String,
+}
+
+/// Lists the buckets in which the request's key has any right.
+pub async fn list_buckets(request: &Request) -> Result<Response> {
+    let (query, region) = (&request.query, &request.service.config.region);
+    let prefix = query.get_value("prefix");
+    let start_after = query.get_value("continuation-token").unwrap_or_default();
+    let limit = parse_count("max-buckets", query.get_value("max-buckets"))?.unwrap_or(usize::MAX);
+    let mut buckets = request.get_store().list_buckets().await?;
+    buckets.retain(|bucket| {
+        request.access_key.has_any_right(&bucket.name)
+            && bucket.name.starts_with(prefix.unwrap_or_default())
+            && bucket.name.as_str() > start_after
+            && query.get_value("bucket-region").is_none_or(|requested| requested == region)
+    });
+    let is_truncated = buckets.len() > limit;
+    buckets.truncate(limit);
+
+    let mut xml = XmlWriter::new("ListAllMyBucketsResult");
+    xml.add_account("Owner");
+    xml.add_parent("Buckets", |xml| {
+        for bucket in &buckets {
+            xml.add_parent("Bucket", |xml| {
+                xml.add_element("Name", &bucket.name);
+                xml.add_element("CreationDate", format_iso_date(bucket.created));
+                xml.add_element("BucketRegion", region);
+            });
+        }
+    });
+    xml.add_optional("Prefix", prefix);
+    let next_token = buckets.last().filter(|_| is_truncated).map(|bucket| &bucket.name);
+    xml.add_optional("ContinuationToken", next_token);
+    Ok(respond_with_xml(xml))
+}
+
+/// Succeeds if the bucket exists already, as S3 does in `us-east-1`.
+pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Response> {
+    let (store, name) = (request.get_store(), &request.target.bucket);
+    check_bucket_name(name)?;
+    let document = payload.read_document(request).await?;
+    if !document.is_empty() {
+        let CreateBucketConfiguration { location_constraint } = parse_document(&document)?;
+        let region = &request.service.config.region;
+        if !location_constraint.is_empty() && location_constraint != *region {
+            let message = format!("The region is {region:?}, not {location_constraint:?}.");
+            return Err(ErrorCode::InvalidLocationConstraint.with_message(message));
+        }
+    }
+    match request.require_right(name, Right::Manage) {
+        Ok(()) => drop(store.create_bucket(name, &request.access_key.id).await?),
+        Err(denial) => match store.get_bucket(name).await {
+            Err(StoreError::NoSuchBucket) => return Err(denial),
+            result => drop(result?),
+        },
+    }
+    let mut response = Response::default();
+    response.set_header(LOCATION, format!("/{name}"));
+    Ok(response)
+}
+
+pub async fn head_bucket(request: &Request) -> Result<Response> {
+    require_bucket(request).await?;
+    let mut response = Response::default();
+    response.set_header("x-amz-bucket-region", &request.service.config.region);
+    Ok(response)
+}
+
+pub async fn delete_bucket(request: &Request) -> Result<Response> {
+    request.get_store().delete_bucket(&request.target.bucket).await?;
+    Ok(respond_with_status(StatusCode::NO_CONTENT))
+}
+
+pub async fn get_location(request: &Request) -> Result<Response> {
+    require_bucket(request).await?;
+    let mut xml = XmlWriter::new("LocationConstraint");
+    let region = &request.service.config.region;
+    // S3 reports its first region as an empty element.
+    if region != "us-east-1" {
+        xml.add_text(region);
+    }
+    Ok(respond_with_xml(xml))
+}
+
+/// An empty configuration means that versioning has never been enabled.
+pub async fn get_versioning(request: &Request) -> Result<Response> {
+    require_bucket(request).await?;
+    Ok(respond_with_xml(XmlWriter::new("VersioningConfiguration")))
+}
+
+/// Returns the access control list of a bucket or an object, which is always `private`.
+pub async fn get_acl(request: &Request) -> Result<Response> {
+    const GRANTEE_TAG: &str =
+        r#"Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser""#;
+    if request.target.key.is_empty() {
+        require_bucket(request).await?;
+    } else {
+        request.get_store().get_object_info(&request.target).await?;
+    }
+    let mut xml = XmlWriter::new("AccessControlPolicy");
+    xml.add_account("Owner");
+    xml.add_parent("AccessControlList", |xml| {
+        xml.add_parent("Grant", |xml| {
+            xml.add_account(GRANTEE_TAG);
+            xml.add_element("Permission", "FULL_CONTROL");
+        });
+    });
+    Ok(respond_with_xml(xml))
+}
+
+pub async fn get_absent_setting(request: &Request, code: ErrorCode) -> Result<Response> {
+    require_bucket(request).await?;
+    Err(code.with_message("The bucket does not have this configuration."))
+}
+
+async fn require_bucket(request: &Request) -> Result<()> {
+    request.get_store().get_bucket(&request.target.bucket).await?;
+    Ok(())
+}

@@ -1,0 +1,141 @@
+//! CopyObject and UploadPartCopy. The gateway reads the source and writes it like an upload.
+
+use std::ops::Range;
+
+use barrow_store::namespace::ETagPattern;
+use barrow_topology::Right;
+use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectInfo, ObjectKey};
+
+use super::put::{WriteGuard, store_object};
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::payload::VerifiedBody;
+use crate::protocol::attributes::parse_attributes;
+use crate::protocol::checksum::{ALGORITHM_HEADER, ChecksumFields, parse_algorithm_header};
+use crate::protocol::conditions::{
+    ReadDecision, evaluate_read_conditions, format_etag, format_part_etag,
+};
+use crate::protocol::range::resolve_copy_range;
+use crate::protocol::target::parse_path;
+use crate::protocol::time::format_iso_date;
+use crate::protocol::xml::XmlWriter;
+use crate::request::Request;
+use crate::response::{Response, respond_with_keep_alive};
+use crate::routing::check_version_id;
+
+pub async fn copy_object(request: Request) -> Result<Response> {
+    respond_with_keep_alive(request, run_object_copy).await
+}
+
+pub async fn copy_part(request: Request) -> Result<Response> {
+    respond_with_keep_alive(request, run_part_copy).await
+}
+
+async fn run_object_copy(request: Request) -> Result<XmlWriter> {
+    let headers = &request.head.headers;
+    let source_key = parse_source(&request)?;
+    let mut guard = WriteGuard::from_request(&request)?;
+    let mut attributes = parse_attributes(headers)?;
+    let algorithm = parse_algorithm_header(headers, ALGORITHM_HEADER)?;
+    let replaces_headers = parse_directive(&request, "x-amz-metadata-directive")?;
+    let replaces_tags = parse_directive(&request, "x-amz-tagging-directive")?;
+    let is_in_place = source_key == request.target;
+    if is_in_place && !replaces_headers && !replaces_tags && algorithm.is_none() {
+        let message = "A copy of an object to itself must change its metadata, tags or checksum.";
+        return Err(ErrorCode::InvalidRequest.with_message(message));
+    }
+
+    let _permit = request.acquire_body_permit(None).await?;
+    let source = find_source(&request, &source_key).await?;
+    if !replaces_headers {
+        attributes.headers = source.attributes.headers.clone();
+    }
+    if !replaces_tags {
+        attributes.tags = source.attributes.tags.clone();
+    }
+    if is_in_place {
+        // A change of metadata must not bring back content that was overwritten meanwhile.
+        guard.conditions.if_match.get_or_insert(ETagPattern::OneOf(vec![source.etag.to_string()]));
+    }
+    let algorithm = algorithm.or(source.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
+    let body = open_source(&request, &source_key, &source, 0..source.size, algorithm).await?;
+    let object = store_object(&request, attributes, guard, body).await?;
+
+    let mut xml = XmlWriter::new("CopyObjectResult");
+    xml.add_element("LastModified", format_iso_date(object.modified));
+    xml.add_element("ETag", format_etag(object.etag));
+    ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);
+    Ok(xml)
+}
+
+async fn run_part_copy(request: Request) -> Result<XmlWriter> {
+    let (store, key) = (request.get_store(), &request.target);
+    let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
+    let source_key = parse_source(&request)?;
+
+    let _permit = request.acquire_body_permit(Some((upload_id, number))).await?;
+    let settings = store.get_upload_settings(key, upload_id).await?;
+    let source = find_source(&request, &source_key).await?;
+    let range = match request.get_header("x-amz-copy-source-range")? {
+        Some(header) => resolve_copy_range(header, source.size)?,
+        None => 0..source.size,
+    };
+    let algorithm = settings.checksum.map(|(_, algorithm)| algorithm);
+    let mut body = open_source(&request, &source_key, &source, range, algorithm).await?;
+    let part = store.upload_part(key, upload_id, number, &mut body).await;
+    let part = part.map_err(|error| body.explain_error(error))?;
+
+    let mut xml = XmlWriter::new("CopyPartResult");
+    xml.add_element("LastModified", format_iso_date(part.modified));
+    xml.add_element("ETag", format_part_etag(&part));
+    ChecksumFields::from_part(part.checksum.as_ref()).add_elements(&mut xml);
+    Ok(xml)
+}
+
+/// Parses `x-amz-copy-source`, and checks the right to read it.
+fn parse_source(request: &Request) -> Result<ObjectKey> {
+    let header = request.get_header("x-amz-copy-source")?.unwrap_or_default();
+    let (path, version_id) = header.split_once("?versionId=").unzip();
+    check_version_id(version_id)?;
+    let source = parse_path(path.unwrap_or(header))?;
+    if source.key.is_empty() {
+        return Err(S3Error::from_invalid_value("x-amz-copy-source", header));
+    }
+    request.require_right(&source.bucket, Right::Read)?;
+    Ok(source)
+}
+
+/// Returns whether the header `name` is `REPLACE`.
+fn parse_directive(request: &Request, name: &str) -> Result<bool> {
+    match request.get_header(name)? {
+        None | Some("COPY") => Ok(false),
+        Some("REPLACE") => Ok(true),
+        Some(value) => Err(S3Error::from_invalid_value(name, value)),
+    }
+}
+
+async fn find_source(request: &Request, key: &ObjectKey) -> Result<ObjectInfo> {
+    let source = request.get_store().get_object_info(key).await?;
+    match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source)? {
+        ReadDecision::Proceed => Ok(source),
+        ReadDecision::NotModified => {
+            Err(ErrorCode::PreconditionFailed.with_message("The source has not been modified."))
+        }
+    }
+}
+
+async fn open_source(
+    request: &Request,
+    key: &ObjectKey,
+    source: &ObjectInfo,
+    range: Range<u64>,
+    algorithm: Option<ChecksumAlgorithm>,
+) -> Result<VerifiedBody> {
+    let length = range.end - range.start;
+    if length > MAX_PART_SIZE {
+        return Err(ErrorCode::InvalidRequest.with_message(format!(
+            "The source has {length} bytes, but one request can copy at most {MAX_PART_SIZE}."
+        )));
+    }
+    let chunks = request.get_store().read_object(key, source, range).await?;
+    Ok(VerifiedBody::from_stream(chunks, length, algorithm))
+}

@@ -1,0 +1,171 @@
+//! GetObject, HeadObject and GetObjectAttributes.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use barrow_types::{Manifest, ObjectData, ObjectInfo, UploadRef};
+use futures::TryStreamExt;
+use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, LAST_MODIFIED};
+use http::{Method, StatusCode};
+use metrics::counter;
+
+use super::multipart::PartPage;
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::protocol::attributes::add_stored_headers;
+use crate::protocol::checksum::ChecksumFields;
+use crate::protocol::conditions::{
+    ReadDecision, evaluate_read_conditions, format_etag, is_range_current,
+};
+use crate::protocol::range::resolve_range;
+use crate::protocol::time::format_http_date;
+use crate::protocol::xml::XmlWriter;
+use crate::request::Request;
+use crate::response::{
+    Response, ResponseBody, ResponseExt, create_streaming_body, respond_with_xml,
+};
+
+/// The bytes of an object that a request asks for.
+#[derive(Default)]
+struct Selection {
+    /// `None` for the whole object.
+    range: Option<Range<u64>>,
+    /// The checksum of exactly these bytes.
+    checksum: ChecksumFields,
+    /// Present if a part of a multipart object is selected.
+    part_count: Option<usize>,
+}
+
+/// Serves GetObject and HeadObject. Headers and body come from one version of the object.
+pub async fn get_object(request: &Request) -> Result<Response> {
+    let object = request.get_store().get_object_info(&request.target).await?;
+    let mut response = Response::default();
+    response.set_header(ETAG, format_etag(object.etag));
+    response.set_header(LAST_MODIFIED, format_http_date(object.modified));
+    add_stored_headers(&object.attributes.headers, &request.query, response.headers_mut())?;
+    if evaluate_read_conditions(&request.head.headers, "", &object)? == ReadDecision::NotModified {
+        *response.status_mut() = StatusCode::NOT_MODIFIED;
+        return Ok(response);
+    }
+
+    let Selection { range, checksum, part_count } = select_bytes(request, &object).await?;
+    if let Some(Range { start, end }) = range.as_ref().filter(|range| !range.is_empty()) {
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+        response.set_header(CONTENT_RANGE, format!("bytes {start}-{}/{}", end - 1, object.size));
+    }
+    if let Some(part_count) = part_count {
+        response.set_header("x-amz-mp-parts-count", part_count);
+    }
+    if request.get_header("x-amz-checksum-mode")? == Some("ENABLED") {
+        checksum.add_headers(&mut response);
+    }
+    if !object.attributes.tags.is_empty() {
+        response.set_header("x-amz-tagging-count", object.attributes.tags.len());
+    }
+    let range = range.unwrap_or(0..object.size);
+    response.set_header(ACCEPT_RANGES, "bytes");
+    response.set_header(CONTENT_LENGTH, range.end - range.start);
+    if request.head.method == Method::GET {
+        *response.body_mut() = open_body(request, &object, range).await?;
+    }
+    Ok(response)
+}
+
+async fn open_body(
+    request: &Request,
+    object: &ObjectInfo,
+    range: Range<u64>,
+) -> Result<ResponseBody> {
+    let (request_id, sent_bytes) = (request.id, counter!("barrow_s3_sent_bytes_total"));
+    let chunks = request.get_store().read_object(&request.target, object, range).await?;
+    let chunks = chunks
+        .inspect_ok(move |chunk| sent_bytes.increment(chunk.len() as u64))
+        .inspect_err(move |error| tracing::warn!(%request_id, %error, "broke off a response"));
+    Ok(create_streaming_body(chunks.err_into()))
+}
+
+async fn select_bytes(request: &Request, object: &ObjectInfo) -> Result<Selection> {
+    let checksum = ChecksumFields::from_object(&object.checksum, object.etag);
+    let whole = Selection { checksum, ..Default::default() };
+    let range = match (request.get_header("range")?, request.query.contains("partNumber")) {
+        (None, true) => return select_part(request, object, whole).await,
+        (Some(_), true) => {
+            let message = "A request cannot have both Range and partNumber.";
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
+        (Some(header), false) if is_range_current(&request.head.headers, object)? => {
+            resolve_range(header, object.size)?
+        }
+        _ => None,
+    };
+    Ok(if range.is_some() { Selection { range, ..Default::default() } } else { whole })
+}
+
+/// `partNumber` counts the object's parts from 1, even if the upload skipped numbers.
+async fn select_part(
+    request: &Request,
+    object: &ObjectInfo,
+    whole: Selection,
+) -> Result<Selection> {
+    let number = usize::from(request.get_part_number()?);
+    let create_error = |part_count: usize| {
+        let message = format!("partNumber is {number}, but the object has {part_count} parts.");
+        ErrorCode::InvalidPart.with_message(message)
+    };
+    let Some(manifest) = load_multipart_manifest(request, object).await? else {
+        let range = Some(0..object.size);
+        return if number == 1 { Ok(Selection { range, ..whole }) } else { Err(create_error(1)) };
+    };
+    let parts = &manifest.parts;
+    let part = parts.get(number - 1).ok_or_else(|| create_error(parts.len()))?;
+    let start = parts[..number - 1].iter().map(|part| part.size).sum();
+    let mut checksum = ChecksumFields::from_part(part.checksum.as_ref());
+    checksum.checksum_type = whole.checksum.checksum_type;
+    Ok(Selection { range: Some(start..start + part.size), checksum, part_count: Some(parts.len()) })
+}
+
+pub async fn get_object_attributes(request: &Request) -> Result<Response> {
+    const NAMES_HEADER: &str = "x-amz-object-attributes";
+    let page = PartPage::parse(|name| request.get_header(&format!("x-amz-{name}")))?;
+    let object = request.get_store().get_object_info(&request.target).await?;
+    let values = request.head.headers.get_all(NAMES_HEADER).iter();
+    let values: Vec<_> = values.map(|value| String::from_utf8_lossy(value.as_bytes())).collect();
+
+    let mut xml = XmlWriter::new("GetObjectAttributesResponse");
+    for name in values.join(",").split(',').map(str::trim).collect::<BTreeSet<_>>() {
+        match name {
+            "ETag" => xml.add_element("ETag", object.etag),
+            "ObjectSize" => xml.add_element("ObjectSize", object.size),
+            "StorageClass" => xml.add_storage_class(),
+            "Checksum" if object.checksum.is_none() => {}
+            "Checksum" => xml.add_parent("Checksum", |xml| {
+                ChecksumFields::from_object(&object.checksum, object.etag).add_elements(xml);
+            }),
+            "ObjectParts" => {
+                if let Some(manifest) = load_multipart_manifest(request, &object).await? {
+                    xml.add_parent("ObjectParts", |xml| {
+                        xml.add_element("PartsCount", manifest.parts.len());
+                        page.add_parts(xml, &manifest.parts, |_, _| {});
+                    });
+                }
+            }
+            _ => return Err(S3Error::from_invalid_value(NAMES_HEADER, name)),
+        }
+    }
+    let mut response = respond_with_xml(xml);
+    response.set_header(LAST_MODIFIED, format_http_date(object.modified));
+    Ok(response)
+}
+
+/// Returns `None` for an object that was not uploaded in parts.
+async fn load_multipart_manifest(
+    request: &Request,
+    object: &ObjectInfo,
+) -> Result<Option<Arc<Manifest>>> {
+    let (ObjectData::Sharded { manifest, .. }, Some(_)) = (&object.data, object.etag.part_count)
+    else {
+        return Ok(None);
+    };
+    let upload = UploadRef::new(&request.target, object.upload_id);
+    Ok(Some(request.get_store().load_manifest(upload, *manifest).await?))
+}

@@ -1,0 +1,55 @@
+//! The S3 operations, with one file per family.
+
+mod bucket;
+mod complete;
+mod copy;
+mod delete;
+mod get;
+mod list;
+mod multipart;
+mod put;
+mod tagging;
+
+use crate::error::Result;
+use crate::payload::Payload;
+use crate::request::Request;
+use crate::response::Response;
+use crate::routing::Operation;
+
+/// Runs an operation that the request's key has the right to call.
+pub(crate) async fn run_operation(
+    operation: Operation,
+    request: Request,
+    payload: Payload,
+) -> Result<Response> {
+    use Operation::*;
+    match operation {
+        ListBuckets => bucket::list_buckets(&request).await,
+        CreateBucket => bucket::create_bucket(&request, payload).await,
+        HeadBucket => bucket::head_bucket(&request).await,
+        DeleteBucket => bucket::delete_bucket(&request).await,
+        GetBucketLocation => bucket::get_location(&request).await,
+        GetBucketVersioning => bucket::get_versioning(&request).await,
+        GetBucketAcl | GetObjectAcl => bucket::get_acl(&request).await,
+        GetBucketSetting(code) => bucket::get_absent_setting(&request, code).await,
+        ListObjects => list::list_objects(&request).await,
+        ListObjectsV2 => list::list_objects_v2(&request).await,
+        ListObjectVersions => list::list_object_versions(&request).await,
+        ListMultipartUploads => list::list_uploads(&request).await,
+        PutObject => put::put_object(&request, payload).await,
+        CopyObject => copy::copy_object(request).await,
+        GetObject | HeadObject => get::get_object(&request).await,
+        GetObjectAttributes => get::get_object_attributes(&request).await,
+        DeleteObject => delete::delete_object(&request).await,
+        DeleteObjects => delete::delete_objects(request, payload).await,
+        GetObjectTagging => tagging::get_tags(&request).await,
+        PutObjectTagging => tagging::put_tags(&request, payload).await,
+        DeleteObjectTagging => tagging::delete_tags(&request).await,
+        CreateMultipartUpload => multipart::create_upload(&request).await,
+        UploadPart => multipart::upload_part(&request, payload).await,
+        UploadPartCopy => copy::copy_part(request).await,
+        ListParts => multipart::list_parts(&request).await,
+        CompleteMultipartUpload => complete::complete_upload(request, payload).await,
+        AbortMultipartUpload => multipart::abort_upload(&request).await,
+    }
+}

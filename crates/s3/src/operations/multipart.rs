@@ -1,0 +1,132 @@
+//! CreateMultipartUpload, UploadPart, ListParts and AbortMultipartUpload.
+
+use barrow_store::StoreError;
+use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo};
+use http::StatusCode;
+use http::header::ETAG;
+
+use super::put::WriteGuard;
+use crate::error::Result;
+use crate::payload::Payload;
+use crate::protocol::attributes::parse_attributes;
+use crate::protocol::checksum::{
+    ALGORITHM_HEADER, ChecksumFields, TYPE_HEADER, get_names, get_type_name, parse_upload_checksum,
+};
+use crate::protocol::conditions::format_part_etag;
+use crate::protocol::query::{parse_count, parse_page_size};
+use crate::protocol::time::format_iso_date;
+use crate::protocol::xml::XmlWriter;
+use crate::request::Request;
+use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
+
+pub async fn create_upload(request: &Request) -> Result<Response> {
+    let (store, key) = (request.get_store(), &request.target);
+    let attributes = parse_attributes(&request.head.headers)?;
+    let checksum = parse_upload_checksum(&request.head.headers)?;
+    request.admit_new_upload()?;
+    // Complete enforces the overwrite right. This only spares the client a futile upload.
+    if let Some(denial) = WriteGuard::from_request(request)?.denial {
+        match store.get_object_info(key).await {
+            Ok(_) => return Err(denial),
+            Err(StoreError::NoSuchKey) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let upload_id = store.create_upload(key, attributes, checksum).await?;
+
+    let mut xml = XmlWriter::new("InitiateMultipartUploadResult");
+    xml.add_object_key(key);
+    xml.add_element("UploadId", upload_id);
+    let mut response = respond_with_xml(xml);
+    if let Some((checksum_type, algorithm)) = checksum {
+        response.set_header(ALGORITHM_HEADER, get_names(algorithm).value);
+        response.set_header(TYPE_HEADER, get_type_name(checksum_type));
+    }
+    Ok(response)
+}
+
+pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response> {
+    let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
+    let upload = payload.prepare_upload(request)?;
+    let permit = request.acquire_body_permit(Some((upload_id, number))).await?;
+    let mut body = upload.open_body(&permit).await?;
+    let part = request.get_store().upload_part(&request.target, upload_id, number, &mut body).await;
+    let part = part.map_err(|error| body.explain_error(error))?;
+
+    let mut response = Response::default();
+    response.set_header(ETAG, format_part_etag(&part));
+    ChecksumFields::from_part(part.checksum.as_ref()).add_headers(&mut response);
+    Ok(response)
+}
+
+pub async fn list_parts(request: &Request) -> Result<Response> {
+    let page = PartPage::parse(|name| Ok(request.query.get_value(name)))?;
+    let upload_id = request.get_upload_id()?;
+    let upload = request.get_store().list_parts(&request.target, upload_id).await?;
+
+    let mut xml = XmlWriter::new("ListPartsResult");
+    xml.add_object_key(&request.target);
+    xml.add_element("UploadId", upload_id);
+    add_upload_elements(&mut xml, upload.checksum);
+    page.add_parts(&mut xml, &upload.parts, |xml, part| {
+        xml.add_element("LastModified", format_iso_date(part.modified));
+        xml.add_element("ETag", format_part_etag(part));
+    });
+    Ok(respond_with_xml(xml))
+}
+
+pub async fn abort_upload(request: &Request) -> Result<Response> {
+    request.get_store().abort_upload(&request.target, request.get_upload_id()?).await?;
+    Ok(respond_with_status(StatusCode::NO_CONTENT))
+}
+
+/// Adds what ListParts and ListMultipartUploads both report about an upload.
+pub fn add_upload_elements(
+    xml: &mut XmlWriter,
+    checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+) {
+    xml.add_account("Initiator");
+    xml.add_account("Owner");
+    xml.add_storage_class();
+    xml.add_checksum_kind(checksum);
+}
+
+/// Selects one page of a part list.
+pub struct PartPage {
+    /// The page starts after this part number.
+    marker: usize,
+    limit: usize,
+}
+
+impl PartPage {
+    /// `get_argument` returns the value of `max-parts` or `part-number-marker`.
+    pub fn parse<'a>(get_argument: impl Fn(&str) -> Result<Option<&'a str>>) -> Result<Self> {
+        let marker = parse_count("part-number-marker", get_argument("part-number-marker")?)?;
+        let limit = parse_page_size("max-parts", get_argument("max-parts")?)?;
+        Ok(Self { marker: marker.unwrap_or(0), limit })
+    }
+
+    /// Adds this page of `parts`, which are in ascending order.
+    pub fn add_parts(
+        &self,
+        xml: &mut XmlWriter,
+        parts: &[PartInfo],
+        add_details: impl Fn(&mut XmlWriter, &PartInfo),
+    ) {
+        let start = parts.partition_point(|part| usize::from(part.number) <= self.marker);
+        let end = parts.len().min(start + self.limit);
+        let next_marker = parts[start..end].last().map_or(self.marker, |part| part.number.into());
+        xml.add_element("PartNumberMarker", self.marker);
+        xml.add_element("NextPartNumberMarker", next_marker);
+        xml.add_element("MaxParts", self.limit);
+        xml.add_element("IsTruncated", self.limit > 0 && end < parts.len());
+        for part in &parts[start..end] {
+            xml.add_parent("Part", |xml| {
+                xml.add_element("PartNumber", part.number);
+                add_details(xml, part);
+                xml.add_element("Size", part.size);
+                ChecksumFields::from_part(part.checksum.as_ref()).add_elements(xml);
+            });
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! PutObject, and the conditions that every operation which publishes an object shares.
+
+use barrow_store::namespace::{ETagPattern, PublishedObject, PutRequest, WriteConditions};
+use barrow_topology::Right;
+use barrow_types::ObjectAttributes;
+use http::header::ETAG;
+
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::payload::{Payload, VerifiedBody};
+use crate::protocol::attributes::parse_attributes;
+use crate::protocol::checksum::ChecksumFields;
+use crate::protocol::conditions::{format_etag, parse_write_conditions};
+use crate::request::Request;
+use crate::response::{Response, ResponseExt};
+
+/// The request's conditions, plus `If-None-Match: *` if its key lacks the overwrite right. The
+/// key's register evaluates them atomically with the write, so no race can overwrite an object.
+pub struct WriteGuard {
+    pub conditions: WriteConditions,
+    /// The answer to an existing object, if the client did not ask for the condition itself.
+    pub denial: Option<S3Error>,
+}
+
+impl WriteGuard {
+    pub fn from_request(request: &Request) -> Result<Self> {
+        let mut conditions = parse_write_conditions(&request.head.headers)?;
+        let denial = request.require_right(&request.target.bucket, Right::Overwrite).err();
+        let denial = denial.filter(|_| conditions.if_none_match != Some(ETagPattern::Any));
+        if denial.is_some() {
+            conditions.if_none_match = Some(ETagPattern::Any);
+        }
+        Ok(Self { conditions, denial })
+    }
+
+    pub fn explain_error(self, error: S3Error) -> S3Error {
+        self.denial.filter(|_| error.code == ErrorCode::PreconditionFailed).unwrap_or(error)
+    }
+}
+
+pub async fn put_object(request: &Request, payload: Payload) -> Result<Response> {
+    let attributes = parse_attributes(&request.head.headers)?;
+    let guard = WriteGuard::from_request(request)?;
+    let upload = payload.prepare_upload(request)?;
+    let permit = request.acquire_body_permit(None).await?;
+    let object = store_object(request, attributes, guard, upload.open_body(&permit).await?).await?;
+
+    let mut response = Response::default();
+    response.set_header(ETAG, format_etag(object.etag));
+    ChecksumFields::from_object(&object.checksum, object.etag).add_headers(&mut response);
+    Ok(response)
+}
+
+pub async fn store_object(
+    request: &Request,
+    attributes: ObjectAttributes,
+    guard: WriteGuard,
+    mut body: VerifiedBody,
+) -> Result<PublishedObject> {
+    let (key, conditions) = (request.target.clone(), guard.conditions.clone());
+    let put = PutRequest { key, attributes, conditions };
+    let result = request.get_store().put_object(put, &mut body).await;
+    result.map_err(|error| guard.explain_error(body.explain_error(error)))
+}

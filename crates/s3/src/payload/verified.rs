@@ -1,0 +1,181 @@
+//! Hashes a body as the store reads it, and verifies its length and digests at the end.
+
+use async_trait::async_trait;
+use barrow_hashing::{BodyHasher, HashOptions, Sha256Digest};
+use barrow_store::read::ObjectStream;
+use barrow_store::{Body, BodyDigests, BodyError, StoreError};
+use barrow_types::{ChecksumAlgorithm, Md5Digest};
+use bytes::Bytes;
+use futures::TryStreamExt;
+
+use super::chunked::Trailer;
+use super::reader::PayloadReader;
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::protocol::checksum::{BodyChecksum, get_names, parse_checksum};
+
+pub(super) enum Source {
+    Client(Box<PayloadReader>),
+    /// Bytes that are already verified, such as the source of a copy.
+    Stream(ObjectStream),
+}
+
+/// What the headers declare about a body.
+#[derive(Default)]
+pub(super) struct ExpectedDigests {
+    pub sha256: Option<Sha256Digest>,
+    pub md5: Option<Md5Digest>,
+    pub checksum: Option<BodyChecksum>,
+}
+
+pub(crate) struct VerifiedBody {
+    source: Source,
+    declared_length: Option<u64>,
+    received_length: u64,
+    expected: ExpectedDigests,
+    /// Present until the body is verified.
+    hasher: Option<BodyHasher>,
+    /// The cause of a [`StoreError::Body`].
+    failure: Option<S3Error>,
+}
+
+impl VerifiedBody {
+    pub(super) fn new(
+        source: Source,
+        declared_length: Option<u64>,
+        expected: ExpectedDigests,
+    ) -> Self {
+        let hasher = Some(BodyHasher::new(HashOptions {
+            sha256: expected.sha256.is_some(),
+            checksum: expected.checksum.as_ref().map(BodyChecksum::get_algorithm),
+        }));
+        Self { source, declared_length, received_length: 0, expected, hasher, failure: None }
+    }
+
+    /// Returns a body that computes the MD5 of `chunks`, and a checksum if `algorithm` is given.
+    pub fn from_stream(
+        chunks: ObjectStream,
+        length: u64,
+        algorithm: Option<ChecksumAlgorithm>,
+    ) -> Self {
+        let checksum = algorithm.map(BodyChecksum::Computed);
+        let expected = ExpectedDigests { checksum, ..Default::default() };
+        Self::new(Source::Stream(chunks), Some(length), expected)
+    }
+
+    pub(super) fn has_declared_length(&self) -> bool {
+        self.declared_length.is_some()
+    }
+
+    pub(super) fn get_checksum_algorithm(&self) -> Option<ChecksumAlgorithm> {
+        self.expected.checksum.as_ref().map(BodyChecksum::get_algorithm)
+    }
+
+    /// Returns this body's own failure if it caused `error`.
+    pub fn explain_error(&mut self, error: StoreError) -> S3Error {
+        self.failure.take().unwrap_or_else(|| error.into())
+    }
+
+    /// Returns the verified content, or `None` as soon as it is known to exceed `max_size`.
+    pub(super) async fn read_to_end(&mut self, max_size: u64) -> Result<Option<Bytes>> {
+        let mut content = Vec::new();
+        while self.declared_length.unwrap_or(self.received_length) <= max_size {
+            let Some(chunk) = self.read_and_hash_chunk().await? else {
+                self.verify_digests().await?;
+                return Ok(Some(content.into()));
+            };
+            content.extend_from_slice(&chunk);
+        }
+        Ok(None)
+    }
+
+    async fn read_and_hash_chunk(&mut self) -> Result<Option<Bytes>> {
+        let chunk = match &mut self.source {
+            Source::Client(reader) => reader.read_chunk().await?,
+            Source::Stream(_) if self.declared_length == Some(self.received_length) => None,
+            Source::Stream(chunks) => chunks.try_next().await?,
+        };
+        if let (Some(chunk), Some(hasher)) = (&chunk, &mut self.hasher) {
+            self.received_length += chunk.len() as u64;
+            if let Some(length) = self.declared_length
+                && self.received_length > length
+            {
+                let message = format!("The body exceeds its declared length of {length} bytes.");
+                return Err(ErrorCode::IncompleteBody.with_message(message));
+            }
+            hasher.update(chunk.clone()).await;
+        }
+        Ok(chunk)
+    }
+
+    async fn verify_digests(&mut self) -> Result<BodyDigests> {
+        let actual = self.received_length;
+        if let Some(length) = self.declared_length.filter(|&length| length != actual) {
+            let message = format!("The body has {actual} bytes, but {length} were declared.");
+            return Err(ErrorCode::IncompleteBody.with_message(message));
+        }
+        // The caller may have stopped at the declared length, ahead of the trailer.
+        self.read_and_hash_chunk().await?;
+        let trailer = match &mut self.source {
+            Source::Client(reader) => reader.finish()?,
+            Source::Stream(_) => None,
+        };
+        let expected_checksum = resolve_checksum(self.expected.checksum.as_ref(), trailer)?;
+
+        let digests = self.hasher.take().expect("a body is verified once").finish().await;
+        if digests.sha256 != self.expected.sha256 {
+            let message = "x-amz-content-sha256 does not match the body.";
+            return Err(ErrorCode::XAmzContentSHA256Mismatch.with_message(message));
+        }
+        if self.expected.md5.is_some_and(|md5| md5 != digests.md5) {
+            return Err(ErrorCode::BadDigest.with_message("Content-MD5 does not match the body."));
+        }
+        if let Some(expected) = expected_checksum
+            && digests.checksum.as_ref() != Some(&expected)
+        {
+            let message =
+                format!("{} does not match the body.", get_names(expected.algorithm).header);
+            return Err(ErrorCode::BadDigest.with_message(message));
+        }
+        Ok(BodyDigests { md5: digests.md5, checksum: digests.checksum })
+    }
+
+    fn retain_failure(&mut self, failure: S3Error) -> BodyError {
+        self.failure = Some(failure);
+        BodyError
+    }
+}
+
+/// Returns the checksum that the client sent in a header or in the trailer that it announced.
+fn resolve_checksum(
+    declared: Option<&BodyChecksum>,
+    trailer: Option<Trailer>,
+) -> Result<Option<barrow_types::Checksum>> {
+    match (declared, trailer) {
+        (Some(&BodyChecksum::Trailing(algorithm)), Some(trailer))
+            if trailer.name == get_names(algorithm).header =>
+        {
+            parse_checksum(algorithm, &trailer.value).map(Some)
+        }
+        (Some(BodyChecksum::Trailing(_)), _) | (_, Some(_)) => {
+            let message = "The trailer of the body does not match x-amz-trailer.";
+            Err(ErrorCode::MalformedTrailerError.with_message(message))
+        }
+        (Some(BodyChecksum::Header(checksum)), None) => Ok(Some(checksum.clone())),
+        (Some(BodyChecksum::Computed(_)) | None, None) => Ok(None),
+    }
+}
+
+#[async_trait]
+impl Body for VerifiedBody {
+    fn get_length(&self) -> u64 {
+        self.declared_length.expect("a body of undeclared length is buffered first")
+    }
+
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>, BodyError> {
+        self.read_and_hash_chunk().await.map_err(|failure| self.retain_failure(failure))
+    }
+
+    async fn finish(&mut self) -> Result<BodyDigests, BodyError> {
+        self.verify_digests().await.map_err(|failure| self.retain_failure(failure))
+    }
+}

@@ -1,0 +1,86 @@
+//! Entity tags and the `If-*` headers.
+
+use std::time::{Duration, SystemTime};
+
+use barrow_store::namespace::{ETagPattern, WriteConditions};
+use barrow_types::{ETag, ObjectInfo, PartInfo};
+use http::HeaderMap;
+
+use super::headers::HeaderMapExt;
+use super::time::parse_http_date;
+use crate::error::{ErrorCode, Result, S3Error};
+
+pub fn format_etag(etag: ETag) -> String {
+    format!("\"{etag}\"")
+}
+
+pub fn format_part_etag(part: &PartInfo) -> String {
+    format_etag(ETag { md5: part.md5, part_count: None })
+}
+
+/// Removes the quotes, which S3 treats as optional.
+pub fn unquote_etag(text: &str) -> &str {
+    text.trim().trim_matches('"')
+}
+
+pub fn parse_etag_pattern(text: &str) -> ETagPattern {
+    match text {
+        "*" => ETagPattern::Any,
+        _ => ETagPattern::OneOf(text.split(',').map(|etag| unquote_etag(etag).into()).collect()),
+    }
+}
+
+pub fn parse_write_conditions(headers: &HeaderMap) -> Result<WriteConditions> {
+    if headers.contains_key("if-unmodified-since") {
+        return Err(S3Error::from_unsupported("If-Unmodified-Since on a write"));
+    }
+    Ok(WriteConditions {
+        if_match: headers.get_text("if-match")?.map(parse_etag_pattern),
+        if_none_match: headers.get_text("if-none-match")?.map(parse_etag_pattern),
+    })
+}
+
+#[derive(PartialEq, Eq)]
+pub enum ReadDecision {
+    Proceed,
+    NotModified,
+}
+
+/// Evaluates the conditional headers whose names start with `prefix`, in the order of RFC 9110.
+pub fn evaluate_read_conditions(
+    headers: &HeaderMap,
+    prefix: &str,
+    object: &ObjectInfo,
+) -> Result<ReadDecision> {
+    let get_header = |name: &str| headers.get_text(&format!("{prefix}{name}"));
+    let is_match = |text: &str| parse_etag_pattern(text).matches(&object.etag);
+    let is_modified_since = |text| Some(get_modified_second(object) > parse_http_date(text)?);
+
+    let is_violated = match get_header("if-match")? {
+        Some(pattern) => !is_match(pattern),
+        None => get_header("if-unmodified-since")?.and_then(is_modified_since) == Some(true),
+    };
+    if is_violated {
+        let message = format!("{prefix}if-match or {prefix}if-unmodified-since does not hold.");
+        return Err(ErrorCode::PreconditionFailed.with_message(message));
+    }
+    let is_unchanged = match get_header("if-none-match")? {
+        // Unlike If-Match, this header also matches weak entity tags.
+        Some(pattern) => is_match(&pattern.replace("W/", "")),
+        None => get_header("if-modified-since")?.and_then(is_modified_since) == Some(false),
+    };
+    Ok(if is_unchanged { ReadDecision::NotModified } else { ReadDecision::Proceed })
+}
+
+/// Returns whether `Range` applies: `If-Range` is absent or names this version of the object.
+pub fn is_range_current(headers: &HeaderMap, object: &ObjectInfo) -> Result<bool> {
+    Ok(headers.get_text("if-range")?.is_none_or(|validator| {
+        unquote_etag(validator) == object.etag.to_string()
+            || parse_http_date(validator) == Some(get_modified_second(object))
+    }))
+}
+
+/// Returns the modification time with the precision of an HTTP date.
+fn get_modified_second(object: &ObjectInfo) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(object.modified.0 / 1000)
+}

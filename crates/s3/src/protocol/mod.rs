@@ -1,0 +1,12 @@
+//! The text formats of S3's URLs, headers and documents. Nothing here does I/O.
+
+pub mod attributes;
+pub mod checksum;
+pub mod client;
+pub mod conditions;
+pub mod headers;
+pub mod query;
+pub mod range;
+pub mod target;
+pub mod time;
+pub mod xml;

@@ -1,0 +1,63 @@
+//! The bucket and key that a request addresses. Keys are taken literally, never normalized.
+
+use std::net::Ipv4Addr;
+
+use barrow_types::ObjectKey;
+use http::request::Parts;
+use percent_encoding::percent_decode_str;
+
+use super::headers::HeaderMapExt;
+use crate::error::{ErrorCode, Result};
+
+const MAX_KEY_LENGTH: usize = 1024;
+
+/// Accepts both `BUCKET.DOMAIN/KEY`, for one of `domains`, and `HOST/BUCKET/KEY`.
+pub fn parse_target(head: &Parts, domains: &[String]) -> Result<ObjectKey> {
+    let host = head.headers.get_text("host")?.unwrap_or_default();
+    let host = host.rsplit_once(':').map_or(host, |(name, _port)| name).to_ascii_lowercase();
+    let prefixes = domains.iter().filter_map(|domain| {
+        let prefix = host.strip_suffix(&domain.to_ascii_lowercase())?;
+        if prefix.is_empty() { Some(prefix) } else { prefix.strip_suffix('.') }
+    });
+    // One domain can be a suffix of another, and the longest decides.
+    let bucket = prefixes.min_by_key(|prefix| prefix.len()).unwrap_or_default();
+    parse_path(&format!("{bucket}{}", head.uri.path()))
+}
+
+/// Parses the percent-encoded `[/]BUCKET[/KEY]`.
+pub fn parse_path(path: &str) -> Result<ObjectKey> {
+    let create_error = || ErrorCode::InvalidURI.with_message("Couldn't parse the specified URI.");
+    let path = percent_decode_str(path).decode_utf8().map_err(|_| create_error())?;
+    let path = path.strip_prefix('/').unwrap_or(&path);
+    let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
+    if bucket.is_empty() && !key.is_empty() {
+        return Err(create_error());
+    }
+    check_key_length(key)?;
+    Ok(ObjectKey::new(bucket, key))
+}
+
+pub fn check_key_length(key: &str) -> Result<()> {
+    if key.len() <= MAX_KEY_LENGTH {
+        return Ok(());
+    }
+    let message = format!("The key has {} bytes, but the limit is {MAX_KEY_LENGTH}.", key.len());
+    Err(ErrorCode::KeyTooLongError.with_message(message))
+}
+
+pub fn check_bucket_name(name: &str) -> Result<()> {
+    let is_valid_label = |label: &str| {
+        !label.is_empty()
+            && label.trim_matches('-') == label
+            && label.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+    };
+    if (3..=63).contains(&name.len())
+        && name.split('.').all(is_valid_label)
+        && name.parse::<Ipv4Addr>().is_err()
+    {
+        return Ok(());
+    }
+    Err(ErrorCode::InvalidBucketName.with_message(format!(
+        "The bucket name {name:?} is not a lower-case DNS name of 3 to 63 characters."
+    )))
+}

@@ -1,0 +1,25 @@
+//! Dates in headers and documents.
+
+use std::fmt::Display;
+use std::time::SystemTime;
+
+use barrow_types::Timestamp;
+use jiff::fmt::rfc2822::DateTimeParser;
+
+/// Formats `time` as `Fri, 08 Jan 2027 02:13:23 GMT`.
+pub fn format_http_date(time: Timestamp) -> impl Display {
+    convert_timestamp(time).strftime("%a, %d %b %Y %H:%M:%S GMT")
+}
+
+/// Formats `time` as `2027-01-08T02:13:23.000Z`.
+pub fn format_iso_date(time: Timestamp) -> impl Display {
+    convert_timestamp(time).strftime("%Y-%m-%dT%H:%M:%S%.3fZ")
+}
+
+pub fn parse_http_date(text: &str) -> Option<SystemTime> {
+    DateTimeParser::new().parse_timestamp(text).ok()?.try_into().ok()
+}
+
+fn convert_timestamp(time: Timestamp) -> jiff::Timestamp {
+    jiff::Timestamp::from_millisecond(time.0 as i64).unwrap_or(jiff::Timestamp::MAX)
+}

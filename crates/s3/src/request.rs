@@ -1,0 +1,94 @@
+//! An authenticated request, and the checks of its key's rights.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use barrow_store::Store;
+use barrow_topology::{AccessKey, Right};
+use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, UploadId};
+use http::request::Parts;
+use tokio::time::Instant;
+
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::protocol::headers::HeaderMapExt;
+use crate::protocol::query::Query;
+use crate::routing::Operation;
+use crate::service::Service;
+
+/// Appears in the response and in every log line of a request.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestId(u64);
+
+impl RequestId {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016X}", self.0)
+    }
+}
+
+/// Everything about a request except its body.
+pub(crate) struct Request {
+    pub id: RequestId,
+    pub arrival: Instant,
+    pub head: Parts,
+    pub query: Query,
+    /// The key is empty in a request for a bucket, and so is the bucket in ListBuckets.
+    pub target: ObjectKey,
+    pub access_key: AccessKey,
+    pub service: Arc<Service>,
+}
+
+impl Request {
+    pub fn get_store(&self) -> &Store {
+        &self.service.store
+    }
+
+    pub fn get_header(&self, name: &str) -> Result<Option<&str>> {
+        self.head.headers.get_text(name)
+    }
+
+    pub fn parse_header<T: FromStr>(&self, name: &str) -> Result<Option<T>> {
+        let parse = |text: &str| text.parse().map_err(|_| S3Error::from_invalid_value(name, text));
+        self.get_header(name)?.map(parse).transpose()
+    }
+
+    pub fn get_upload_id(&self) -> Result<UploadId> {
+        let text = self.query.get_value("uploadId").unwrap_or_default();
+        let message = || format!("The upload {text:?} does not exist.");
+        text.parse().map_err(|_| ErrorCode::NoSuchUpload.with_message(message()))
+    }
+
+    pub fn get_part_number(&self) -> Result<PartNumber> {
+        let text = self.query.get_value("partNumber").unwrap_or_default();
+        let number = text.parse().ok().filter(|number| (1..=MAX_PART_COUNT).contains(number));
+        number.ok_or_else(|| {
+            let message = format!("partNumber is {text:?}, but must be 1 to {MAX_PART_COUNT}.");
+            ErrorCode::InvalidArgument.with_message(message)
+        })
+    }
+
+    pub fn authorize_operation(&self, operation: Operation) -> Result<()> {
+        let (id, bucket) = (&self.access_key.id, &self.target.bucket);
+        match operation.get_required_right() {
+            Some(right) => self.require_right(bucket, right),
+            None if bucket.is_empty() || self.access_key.has_any_right(bucket) => Ok(()),
+            None => Err(ErrorCode::AccessDenied
+                .with_message(format!("The key {id} has no rights in the bucket {bucket:?}."))),
+        }
+    }
+
+    pub fn require_right(&self, bucket: &str, right: Right) -> Result<()> {
+        if self.access_key.has_right(bucket, right) {
+            return Ok(());
+        }
+        let (id, right) = (&self.access_key.id, format!("{right:?}").to_lowercase());
+        let message = format!("The key {id} lacks the {right} right in the bucket {bucket:?}.");
+        Err(ErrorCode::AccessDenied.with_message(message))
+    }
+}

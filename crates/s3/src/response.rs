@@ -1,0 +1,108 @@
+//! Builds responses.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use http::StatusCode;
+use http::header::{CONTENT_TYPE, IntoHeaderName};
+use http_body::Frame;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, StreamBody};
+use tokio::time::{timeout, timeout_at};
+use tracing::Instrument;
+
+use crate::error::{Result, S3Error};
+use crate::protocol::xml::{XML_DECLARATION, XmlWriter};
+use crate::request::Request;
+
+/// The CRT client abandons a request after 31 s without a response.
+const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(25);
+/// The Rust SDK abandons a response that stalls for 6 s.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// An error in a body breaks the connection.
+pub(crate) type ResponseBody = UnsyncBoxBody<Bytes, S3Error>;
+pub(crate) type Response = http::Response<ResponseBody>;
+
+pub(crate) trait ResponseExt {
+    /// `value` must come from the server, since a control character in it is a bug.
+    fn set_header(&mut self, name: impl IntoHeaderName, value: impl Display);
+
+    /// Drops `guard` when the body has been sent or the connection has closed.
+    fn hold_until_sent(self, guard: impl Send + 'static) -> Self;
+}
+
+impl ResponseExt for Response {
+    fn set_header(&mut self, name: impl IntoHeaderName, value: impl Display) {
+        let value = value.to_string().try_into().expect("the value has no control character");
+        self.headers_mut().insert(name, value);
+    }
+
+    fn hold_until_sent(self, guard: impl Send + 'static) -> Self {
+        let own_guard = move |error| {
+            let _ = &guard;
+            error
+        };
+        self.map(|body| body.map_err(own_guard).boxed_unsync())
+    }
+}
+
+pub(crate) fn create_body(content: impl Into<Bytes>) -> ResponseBody {
+    Full::new(content.into()).map_err(|never| match never {}).boxed_unsync()
+}
+
+pub(crate) fn create_streaming_body(
+    chunks: impl Stream<Item = Result<Bytes>> + Send + 'static,
+) -> ResponseBody {
+    StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync()
+}
+
+pub(crate) fn respond_with_status(status: StatusCode) -> Response {
+    let mut response = Response::default();
+    *response.status_mut() = status;
+    response
+}
+
+pub(crate) fn respond_with_xml(document: XmlWriter) -> Response {
+    create_xml_response(create_body(XML_DECLARATION.to_owned() + &document.finish()))
+}
+
+fn create_xml_response(body: ResponseBody) -> Response {
+    let mut response = Response::new(body);
+    response.set_header(CONTENT_TYPE, "application/xml");
+    response
+}
+
+/// Responds with the document of an operation that can outlast a client's timeout.
+///
+/// An outcome within [`KEEP_ALIVE_DELAY`] gets its real status. After that the response is 200
+/// with whitespace until the result or an `<Error>` follows, as on S3.
+pub(crate) async fn respond_with_keep_alive<F>(
+    request: Request,
+    operation: impl FnOnce(Request) -> F,
+) -> Result<Response>
+where
+    F: Future<Output = Result<XmlWriter>> + Send + 'static,
+{
+    let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
+    let mut outcome = operation(request).in_current_span().boxed();
+    if let Ok(result) = timeout_at(deadline, &mut outcome).await {
+        return result.map(respond_with_xml);
+    }
+    let remainder = stream::unfold(Some(outcome), move |outcome| async move {
+        let mut outcome = outcome?;
+        let Ok(result) = timeout(KEEP_ALIVE_INTERVAL, &mut outcome).await else {
+            return Some((" ".to_owned(), Some(outcome)));
+        };
+        let document = result.unwrap_or_else(|error| {
+            tracing::warn!(%request_id, %error, "failed after status 200 was sent");
+            error.to_document(request_id)
+        });
+        Some((document.finish(), None))
+    });
+    // XML parsers refuse whitespace before the declaration.
+    let chunks = stream::iter([XML_DECLARATION.to_owned()]).chain(remainder);
+    Ok(create_xml_response(create_streaming_body(chunks.map(|text| Ok(text.into())))))
+}

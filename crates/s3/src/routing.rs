@@ -1,0 +1,234 @@
+//! Selects the operation of a request, and refuses what would otherwise be silently ignored.
+
+use barrow_topology::Right;
+use http::Method;
+
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::request::Request;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+pub(crate) enum Operation {
+    ListBuckets,
+    CreateBucket,
+    HeadBucket,
+    DeleteBucket,
+    GetBucketLocation,
+    GetBucketVersioning,
+    GetBucketAcl,
+    /// Reads a setting that no bucket has. The value is S3's error for its absence.
+    GetBucketSetting(ErrorCode),
+    ListObjects,
+    ListObjectsV2,
+    ListObjectVersions,
+    ListMultipartUploads,
+    PutObject,
+    CopyObject,
+    GetObject,
+    HeadObject,
+    GetObjectAttributes,
+    GetObjectAcl,
+    DeleteObject,
+    DeleteObjects,
+    GetObjectTagging,
+    PutObjectTagging,
+    DeleteObjectTagging,
+    CreateMultipartUpload,
+    UploadPart,
+    UploadPartCopy,
+    ListParts,
+    CompleteMultipartUpload,
+    AbortMultipartUpload,
+}
+
+use Operation::*;
+
+impl Operation {
+    /// Returns `None` if any right in the bucket suffices.
+    pub fn get_required_right(self) -> Option<Right> {
+        match self {
+            ListBuckets | HeadBucket | GetBucketLocation | GetBucketVersioning | GetBucketAcl
+            | GetBucketSetting(_) => None,
+            // rclone creates the bucket before each upload, so only a new bucket needs `Manage`.
+            CreateBucket => None,
+            DeleteBucket => Some(Right::Manage),
+            ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads => {
+                Some(Right::List)
+            }
+            GetObject | HeadObject | GetObjectAttributes | GetObjectAcl | GetObjectTagging => {
+                Some(Right::Read)
+            }
+            PutObject | CopyObject | UploadPart | UploadPartCopy | ListParts => Some(Right::Write),
+            CreateMultipartUpload | CompleteMultipartUpload | AbortMultipartUpload => {
+                Some(Right::Write)
+            }
+            PutObjectTagging | DeleteObjectTagging => Some(Right::Overwrite),
+            DeleteObject | DeleteObjects => Some(Right::Delete),
+        }
+    }
+}
+
+/// Query parameters that never select an operation by themselves.
+const ARGUMENT_NAMES: &[&str] = &[
+    "bucket-region",
+    "continuation-token",
+    "delimiter",
+    "encoding-type",
+    "fetch-owner",
+    "key-marker",
+    "list-type",
+    "marker",
+    "max-buckets",
+    "max-keys",
+    "max-parts",
+    "max-uploads",
+    "part-number-marker",
+    "partNumber",
+    "prefix",
+    "start-after",
+    "upload-id-marker",
+    "version-id-marker",
+    "versionId",
+];
+
+/// Prefixes of the headers that request a feature which does not exist here.
+const UNSUPPORTED_HEADER_PREFIXES: &[&str] = &[
+    "x-amz-copy-source-server-side-encryption",
+    "x-amz-expected-bucket-owner",
+    "x-amz-grant-",
+    "x-amz-if-match-",
+    "x-amz-mfa",
+    "x-amz-object-lock-",
+    "x-amz-rename-source",
+    "x-amz-server-side-encryption",
+    "x-amz-source-expected-bucket-owner",
+    "x-amz-website-redirect-location",
+    "x-amz-write-offset-bytes",
+];
+
+/// Headers that are accepted only with values that describe what happens anyway.
+const RESTRICTED_HEADERS: &[(&str, &[&str], ErrorCode)] = &[
+    (
+        "x-amz-acl",
+        &["private", "bucket-owner-read", "bucket-owner-full-control"],
+        ErrorCode::AccessControlListNotSupported,
+    ),
+    ("x-amz-bucket-object-lock-enabled", &["false"], ErrorCode::NotImplemented),
+    ("x-amz-object-ownership", &["BucketOwnerEnforced"], ErrorCode::NotImplemented),
+    ("x-amz-storage-class", &["STANDARD"], ErrorCode::InvalidStorageClass),
+];
+
+pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
+    check_headers(request)?;
+    check_version_id(request.query.get_value("versionId"))?;
+    let (method, subresource) = (&request.head.method, find_subresource(request)?);
+    let operation = if request.target.bucket.is_empty() {
+        (method == Method::GET && subresource.is_none()).then_some(ListBuckets)
+    } else if request.target.key.is_empty() {
+        select_bucket_operation(request, subresource)
+    } else {
+        select_object_operation(request, subresource)
+    };
+    operation.ok_or_else(|| match subresource {
+        Some(name) => S3Error::from_unsupported(format!("{method} of the sub-resource {name:?}")),
+        None if method == Method::POST => S3Error::from_unsupported("Upload by form POST"),
+        None => ErrorCode::MethodNotAllowed
+            .with_message(format!("{method} is not allowed with this path and these parameters.")),
+    })
+}
+
+fn select_bucket_operation(request: &Request, subresource: Option<&str>) -> Option<Operation> {
+    Some(match (request.head.method.as_str(), subresource) {
+        ("PUT", None) => CreateBucket,
+        ("HEAD", None) => HeadBucket,
+        ("DELETE", None) => DeleteBucket,
+        ("POST", Some("delete")) => DeleteObjects,
+        ("GET", None) if request.query.get_value("list-type") == Some("2") => ListObjectsV2,
+        ("GET", None) => ListObjects,
+        ("GET", Some("versions")) => ListObjectVersions,
+        ("GET", Some("uploads")) => ListMultipartUploads,
+        ("GET", Some("location")) => GetBucketLocation,
+        ("GET", Some("versioning")) => GetBucketVersioning,
+        ("GET", Some("acl")) => GetBucketAcl,
+        ("GET", Some(setting)) => GetBucketSetting(match setting {
+            "cors" => ErrorCode::NoSuchCORSConfiguration,
+            "encryption" => ErrorCode::ServerSideEncryptionConfigurationNotFoundError,
+            "lifecycle" => ErrorCode::NoSuchLifecycleConfiguration,
+            "object-lock" => ErrorCode::ObjectLockConfigurationNotFoundError,
+            "policy" => ErrorCode::NoSuchBucketPolicy,
+            "replication" => ErrorCode::ReplicationConfigurationNotFoundError,
+            "tagging" => ErrorCode::NoSuchTagSet,
+            _ => return None,
+        }),
+        _ => return None,
+    })
+}
+
+fn select_object_operation(request: &Request, subresource: Option<&str>) -> Option<Operation> {
+    let is_copy = request.head.headers.contains_key("x-amz-copy-source");
+    Some(match (request.head.method.as_str(), subresource) {
+        ("GET", None) => GetObject,
+        ("HEAD", None) => HeadObject,
+        // A part whose upload id is missing must not replace or delete the object.
+        (_, None) if request.query.contains("partNumber") => return None,
+        ("PUT", None) if is_copy => CopyObject,
+        ("PUT", None) => PutObject,
+        ("DELETE", None) => DeleteObject,
+        ("GET", Some("attributes")) => GetObjectAttributes,
+        ("GET", Some("acl")) => GetObjectAcl,
+        ("GET", Some("tagging")) => GetObjectTagging,
+        ("PUT", Some("tagging")) => PutObjectTagging,
+        ("DELETE", Some("tagging")) => DeleteObjectTagging,
+        ("POST", Some("uploads")) => CreateMultipartUpload,
+        ("PUT", Some("uploadId")) if is_copy => UploadPartCopy,
+        ("PUT", Some("uploadId")) => UploadPart,
+        ("GET", Some("uploadId")) => ListParts,
+        ("POST", Some("uploadId")) => CompleteMultipartUpload,
+        ("DELETE", Some("uploadId")) => AbortMultipartUpload,
+        _ => return None,
+    })
+}
+
+/// Treats every unknown parameter of a write as a sub-resource, so that an operation which S3 adds
+/// later is never mistaken for PutObject or a deletion.
+fn find_subresource(request: &Request) -> Result<Option<&str>> {
+    let is_read = request.head.method.is_safe();
+    let mut names = request.query.iter().filter_map(|(name, value)| {
+        let is_argument = ARGUMENT_NAMES.contains(&name)
+            || name.starts_with("x-")
+            || name.starts_with("X-")
+            || (is_read && !value.is_empty() && name != "uploadId");
+        (!is_argument).then_some(name)
+    });
+    match (names.next(), names.next()) {
+        (Some(first), Some(second)) => {
+            Err(S3Error::from_unsupported(format!("The parameter {first:?} with {second:?}")))
+        }
+        (name, _) => Ok(name),
+    }
+}
+
+fn check_headers(request: &Request) -> Result<()> {
+    for name in request.head.headers.keys() {
+        if UNSUPPORTED_HEADER_PREFIXES.iter().any(|prefix| name.as_str().starts_with(prefix)) {
+            return Err(S3Error::from_unsupported(format!("The header {name}")));
+        }
+    }
+    for (name, supported_values, code) in RESTRICTED_HEADERS {
+        if let Some(value) = request.get_header(name)?.filter(|value| !value.is_empty())
+            && !supported_values.iter().any(|supported| supported.eq_ignore_ascii_case(value))
+        {
+            let supported = supported_values.join(" or ");
+            return Err(code.with_message(format!("{name} is {value:?}, but must be {supported}.")));
+        }
+    }
+    Ok(())
+}
+
+/// Accepts `null`, the version id of every object in a bucket without versioning.
+pub(crate) fn check_version_id(version_id: Option<&str>) -> Result<()> {
+    match version_id {
+        None | Some("null") => Ok(()),
+        Some(id) => Err(ErrorCode::InvalidArgument
+            .with_message(format!("versionId is {id:?}, but versioning is not supported."))),
+    }
+}

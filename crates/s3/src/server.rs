@@ -1,0 +1,84 @@
+//! Accepts connections, and drains them at shutdown.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_admission::Admission;
+use barrow_store::Store;
+use barrow_topology::{AccessKey, S3Config};
+use metrics::{counter, gauge};
+use socket2::{Domain, Socket, Type};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::admin::AdminApi;
+use crate::admission::Pools;
+use crate::connection::Connection;
+use crate::service::Service;
+
+/// Clients open their connections in bursts, and a dropped SYN costs a second.
+const LISTEN_BACKLOG: i32 = 4096;
+/// `accept` fails at once for as long as the process has no free descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub struct ServerOptions {
+    pub store: Store,
+    pub config: S3Config,
+    /// `None` serves plain HTTP.
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+    /// Each request is checked against the latest value.
+    pub access_keys: watch::Receiver<Vec<AccessKey>>,
+    pub admission: Admission,
+    pub admin: AdminApi,
+}
+
+/// Returns a listener whose connections inherit the socket options that [`serve`] relies on.
+pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_recv_buffer_size(config.receive_buffer_size.as_u64() as usize)?;
+    // Ends a response whose client has stopped reading or is unreachable.
+    socket.set_tcp_user_timeout(Some(config.idle_timeout))?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    TcpListener::from_std(socket.into())
+}
+
+/// Serves `listener` until `shutdown`, and returns when the requests in progress have finished.
+pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: CancellationToken) {
+    let ServerOptions { store, config, tls, access_keys, admission, admin } = options;
+    let tls = tls.map(TlsAcceptor::from);
+    let pools = Pools::new(admission);
+    let service = Arc::new(Service { store, config, access_keys, pools, admin });
+    let connections = TaskTracker::new();
+    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+        match accepted {
+            Ok(_) if connections.len() >= service.config.max_connections => {
+                counter!("barrow_s3_refused_connections_total").increment(1);
+            }
+            Ok((socket, client)) => {
+                let connection = Connection::new(service.clone(), client, shutdown.clone());
+                let tls = tls.clone();
+                connections.spawn(async move {
+                    let connection_count = gauge!("barrow_s3_connections");
+                    connection_count.increment(1);
+                    connection.serve_socket(socket, tls).await;
+                    connection_count.decrement(1);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+    drop(listener);
+    connections.close();
+    connections.wait().await;
+}

@@ -1,0 +1,150 @@
+//! The path of one request from its headers to its response, log line and metrics.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
+
+use barrow_store::Store;
+use barrow_topology::{AccessKey, S3Config};
+use bytes::Bytes;
+use http::header::{CONNECTION, SERVER};
+use http::request::Parts;
+use http::{Method, StatusCode};
+use hyper::body::Incoming;
+use metrics::{counter, histogram};
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tracing::field::Empty;
+use tracing::{Instrument, Span, debug, info, info_span, warn};
+
+use crate::admin::AdminApi;
+use crate::admission::Pools;
+use crate::authentication::{Authentication, authenticate_request};
+use crate::connection::ConnectionState;
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::operations::run_operation;
+use crate::payload::Payload;
+use crate::protocol::query::Query;
+use crate::protocol::target::parse_target;
+use crate::request::{Request, RequestId};
+use crate::response::{Response, ResponseExt, create_body};
+use crate::routing::select_operation;
+
+/// Bucket names cannot contain an underscore, so this never hides a path-style request.
+const ADMIN_PATH_PREFIX: &str = "/_barrow/";
+const UNSIGNED_PATHS: [&str; 2] = ["/_barrow/health", "/_barrow/metrics"];
+
+/// What all requests of a node share.
+pub(crate) struct Service {
+    pub store: Store,
+    pub config: S3Config,
+    pub access_keys: watch::Receiver<Vec<AccessKey>>,
+    pub pools: Pools,
+    pub admin: AdminApi,
+}
+
+/// What is recorded about a request, however far it got.
+struct Exchange {
+    id: RequestId,
+    arrival: Instant,
+    method: Method,
+    operation: &'static str,
+    connection: Arc<ConnectionState>,
+}
+
+impl Service {
+    pub async fn handle_request(
+        self: Arc<Self>,
+        request: http::Request<Incoming>,
+        connection: Arc<ConnectionState>,
+    ) -> Response {
+        let (head, body) = request.into_parts();
+        let id = RequestId::generate();
+        let span = info_span!("request", request_id = %id, client = %connection.client,
+            method = %head.method, path = head.uri.path(), access_key = Empty);
+        let payload = Payload::new(body, connection.clone());
+        let (arrival, method) = (Instant::now(), head.method.clone());
+        let mut exchange = Exchange { id, arrival, method, operation: "Unknown", connection };
+
+        let result = self.route_request(head, payload, &mut exchange);
+        let result = result.instrument(span.clone()).await;
+        span.in_scope(|| exchange.record_outcome(&result));
+
+        let mut response = result.unwrap_or_else(|error| error.into_response(id));
+        response.set_header("x-amz-request-id", id);
+        response.set_header(SERVER, "Barrow");
+        // On a connection that stayed open, boto3's retry would be consumed as the unread body.
+        if exchange.connection.has_unread_body.load(Relaxed) {
+            response.set_header(CONNECTION, "close");
+        }
+        response
+    }
+
+    async fn route_request(
+        self: &Arc<Self>,
+        mut head: Parts,
+        mut payload: Payload,
+        exchange: &mut Exchange,
+    ) -> Result<Response> {
+        let target = parse_target(&head, &self.config.domains)?;
+        let is_admin_call =
+            target.bucket.starts_with('_') && head.uri.path().starts_with(ADMIN_PATH_PREFIX);
+        if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
+            exchange.operation = "Monitor";
+            let _permit = self.pools.monitoring.acquire_permit().await?;
+            return Ok(self.call_admin_api(head, Bytes::new()).await);
+        }
+
+        let query = Query::parse(head.uri.query().unwrap_or_default())?;
+        let Authentication { access_key, signing } =
+            authenticate_request(&mut head, &query, &self.access_keys.borrow(), SystemTime::now())?;
+        Span::current().record("access_key", &access_key.id);
+        payload.signing = signing;
+        let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
+        let request = Request { id, arrival, head, query, target, access_key, service };
+
+        if is_admin_call {
+            exchange.operation = "Admin";
+            if !request.access_key.admin {
+                return Err(ErrorCode::AccessDenied.with_message("This call needs an admin key."));
+            }
+            let _permit = self.pools.admin.acquire_permit().await?;
+            let body = payload.read_document(&request).await?;
+            return Ok(self.call_admin_api(request.head, body).await);
+        }
+
+        let operation = select_operation(&request)?;
+        exchange.operation = operation.into();
+        request.authorize_operation(operation)?;
+        let permit = self.pools.acquire_pool_permit(operation).await?;
+        let response = run_operation(operation, request, payload).await?;
+        Ok(response.hold_until_sent(permit))
+    }
+
+    async fn call_admin_api(&self, head: Parts, body: Bytes) -> Response {
+        self.admin.handle_request(http::Request::from_parts(head, body)).await.map(create_body)
+    }
+}
+
+impl Exchange {
+    fn record_outcome(&self, result: &Result<Response>) {
+        let (operation, duration) = (self.operation, self.arrival.elapsed());
+        let status = result.as_ref().map_or_else(S3Error::get_status, Response::status);
+        let is_failure = status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED;
+        let status = status.as_u16();
+        let labels = [("operation", operation.to_owned()), ("status", status.to_string())];
+        counter!("barrow_s3_requests_total", &labels).increment(1);
+        histogram!("barrow_s3_request_duration_seconds", "operation" => operation).record(duration);
+
+        let duration_ms = duration.as_millis() as u64;
+        match result {
+            Err(error) if is_failure => warn!(operation, status, duration_ms, %error, "failed"),
+            Err(error) => info!(operation, status, duration_ms, %error, "refused"),
+            // These start and end uploads and delete data. Parts and reads are far more numerous.
+            Ok(_) if matches!(self.method, Method::POST | Method::DELETE) => {
+                info!(operation, status, duration_ms, "answered");
+            }
+            Ok(_) => debug!(operation, status, duration_ms, "answered"),
+        }
+    }
+}
