@@ -34,9 +34,12 @@ impl StartVector {
         self.0.get(member).copied().unwrap_or(0)
     }
 
-    pub fn record_start(&mut self, member: usize) {
+    /// Gives `member` a higher number, at least `minimum`. The caller has merged the vectors of a
+    /// catch-up quorum, which know the previous number unless the most tolerated rollbacks coincide
+    /// with the most tolerated outages. Passing the time as `minimum` covers that case too.
+    pub fn record_start(&mut self, member: usize, minimum: u64) {
         self.0.resize(self.0.len().max(member + 1), 0);
-        self.0[member] += 1;
+        self.0[member] = minimum.max(self.0[member] + 1);
     }
 
     /// Raises each number to that in `other`.
@@ -88,7 +91,7 @@ mod tests {
     fn reply_from_before_a_start_is_not_counted_in_either_arrival_order() {
         let before = StartVector::default();
         let mut after = StartVector::default();
-        after.record_start(0);
+        after.record_start(0, 0);
 
         for replies in [[(0, &before), (1, &after)], [(1, &after), (0, &before)]] {
             let mut tally = Tally::default();

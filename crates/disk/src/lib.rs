@@ -9,6 +9,7 @@ mod error;
 mod inventory;
 #[allow(dead_code)]
 mod io;
+pub mod registers;
 mod report;
 mod volume;
 

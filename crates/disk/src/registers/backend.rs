@@ -1,0 +1,213 @@
+//! The file under redb, which never returns a corrupt page.
+//!
+//! redb verifies its checksums only on opening. Afterwards a flipped bit could hide a register or
+//! abort the process. So this layer remembers a CRC of each page, from when redb wrote it or
+//! verified it, and checks every later read against that. The CRCs live only in memory, which
+//! leaves torn writes to redb's own recovery.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fmt, io};
+
+use parking_lot::Mutex;
+use redb::{BackendError, StorageBackend};
+use tokio::sync::{RwLock, SetOnce};
+
+use super::create_corruption_error;
+use super::format::DATABASE_PATH;
+use crate::{DiskError, DiskResult, DiskState, File, FileSystem};
+
+/// redb reads and writes whole pages, except for its header in page 0.
+const PAGE_SIZE: usize = 4096;
+/// Bytes per step of a pass over the whole file.
+const EXTENT_SIZE: u64 = 1 << 20;
+const CLOSED_ERROR: DiskError = DiskError::NotServing(DiskState::Opening);
+
+/// A shared handle to the database file. After its first failure, every operation fails.
+#[derive(Clone)]
+pub(super) struct CheckedFile(Arc<Shared>);
+
+struct Shared {
+    /// Operations hold the read lock, so that `close` can wait for them.
+    file: RwLock<Box<dyn File>>,
+    /// By page index. `None` if the page was never touched or is being written.
+    checksums: Mutex<Vec<Option<u32>>>,
+    failure: SetOnce<DiskError>,
+    has_failed_sync: AtomicBool,
+}
+
+impl CheckedFile {
+    pub fn new(file: Box<dyn File>) -> Self {
+        Self(Arc::new(Shared {
+            file: RwLock::new(file),
+            checksums: Mutex::default(),
+            failure: SetOnce::new(),
+            has_failed_sync: AtomicBool::new(false),
+        }))
+    }
+
+    pub fn check_health(&self) -> DiskResult<()> {
+        self.0.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns the first failure, which is the cause of any later one.
+    pub fn record_failure(&self, error: DiskError) -> DiskError {
+        if self.0.failure.set(error.clone()).is_ok() {
+            metrics::counter!("barrow_register_database_failures_total").increment(1);
+            tracing::warn!(%error, "the register database failed");
+        }
+        self.0.failure.get().cloned().unwrap_or(error)
+    }
+
+    pub async fn wait_for_failure(&self) {
+        self.0.failure.wait().await;
+    }
+
+    pub fn has_failed_sync(&self) -> bool {
+        self.0.has_failed_sync.load(Ordering::Acquire)
+    }
+
+    pub fn refuse_operations(&self) {
+        // An earlier failure has the same effect.
+        let _ = self.0.failure.set(CLOSED_ERROR);
+    }
+
+    /// Refuses new operations and waits for the running ones.
+    pub async fn close(&self) {
+        self.refuse_operations();
+        drop(self.0.file.write().await);
+    }
+
+    /// Verifies one extent while the database is in use, and returns the offset of the next.
+    pub fn verify_extent(
+        &self,
+        file_system: &dyn FileSystem,
+        offset: u64,
+    ) -> DiskResult<Option<u64>> {
+        self.run_operation(|file| {
+            let page_count = EXTENT_SIZE as usize / PAGE_SIZE;
+            let before = self.get_checksums(offset, page_count);
+            // Going through the path also detects that the open file was unlinked.
+            let file_size = file_system.get_file_size(DATABASE_PATH)?;
+            let extent = match read_extent(file, offset, file_size) {
+                // redb has shrunk the file since `file_size` was read.
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+                result => result?,
+            };
+            let after = self.get_checksums(offset, page_count);
+            let mut actual = compute_checksums(&extent).into_iter();
+            for (index, (expected, after)) in before.into_iter().zip(after).enumerate() {
+                if actual.next() != expected && expected.is_some() && expected == after {
+                    return Err(create_page_error(offset, index));
+                }
+            }
+            Ok(Some(offset + EXTENT_SIZE).filter(|&next_offset| next_offset <= file_size))
+        })
+    }
+
+    fn run_operation<T>(
+        &self,
+        operation: impl FnOnce(&dyn File) -> DiskResult<T>,
+    ) -> DiskResult<T> {
+        let file = self.0.file.try_read().map_err(|_| CLOSED_ERROR)?;
+        self.check_health()?;
+        operation(&**file).map_err(|error| self.record_failure(error))
+    }
+
+    fn get_checksums(&self, offset: u64, page_count: usize) -> Vec<Option<u32>> {
+        self.access_checksums(offset, page_count, |checksums| checksums.to_vec())
+    }
+
+    fn access_checksums<T>(
+        &self,
+        offset: u64,
+        page_count: usize,
+        access: impl FnOnce(&mut [Option<u32>]) -> T,
+    ) -> T {
+        let first_page = offset as usize / PAGE_SIZE;
+        let mut checksums = self.0.checksums.lock();
+        if checksums.len() < first_page + page_count {
+            checksums.resize(first_page + page_count, None);
+        }
+        access(&mut checksums[first_page..][..page_count])
+    }
+}
+
+impl StorageBackend for CheckedFile {
+    fn len(&self) -> Result<u64, BackendError> {
+        self.run_operation(|file| Ok(file.get_size()?)).map_err(convert_error)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
+        let result = self.run_operation(|file| {
+            file.read_exact_at(buffer, offset)?;
+            let actual = compute_checksums(buffer);
+            let mismatch = self.access_checksums(offset, actual.len(), |checksums| {
+                let mut pairs = checksums.iter_mut().zip(actual);
+                pairs.position(|(expected, actual)| *expected.get_or_insert(actual) != actual)
+            });
+            mismatch.map_or(Ok(()), |index| Err(create_page_error(offset, index)))
+        });
+        result.map_err(convert_error)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        let result = self.run_operation(|file| {
+            let page_count = data.len().div_ceil(PAGE_SIZE);
+            self.access_checksums(offset, page_count, |checksums| checksums.fill(None));
+            file.write_all_at(data, offset)?;
+            let written = compute_checksums(data);
+            self.access_checksums(offset, written.len(), |checksums| {
+                checksums.iter_mut().zip(written).for_each(|(slot, crc)| *slot = Some(crc));
+            });
+            Ok(())
+        });
+        result.map_err(convert_error)
+    }
+
+    fn set_len(&self, size: u64) -> Result<(), BackendError> {
+        self.0.checksums.lock().truncate(size as usize / PAGE_SIZE);
+        self.run_operation(|file| Ok(file.set_size(size)?)).map_err(convert_error)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        let record_failed_sync = |_: &_| self.0.has_failed_sync.store(true, Ordering::Release);
+        self.run_operation(|file| Ok(file.sync_data().inspect_err(record_failed_sync)?))
+            .map_err(convert_error)
+    }
+}
+
+impl fmt::Debug for CheckedFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(DATABASE_PATH)
+    }
+}
+
+/// Writes all of `file` again. After a failed fsync the kernel marks the unwritten pages as clean,
+/// so reads still see them but no later fsync would store them.
+pub(super) fn rewrite_file(file: &dyn File) -> io::Result<()> {
+    let file_size = file.get_size()?;
+    for offset in (0..file_size).step_by(EXTENT_SIZE as usize) {
+        file.write_all_at(&read_extent(file, offset, file_size)?, offset)?;
+    }
+    file.sync_data()
+}
+
+fn read_extent(file: &dyn File, offset: u64, file_size: u64) -> io::Result<Vec<u8>> {
+    let mut extent = vec![0; file_size.saturating_sub(offset).min(EXTENT_SIZE) as usize];
+    file.read_exact_at(&mut extent, offset)?;
+    Ok(extent)
+}
+
+fn compute_checksums(pages: &[u8]) -> Vec<u32> {
+    pages.chunks_exact(PAGE_SIZE).map(crc_fast::crc32_iscsi).collect()
+}
+
+fn create_page_error(offset: u64, page_index: usize) -> DiskError {
+    let page_offset = offset + (page_index * PAGE_SIZE) as u64;
+    create_corruption_error(format_args!("wrong checksum of the page at offset {page_offset}"))
+}
+
+fn convert_error(error: DiskError) -> BackendError {
+    BackendError::Io(io::Error::other(error))
+}

@@ -1,0 +1,317 @@
+//! One opening of the database file. Everything here blocks.
+
+use std::ops::{Bound, RangeInclusive};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use barrow_consensus::AcceptorState;
+use barrow_types::RegisterId;
+use barrow_types::encoding::{DecodeError, Versioned};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use redb::{ReadTransaction, ReadableDatabase, ReadableTable, Table};
+
+use super::backend::{CheckedFile, rewrite_file};
+use super::create_corruption_error;
+use super::digests::{DigestTree, RegisterVersion};
+use super::format::{
+    CORRUPT_DATABASE_PATH, DATABASE_PATH, INDEX_TABLE, IndexRow, MEMBER_TABLE, MemberState,
+    REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key, encode_key,
+};
+use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
+
+/// Enough for the branch pages. Leaves come from the kernel's page cache, which all disks share.
+const CACHE_SIZE: usize = 2 << 20;
+
+/// How an index scan continues after a row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ScanStep {
+    Next,
+    /// Continues at this key, inclusive.
+    Seek(Bytes),
+    Stop,
+}
+
+/// An error inside a transaction. [`CheckedFile`] has recorded any I/O error before redb passes it
+/// on, so what else redb reports is corruption.
+pub(super) struct Failure(DiskError);
+
+macro_rules! convert_redb_errors {
+    ($($name:ident),*) => {$(
+        impl From<redb::$name> for Failure {
+            fn from(error: redb::$name) -> Self {
+                Self(create_corruption_error(error))
+            }
+        }
+    )*};
+}
+convert_redb_errors!(CommitError, StorageError, TableError, TransactionError);
+
+impl From<DecodeError> for Failure {
+    fn from(error: DecodeError) -> Self {
+        Self(match error {
+            // The data of a newer program is intact, and must not be set aside.
+            DecodeError::UnsupportedVersion { .. } => DiskError::InvalidArgument(error.to_string()),
+            DecodeError::Malformed { .. } => create_corruption_error(error),
+        })
+    }
+}
+
+pub(super) struct Database {
+    pub file: CheckedFile,
+    redb: redb::Database,
+    /// Like `member_state`, it is updated after a commit and before the commit's replies.
+    pub digests: Mutex<DigestTree>,
+    member_state: Mutex<MemberState>,
+    is_voting: AtomicBool,
+}
+
+impl Database {
+    /// Opens the database, or creates a blank one if it is missing or corrupt.
+    pub fn open(file_system: &dyn FileSystem) -> DiskResult<Self> {
+        let database = match Self::open_file(file_system) {
+            Err(error @ DiskError::Corrupt(_)) => {
+                metrics::counter!("barrow_register_database_corruptions_total").increment(1);
+                tracing::error!(%error, "renaming the database to {CORRUPT_DATABASE_PATH}");
+                file_system.rename_file(DATABASE_PATH, CORRUPT_DATABASE_PATH)?;
+                Self::open_file(file_system)?
+            }
+            result => result?,
+        };
+        file_system.sync_directory("")?;
+        Ok(database)
+    }
+
+    /// Returns the successor of this failed and closed opening.
+    pub fn reopen(&self, file_system: &dyn FileSystem) -> DiskResult<Self> {
+        if self.file.has_failed_sync() {
+            rewrite_file(&*file_system.open_file(DATABASE_PATH, OpenMode::ReadWrite)?)?;
+        }
+        Self::open(file_system)
+    }
+
+    fn open_file(file_system: &dyn FileSystem) -> DiskResult<Self> {
+        let file = CheckedFile::new(file_system.open_file(DATABASE_PATH, OpenMode::ReadWrite)?);
+        let redb = redb::Builder::new()
+            .set_cache_size(CACHE_SIZE)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(file.clone())
+            .map_err(|error| file.record_failure(create_corruption_error(error)))?;
+        let database = Self {
+            file,
+            redb,
+            digests: Mutex::new(DigestTree::new()),
+            member_state: Mutex::default(),
+            is_voting: AtomicBool::new(false),
+        };
+        database.run_transaction(|| database.load_tables())?;
+        Ok(database)
+    }
+
+    /// Creates the tables if necessary, and fills the state that is kept in memory.
+    fn load_tables(&self) -> Result<(), Failure> {
+        let transaction = self.redb.begin_write()?;
+        transaction.open_table(INDEX_TABLE)?;
+        if let Some(stored) = transaction.open_table(MEMBER_TABLE)?.get(())? {
+            *self.member_state.lock() = MemberState::from_bytes(stored.value())?;
+        }
+        let mut digests = self.digests.lock();
+        for row in transaction.open_table(REGISTER_TABLE)?.iter()? {
+            let (key, value) = row?;
+            let hash = decode_version(value.value())?.compute_hash(key.value());
+            digests.toggle_hash(key.value(), hash);
+        }
+        Ok(transaction.commit()?)
+    }
+
+    pub fn get_member_state(&self) -> MemberState {
+        self.member_state.lock().clone()
+    }
+
+    pub fn start_voting(&self) {
+        self.is_voting.store(true, Ordering::Release);
+    }
+
+    pub fn check_voting(&self) -> DiskResult<()> {
+        self.file.check_health()?;
+        let is_voting = self.is_voting.load(Ordering::Acquire);
+        if is_voting { Ok(()) } else { Err(DiskError::NotServing(DiskState::CatchingUp)) }
+    }
+
+    pub fn read_register(&self, id: RegisterId) -> DiskResult<AcceptorState> {
+        self.read_snapshot(|snapshot| {
+            load_register(&snapshot.open_table(REGISTER_TABLE)?, &encode_key(id))
+        })
+    }
+
+    pub fn scan_index<S>(
+        &self,
+        start: Bytes,
+        mut state: S,
+        mut visit: impl FnMut(&mut S, IndexRow) -> ScanStep,
+    ) -> DiskResult<S> {
+        self.read_snapshot(|snapshot| {
+            let table = snapshot.open_table(INDEX_TABLE)?;
+            let mut rows = table.range(&start[..]..)?;
+            while let Some((key, value)) = rows.next().transpose()? {
+                let StoredIndexRow { summary, register, vote } =
+                    StoredIndexRow::from_bytes(value.value())?;
+                let key = Bytes::copy_from_slice(key.value());
+                match visit(&mut state, IndexRow { key, summary, register, vote }) {
+                    ScanStep::Next => {}
+                    ScanStep::Seek(key) => rows = table.range(&key[..]..)?,
+                    ScanStep::Stop => break,
+                }
+            }
+            Ok(state)
+        })
+    }
+
+    pub fn list_versions(
+        &self,
+        ranges: &[RangeInclusive<RegisterKey>],
+        after: Option<RegisterId>,
+        limit: usize,
+    ) -> DiskResult<Vec<(RegisterId, RegisterVersion)>> {
+        let after = after.map(encode_key);
+        self.read_snapshot(|snapshot| {
+            let table = snapshot.open_table(REGISTER_TABLE)?;
+            let mut versions = Vec::new();
+            for range in ranges {
+                let start = match &after {
+                    Some(after) if after >= range.end() => continue,
+                    Some(after) if after >= range.start() => Bound::Excluded(after),
+                    _ => Bound::Included(range.start()),
+                };
+                let rows = table.range((start, Bound::Included(range.end())))?;
+                for row in rows.take(limit - versions.len()) {
+                    let (key, value) = row?;
+                    versions.push((decode_key(*key.value()), decode_version(value.value())?));
+                }
+            }
+            Ok(versions)
+        })
+    }
+
+    /// Runs `write` in one transaction, and syncs it if it changed anything. Calls must not overlap.
+    pub fn write_batch<T>(
+        &self,
+        write: impl FnOnce(&mut Batch) -> Result<T, Failure>,
+    ) -> DiskResult<T> {
+        self.run_transaction(|| {
+            let transaction = self.redb.begin_write()?;
+            let mut batch = Batch {
+                registers: transaction.open_table(REGISTER_TABLE)?,
+                index: transaction.open_table(INDEX_TABLE)?,
+                member_state: self.get_member_state(),
+                digest_changes: Vec::new(),
+                changed_registers: Vec::new(),
+            };
+            let result = write(&mut batch)?;
+            let Batch { member_state, digest_changes, .. } = { batch };
+            if member_state != *self.member_state.lock() {
+                transaction.open_table(MEMBER_TABLE)?.insert((), &member_state.to_bytes()[..])?;
+            } else if digest_changes.is_empty() {
+                transaction.abort()?;
+                return Ok(result);
+            }
+            transaction.commit()?;
+            metrics::counter!("barrow_register_commits_total").increment(1);
+
+            // A peer that sees its start in `member_state` relies on the digests being as new.
+            let mut digests = self.digests.lock();
+            digest_changes.iter().for_each(|(key, hash)| digests.toggle_hash(key, *hash));
+            *self.member_state.lock() = member_state;
+            Ok(result)
+        })
+    }
+
+    fn read_snapshot<T>(
+        &self,
+        read: impl FnOnce(&ReadTransaction) -> Result<T, Failure>,
+    ) -> DiskResult<T> {
+        self.run_transaction(|| read(&self.redb.begin_read()?))
+    }
+
+    fn run_transaction<T>(&self, run: impl FnOnce() -> Result<T, Failure>) -> DiskResult<T> {
+        self.file.check_health()?;
+        run().map_err(|Failure(error)| self.file.record_failure(error))
+    }
+}
+
+impl Drop for Database {
+    /// redb would block this thread with a final commit. Every opening runs recovery anyway.
+    fn drop(&mut self) {
+        self.file.refuse_operations();
+    }
+}
+
+/// An open write transaction.
+pub(super) struct Batch<'a> {
+    registers: Table<'a, &'static RegisterKey, &'static [u8]>,
+    index: Table<'a, &'static [u8], &'static [u8]>,
+    digest_changes: Vec<(RegisterKey, u64)>,
+    pub member_state: MemberState,
+    /// The registers whose accepted proposal has changed.
+    pub changed_registers: Vec<RegisterId>,
+}
+
+impl Batch<'_> {
+    /// Applies `update` to a register, and keeps the index and the digests consistent with it.
+    pub fn update_register<T>(
+        &mut self,
+        id: RegisterId,
+        update: impl FnOnce(&mut AcceptorState) -> T,
+    ) -> Result<T, Failure> {
+        let key = encode_key(id);
+        let old = load_register(&self.registers, &key)?;
+        let mut new = old.clone();
+        let result = update(&mut new);
+
+        let (old_version, new_version) = (RegisterVersion::from(&old), RegisterVersion::from(&new));
+        if new_version == old_version {
+            return Ok(result);
+        }
+        let has_new_proposal = new_version.accepted != old_version.accepted;
+        if has_new_proposal {
+            self.changed_registers.push(id);
+        }
+        if has_new_proposal || new.get_voted_ballot() != old.get_voted_ballot() {
+            self.update_index(id, &old, &new)?;
+        }
+        self.registers.insert(&key, &StoredRegister(new).to_bytes()[..])?;
+        let hash_change = old_version.compute_hash(&key) ^ new_version.compute_hash(&key);
+        self.digest_changes.push((key, hash_change));
+        Ok(result)
+    }
+
+    fn update_index(
+        &mut self,
+        register: RegisterId,
+        old: &AcceptorState,
+        new: &AcceptorState,
+    ) -> Result<(), Failure> {
+        for entry in &old.accepted.value.payload.index_entries {
+            self.index.remove(&entry.key[..])?;
+        }
+        let vote = new.get_voted_ballot();
+        for entry in &new.accepted.value.payload.index_entries {
+            let row = StoredIndexRow { summary: entry.summary.clone(), register, vote };
+            self.index.insert(&entry.key[..], &row.to_bytes()[..])?;
+        }
+        Ok(())
+    }
+}
+
+fn load_register(
+    table: &impl ReadableTable<&'static RegisterKey, &'static [u8]>,
+    key: &RegisterKey,
+) -> Result<AcceptorState, Failure> {
+    match table.get(key)? {
+        Some(stored) => Ok(StoredRegister::from_bytes(stored.value())?.0),
+        None => Ok(AcceptorState::default()),
+    }
+}
+
+fn decode_version(stored: &[u8]) -> Result<RegisterVersion, Failure> {
+    Ok(RegisterVersion::from(&StoredRegister::from_bytes(stored)?.0))
+}

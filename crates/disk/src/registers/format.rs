@@ -1,0 +1,82 @@
+//! The tables of the database, and the records in them.
+
+use barrow_consensus::{AcceptorState, Ballot, StartVector};
+use barrow_types::RegisterId;
+use barrow_types::encoding::Versioned;
+use bytes::Bytes;
+use redb::TableDefinition;
+use serde::{Deserialize, Serialize};
+
+pub(super) const DATABASE_PATH: &str = "registers.redb";
+/// The latest database that was found corrupt. Nothing reads it.
+pub(super) const CORRUPT_DATABASE_PATH: &str = "registers.redb.corrupt";
+
+/// Maps a [`RegisterKey`] to a [`StoredRegister`].
+pub(super) const REGISTER_TABLE: TableDefinition<&RegisterKey, &[u8]> =
+    TableDefinition::new("registers");
+/// Maps an index key to a [`StoredIndexRow`].
+pub(super) const INDEX_TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("index");
+/// Holds the [`MemberState`].
+pub(super) const MEMBER_TABLE: TableDefinition<(), &[u8]> = TableDefinition::new("member");
+
+/// A register id in reverse byte order. The first bytes of an id select the set, so only the last
+/// ones are uniform on one disk.
+pub(super) type RegisterKey = [u8; 32];
+
+pub(super) fn encode_key(RegisterId(mut bytes): RegisterId) -> RegisterKey {
+    bytes.reverse();
+    bytes
+}
+
+pub(super) fn decode_key(mut key: RegisterKey) -> RegisterId {
+    key.reverse();
+    RegisterId(key)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredRegister(pub AcceptorState);
+
+impl Versioned for StoredRegister {
+    const FORMAT_NAME: &str = "register";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// An index entry of the proposal that this disk holds for `register`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexRow {
+    pub key: Bytes,
+    pub summary: Bytes,
+    pub register: RegisterId,
+    /// The row is committed if a read quorum reports the same ballot here.
+    pub vote: Option<Ballot>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredIndexRow {
+    pub summary: Bytes,
+    pub register: RegisterId,
+    pub vote: Option<Ballot>,
+}
+
+impl Versioned for StoredIndexRow {
+    const FORMAT_NAME: &str = "index row";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct MemberState {
+    pub is_blank: bool,
+    pub starts: StartVector,
+}
+
+/// A database without a member state is blank, so a crash at any point leaves it blank.
+impl Default for MemberState {
+    fn default() -> Self {
+        Self { is_blank: true, starts: StartVector::default() }
+    }
+}
+
+impl Versioned for MemberState {
+    const FORMAT_NAME: &str = "member state";
+    const FORMAT_VERSION: u8 = 1;
+}

@@ -1,0 +1,302 @@
+//! The disk's copies of its set's registers: the durable acceptor and the listing index.
+//!
+//! [`Registers`] wraps one redb file. Writes share transactions (`writer`), and reads use
+//! snapshots of what is durable. Each opening of the file starts without a vote, and ends at the
+//! first I/O error or corrupt page. The store then calls [`Registers::reopen_if_failed`] and catches
+//! up again. A corrupt or missing file is replaced by a blank one.
+
+mod backend;
+mod database;
+mod digests;
+mod format;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::sync::Arc;
+
+use barrow_consensus::{AcceptorState, Reply, Request, StartVector, Vote};
+use barrow_runtime::Environment;
+use barrow_types::RegisterId;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::broadcast;
+
+use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass};
+use database::Database;
+pub use database::ScanStep;
+pub use digests::{DigestGroup, Digests, RegisterVersion};
+pub use format::IndexRow;
+use writer::Writer;
+
+/// Notifications that a subscriber may fall behind by.
+const CHANGE_CHANNEL_CAPACITY: usize = 1024;
+
+/// A cheap handle to the registers of one disk.
+#[derive(Clone)]
+pub struct Registers(Arc<Shared>);
+
+struct Shared {
+    io: DiskIo,
+    environment: Environment,
+    changes: broadcast::Sender<RegisterId>,
+    /// The writer of the current opening.
+    writer: Mutex<Writer>,
+    /// Locked while the file is being opened or closed.
+    is_closed: Arc<tokio::sync::Mutex<bool>>,
+}
+
+/// The life cycle.
+impl Registers {
+    /// Creates the database of a new cluster's disk, which is empty without being blank.
+    pub fn format(file_system: &dyn FileSystem) -> DiskResult<()> {
+        Database::open(file_system)?.write_batch(|batch| {
+            batch.member_state.is_blank = false;
+            Ok(())
+        })
+    }
+
+    /// Verifies the whole file. Do not cancel this and then open the same disk again.
+    pub async fn open(io: DiskIo, environment: Environment) -> DiskResult<Self> {
+        let database = io.run_job(IoClass::Metadata, Database::open).await?;
+        let changes = broadcast::Sender::new(CHANGE_CHANNEL_CAPACITY);
+        let writer = Mutex::new(Writer::spawn(database, &io, &environment, &changes));
+        Ok(Self(Arc::new(Shared { io, environment, changes, writer, is_closed: Arc::default() })))
+    }
+
+    pub async fn reopen_if_failed(&self) -> DiskResult<()> {
+        let Shared { io, environment, changes, writer, is_closed } = &*self.0;
+        let is_closed = is_closed.clone().lock_owned().await;
+        let previous = self.get_database();
+        let health = previous.file.check_health();
+        if health.is_ok() || *is_closed {
+            return health;
+        }
+        previous.file.close().await;
+        // The job owns the lock, so that a cancelled caller cannot lead to two openings at once.
+        let reopen =
+            move |file_system: &dyn FileSystem| Ok((previous.reopen(file_system)?, is_closed));
+        let (database, _is_closed) = io.run_job(IoClass::Metadata, reopen).await?;
+        *writer.lock() = Writer::spawn(database, io, environment, changes);
+        Ok(())
+    }
+
+    /// Refuses further work, and returns once nothing can touch the file any more.
+    pub async fn close(&self) {
+        let mut is_closed = self.0.is_closed.lock().await;
+        *is_closed = true;
+        self.get_database().file.close().await;
+    }
+
+    /// Whether the disk lost its registers and has not finished a catch-up since.
+    pub fn is_blank(&self) -> bool {
+        self.get_database().get_member_state().is_blank
+    }
+
+    pub async fn clear_blank_marker(&self) -> DiskResult<()> {
+        let writer = self.get_writer();
+        let cleared = writer.submit_operation(|batch| {
+            batch.member_state.is_blank = false;
+            Ok(())
+        });
+        cleared.await
+    }
+
+    /// Ends a catch-up that began after the latest [`reopen_if_failed`](Self::reopen_if_failed).
+    pub async fn start_voting(&self) -> DiskResult<()> {
+        self.clear_blank_marker().await?;
+        self.get_database().start_voting();
+        Ok(())
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.get_database().check_voting().is_ok()
+    }
+
+    pub async fn wait_until_not_voting(&self) {
+        let database = self.get_database();
+        if database.check_voting().is_ok() {
+            database.file.wait_for_failure().await;
+        }
+    }
+
+    /// Reads the whole file with scrub priority. Corruption ends this opening.
+    pub async fn verify_file(&self) -> DiskResult<()> {
+        let mut next_offset = Some(0);
+        while let Some(offset) = next_offset {
+            let file = self.get_database().file.clone();
+            let verify =
+                move |file_system: &dyn FileSystem| file.verify_extent(file_system, offset);
+            next_offset = self.0.io.run_job(IoClass::Scrub, verify).await?;
+        }
+        Ok(())
+    }
+
+    fn get_writer(&self) -> Writer {
+        self.0.writer.lock().clone()
+    }
+
+    fn get_database(&self) -> Arc<Database> {
+        self.0.writer.lock().database.clone()
+    }
+
+    async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Database) -> DiskResult<T> + Send + 'static,
+    ) -> DiskResult<T> {
+        let database = self.get_database();
+        self.0.io.run_job(IoClass::Metadata, move |_| read(&database)).await
+    }
+}
+
+/// What a disk answers only while it votes.
+impl Registers {
+    /// Returns once the reply's effect is durable.
+    pub async fn handle_request(
+        &self,
+        id: RegisterId,
+        request: Request,
+    ) -> DiskResult<(Reply, StartVector)> {
+        let writer = self.get_writer();
+        writer.database.check_voting()?;
+        let reply = writer.submit_operation(move |batch| {
+            let reply = batch.update_register(id, |state| state.handle_request(request))?;
+            Ok((reply, batch.member_state.starts.clone()))
+        });
+        reply.await
+    }
+
+    pub async fn read_vote(&self, id: RegisterId) -> DiskResult<(Vote, StartVector)> {
+        let vote = self.run_read(move |database| {
+            database.check_voting()?;
+            Ok((database.read_register(id)?.into_vote(), database.get_member_state().starts))
+        });
+        vote.await
+    }
+
+    /// Shows `visit` the index rows from key `start` on, in one snapshot, and returns `state`.
+    pub async fn scan_index<S: Send + 'static>(
+        &self,
+        start: Bytes,
+        state: S,
+        visit: impl FnMut(&mut S, IndexRow) -> ScanStep + Send + 'static,
+    ) -> DiskResult<S> {
+        let scan = self.run_read(move |database| {
+            database.check_voting()?;
+            database.scan_index(start, state, visit)
+        });
+        scan.await
+    }
+}
+
+/// Access to this one copy, which may be out of date or hold uncommitted proposals.
+impl Registers {
+    pub async fn read_local(&self, id: RegisterId) -> DiskResult<AcceptorState> {
+        self.run_read(move |database| database.read_register(id)).await
+    }
+
+    /// Like [`scan_index`](Self::scan_index), but also answers while the disk catches up.
+    pub async fn scan_local_index<S: Send + 'static>(
+        &self,
+        start: Bytes,
+        state: S,
+        visit: impl FnMut(&mut S, IndexRow) -> ScanStep + Send + 'static,
+    ) -> DiskResult<S> {
+        self.run_read(move |database| database.scan_index(start, state, visit)).await
+    }
+
+    /// Yields a register's id after each durable change of its accepted proposal.
+    pub fn subscribe_to_changes(&self) -> broadcast::Receiver<RegisterId> {
+        self.0.changes.subscribe()
+    }
+
+    /// Durably merges `starts`, and returns the result. Every write whose reply lacks `starts` is
+    /// visible to reads by then.
+    pub async fn merge_starts(&self, starts: StartVector) -> DiskResult<StartVector> {
+        let writer = self.get_writer();
+        writer.database.file.check_health()?;
+        let known_starts = writer.database.get_member_state().starts;
+        if known_starts.includes(&starts) {
+            return Ok(known_starts);
+        }
+        let merged = writer.submit_operation(move |batch| {
+            batch.member_state.starts.merge(&starts);
+            Ok(batch.member_state.starts.clone())
+        });
+        merged.await
+    }
+
+    /// Returns one digest per [`DigestGroup`], without I/O.
+    pub fn get_group_digests(&self) -> Digests {
+        self.get_database().digests.lock().get_group_digests()
+    }
+
+    /// Returns one digest per range of `group`, without I/O.
+    pub fn get_range_digests(&self, group: DigestGroup) -> Digests {
+        self.get_database().digests.lock().get_range_digests(group)
+    }
+
+    /// Lists up to `limit` registers in those ranges of `group` whose digest differs from
+    /// `peer_digests`. `after` is the last id of the previous page.
+    pub async fn list_versions(
+        &self,
+        group: DigestGroup,
+        peer_digests: &Digests,
+        after: Option<RegisterId>,
+        limit: usize,
+    ) -> DiskResult<Vec<(RegisterId, RegisterVersion)>> {
+        let ranges = group.list_differing_ranges(&self.get_range_digests(group), peer_digests);
+        self.run_read(move |database| database.list_versions(&ranges, after, limit)).await
+    }
+
+    /// Returns the registers for which `peer_versions` has a higher promise or proposal.
+    pub async fn select_outdated(
+        &self,
+        peer_versions: Vec<(RegisterId, RegisterVersion)>,
+    ) -> DiskResult<Vec<RegisterId>> {
+        let selection = self.run_read(move |database| {
+            let mut outdated = Vec::new();
+            for (id, peer_version) in peer_versions {
+                if RegisterVersion::from(&database.read_register(id)?).is_behind(peer_version) {
+                    outdated.push(id);
+                }
+            }
+            Ok(outdated)
+        });
+        selection.await
+    }
+
+    /// Reads a prefix of `ids`, which ends when the bodies reach `size_limit` bytes.
+    pub async fn read_copies(
+        &self,
+        ids: Vec<RegisterId>,
+        size_limit: usize,
+    ) -> DiskResult<Vec<(RegisterId, AcceptorState)>> {
+        let copies = self.run_read(move |database| {
+            let (mut copies, mut size) = (Vec::new(), 0);
+            for id in ids {
+                let state = database.read_register(id)?;
+                size += state.accepted.value.payload.body.len();
+                copies.push((id, state));
+                if size >= size_limit {
+                    break;
+                }
+            }
+            Ok(copies)
+        });
+        copies.await
+    }
+
+    pub async fn merge_copies(&self, copies: Vec<(RegisterId, AcceptorState)>) -> DiskResult<()> {
+        let writer = self.get_writer();
+        let merged = writer.submit_operation(move |batch| {
+            let mut copies = copies.into_iter();
+            copies.try_for_each(|(id, copy)| batch.update_register(id, |state| state.merge(copy)))
+        });
+        merged.await
+    }
+}
+
+fn create_corruption_error(cause: impl std::fmt::Display) -> DiskError {
+    DiskError::Corrupt(format!("the register database ({cause})"))
+}

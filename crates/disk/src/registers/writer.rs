@@ -1,0 +1,86 @@
+//! Group commit: the operations that arrive during one fsync share the next transaction.
+
+use std::sync::Arc;
+
+use barrow_runtime::Environment;
+use barrow_types::RegisterId;
+use tokio::sync::{broadcast, mpsc, oneshot};
+
+use super::database::{Batch, Database, Failure};
+use crate::{DiskError, DiskIo, DiskResult, IoClass};
+
+/// Bounds the memory that waits for a stalled disk.
+const QUEUE_CAPACITY: usize = 2048;
+const MAX_BATCH_SIZE: usize = 256;
+
+/// Edits the batch, and returns the function that replies once the batch is durable.
+type Operation = Box<dyn FnOnce(&mut Batch) -> Result<Completion, Failure> + Send>;
+type Completion = Box<dyn FnOnce() + Send>;
+
+/// A handle to the task that writes one opening of the database. The task ends with the last one.
+#[derive(Clone)]
+pub(super) struct Writer {
+    pub database: Arc<Database>,
+    queue: mpsc::Sender<Operation>,
+}
+
+impl Writer {
+    pub fn spawn(
+        database: Database,
+        io: &DiskIo,
+        environment: &Environment,
+        changes: &broadcast::Sender<RegisterId>,
+    ) -> Self {
+        let database = Arc::new(database);
+        let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        environment.spawn_task(run_writer(database.clone(), io.clone(), receiver, changes.clone()));
+        Self { database, queue }
+    }
+
+    /// Returns the result of `operation` once its effect is durable.
+    pub async fn submit_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Batch) -> Result<T, Failure> + Send + 'static,
+    ) -> DiskResult<T> {
+        let (sender, receiver) = oneshot::channel();
+        let queued = self.queue.try_send(Box::new(move |batch| {
+            let result = operation(batch)?;
+            // The caller may have stopped waiting.
+            Ok(Box::new(move || drop(sender.send(result))))
+        }));
+        if queued.is_err() {
+            return Err(DiskError::Overloaded);
+        }
+        // A batch is dropped if the database has failed or the I/O queue has refused the job.
+        let get_cause =
+            |_| self.database.file.check_health().err().unwrap_or(DiskError::Overloaded);
+        receiver.await.map_err(get_cause)
+    }
+}
+
+async fn run_writer(
+    database: Arc<Database>,
+    io: DiskIo,
+    mut queue: mpsc::Receiver<Operation>,
+    changes: broadcast::Sender<RegisterId>,
+) {
+    loop {
+        let mut operations = Vec::new();
+        if queue.recv_many(&mut operations, MAX_BATCH_SIZE).await == 0 {
+            return;
+        }
+        let database = database.clone();
+        let commit = io.run_job(IoClass::Metadata, move |_| {
+            database.write_batch(|batch| {
+                let results = operations.into_iter().map(|operation| operation(batch));
+                let completions = results.collect::<Result<Vec<_>, _>>()?;
+                Ok((completions, std::mem::take(&mut batch.changed_registers)))
+            })
+        });
+        if let Ok((completions, changed_registers)) = commit.await {
+            completions.into_iter().for_each(|complete| complete());
+            // Sending fails only while there is no subscriber.
+            changed_registers.into_iter().for_each(|id| drop(changes.send(id)));
+        }
+    }
+}
