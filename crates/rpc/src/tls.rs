@@ -41,6 +41,7 @@ impl TlsIdentity {
                 .add(authority)
                 .map_err(|error| TlsError::new("ca_certificate", ca_certificate, error))?;
         }
+        #[expect(deprecated, reason = "ring lacks post-quantum key exchange; see docs/security.md")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let client_config = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
