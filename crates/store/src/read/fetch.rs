@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_disk::{DiskError, IoClass};
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SetId};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, SetId};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -19,6 +19,7 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const MAX_TYPICAL_LATENCY: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+#[derive(Clone)]
 pub(crate) struct FetchRequest {
     pub window: Window,
     /// The members whose shards to return, read or reconstructed.
@@ -38,10 +39,44 @@ impl Store {
         &self,
         request: &FetchRequest,
     ) -> Result<WindowShards, StoreError> {
+        let mut plan = self.create_plan(request);
+        match self.execute_plan(&mut plan, request).await {
+            Err(_) if plan.has_unusable_members() && request.window.get_stripes().count() > 1 => {
+                self.fetch_stripe_by_stripe(request).await
+            }
+            result => result,
+        }
+    }
+
+    /// Succeeds if each stripe has 8 intact blocks, even if fewer than 8 shards are wholly intact.
+    async fn fetch_stripe_by_stripe(
+        &self,
+        request: &FetchRequest,
+    ) -> Result<WindowShards, StoreError> {
+        let mut blocks: [Vec<Bytes>; SET_SIZE] = Default::default();
+        for window in request.window.split_stripes() {
+            let request = FetchRequest { window, ..request.clone() };
+            let shards = self.execute_plan(&mut self.create_plan(&request), &request).await?;
+            request
+                .required
+                .iter()
+                .for_each(|member| blocks[member].extend(shards[member].clone()));
+        }
+        Ok(blocks.map(|blocks| (!blocks.is_empty()).then(|| blocks.concat().into())))
+    }
+
+    fn create_plan(&self, request: &FetchRequest) -> FetchPlan {
+        let health = self.get_set_health(self.map.get_set(request.window.upload.register));
+        let random_bits = self.environment.generate_u64();
+        FetchPlan::new(request.required, request.sources, request.holders, health, random_bits)
+    }
+
+    async fn execute_plan(
+        &self,
+        plan: &mut FetchPlan,
+        request: &FetchRequest,
+    ) -> Result<WindowShards, StoreError> {
         let set = self.map.get_set(request.window.upload.register);
-        let (health, random_bits) = (self.get_set_health(set), self.environment.generate_u64());
-        let mut plan =
-            FetchPlan::new(request.required, request.sources, request.holders, health, random_bits);
         let mut shards = WindowShards::default();
         let mut reads = FuturesUnordered::new();
         let started_at = Instant::now();

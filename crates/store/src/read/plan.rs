@@ -99,6 +99,10 @@ impl FetchPlan {
         self.unusable.insert(member);
     }
 
+    pub fn has_unusable_members(&self) -> bool {
+        !self.unusable.is_empty()
+    }
+
     /// Whether the window stays incomplete even if every pending read succeeds.
     pub fn is_blocked(&self) -> bool {
         !self.is_sufficient(self.received | self.pending)

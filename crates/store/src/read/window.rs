@@ -43,6 +43,15 @@ impl Window {
         })
     }
 
+    /// Cuts the window into windows of one stripe each.
+    pub fn split_stripes(&self) -> impl Iterator<Item = Self> {
+        let get_offset =
+            |stripe: u64| (stripe * STRIPE_SIZE as u64).clamp(self.range.start, self.range.end);
+        let ranges =
+            self.get_stripes().map(move |stripe| get_offset(stripe)..get_offset(stripe + 1));
+        ranges.map(|range| Self { range, ..self.clone() })
+    }
+
     pub fn get_identity(&self) -> PartIdentity {
         PartIdentity::new(self.upload.id, self.part.number, self.part.version)
     }
