@@ -69,7 +69,12 @@ impl Operation {
 
 /// Query parameters that never select an operation by themselves.
 const ARGUMENT_NAMES: &[&str] = &[
+    "AWSAccessKeyId",
+    "Expires",
+    "Signature",
     "bucket-region",
+    "content-md5",
+    "content-type",
     "continuation-token",
     "delimiter",
     "encoding-type",

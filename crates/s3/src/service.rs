@@ -96,8 +96,13 @@ impl Service {
         }
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
-        let Authentication { access_key, signing } =
-            authenticate_request(&mut head, &query, &self.access_keys.borrow(), SystemTime::now())?;
+        let Authentication { access_key, signing } = authenticate_request(
+            &mut head,
+            &query,
+            &target,
+            &self.access_keys.borrow(),
+            SystemTime::now(),
+        )?;
         Span::current().record("access_key", &access_key.id);
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());

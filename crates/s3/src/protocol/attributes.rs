@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use barrow_types::ObjectAttributes;
 use bytes::Bytes;
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName};
 
-use super::headers::HeaderMapExt;
+use super::headers::{HeaderMapExt, create_header};
 use super::query::Query;
 use super::xml::is_representable;
-use crate::error::{ErrorCode, Result, S3Error};
+use crate::error::{ErrorCode, Result};
 
 const METADATA_PREFIX: &str = "x-amz-meta-";
 /// The standard headers that are stored. A GET can override each with `response-NAME`.
@@ -48,8 +48,7 @@ fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {
         if metadata_name.is_none() && !CONTENT_HEADERS.contains(&name) {
             continue;
         }
-        let values: Vec<_> = headers.get_all(name).iter().map(HeaderValue::as_bytes).collect();
-        let mut value = values.join(&b',');
+        let mut value = headers.join_values(name);
         if name == "content-encoding" {
             value = remove_transport_encoding(&value);
             if value.is_empty() {
@@ -89,9 +88,7 @@ pub fn add_stored_headers(
         .filter_map(|(name, value)| Some((name.strip_prefix("response-")?, value.as_bytes())))
         .filter(|(name, _)| CONTENT_HEADERS.contains(name));
     for (name, value) in default.into_iter().chain(stored).chain(overrides) {
-        let header = HeaderName::try_from(name).ok().zip(HeaderValue::try_from(value).ok());
-        let create_error = || S3Error::from_invalid_value(name, &String::from_utf8_lossy(value));
-        let (name, value) = header.ok_or_else(create_error)?;
+        let (name, value) = create_header(name, value)?;
         headers.insert(name, value);
     }
     Ok(())

@@ -8,9 +8,10 @@ use barrow_signature::{
 };
 use barrow_topology::AccessKey;
 use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName};
 
-use crate::error::{ErrorCode, Result, S3Error};
+use super::{Authentication, create_algorithm_error, find_access_key};
+use crate::error::{ErrorCode, Result};
 use crate::payload::PayloadSigning;
 use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::query::Query;
@@ -19,11 +20,6 @@ use crate::protocol::time::parse_http_date;
 const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
 const MAX_PRESIGNED_LIFETIME: Duration = Duration::from_hours(7 * 24);
 const PAYLOAD_HASH_HEADER: &str = "x-amz-content-sha256";
-
-pub(crate) struct Authentication {
-    pub access_key: AccessKey,
-    pub signing: PayloadSigning,
-}
 
 /// What a request states about its own signature.
 struct Claim<'a> {
@@ -37,9 +33,8 @@ struct Claim<'a> {
     malformed_code: ErrorCode,
 }
 
-/// Verifies everything but the body, and then adds the `x-amz-*` query parameters to the headers.
-pub(crate) fn authenticate_request(
-    head: &mut Parts,
+pub(super) fn verify_request(
+    head: &Parts,
     query: &Query,
     access_keys: &[AccessKey],
     now: SystemTime,
@@ -53,9 +48,7 @@ pub(crate) fn authenticate_request(
         ))
     };
     let (key_id, scope) = claim.credential.split_once('/').ok_or_else(create_scope_error)?;
-    let access_key = access_keys.iter().find(|key| key.id == key_id).ok_or_else(|| {
-        ErrorCode::InvalidAccessKeyId.with_message(format!("The key {key_id:?} does not exist."))
-    })?;
+    let access_key = find_access_key(access_keys, key_id)?;
     // Any region is accepted, so that a client needs no setting besides the endpoint and its key.
     let region = scope.split('/').nth(1).unwrap_or_default();
     let signer = Signer::new(access_key.secret.expose_value(), region, claim.time);
@@ -76,7 +69,6 @@ pub(crate) fn authenticate_request(
         return Err(ErrorCode::SignatureDoesNotMatch.with_message(message));
     }
     let signing = PayloadSigning::parse(claim.payload_hash, ChunkSigner::new(signer, signature))?;
-    copy_query_to_headers(query, &mut head.headers)?;
     Ok(Authentication { access_key: access_key.clone(), signing })
 }
 
@@ -87,7 +79,6 @@ fn parse_claim<'a>(headers: &'a HeaderMap, query: &'a Query, now: SystemTime) ->
         (None, true) => parse_presigned_claim(headers, query, now),
         (Some(_), true) => Err(ErrorCode::InvalidArgument
             .with_message("A request cannot have both Authorization and X-Amz-Algorithm.")),
-        (None, false) if query.contains("AWSAccessKeyId") => Err(create_algorithm_error()),
         (None, false) => Err(ErrorCode::AccessDenied.with_message("The request is not signed.")),
     }
 }
@@ -170,11 +161,6 @@ fn parse_presigned_claim<'a>(
     })
 }
 
-fn create_algorithm_error() -> S3Error {
-    let message = format!("The signature version is not supported. Please use {ALGORITHM}.");
-    ErrorCode::InvalidRequest.with_message(message)
-}
-
 /// Refuses unsigned `x-amz-*` headers, which could turn a presigned PUT into a copy of any object.
 fn check_signed_headers(headers: &HeaderMap, signed_headers: &str) -> Result<()> {
     let names = headers.keys().map(HeaderName::as_str);
@@ -187,18 +173,4 @@ fn check_signed_headers(headers: &HeaderMap, signed_headers: &str) -> Result<()>
         }
         None => Ok(()),
     }
-}
-
-/// SDKs move headers into the query when they presign a request.
-fn copy_query_to_headers(query: &Query, headers: &mut HeaderMap) -> Result<()> {
-    // The JavaScript SDK adds the checksum of an empty body to every URL that it presigns.
-    let placeholder = ("x-amz-checksum-crc32", "AAAAAA==");
-    for (name, value) in query.iter().filter(|&parameter| parameter != placeholder) {
-        if name.to_ascii_lowercase().starts_with("x-amz-") {
-            let header = HeaderName::try_from(name).ok().zip(HeaderValue::try_from(value).ok());
-            let (name, value) = header.ok_or_else(|| S3Error::from_invalid_value(name, value))?;
-            headers.entry(name).or_insert(value);
-        }
-    }
-    Ok(())
 }

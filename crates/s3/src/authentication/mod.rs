@@ -1,0 +1,65 @@
+//! Finds the access key that signed a request.
+
+mod v2;
+mod v4;
+
+use std::time::SystemTime;
+
+use barrow_signature::ALGORITHM;
+use barrow_topology::AccessKey;
+use barrow_types::ObjectKey;
+use http::HeaderMap;
+use http::request::Parts;
+
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::payload::PayloadSigning;
+use crate::protocol::headers::create_header;
+use crate::protocol::query::Query;
+
+pub(crate) struct Authentication {
+    pub access_key: AccessKey,
+    pub signing: PayloadSigning,
+}
+
+/// Verifies everything but the body, and adds the `x-amz-*` query parameters to the headers.
+pub(crate) fn authenticate_request(
+    head: &mut Parts,
+    query: &Query,
+    target: &ObjectKey,
+    access_keys: &[AccessKey],
+    now: SystemTime,
+) -> Result<Authentication> {
+    // Version 2 signs those parameters as headers, and version 4 as part of the query.
+    if query.contains("AWSAccessKeyId") {
+        copy_query_to_headers(query, &mut head.headers)?;
+        return v2::verify_presigned_url(head, query, target, access_keys, now);
+    }
+    let authentication = v4::verify_request(head, query, access_keys, now)?;
+    copy_query_to_headers(query, &mut head.headers)?;
+    Ok(authentication)
+}
+
+fn find_access_key<'a>(access_keys: &'a [AccessKey], id: &str) -> Result<&'a AccessKey> {
+    access_keys
+        .iter()
+        .find(|key| key.id == id)
+        .ok_or_else(|| ErrorCode::InvalidAccessKeyId.with_message("The access key does not exist."))
+}
+
+fn create_algorithm_error() -> S3Error {
+    let message = format!("The signature version is not supported. Please use {ALGORITHM}.");
+    ErrorCode::InvalidRequest.with_message(message)
+}
+
+/// SDKs move headers into the query when they presign a request.
+fn copy_query_to_headers(query: &Query, headers: &mut HeaderMap) -> Result<()> {
+    // The JavaScript SDK adds the checksum of an empty body to every URL that it presigns.
+    let placeholder = ("x-amz-checksum-crc32", "AAAAAA==");
+    for (name, value) in query.iter().filter(|&parameter| parameter != placeholder) {
+        if name.to_ascii_lowercase().starts_with("x-amz-") {
+            let (name, value) = create_header(name, value.as_bytes())?;
+            headers.entry(name).or_insert(value);
+        }
+    }
+    Ok(())
+}

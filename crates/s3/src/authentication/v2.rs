@@ -1,0 +1,78 @@
+//! Verifies object URLs presigned with Signature Version 2, which boto3 and s3cmd make by default.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use barrow_signature::encode_path;
+use barrow_topology::AccessKey;
+use barrow_types::ObjectKey;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hmac::{Hmac, KeyInit, Mac};
+use http::request::Parts;
+use sha1::Sha1;
+
+use super::{Authentication, create_algorithm_error, find_access_key};
+use crate::error::{ErrorCode, Result};
+use crate::payload::PayloadSigning;
+use crate::protocol::headers::HeaderMapExt;
+use crate::protocol::query::Query;
+
+/// The signed query parameters besides `response-*`. Every sub-resource of an object that `routing`
+/// accepts must be here, or the holder of a URL could change its operation.
+const SIGNED_PARAMETERS: [&str; 7] =
+    ["acl", "attributes", "partNumber", "tagging", "uploadId", "uploads", "versionId"];
+
+pub(super) fn verify_presigned_url(
+    head: &Parts,
+    query: &Query,
+    target: &ObjectKey,
+    access_keys: &[AccessKey],
+    now: SystemTime,
+) -> Result<Authentication> {
+    // The arguments of a listing would not be signed.
+    if target.key.is_empty() {
+        return Err(create_algorithm_error());
+    }
+    let get_field = |name| query.get_value(name).unwrap_or_default();
+    let access_key = find_access_key(access_keys, get_field("AWSAccessKeyId"))?;
+    let now_seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    if get_field("Expires").parse().unwrap_or(0) < now_seconds {
+        return Err(ErrorCode::AccessDenied.with_message("Request has expired."));
+    }
+    Hmac::<Sha1>::new_from_slice(access_key.secret.expose_value().as_bytes())
+        .expect("HMAC accepts a key of any length")
+        .chain_update(canonicalize_headers(head, get_field("Expires")))
+        .chain_update(canonicalize_resource(target, query))
+        .verify_slice(&BASE64_STANDARD.decode(get_field("Signature")).unwrap_or_default())
+        .map_err(|_| {
+            let message = "The signature does not match the URL, its method or its Content-Type.";
+            ErrorCode::SignatureDoesNotMatch.with_message(message)
+        })?;
+    Ok(Authentication { access_key: access_key.clone(), signing: PayloadSigning::Unsigned })
+}
+
+fn canonicalize_headers(Parts { method, headers, .. }: &Parts, expiry: &str) -> Vec<u8> {
+    let mut lines = vec![
+        method.as_str().into(),
+        headers.join_values("content-md5"),
+        headers.join_values("content-type"),
+        expiry.into(),
+    ];
+    let names = headers.keys().map(|name| name.as_str()).filter(|name| name.starts_with("x-amz-"));
+    let format_line = |name: &str| [name.as_bytes(), b":", &headers.join_values(name)].concat();
+    lines.extend(BTreeMap::from_iter(names.map(|name| (name, format_line(name)))).into_values());
+    lines.push(Vec::new());
+    lines.join(&b'\n')
+}
+
+fn canonicalize_resource(target: &ObjectKey, query: &Query) -> String {
+    let is_signed = |name: &str| SIGNED_PARAMETERS.contains(&name) || name.starts_with("response-");
+    let mut parameters: Vec<_> = query.iter().filter(|(name, _)| is_signed(name)).collect();
+    parameters.sort_unstable();
+    let mut resource = encode_path(format!("/{target}"));
+    for (index, (name, value)) in parameters.into_iter().enumerate() {
+        let separator = if index == 0 { "?" } else { "&" };
+        resource.extend([separator, name, if value.is_empty() { "" } else { "=" }, value]);
+    }
+    resource
+}
