@@ -1,163 +1,248 @@
 //! One opening of a disk.
-#![allow(unused)]
 
-use std::ops::Range;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use barrow_types::*;
-use bytes::Bytes;
+use barrow_runtime::Environment;
+use barrow_types::Incarnation;
+use barrow_types::encoding::Versioned;
+use tokio_util::sync::CancellationToken;
 
-use crate::*;
+use crate::files::{ignore_error, read_record_file, replace_record_file};
+use crate::format::{
+    LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed, encode_sealed,
+};
+use crate::io::{Request, Transfer};
+use crate::opening::prepare_volume;
+use crate::registers::{DATABASE_PATH, Registers};
+use crate::space::SpaceAccount;
+use crate::uploads::Uploads;
+use crate::{DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, VolumeContents};
+
+/// After this long without progress, new work is refused instead of queued.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A cheap handle to one opening of a disk. Its incarnation never changes.
 #[derive(Clone)]
-pub struct Disk;
+pub struct Disk(pub(crate) Arc<OpenDisk>);
 
-/// Writes one shard file. Dropping it before `commit` removes the file.
-pub struct ShardWriter;
-
-impl ShardWriter {
-    /// Waits only while an extent is written.
-    pub async fn append(&mut self, data: Bytes) -> DiskResult<()> {
-        todo!()
-    }
-    /// Adds the footer and fsyncs the file.
-    pub async fn stage(self, part: PartInfo) -> DiskResult<StagedShard> {
-        todo!()
-    }
-}
-
-/// A complete, fsynced shard file. Dropping it removes the file.
-pub struct StagedShard;
-
-impl StagedShard {
-    pub async fn commit(self) -> DiskResult<()> {
-        todo!()
-    }
+pub(crate) struct OpenDisk {
+    pub io: DiskIo,
+    pub label: Label,
+    pub space: SpaceAccount,
+    pub uploads: Uploads,
+    registers: Registers,
+    /// The name of a file that only this opening has created.
+    token: String,
+    is_labelled: AtomicBool,
+    is_slow: AtomicBool,
+    closed: CancellationToken,
 }
 
 impl Disk {
-    pub fn get_id(&self) -> DiskId {
-        todo!()
+    /// Opens a volume that either has `label`, or is blank and gets it from [`Self::write_label`].
+    /// Any earlier opening must have been closed.
+    pub async fn open(io: DiskIo, environment: Environment, label: Label) -> DiskResult<Self> {
+        let is_labelled = match io.inspect_volume().await? {
+            VolumeContents::Labelled(stored) if stored == label => true,
+            VolumeContents::Blank { .. } => false,
+            _ => return Err(DiskError::NotServing(DiskState::Foreign)),
+        };
+        let opening_id = environment.generate_u64();
+        let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
+        let preparation = io.run_job(IoClass::Metadata, move |file_system| {
+            prepare_volume(file_system, &token, is_labelled)?;
+            Ok((token, file_system.get_space()?))
+        });
+        let (token, space) = preparation.await?;
+        Ok(Self(Arc::new(OpenDisk {
+            registers: Registers::open(io.clone(), environment).await?,
+            io,
+            label,
+            space: SpaceAccount::new(space),
+            uploads: Uploads::new(opening_id),
+            token,
+            is_labelled: AtomicBool::new(is_labelled),
+            is_slow: AtomicBool::new(false),
+            closed: CancellationToken::new(),
+        })))
     }
-    pub fn get_set(&self) -> SetId {
-        todo!()
+
+    /// Makes this handle and its clones refuse further work.
+    pub async fn close(&self) {
+        self.0.closed.cancel();
+        self.0.registers.close().await;
     }
-    pub fn get_member(&self) -> MemberIndex {
-        todo!()
+
+    pub async fn wait_until_closed(&self) {
+        self.0.closed.cancelled().await;
     }
+
+    /// Ends the blank phase of a disk whose registers have caught up.
+    pub async fn write_label(&self) -> DiskResult<()> {
+        if !self.0.is_labelled.load(Ordering::SeqCst) {
+            self.run_job(IoClass::Metadata, |disk, file_system| {
+                disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)
+            })
+            .await?;
+            self.0.is_labelled.store(true, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Closes the disk and, if it is blank, declares that it has lost nothing. When it is opened
+    /// again it counts as a peer with data.
+    pub async fn format_blank_disk(&self) -> DiskResult<()> {
+        self.close().await;
+        if !self.is_blank() {
+            return Ok(());
+        }
+        let disk = self.clone();
+        let job = move |file_system: &dyn FileSystem| {
+            disk.check_token(file_system)?;
+            Registers::erase(file_system)?;
+            Registers::format(file_system)?;
+            disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)
+        };
+        self.0.io.run_job(IoClass::Metadata, job).await
+    }
+
+    /// Checks that the volume works, measures its space and releases idle resources. If the volume
+    /// was emptied, unmounted or replaced, the disk refuses further work. Call it periodically.
+    pub async fn check_volume(&self) -> DiskResult<()> {
+        self.0.uploads.evict_expired_entries();
+        self.run_job(IoClass::Metadata, |disk, file_system| {
+            let label = disk.0.is_labelled.load(Ordering::SeqCst).then_some(LABEL_FILE);
+            let database = disk.0.registers.is_voting().then_some(DATABASE_PATH);
+            let names = ignore_error(ErrorKind::NotFound, file_system.list_directory(""))?;
+            let is_present = |expected| names.iter().flatten().any(|name| name == expected);
+            let expected = [disk.0.token.as_str(), UPLOADS_DIRECTORY, TEMPORARY_DIRECTORY];
+            if !expected.into_iter().chain(label).chain(database).all(is_present) {
+                return Err(disk.mark_replaced());
+            }
+            disk.0.space.set_space(file_system.get_space()?);
+            disk.remove_abandoned_files();
+            Ok(())
+        })
+        .await
+    }
+
     pub fn get_incarnation(&self) -> Incarnation {
-        todo!()
+        self.0.label.incarnation
     }
+
+    pub fn get_registers(&self) -> &Registers {
+        &self.0.registers
+    }
+
+    /// Returns whether the disk is new or has lost its state, and has not caught up since.
+    pub fn is_blank(&self) -> bool {
+        !self.0.is_labelled.load(Ordering::SeqCst) || self.0.registers.is_blank()
+    }
+
     pub fn get_state(&self) -> DiskState {
-        todo!()
+        if self.0.closed.is_cancelled() {
+            DiskState::Failed
+        } else if self.is_blank() {
+            DiskState::Blank
+        } else if self.0.registers.is_voting() {
+            DiskState::Serving
+        } else {
+            DiskState::CatchingUp
+        }
     }
+
+    /// Never blocks.
     pub fn get_report(&self) -> DiskReport {
-        todo!()
+        let space = self.0.space.get_space();
+        DiskReport {
+            incarnation: self.get_incarnation(),
+            state: self.get_state(),
+            load: self.0.io.get_load(),
+            space,
+            is_full: space.is_full(),
+            is_slow: self.0.is_slow.load(Ordering::Relaxed),
+        }
     }
+
+    /// Sets [`DiskReport::is_slow`].
+    pub fn set_slow(&self, is_slow: bool) {
+        self.0.is_slow.store(is_slow, Ordering::Relaxed);
+    }
+
     /// Fails unless the disk has caught up.
     pub fn check_serving(&self) -> DiskResult<()> {
-        todo!()
-    }
-    /// Whether the disk lost its state and has not finished a catch-up since.
-    pub fn is_blank(&self) -> bool {
-        todo!()
+        match self.get_state() {
+            DiskState::Serving => Ok(()),
+            state => Err(DiskError::NotServing(state)),
+        }
     }
 
-    /// Served from memory for an active upload. Requires `Serving`.
-    pub async fn get_highest_version(
-        &self,
-        upload: UploadRef,
-        number: PartNumber,
-    ) -> DiskResult<Option<PartVersion>> {
-        todo!()
+    /// Returns `None` if no intact record is stored.
+    pub async fn read_scrub_progress(&self) -> DiskResult<Option<ScrubProgress>> {
+        self.run_job(IoClass::Metadata, |_, file_system| {
+            let contents = ignore_error(ErrorKind::NotFound, read_record_file(file_system, SCRUB_FILE))?;
+            Ok(contents.and_then(|contents| decode_sealed(&contents).ok()))
+        })
+        .await
     }
-    /// The entries of one part number, from memory for an active upload. Requires `Serving`.
-    pub async fn get_part_inventory(
-        &self,
-        upload: UploadRef,
-        number: PartNumber,
-    ) -> DiskResult<Inventory> {
-        todo!()
-    }
-    /// Reads the directory. Requires `Serving`.
-    pub async fn get_inventory(&self, upload: UploadRef) -> DiskResult<Inventory> {
-        todo!()
-    }
-    /// Like `get_inventory`, but also answers while the disk catches up.
-    pub async fn get_inventory_for_catch_up(&self, upload: UploadRef) -> DiskResult<Inventory> {
-        todo!()
-    }
-    /// The version counts as in progress from now on. `size_hint` is the sum of the appends, if known.
-    pub fn create_shard(
-        &self,
-        upload: UploadRef,
-        number: PartNumber,
-        version: PartVersion,
-        size_hint: Option<u64>,
-        class: IoClass,
-    ) -> DiskResult<ShardWriter> {
-        todo!()
-    }
-    /// Reads `range` of the appended byte stream.
-    pub async fn read_shard(
-        &self,
-        upload: UploadRef,
-        part: &PartInfo,
-        range: Range<u64>,
-        class: IoClass,
-    ) -> DiskResult<Bytes> {
-        todo!()
-    }
-    /// Verifies the whole shard. A corrupt one stops counting as committed, and repair is notified. Returns whether it is intact.
-    pub async fn verify_shard(
-        &self,
-        upload: UploadRef,
-        part: &PartInfo,
-        class: IoClass,
-    ) -> DiskResult<bool> {
-        todo!()
-    }
-    pub async fn store_markers(&self, upload: UploadRef, parts: Vec<PartInfo>) -> DiskResult<()> {
-        todo!()
-    }
-    /// Fails with `MissingShards` unless every listed shard is in the directory.
-    pub async fn store_manifest(
-        &self,
-        upload: UploadRef,
-        encoded_manifest: Bytes,
-    ) -> DiskResult<ManifestHash> {
-        todo!()
-    }
-    /// Returns the encoded manifest, verified against `hash`.
-    pub async fn read_manifest(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<Bytes> {
-        todo!()
-    }
-    /// Postpones deletion of the upload's files for `duration`.
-    pub fn renew_lease(&self, upload: UploadRef, duration: Duration) {
-        todo!()
-    }
-    /// Returns up to `limit` uploads that have a directory, in ascending order after `after`.
-    pub async fn list_uploads(
-        &self,
-        after: Option<UploadRef>,
-        limit: usize,
-    ) -> DiskResult<Vec<UploadRef>> {
-        todo!()
-    }
-    /// Never waits: the first call starts `grace`, and a lease restarts it. Call again after `Deferred`.
-    pub async fn delete_upload(&self, upload: UploadRef, grace: Duration) -> DiskResult<Deletion> {
-        todo!()
-    }
-    /// Deletes markers, other manifests and the shards that `manifest` omits.
-    pub async fn trim_upload(&self, upload: UploadRef, manifest: &Manifest) -> DiskResult<()> {
-        todo!()
-    }
-}
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Deletion {
-    Done,
-    /// A lease or the grace period lasts at least this much longer.
-    Deferred(Duration),
+    pub async fn store_scrub_progress(&self, progress: ScrubProgress) -> DiskResult<()> {
+        self.run_job(IoClass::Metadata, move |disk, file_system| {
+            disk.write_root_record(file_system, SCRUB_FILE, &progress)
+        })
+        .await
+    }
+
+    pub(crate) fn check_available(&self) -> DiskResult<()> {
+        if self.0.closed.is_cancelled() {
+            Err(DiskError::NotServing(DiskState::Failed))
+        } else if self.0.io.get_load().stall_age > STALL_TIMEOUT {
+            Err(DiskError::Stalled)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Fails if the volume is no longer the one that was opened.
+    pub(crate) fn check_token(&self, file_system: &dyn FileSystem) -> DiskResult<()> {
+        let size = ignore_error(ErrorKind::NotFound, file_system.get_file_size(&self.0.token))?;
+        size.map(drop).ok_or_else(|| self.mark_replaced())
+    }
+
+    pub(crate) async fn run_job<T: Send + 'static>(
+        &self,
+        class: IoClass,
+        job: impl FnOnce(&Self, &dyn FileSystem) -> DiskResult<T> + Send + 'static,
+    ) -> DiskResult<T> {
+        self.run_request(Request::new(class, Transfer::None), job).await
+    }
+
+    pub(crate) async fn run_request<T: Send + 'static>(
+        &self,
+        request: Request,
+        job: impl FnOnce(&Self, &dyn FileSystem) -> DiskResult<T> + Send + 'static,
+    ) -> DiskResult<T> {
+        self.check_available()?;
+        let disk = self.clone();
+        let job = move |file_system: &dyn FileSystem| match disk.0.closed.is_cancelled() {
+            true => Err(DiskError::NotServing(DiskState::Failed)),
+            false => job(&disk, file_system),
+        };
+        self.0.io.run_request(request, job).await
+    }
+
+    fn mark_replaced(&self) -> DiskError {
+        self.0.closed.cancel();
+        DiskError::Io("the disk was emptied, unmounted or replaced".into())
+    }
+
+    fn write_root_record(&self, file_system: &dyn FileSystem, name: &str, record: &impl Versioned) -> DiskResult<()> {
+        self.check_token(file_system)?;
+        let temporary_path = self.0.uploads.generate_temporary_path();
+        replace_record_file(file_system, &temporary_path, name, &encode_sealed(record))?;
+        Ok(file_system.sync_directory("")?)
+    }
 }

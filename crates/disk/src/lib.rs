@@ -6,16 +6,23 @@
 
 mod disk;
 mod error;
+mod files;
+mod format;
 mod inventory;
-#[allow(dead_code)]
 mod io;
 pub mod registers;
+mod opening;
 mod report;
+mod space;
+mod uploads;
 mod volume;
 
-pub use disk::{Deletion, Disk, ShardWriter, StagedShard};
+pub use disk::Disk;
+pub use format::{Label, ScrubProgress, ShardFooter};
+pub use opening::VolumeContents;
+pub use uploads::{Deletion, ShardWriter, StagedShard};
 pub use error::{DiskError, DiskResult};
 pub use inventory::Inventory;
 pub use io::{DiskIo, IoClass};
 pub use report::{DiskLoad, DiskReport, DiskState, ServiceRate};
-pub use volume::{Executor, File, FileSystem, Job, OpenMode, Space, Volume};
+pub use volume::{Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, Space, Volume};

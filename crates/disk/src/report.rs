@@ -12,8 +12,8 @@ use crate::Space;
 #[serde(rename_all = "snake_case")]
 pub enum DiskState {
     Opening,
-    /// Empty, and no peer is known to be formatted.
-    Unformatted,
+    /// Open but without state, until it is formatted or has caught up.
+    Blank,
     /// Empty, and its directory is not a mount point.
     Unmounted,
     /// Labelled for another position, layout or cluster.
@@ -28,7 +28,7 @@ impl fmt::Display for DiskState {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(match self {
             Self::Opening => "opening",
-            Self::Unformatted => "unformatted",
+            Self::Blank => "blank",
             Self::Unmounted => "unmounted",
             Self::Foreign => "foreign",
             Self::CatchingUp => "catching up",
@@ -59,6 +59,8 @@ pub struct DiskLoad {
     /// How long several jobs have been running without any job finishing. One straggler on an
     /// otherwise idle disk is not a stall.
     pub stall_age: Duration,
+    /// Time since the last job of [`crate::IoClass::Client`] was submitted.
+ pub client_idle_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,4 +71,6 @@ pub struct DiskReport {
     pub space: Space,
     /// Whether the disk refuses new shards to protect its reserve for metadata.
     pub is_full: bool,
+    /// The verdict of the disk's own node that it is far slower than the others of its set.
+    pub is_slow: bool,
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{DiskError, DiskLoad, DiskResult, FileSystem, Volume};
+use crate::{DiskError, DiskLoad, DiskResult, FaultChange, Faults, FileSystem, Volume};
 use queue::{JobId, Queue};
 
 /// Whose share of the disk a job uses.
@@ -76,6 +76,15 @@ impl DiskIo {
         self.0.queue.lock().get_load(Instant::now())
     }
 
+    /// Changes the injected faults, also for the jobs that they currently delay.
+    pub fn change_faults(&self, change: &FaultChange) -> DiskResult<()> {
+        self.0.volume.injector.change_faults(change)
+    }
+
+    pub fn get_faults(&self) -> Faults {
+        self.0.volume.injector.get_faults()
+    }
+
     /// Runs a blocking job that moves no shard bytes. Dropping the future cancels the job unless
     /// it has started.
     pub async fn run_job<T: Send + 'static>(
@@ -111,7 +120,7 @@ impl DiskIo {
     }
 
     fn submit_job(&self, request: Request, job: QueuedJob) -> DiskResult<JobId> {
-        let pushed = self.0.queue.lock().push_job(request, job);
+        let pushed = self.0.queue.lock().push_job(request, job, Instant::now());
         self.start_jobs();
         pushed.map_err(|_| DiskError::Overloaded)
     }

@@ -1,11 +1,12 @@
 //! A directory of the host's file system, and the threads that access it.
 
 use std::fs;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Once;
 
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
+use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Executor, File, FileSystem, Job, OpenMode, Space};
@@ -28,7 +29,7 @@ impl FileSystem for LocalFileSystem {
             .create(mode != OpenMode::Read)
             .truncate(mode == OpenMode::Create)
             .open(self.root.join(path))?;
-        Ok(Box::new(LocalFile(file)))
+        Ok(Box::new(LocalFile { file, requested_direct_io: Once::new() }))
     }
 
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
@@ -75,27 +76,48 @@ impl FileSystem for LocalFileSystem {
     }
 }
 
-struct LocalFile(fs::File);
+struct LocalFile {
+ file: fs::File,
+ requested_direct_io: Once,
+}
 
 impl File for LocalFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(data, offset)
+        self.file.write_all_at(data, offset)
     }
 
     fn get_size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.file.set_len(size)
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
+    }
+
+    fn write_extent_at(&self, chunks: &[&[u8]], mut offset: u64) -> io::Result<()> {
+        // On a file system that refuses `O_DIRECT`, the same writes go through the page cache.
+        self.requested_direct_io.call_once(|| {
+            let _ = rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT);
+        });
+        let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
+        let mut remaining = &mut slices[..];
+        while !remaining.is_empty() {
+            let length = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, remaining, offset))?;
+            if length == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut remaining, length);
+            offset += length as u64;
+        }
+        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 //! A [`Volume`] is a synchronous [`FileSystem`] plus an [`Executor`] that runs the jobs that call
 //! it. Production uses a directory and a thread pool; the simulation replaces both.
 
+mod faults;
 mod local;
 
 use std::io;
@@ -11,6 +12,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use faults::{FaultChange, Faults};
+
+use faults::{FaultInjector, FaultyFileSystem};
 use local::{LocalFileSystem, ThreadPool};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +64,8 @@ pub trait File: Send + Sync + 'static {
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
 
-    /// Writes the concatenation of `chunks`, bypassing the page cache where that is faster.
+    /// Writes the concatenation of `chunks`, bypassing the page cache. `offset` and the address
+    /// and length of each chunk are page-aligned, and the file gets no other kind of write.
     fn write_extent_at(&self, chunks: &[&[u8]], offset: u64) -> io::Result<()> {
         self.write_all_at(&chunks.concat(), offset)
     }
@@ -79,11 +84,14 @@ pub trait Executor: Send + Sync + 'static {
 pub struct Volume {
     pub(crate) file_system: Arc<dyn FileSystem>,
     pub(crate) executor: Arc<dyn Executor>,
+    pub(crate) injector: Arc<FaultInjector>,
 }
 
 impl Volume {
     pub fn new(file_system: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
-        Self { file_system, executor }
+        let injector = Arc::new(FaultInjector::default());
+        let file_system = Arc::new(FaultyFileSystem { inner: file_system, injector: injector.clone() });
+        Self { file_system, executor, injector }
     }
 
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.

@@ -1,11 +1,26 @@
 //! The life cycle of this node's disks.
+//!
+//! Each configured directory has a `Slot` and one task (`lifecycle`) that opens the disk, catches
+//! it up, runs its maintenance, and starts over when it fails or is replaced.
 
-use crate::routing::Router;
-use crate::{Store, StoreOptions};
-use barrow_disk::Disk;
-use barrow_types::{DiskId, MemberIndex, SetId};
+mod faults;
+mod formatting;
+mod lifecycle;
+
 use std::ops::Deref;
 use std::sync::Arc;
+
+use barrow_disk::{Disk, DiskIo, DiskState};
+use barrow_types::{DiskId, MemberIndex, SetId};
+use parking_lot::Mutex;
+
+pub use formatting::{FormatError, FormatReport, ResetReport};
+
+use crate::repair::Ledger;
+use crate::routing::Router;
+use crate::scrub::Scrubber;
+use crate::status::DiskStatus;
+use crate::{Store, StoreOptions};
 
 /// An open disk of this node, with its position in the cluster map.
 #[derive(Clone)]
@@ -13,37 +28,90 @@ pub(crate) struct LocalDisk {
     pub id: DiskId,
     pub set: SetId,
     pub member: MemberIndex,
-    pub disk: Arc<Disk>,
+    pub disk: Disk,
+    pub ledger: Arc<Ledger>,
+    pub scrubber: Arc<Scrubber>,
 }
 
 impl Deref for LocalDisk {
-    type Target = Arc<Disk>;
+    type Target = Disk;
 
-    fn deref(&self) -> &Arc<Disk> {
+    fn deref(&self) -> &Disk {
         &self.disk
+    }
+}
+
+/// Why a slot has no open disk.
+#[derive(Clone, PartialEq, Eq)]
+struct ClosedDisk {
+    state: DiskState,
+    reason: Option<String>,
+}
+
+struct Slot {
+    io: DiskIo,
+    contents: Mutex<Result<LocalDisk, ClosedDisk>>,
+    /// Held while the disk is opened or formatted.
+    transition: tokio::sync::Mutex<()>,
+}
+
+pub(crate) struct State {
+    slots: Vec<Slot>,
+}
+
+impl State {
+    pub(crate) fn new(options: &StoreOptions) -> Self {
+        let slots = options.volumes.iter().map(|volume| Slot {
+            io: DiskIo::new(volume.clone()),
+            contents: Mutex::new(Err(ClosedDisk { state: DiskState::Opening, reason: None })),
+            transition: tokio::sync::Mutex::default(),
+        });
+        Self { slots: slots.collect() }
+    }
+
+    fn get_slot(&self, disk: DiskId) -> &Slot {
+        &self.slots[usize::from(disk.index)]
     }
 }
 
 impl Store {
     /// Returns the local disk at `disk_index` if it is open and has caught up.
-    pub(crate) fn get_ready_disk(&self, _disk_index: u16) -> Option<LocalDisk> {
-        todo!()
+    pub(crate) fn get_ready_disk(&self, disk_index: u16) -> Option<LocalDisk> {
+        self.get_open_disk(disk_index).filter(|disk| disk.check_serving().is_ok())
     }
 
     /// Returns the local disk at `disk_index` if it is open, even while it catches up.
-    pub(crate) fn get_open_disk(&self, _disk_index: u16) -> Option<LocalDisk> {
-        todo!()
+    pub(crate) fn get_open_disk(&self, disk_index: u16) -> Option<LocalDisk> {
+        self.local_disks.slots.get(usize::from(disk_index))?.contents.lock().as_ref().ok().cloned()
+    }
+
+    pub(crate) fn list_ready_disks(&self) -> impl Iterator<Item = LocalDisk> {
+        self.map.list_disks(self.node).filter_map(|disk| self.get_ready_disk(disk.index))
+    }
+
+    /// Describes this node's disks, without any I/O.
+    pub fn list_disk_statuses(&self) -> Vec<DiskStatus> {
+        let get_status = |id| {
+            let slot = self.local_disks.get_slot(id);
+            let contents = slot.contents.lock().clone();
+            let status = match contents {
+                Ok(disk) => DiskStatus::from_open_disk(&self.map, &disk),
+                Err(ClosedDisk { state, reason }) => DiskStatus::new(&self.map, id, state, reason),
+            };
+            DiskStatus { has_injected_faults: slot.io.get_faults() != Default::default(), ..status }
+        };
+        self.map.list_disks(self.node).map(get_status).collect()
     }
 }
 
-pub(crate) struct State {}
-
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
-    }
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_node_call::<faults::ChangeFaults>();
+    router.add_disk_call::<formatting::SurveyDisk>();
+    router.add_node_call::<formatting::FormatDisk>();
 }
 
-pub(crate) fn add_routes(_router: &mut Router) {}
-
-pub(crate) fn start_tasks(_store: &Store) {}
+pub(crate) fn start_tasks(store: &Store) {
+    for id in store.map.list_disks(store.node) {
+        store.environment.spawn_task(lifecycle::run_slot(store.clone(), id));
+    }
+}

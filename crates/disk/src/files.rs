@@ -1,0 +1,40 @@
+//! Small blocking helpers on top of a [`FileSystem`].
+
+use std::io::{self, ErrorKind};
+
+use crate::{FileSystem, OpenMode};
+
+/// Far above the size of a manifest or a label. It bounds the memory that a damaged one takes.
+const MAX_RECORD_FILE_SIZE: u64 = 16 << 20;
+
+pub fn read_record_file(file_system: &dyn FileSystem, path: &str) -> io::Result<Vec<u8>> {
+    let file = file_system.open_file(path, OpenMode::Read)?;
+    let mut contents = vec![0; file.get_size()?.min(MAX_RECORD_FILE_SIZE) as usize];
+    file.read_exact_at(&mut contents, 0)?;
+    Ok(contents)
+}
+
+/// Replaces `path` atomically. Its contents are then durable, but not its directory entry.
+pub fn replace_record_file(file_system: &dyn FileSystem, temporary_path: &str, path: &str, contents: &[u8]) -> io::Result<()> {
+    let file = file_system.open_file(temporary_path, OpenMode::Create)?;
+    file.write_all_at(contents, 0)
+        .and_then(|()| file.sync_data())
+        .and_then(|()| file_system.rename_file(temporary_path, path))
+        .inspect_err(|_| drop(file_system.remove_file(temporary_path)))
+}
+
+/// Converts an error of `kind` to `None`.
+pub fn ignore_error<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == kind => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub fn remove_if_present(file_system: &dyn FileSystem, path: &str) -> io::Result<()> {
+    ignore_error(ErrorKind::NotFound, file_system.remove_file(path)).map(drop)
+}
+
+pub fn create_if_missing(file_system: &dyn FileSystem, directory: &str) -> io::Result<()> {
+    ignore_error(ErrorKind::AlreadyExists, file_system.create_directory(directory)).map(drop)
+}

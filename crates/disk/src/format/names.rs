@@ -1,0 +1,114 @@
+//! Paths. The name of a shard file holds its whole [`PartInfo`], so an inventory opens no file.
+
+use std::fmt;
+
+use barrow_types::{
+    Checksum, ChecksumAlgorithm, ManifestHash, PartInfo, PartVersion, RegisterId, Timestamp,
+    UploadRef,
+};
+use hex::FromHex;
+
+use crate::registers::DATABASE_PATH;
+
+pub const LABEL_FILE: &str = "label";
+/// Starts the name of an empty file that identifies the current opening of the disk.
+pub const TOKEN_PREFIX: &str = "opened-";
+pub const SCRUB_FILE: &str = "scrub";
+pub const TEMPORARY_DIRECTORY: &str = "tmp";
+pub const UPLOADS_DIRECTORY: &str = "uploads";
+
+const CHECKSUM_NAMES: [(ChecksumAlgorithm, &str); 5] = [
+    (ChecksumAlgorithm::Crc32, "crc32"),
+    (ChecksumAlgorithm::Crc32c, "crc32c"),
+    (ChecksumAlgorithm::Crc64Nvme, "crc64nvme"),
+    (ChecksumAlgorithm::Sha1, "sha1"),
+    (ChecksumAlgorithm::Sha256, "sha256"),
+];
+
+/// Returns whether `name` belongs in the root directory of a disk.
+pub fn is_root_name(name: &str) -> bool {
+    let names = [LABEL_FILE, SCRUB_FILE, TEMPORARY_DIRECTORY, UPLOADS_DIRECTORY, "lost+found"];
+    names.contains(&name) || [TOKEN_PREFIX, DATABASE_PATH].iter().any(|prefix| name.starts_with(prefix))
+}
+
+/// Returns the directory of the uploads whose register id starts with `first_byte`.
+pub fn get_prefix_path(first_byte: u8) -> String {
+    format!("{UPLOADS_DIRECTORY}/{first_byte:02x}")
+}
+
+pub fn get_upload_path(upload: UploadRef) -> String {
+    let register = upload.register.0;
+    format!("{}/{}-{}", get_prefix_path(register[0]), hex::encode(register), upload.id)
+}
+
+pub fn parse_upload_name(name: &str) -> Option<UploadRef> {
+    let (register, id) = name.split_once('-')?;
+    Some(UploadRef { register: RegisterId(FromHex::from_hex(register).ok()?), id: id.parse().ok()? })
+}
+
+/// A file in the directory of an upload. It is displayed as its name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UploadFile {
+    Shard(PartInfo),
+    /// A shard that failed verification. Its intact blocks stay readable until it is replaced.
+    Corrupt(PartInfo),
+    Marker(PartInfo),
+    Manifest(ManifestHash),
+}
+
+impl UploadFile {
+    pub fn get_path(&self, upload: UploadRef) -> String {
+        format!("{}/{self}", get_upload_path(upload))
+    }
+
+    pub fn parse_name(name: &str) -> Option<Self> {
+        match name.rsplit_once('.')? {
+            (stem, "shard") => parse_part(stem).map(Self::Shard),
+            (stem, "corrupt") => parse_part(stem).map(Self::Corrupt),
+            (stem, "marker") => parse_part(stem).map(Self::Marker),
+            (stem, "manifest") => Some(Self::Manifest(ManifestHash(FromHex::from_hex(stem).ok()?))),
+            _ => None,
+        }
+    }
+}
+
+fn parse_part(stem: &str) -> Option<PartInfo> {
+    let mut fields = stem.splitn(7, '-');
+    let number = fields.next()?.parse().ok()?;
+    let counter = fields.next()?.parse().ok()?;
+    let attempt_id = u64::from_str_radix(fields.next()?, 16).ok()?;
+    let size = fields.next()?.parse().ok()?;
+    let modified = Timestamp(fields.next()?.parse().ok()?);
+    let md5 = FromHex::from_hex(fields.next()?).ok()?;
+    let checksum = match fields.next() {
+        Some(field) => Some(parse_checksum(field)?),
+        None => None,
+    };
+    let version = PartVersion { counter, attempt_id };
+    Some(PartInfo { number, version, size, md5, checksum, modified })
+}
+
+fn parse_checksum(field: &str) -> Option<Checksum> {
+    let (name, digest) = field.split_once('-')?;
+    let (algorithm, _) = CHECKSUM_NAMES.into_iter().find(|(_, known)| *known == name)?;
+    Some(Checksum { algorithm, digest: hex::decode(digest).ok()? })
+}
+
+impl fmt::Display for UploadFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (part, extension) = match self {
+            Self::Shard(part) => (part, "shard"),
+            Self::Corrupt(part) => (part, "corrupt"),
+            Self::Marker(part) => (part, "marker"),
+            Self::Manifest(hash) => return write!(formatter, "{}.manifest", hex::encode(hash.0)),
+        };
+        let PartInfo { number, version: PartVersion { counter, attempt_id }, size, .. } = part;
+        write!(formatter, "{number:05}-{counter}-{attempt_id:016x}-{size}")?;
+        write!(formatter, "-{}-{}", part.modified.0, hex::encode(part.md5))?;
+        if let Some(Checksum { algorithm, digest }) = &part.checksum {
+            let entry = CHECKSUM_NAMES.iter().find(|(known, _)| known == algorithm);
+            write!(formatter, "-{}-{}", entry.ok_or(fmt::Error)?.1, hex::encode(digest))?;
+        }
+        write!(formatter, ".{extension}")
+    }
+}

@@ -1,0 +1,94 @@
+//! The label and the shard footer. Both are sealed: the encoded record is followed by its length,
+//! its CRC and a magic number, so that it can be found and checked from the end of a file.
+
+use barrow_buffer::ALIGNMENT;
+use barrow_erasure::PartLayout;
+use barrow_types::encoding::{DecodeError, Versioned};
+use barrow_types::{DiskId, Incarnation, MemberIndex, PartInfo, Timestamp, UploadRef};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8] = b"BARROW\r\n";
+
+/// The identity of a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub disk: DiskId,
+    pub member: MemberIndex,
+    pub incarnation: Incarnation,
+    /// The encoded cluster map, which includes the cluster id.
+    pub cluster_map: Bytes,
+}
+
+impl Versioned for Label {
+    const FORMAT_NAME: &str = "disk label";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// Where scrub resumes after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScrubProgress {
+    /// The last pass finished, or the disk was new, at this time.
+    IdleSince(Timestamp),
+    /// A pass has verified the uploads up to this one.
+    RunningAfter(Option<UploadRef>),
+}
+
+impl Versioned for ScrubProgress {
+    const FORMAT_NAME: &str = "scrub progress";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// Describes the blocks that precede it, so that a file is identifiable without its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardFooter {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+    pub shard_index: usize,
+}
+
+impl Versioned for ShardFooter {
+    const FORMAT_NAME: &str = "shard footer";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl ShardFooter {
+    /// Decodes the footer at the end of `file_tail`.
+    pub fn from_file_tail(file_tail: &[u8]) -> Result<Self, DecodeError> {
+        decode_sealed(file_tail)
+    }
+
+    /// Returns the offset at which the blocks end.
+    pub(crate) fn get_offset(&self) -> u64 {
+        PartLayout::new(self.part.size).get_shard_length()
+    }
+
+    /// Returns all bytes after the blocks: zeros that align the file's size, then the footer.
+    pub(crate) fn to_file_tail(&self) -> Vec<u8> {
+        let sealed = encode_sealed(self);
+        let unpadded_size = self.get_offset() + sealed.len() as u64;
+        let padding = unpadded_size.next_multiple_of(ALIGNMENT as u64) - unpadded_size;
+        [vec![0; padding as usize], sealed].concat()
+    }
+
+    pub(crate) fn get_file_size(&self) -> u64 {
+        self.get_offset() + self.to_file_tail().len() as u64
+    }
+}
+
+pub fn encode_sealed(record: &impl Versioned) -> Vec<u8> {
+    let body = record.to_bytes();
+    let length = (body.len() as u32).to_le_bytes();
+    [&body[..], &length, &crc_fast::crc64_nvme(&body).to_le_bytes(), MAGIC].concat()
+}
+
+pub fn decode_sealed<R: Versioned>(bytes: &[u8]) -> Result<R, DecodeError> {
+    R::from_bytes(find_body(bytes).ok_or(DecodeError::Malformed { format: R::FORMAT_NAME })?)
+}
+
+fn find_body(bytes: &[u8]) -> Option<&[u8]> {
+    let (rest, checksum) = bytes.strip_suffix(MAGIC)?.split_last_chunk()?;
+    let (rest, length) = rest.split_last_chunk()?;
+    let body = &rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..];
+    (crc_fast::crc64_nvme(body) == u64::from_le_bytes(*checksum)).then_some(body)
+}

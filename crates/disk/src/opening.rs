@@ -1,0 +1,67 @@
+//! Decides whether a volume may be opened, and prepares its directories.
+//!
+//! A volume without a label is opened as a blank disk with a new incarnation. It gets its label
+//! only once it has been formatted or has caught up, so starting a node with a wrong configuration
+//! binds no empty disk to it.
+
+use std::io::ErrorKind;
+
+use barrow_types::encoding::DecodeError;
+
+use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
+use crate::format::{LABEL_FILE, Label, TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed};
+use crate::registers::Registers;
+use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
+
+/// What is on a volume.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum VolumeContents {
+    Labelled(Label),
+    /// Nothing, or a disk's files without an intact label.
+    Blank { is_mount_point: bool },
+    /// Files that this program must not touch. The text describes them.
+    Unknown(String),
+}
+
+impl DiskIo {
+    /// Reads the label, and changes nothing.
+    pub async fn inspect_volume(&self) -> DiskResult<VolumeContents> {
+        self.run_job(IoClass::Metadata, inspect_volume).await
+    }
+}
+
+fn inspect_volume(file_system: &dyn FileSystem) -> DiskResult<VolumeContents> {
+    let names = ignore_error(ErrorKind::NotFound, file_system.list_directory(""))?
+        .ok_or_else(|| DiskError::Io("the disk's directory does not exist".into()))?;
+    let label = ignore_error(ErrorKind::NotFound, read_record_file(file_system, LABEL_FILE))?;
+    match label.as_deref().map(decode_sealed) {
+        Some(Ok(label)) => return Ok(VolumeContents::Labelled(label)),
+        Some(Err(error @ DecodeError::UnsupportedVersion { .. })) => {
+            return Ok(VolumeContents::Unknown(error.to_string()));
+        }
+        Some(Err(DecodeError::Malformed { .. })) | None => {}
+    }
+    Ok(match names.iter().filter(|name| !crate::format::is_root_name(name)).min() {
+        Some(name) => VolumeContents::Unknown(format!("it has no label but contains {name:?}")),
+        None => VolumeContents::Blank { is_mount_point: file_system.is_mount_point()? },
+    })
+}
+
+/// Removes what earlier openings left, and creates the file `token`.
+pub fn prepare_volume(file_system: &dyn FileSystem, token: &str, is_labelled: bool) -> DiskResult<()> {
+    let names = file_system.list_directory("")?;
+    if !is_labelled || !names.iter().any(|name| name == UPLOADS_DIRECTORY) {
+        // Registers of unknown origin, or without the part versions beside them, must not vote.
+        Registers::erase(file_system)?;
+    }
+    for name in names.iter().filter(|name| name.starts_with(TOKEN_PREFIX)) {
+        remove_if_present(file_system, name)?;
+    }
+    file_system.open_file(token, OpenMode::Create)?;
+    create_if_missing(file_system, UPLOADS_DIRECTORY)?;
+    create_if_missing(file_system, TEMPORARY_DIRECTORY)?;
+    for name in file_system.list_directory(TEMPORARY_DIRECTORY)? {
+        remove_if_present(file_system, &format!("{TEMPORARY_DIRECTORY}/{name}"))?;
+    }
+    Ok(file_system.sync_directory("")?)
+}

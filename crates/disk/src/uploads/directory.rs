@@ -1,0 +1,206 @@
+//! The directory of one upload, and the copy of its listing that is kept while it is active.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use barrow_types::{PartInfo, PartNumber, UploadRef};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::writer::PendingCommit;
+use crate::files::{create_if_missing, ignore_error, remove_if_present};
+use crate::format::{UPLOADS_DIRECTORY, UploadFile, get_prefix_path, get_upload_path};
+use crate::{Disk, DiskResult, FileSystem, Inventory};
+
+/// How long a listing is kept after the last query about a single part.
+const CACHE_LIFETIME: Duration = Duration::from_secs(30);
+
+pub struct Directory {
+    pub upload: UploadRef,
+    /// Held by the job that reads or changes the directory.
+    pub lock: Arc<tokio::sync::Mutex<()>>,
+    pub state: Mutex<DirectoryState>,
+ pub writer_finished: Notify,
+}
+
+#[derive(Default)]
+pub struct DirectoryState {
+    /// `in_progress` is always valid, and the other lists only if `is_loaded`.
+    pub inventory: Inventory,
+    pub pending_commits: Vec<PendingCommit>,
+    pub expires_at: Option<Instant>,
+    is_loaded: bool,
+    /// Whether the directory exists, and it and its entries other than `unsynced` are durable.
+    is_durable: bool,
+    /// Entries whose fsync failed and that could not be removed. They are never reported.
+    unsynced: BTreeSet<UploadFile>,
+}
+
+impl Directory {
+    pub fn new(upload: UploadRef) -> Self {
+        Self { upload, lock: Arc::default(), state: Mutex::default(), writer_finished: Notify::new() }
+    }
+
+    pub fn is_expired(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        state.unsynced.is_empty() && state.expires_at.is_none_or(|time| time <= now)
+    }
+
+    /// Waits until none of `parts`, which are in ascending order, is in progress and uncommitted.
+    pub async fn wait_for_writers(&self, parts: &[PartInfo]) {
+        let has_pending_part = || {
+            let Inventory { in_progress, committed, .. } = &self.state.lock().inventory;
+            in_progress.iter().any(|attempt| {
+                let index = parts.binary_search_by_key(attempt, |part| (part.number, part.version));
+                index.is_ok_and(|index| committed.binary_search(&parts[index]).is_err())
+            })
+        };
+        loop {
+            let finished = self.writer_finished.notified();
+            if !has_pending_part() {
+                return;
+            }
+            finished.await;
+        }
+    }
+
+    pub fn get_cached_part(&self, number: PartNumber) -> Option<Inventory> {
+        let mut state = self.state.lock();
+        state.expires_at = Some(Instant::now() + CACHE_LIFETIME);
+        state.is_loaded.then(|| state.inventory.select_part(number))
+    }
+}
+
+impl Disk {
+    /// Returns the files of `upload`, durable or not, or `None` if it has no directory.
+    pub(super) fn list_files(
+        &self,
+        file_system: &dyn FileSystem,
+        upload: UploadRef,
+    ) -> DiskResult<Option<BTreeSet<UploadFile>>> {
+        let listing = file_system.list_directory(&get_upload_path(upload));
+        let Some(names) = ignore_error(ErrorKind::NotFound, listing)? else {
+            // A disk that was emptied a moment ago must not say that it never had the upload.
+            self.check_token(file_system)?;
+            return Ok(None);
+        };
+        Ok(Some(names.iter().filter_map(|name| UploadFile::parse_name(name)).collect()))
+    }
+}
+
+/// The blocking operations of a job that holds [`Directory::lock`].
+pub struct DirectoryAccess<'a> {
+    pub disk: &'a Disk,
+    pub directory: &'a Directory,
+    pub file_system: &'a dyn FileSystem,
+}
+
+impl DirectoryAccess<'_> {
+    /// Reads the directory, refreshes the cached listing and returns the durable files.
+    pub fn load_files(&self) -> DiskResult<BTreeSet<UploadFile>> {
+        let listing = self.disk.list_files(self.file_system, self.directory.upload)?;
+        if listing.is_some() && !self.directory.state.lock().is_durable {
+            // An earlier process may have stopped between a rename and its fsync.
+            self.sync_parents()?;
+            self.sync_entries()?;
+        }
+        let mut state = self.directory.state.lock();
+        state.is_loaded = true;
+        state.is_durable = listing.is_some();
+        let mut files = listing.unwrap_or_default();
+        files.retain(|file| !state.unsynced.contains(file));
+        let in_progress = std::mem::take(&mut state.inventory.in_progress);
+        state.inventory = Inventory { in_progress, ..Inventory::default() };
+        files.iter().for_each(|file| state.inventory.set_presence(file, true));
+        Ok(files)
+    }
+
+    /// Adds `files` with one fsync of the directory. `create_entry` gets the index of each file and
+    /// its path, and puts a file with durable contents there.
+    pub fn add_files(
+        &self,
+        files: &[UploadFile],
+        mut create_entry: impl FnMut(usize, &str) -> std::io::Result<()>,
+    ) -> DiskResult<()> {
+        self.create_directory()?;
+        let paths = files.iter().map(|file| file.get_path(self.directory.upload));
+        let created = paths.enumerate().try_for_each(|(index, path)| create_entry(index, &path));
+        if let Err(error) = created.and_then(|()| self.sync_entries()) {
+            files.iter().for_each(|file| self.revoke_file(file));
+            if error.kind() == ErrorKind::NotFound {
+                self.directory.state.lock().is_loaded = false;
+            }
+            return Err(error.into());
+        }
+        let mut state = self.directory.state.lock();
+        for file in files {
+            state.unsynced.remove(file);
+            state.inventory.set_presence(file, true);
+        }
+        Ok(())
+    }
+
+    pub fn remove_file(&self, file: &UploadFile) -> DiskResult<()> {
+        remove_if_present(self.file_system, &file.get_path(self.directory.upload))?;
+        let mut state = self.directory.state.lock();
+        state.unsynced.remove(file);
+        state.inventory.set_presence(file, false);
+        Ok(())
+    }
+
+    /// Removes the directory, unless a file has been added since it was emptied.
+    pub fn remove_directory(&self) -> DiskResult<()> {
+        let removal = self.file_system.remove_directory(&get_upload_path(self.directory.upload));
+        let mut state = self.directory.state.lock();
+        (state.is_loaded, state.is_durable, state.expires_at) = (false, false, None);
+        ignore_error(ErrorKind::NotFound, ignore_error(ErrorKind::DirectoryNotEmpty, removal))?;
+        Ok(())
+    }
+
+    /// Ensures that a later fsync, which may succeed without writing anything, cannot make `file`
+    /// look durable. A file that was durable before the failure stays.
+    fn revoke_file(&self, file: &UploadFile) {
+        let was_durable = self.directory.state.lock().inventory.contains_file(file);
+        if !was_durable && self.remove_file(file).is_err() {
+            self.directory.state.lock().unsynced.insert(file.clone());
+        }
+    }
+
+    fn create_directory(&self) -> DiskResult<()> {
+        if !self.directory.state.lock().is_loaded {
+            self.load_files()?;
+        }
+        if self.directory.state.lock().is_durable {
+            return Ok(());
+        }
+        let upload = self.directory.upload;
+        let create = || create_if_missing(self.file_system, &get_upload_path(upload));
+        if ignore_error(ErrorKind::NotFound, create())?.is_none() {
+            let prefix = upload.register.0[0];
+            self.disk.0.uploads.durable_prefixes[usize::from(prefix)].store(false, Ordering::SeqCst);
+            create_if_missing(self.file_system, &get_prefix_path(prefix))?;
+            create()?;
+        }
+        self.sync_parents()?;
+        self.directory.state.lock().is_durable = true;
+        Ok(())
+    }
+
+    fn sync_parents(&self) -> std::io::Result<()> {
+        let prefix = self.directory.upload.register.0[0];
+        let is_durable = &self.disk.0.uploads.durable_prefixes[usize::from(prefix)];
+        if !is_durable.load(Ordering::SeqCst) {
+            self.file_system.sync_directory(UPLOADS_DIRECTORY)?;
+            is_durable.store(true, Ordering::SeqCst);
+        }
+        self.file_system.sync_directory(&get_prefix_path(prefix))
+    }
+
+    fn sync_entries(&self) -> std::io::Result<()> {
+        self.file_system.sync_directory(&get_upload_path(self.directory.upload))
+    }
+}

@@ -1,0 +1,93 @@
+//! The shards, markers and manifests of a disk, in one directory per upload.
+//!
+//! A file is written under `tmp/`, fsynced, and renamed into its upload's directory. It is reported
+//! only after that directory is fsynced.
+
+mod deletion;
+mod directory;
+mod extent;
+mod queries;
+mod reader;
+mod records;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+
+use barrow_types::UploadRef;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+pub use deletion::Deletion;
+pub use writer::{ShardWriter, StagedShard};
+
+use crate::format::TEMPORARY_DIRECTORY;
+use crate::{Disk, DiskResult, File, FileSystem, IoClass};
+use deletion::Retention;
+use directory::{Directory, DirectoryAccess};
+
+/// The path of a dropped writer's file, and its handle if it is open.
+type AbandonedFile = (String, Option<Box<dyn File>>);
+
+/// What a disk keeps in memory about its uploads.
+pub(crate) struct Uploads {
+    directories: Mutex<BTreeMap<UploadRef, Arc<Directory>>>,
+    retentions: Mutex<BTreeMap<UploadRef, Retention>>,
+    /// Which prefix directories are known to be durable.
+    durable_prefixes: [AtomicBool; 256],
+    writer_count: AtomicUsize,
+    abandoned_files: Mutex<Vec<AbandonedFile>>,
+    /// Starts at a random value, so that the jobs of an earlier opening use other names.
+    next_temporary_id: AtomicU64,
+}
+
+impl Uploads {
+    pub fn new(first_temporary_id: u64) -> Self {
+        Self {
+            directories: Mutex::default(),
+            retentions: Mutex::default(),
+            durable_prefixes: [const { AtomicBool::new(false) }; 256],
+            writer_count: AtomicUsize::new(0),
+ abandoned_files: Mutex::default(),
+            next_temporary_id: AtomicU64::new(first_temporary_id),
+        }
+    }
+
+    pub fn evict_expired_entries(&self) {
+        let now = Instant::now();
+        self.directories
+            .lock()
+            .retain(|_, directory| Arc::strong_count(directory) > 1 || !directory.is_expired(now));
+        self.retentions.lock().retain(|_, retention| !retention.is_expired(now));
+    }
+
+    fn get_directory(&self, upload: UploadRef) -> Arc<Directory> {
+        let mut directories = self.directories.lock();
+        directories.entry(upload).or_insert_with(|| Arc::new(Directory::new(upload))).clone()
+    }
+
+    fn generate_temporary_path(&self) -> String {
+        let id = self.next_temporary_id.fetch_add(1, Ordering::Relaxed);
+        format!("{TEMPORARY_DIRECTORY}/{id:016x}")
+    }
+}
+
+impl Disk {
+    /// Runs a metadata job with exclusive access to the directory of `upload`.
+    async fn access_directory<T: Send + 'static>(
+        &self,
+        upload: UploadRef,
+        job: impl FnOnce(&DirectoryAccess) -> DiskResult<T> + Send + 'static,
+    ) -> DiskResult<T> {
+        self.check_available()?;
+        let directory = self.0.uploads.get_directory(upload);
+        // The job owns the guard, because it keeps running if this future is dropped.
+        let guard = directory.lock.clone().lock_owned().await;
+        let job = move |disk: &Disk, file_system: &dyn FileSystem| {
+            let _guard = guard;
+            job(&DirectoryAccess { disk, directory: &directory, file_system })
+        };
+        self.run_job(IoClass::Metadata, job).await
+    }
+}

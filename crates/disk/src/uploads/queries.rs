@@ -1,0 +1,74 @@
+//! What the disk has.
+
+use std::io::ErrorKind;
+
+use barrow_types::{PartNumber, PartVersion, UploadRef};
+
+use crate::files::ignore_error;
+use crate::format::{UPLOADS_DIRECTORY, get_prefix_path, parse_upload_name};
+use crate::{Disk, DiskResult, Inventory, IoClass};
+
+impl Disk {
+    /// Returns the highest version of a part, uncommitted ones and markers included.
+    pub async fn get_highest_version(&self, upload: UploadRef, number: PartNumber) -> DiskResult<Option<PartVersion>> {
+        Ok(self.get_part_inventory(upload, number).await?.get_highest_version(number))
+    }
+
+    /// Returns the entries of one part number. It needs no I/O while the upload is active.
+    pub async fn get_part_inventory(&self, upload: UploadRef, number: PartNumber) -> DiskResult<Inventory> {
+        self.check_serving()?;
+        let directory = self.0.uploads.get_directory(upload);
+        loop {
+            if let Some(inventory) = directory.get_cached_part(number) {
+                return Ok(inventory);
+            }
+            self.access_directory(upload, move |access| {
+                match access.directory.get_cached_part(number) {
+                    Some(_) => Ok(()),
+                    None => access.load_files().map(drop),
+                }
+            })
+            .await?;
+        }
+    }
+
+    /// Reads the upload's directory, so that a file that has disappeared is not reported.
+    pub async fn get_inventory(&self, upload: UploadRef) -> DiskResult<Inventory> {
+        self.check_serving()?;
+        self.get_inventory_for_catch_up(upload).await
+    }
+
+    /// Like [`Self::get_inventory`], but also answers while the disk catches up.
+    pub async fn get_inventory_for_catch_up(&self, upload: UploadRef) -> DiskResult<Inventory> {
+        self.access_directory(upload, |access| {
+            access.load_files()?;
+            Ok(access.directory.state.lock().inventory.clone())
+        })
+        .await
+    }
+
+    /// Returns up to `limit` uploads that have a directory, in ascending order after `after`.
+    pub async fn list_uploads(&self, after: Option<UploadRef>, limit: usize) -> DiskResult<Vec<UploadRef>> {
+        self.run_job(IoClass::Metadata, move |_, file_system| {
+            let names = file_system.list_directory(UPLOADS_DIRECTORY)?;
+            let mut prefixes: Vec<u8> =
+                names.iter().filter_map(|name| u8::from_str_radix(name, 16).ok()).collect();
+            prefixes.retain(|&prefix| after.is_none_or(|after| prefix >= after.register.0[0]));
+            prefixes.sort_unstable();
+            let mut uploads = Vec::new();
+            for prefix in prefixes {
+                let listing = file_system.list_directory(&get_prefix_path(prefix));
+                let names = ignore_error(ErrorKind::NotFound, listing)?.unwrap_or_default();
+                let parsed = names.iter().filter_map(|name| parse_upload_name(name));
+                uploads.extend(parsed.filter(|&upload| Some(upload) > after));
+                if uploads.len() >= limit {
+                    break;
+                }
+            }
+            uploads.sort_unstable();
+            uploads.truncate(limit);
+            Ok(uploads)
+        })
+        .await
+    }
+}

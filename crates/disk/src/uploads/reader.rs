@@ -1,0 +1,153 @@
+//! Reads and verifies shards.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+
+use barrow_buffer::AlignedBuffer;
+use barrow_erasure::{PartIdentity, PartLayout, STORED_BLOCK_SIZE};
+use barrow_types::encoding::Versioned;
+use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
+use bytes::Bytes;
+
+use super::records::read_manifest;
+use crate::files::ignore_error;
+use crate::format::{ShardFooter, UploadFile};
+use crate::io::{Request, Transfer};
+use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
+
+const MAX_READ_SIZE: u64 = 64 << 20;
+const VERIFICATION_READ_SIZE: u64 = 64 * STORED_BLOCK_SIZE as u64;
+/// Shards whose size one job checks.
+const AUDIT_BATCH_SIZE: usize = 256;
+
+impl Disk {
+    /// Reads `range` of the appended byte stream. The caller verifies the block checksums.
+    pub async fn read_shard(&self, upload: UploadRef, part: &PartInfo, range: Range<u64>, class: IoClass) -> DiskResult<Bytes> {
+        let length = PartLayout::new(part.size).get_shard_length();
+        let size = range.end.checked_sub(range.start);
+        let Some(size) = size.filter(|&size| size <= MAX_READ_SIZE && range.end <= length) else {
+            return Err(DiskError::InvalidArgument(format!(
+                "range {range:?} exceeds the shard length {length} or {MAX_READ_SIZE} bytes"
+            )));
+        };
+        let part = part.clone();
+        self.run_request(Request::new(class, Transfer::Read(size)), move |_, file_system| {
+            let open = |file: UploadFile| file_system.open_file(&file.get_path(upload), OpenMode::Read);
+            let file = ignore_error(ErrorKind::NotFound, open(UploadFile::Shard(part.clone())))?;
+            let file = file.map_or_else(|| open(UploadFile::Corrupt(part)), Ok)?;
+            let mut buffer = AlignedBuffer::allocate(size as usize);
+            file.read_exact_at(&mut buffer, range.start)?;
+            Ok(buffer.freeze())
+        })
+        .await
+    }
+
+    /// Reads a whole shard and returns whether it is present and intact. A corrupt shard stops
+    /// counting as committed.
+    pub async fn verify_shard(&self, upload: UploadRef, part: &PartInfo, class: IoClass) -> DiskResult<bool> {
+        let footer = self.build_footer(upload, part);
+        let length = footer.get_offset();
+        let read_count = (length / VERIFICATION_READ_SIZE).max(1);
+        for index in 0..read_count {
+            let start = index * VERIFICATION_READ_SIZE;
+            let end = if index + 1 == read_count { length } else { start + VERIFICATION_READ_SIZE };
+            let footer = footer.clone();
+            let request = Request::new(class, Transfer::Read(end - start));
+            let verified = self.run_request(request, move |_, file_system| verify_range(file_system, &footer, start..end));
+            match verified.await {
+                Ok(()) => {}
+                Err(DiskError::NotFound) => return Ok(false),
+                Err(DiskError::Corrupt(_)) => return self.discard_shard(upload, part).await.map(|()| false),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Stops counting a shard as committed. It is renamed and not removed, because its intact
+    /// blocks may be needed if other shards of the part are damaged too.
+    pub async fn discard_shard(&self, upload: UploadRef, part: &PartInfo) -> DiskResult<()> {
+        let [shard, corrupt] = [UploadFile::Shard, UploadFile::Corrupt].map(|kind| kind(part.clone()).get_path(upload));
+        tracing::warn!(disk_index = self.0.label.disk.index, path = shard, "discarding a corrupt shard");
+        metrics::counter!("barrow_disk_corrupt_shards_total").increment(1);
+        self.access_directory(upload, move |access| {
+            ignore_error(ErrorKind::NotFound, access.file_system.rename_file(&shard, &corrupt))?;
+            access.load_files().map(drop)
+        })
+        .await
+    }
+
+    /// Returns whether the disk has an intact manifest `hash`, and a file of the right size for
+    /// each of its parts. A shard of another size is discarded. No shard is read.
+    pub async fn audit_object(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<bool> {
+        let first_batch = self.run_job(IoClass::Metadata, move |disk, file_system| {
+            let encoded_manifest = match read_manifest(file_system, upload, hash) {
+                Err(DiskError::NotFound | DiskError::Corrupt(_)) => return Ok(Audit::default()),
+                result => result?,
+            };
+            let mut unchecked = Manifest::from_bytes(&encoded_manifest)
+                .map_err(|error| DiskError::InvalidArgument(error.to_string()))?
+                .parts;
+            let part_count = unchecked.len();
+            let files = disk.list_files(file_system, upload)?.unwrap_or_default();
+            unchecked.retain(|part| files.contains(&UploadFile::Shard(part.clone())));
+            let audit = Audit { has_all_files: unchecked.len() == part_count, unchecked, corrupt: Vec::new() };
+            audit.check_batch(disk, file_system, upload)
+        });
+        let mut audit = first_batch.await?;
+        while !audit.unchecked.is_empty() {
+            let batch = self.run_job(IoClass::Metadata, move |disk, file_system| audit.check_batch(disk, file_system, upload));
+            audit = batch.await?;
+        }
+        for part in &audit.corrupt {
+            self.discard_shard(upload, part).await?;
+        }
+        Ok(audit.has_all_files && audit.corrupt.is_empty())
+    }
+
+    pub(super) fn build_footer(&self, upload: UploadRef, part: &PartInfo) -> ShardFooter {
+        let shard_index = part.version.get_shard_index(self.0.label.member);
+        ShardFooter { upload, part: part.clone(), shard_index }
+    }
+}
+
+/// The progress of [`Disk::audit_object`].
+#[derive(Default)]
+struct Audit {
+    has_all_files: bool,
+    unchecked: Vec<PartInfo>,
+    corrupt: Vec<PartInfo>,
+}
+
+impl Audit {
+    fn check_batch(mut self, disk: &Disk, file_system: &dyn FileSystem, upload: UploadRef) -> DiskResult<Self> {
+        for part in self.unchecked.split_off(self.unchecked.len().saturating_sub(AUDIT_BATCH_SIZE)) {
+            let size = file_system.get_file_size(&UploadFile::Shard(part.clone()).get_path(upload));
+            match ignore_error(ErrorKind::NotFound, size)? {
+                Some(size) if size == disk.build_footer(upload, &part).get_file_size() => {}
+                Some(_) => self.corrupt.push(part),
+                None => self.has_all_files = false,
+            }
+        }
+        Ok(self)
+    }
+}
+
+/// Verifies the blocks in `range` and, if they are the last ones, the rest of the file.
+fn verify_range(file_system: &dyn FileSystem, footer: &ShardFooter, range: Range<u64>) -> DiskResult<()> {
+    let ShardFooter { upload, part, shard_index } = footer;
+    let path = UploadFile::Shard(part.clone()).get_path(*upload);
+    let file = file_system.open_file(&path, OpenMode::Read)?;
+    let expected_tail = if range.end == footer.get_offset() { footer.to_file_tail() } else { Vec::new() };
+    let blocks_length = (range.end - range.start) as usize;
+    let mut buffer = AlignedBuffer::allocate(blocks_length + expected_tail.len());
+    file.read_exact_at(&mut buffer, range.start)?;
+
+    let (blocks, tail) = buffer.split_at(blocks_length);
+    let identity = PartIdentity::new(upload.id, part.number, part.version);
+    let first_stripe = range.start / STORED_BLOCK_SIZE as u64;
+    let is_intact = identity.verify_blocks(*shard_index, first_stripe, blocks).is_ok()
+        && tail == expected_tail
+        && file.get_size()? == footer.get_file_size();
+    if is_intact { Ok(()) } else { Err(DiskError::Corrupt(path)) }
+}

@@ -1,0 +1,81 @@
+//! Manifests and version markers.
+
+use std::time::Duration;
+
+use barrow_types::encoding::Versioned;
+use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
+use bytes::Bytes;
+
+use super::directory::DirectoryAccess;
+use crate::files::{read_record_file, replace_record_file};
+use crate::format::UploadFile;
+use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
+
+/// The longest wait for the shards of a manifest.
+const WRITER_TIMEOUT: Duration = Duration::from_secs(25);
+
+impl Disk {
+    /// Durably records versions that this disk must outrank, whether or not it has their shards.
+    pub async fn store_markers(&self, upload: UploadRef, parts: Vec<PartInfo>) -> DiskResult<()> {
+        self.access_directory(upload, move |access| {
+            let files = access.load_files()?;
+            let markers: Vec<_> = parts
+                .into_iter()
+                .filter(|part| !files.contains(&UploadFile::Shard(part.clone())))
+                .map(UploadFile::Marker)
+                .filter(|marker| !files.contains(marker))
+                .collect();
+            if markers.is_empty() {
+                return Ok(());
+            }
+            let file_system = access.file_system;
+            access.add_files(&markers, |_, path| file_system.open_file(path, OpenMode::Create).map(drop))
+        })
+        .await
+    }
+
+    /// Stores a manifest, which makes this disk a holder. Fails with [`DiskError::MissingShards`]
+    /// unless every shard that it lists is in the upload's directory. It first waits for the listed
+    /// shards that are still being written.
+    pub async fn store_manifest(&self, upload: UploadRef, encoded_manifest: Bytes) -> DiskResult<ManifestHash> {
+        let manifest = Manifest::from_bytes(&encoded_manifest)
+            .map_err(|error| DiskError::InvalidArgument(error.to_string()))?;
+        let directory = self.0.uploads.get_directory(upload);
+        let _ = tokio::time::timeout(WRITER_TIMEOUT, directory.wait_for_writers(&manifest.parts)).await;
+        self.access_directory(upload, move |access| {
+            let files = access.load_files()?;
+            let shards = manifest.parts.into_iter().map(UploadFile::Shard);
+            match shards.filter(|shard| !files.contains(shard)).count() {
+                0 => write_manifest(access, &encoded_manifest),
+                count => Err(DiskError::MissingShards { count }),
+            }
+        })
+        .await
+    }
+
+    /// Returns the encoded manifest, verified against `hash`.
+    pub async fn read_manifest(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<Bytes> {
+        self.run_job(IoClass::Metadata, move |_, file_system| read_manifest(file_system, upload, hash)).await
+    }
+}
+
+pub fn read_manifest(file_system: &dyn FileSystem, upload: UploadRef, hash: ManifestHash) -> DiskResult<Bytes> {
+    let path = UploadFile::Manifest(hash).get_path(upload);
+    let contents = read_record_file(file_system, &path)?;
+    if ManifestHash::from_encoded(&contents) != hash {
+        return Err(DiskError::Corrupt(path));
+    }
+    Ok(contents.into())
+}
+
+fn write_manifest(access: &DirectoryAccess, encoded_manifest: &[u8]) -> DiskResult<ManifestHash> {
+    let hash = ManifestHash::from_encoded(encoded_manifest);
+    let file_system = access.file_system;
+    let temporary_path = access.disk.0.uploads.generate_temporary_path();
+    access.add_files(&[UploadFile::Manifest(hash)], |_, path| {
+replace_record_file(file_system, &temporary_path, path, encoded_manifest)
+    })?;
+    // No more parts are expected.
+    access.directory.state.lock().expires_at = None;
+    Ok(hash)
+}

@@ -1,0 +1,121 @@
+//! Passes every operation of a file system through a [`FaultInjector`].
+
+use std::io;
+use std::sync::Arc;
+
+use super::{FaultInjector, Operation};
+use crate::{File, FileSystem, OpenMode, Space};
+
+pub struct FaultyFileSystem {
+    pub inner: Arc<dyn FileSystem>,
+    pub injector: Arc<FaultInjector>,
+}
+
+impl FaultyFileSystem {
+    fn begin_operation(&self, operation: Operation) -> io::Result<&dyn FileSystem> {
+        self.injector.inject_faults(operation).map(|()| &*self.inner)
+    }
+
+    /// Returns the size of the files at or below `path`, ignoring those that vanish meanwhile.
+    fn measure_usage(&self, path: &str) -> u64 {
+        let Ok(names) = self.inner.list_directory(path) else {
+            return self.inner.get_file_size(path).unwrap_or(0);
+        };
+        let paths = names.iter().map(|name| format!("{path}/{name}"));
+        paths.map(|path| self.measure_usage(path.trim_start_matches('/'))).sum()
+    }
+}
+
+impl FileSystem for FaultyFileSystem {
+    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        let inner = self.begin_operation(Operation::Lookup)?.open_file(path, mode)?;
+        Ok(Box::new(FaultyFile { inner, injector: self.injector.clone() }))
+    }
+
+    fn get_file_size(&self, path: &str) -> io::Result<u64> {
+        self.begin_operation(Operation::Lookup)?.get_file_size(path)
+    }
+
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        self.begin_operation(Operation::Lookup)?.rename_file(source, destination)
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.begin_operation(Operation::Lookup)?.remove_file(path)
+    }
+
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        self.begin_operation(Operation::Lookup)?.create_directory(path)
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
+        self.begin_operation(Operation::Lookup)?.list_directory(path)
+    }
+
+    fn sync_directory(&self, path: &str) -> io::Result<()> {
+        self.begin_operation(Operation::Sync)?.sync_directory(path)
+    }
+
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        self.begin_operation(Operation::Lookup)?.remove_directory(path)
+    }
+
+    fn get_space(&self) -> io::Result<Space> {
+        let space = self.begin_operation(Operation::Lookup)?.get_space()?;
+        let Some(total_bytes) = self.injector.get_faults().capacity else { return Ok(space) };
+        let used_bytes = self.measure_usage("");
+        self.injector.state.lock().used_bytes = used_bytes;
+        let available_bytes = total_bytes.saturating_sub(used_bytes).min(space.available_bytes);
+        Ok(Space { total_bytes, available_bytes })
+    }
+
+    fn is_mount_point(&self) -> io::Result<bool> {
+        self.begin_operation(Operation::Lookup)?.is_mount_point()
+    }
+}
+
+struct FaultyFile {
+    inner: Box<dyn File>,
+    injector: Arc<FaultInjector>,
+}
+
+impl FaultyFile {
+    fn begin_operation(&self, operation: Operation) -> io::Result<&dyn File> {
+        self.injector.inject_faults(operation).map(|()| &*self.inner)
+    }
+
+    fn begin_write(&self, offset: u64, size: u64, starts_shard: bool) -> io::Result<&dyn File> {
+        if self.injector.get_faults().capacity.is_some() {
+            self.injector.allocate_bytes((offset + size).saturating_sub(self.inner.get_size()?))?;
+        }
+        self.begin_operation(Operation::Transfer { size, starts_shard })
+    }
+}
+
+impl File for FaultyFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let operation = Operation::Transfer { size: buffer.len() as u64, starts_shard: false };
+        self.begin_operation(operation)?.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.begin_write(offset, data.len() as u64, false)?.write_all_at(data, offset)
+    }
+
+    fn write_extent_at(&self, chunks: &[&[u8]], offset: u64) -> io::Result<()> {
+        let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        self.begin_write(offset, size, offset == 0)?.write_extent_at(chunks, offset)
+    }
+
+    fn get_size(&self) -> io::Result<u64> {
+        self.begin_operation(Operation::Lookup)?.get_size()
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.begin_operation(Operation::Lookup)?.set_size(size)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.begin_operation(Operation::Sync)?.sync_data()
+    }
+}

@@ -1,0 +1,185 @@
+//! Fault injection under all I/O of a volume. Delays block the job's thread, as a real disk does.
+
+mod file_system;
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+pub use file_system::FaultyFileSystem;
+
+use crate::{DiskError, DiskResult};
+
+/// A transfer up to this size uses bandwidth, but is interleaved with larger ones.
+const SMALL_TRANSFER_SIZE: u64 = 16 << 10;
+const MAX_DELAY: Duration = Duration::from_hours(24);
+
+/// The faults of one disk. `None` injects nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Added to each read, write and fsync.
+    pub latency: Option<Duration>,
+    /// Bytes per second, shared by reads and writes. Zero is unlimited.
+    pub bandwidth: Option<u64>,
+    /// How long each fsync occupies the disk, during which it transfers nothing.
+    pub sync_time: Option<Duration>,
+    /// The probability that a shard write is delayed, once, by `straggle_delay`.
+    pub straggle_rate: Option<f64>,
+    pub straggle_delay: Option<Duration>,
+    /// Blocks every operation until it is unset.
+    pub stall: Option<bool>,
+    /// The probability that an operation fails with `EIO`.
+    pub error_rate: Option<f64>,
+    /// The size of the disk in bytes.
+    pub capacity: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultChange {
+    /// A field that is `None` keeps its value.
+    Set(Faults),
+    Clear,
+}
+
+impl Faults {
+    pub fn validate_values(&self) -> DiskResult<()> {
+        for (name, rate) in [("straggle_rate", self.straggle_rate), ("error_rate", self.error_rate)] {
+            if let Some(rate) = rate.filter(|rate| !(0.0..=1.0).contains(rate)) {
+                return Err(DiskError::InvalidArgument(format!("{name} {rate} is not in 0..=1")));
+            }
+        }
+        let delays = [
+            ("latency", self.latency),
+            ("sync_time", self.sync_time),
+            ("straggle_delay", self.straggle_delay),
+        ];
+        for (name, delay) in delays {
+            if let Some(delay) = delay.filter(|&delay| delay > MAX_DELAY) {
+                return Err(DiskError::InvalidArgument(format!("{name} {delay:?} exceeds {MAX_DELAY:?}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn fill_from(self, previous: Self) -> Self {
+        Self {
+            latency: self.latency.or(previous.latency),
+            bandwidth: self.bandwidth.or(previous.bandwidth),
+            sync_time: self.sync_time.or(previous.sync_time),
+            straggle_rate: self.straggle_rate.or(previous.straggle_rate),
+            straggle_delay: self.straggle_delay.or(previous.straggle_delay),
+            stall: self.stall.or(previous.stall),
+            error_rate: self.error_rate.or(previous.error_rate),
+            capacity: self.capacity.or(previous.capacity),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Operation {
+    /// Reads or changes a directory or an inode.
+    Lookup,
+    Transfer { size: u64, starts_shard: bool },
+    Sync,
+}
+
+#[derive(Default)]
+struct State {
+    faults: Faults,
+    /// When the operations that have reserved time on the disk end.
+    busy_until: Option<Instant>,
+    /// The size of all files, if `faults.capacity` is set.
+    used_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct FaultInjector {
+    /// Lets a disk without faults skip the lock.
+    is_active: AtomicBool,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+fn draw_event(probability: Option<f64>) -> bool {
+    probability.is_some_and(|probability| fastrand::f64() < probability)
+}
+
+impl FaultInjector {
+    pub fn get_faults(&self) -> Faults {
+        self.lock_if_active().map(|state| state.faults).unwrap_or_default()
+    }
+
+    pub fn change_faults(&self, change: &FaultChange) -> DiskResult<()> {
+        let mut state = self.state.lock();
+        let faults = match change {
+            FaultChange::Set(faults) => faults.fill_from(state.faults),
+            FaultChange::Clear => Faults::default(),
+        };
+        faults.validate_values()?;
+        if faults != state.faults {
+            (state.faults, state.busy_until) = (faults, None);
+            self.is_active.store(faults != Faults::default(), Ordering::Relaxed);
+            self.changed.notify_all();
+        }
+        Ok(())
+    }
+
+    fn lock_if_active(&self) -> Option<MutexGuard<'_, State>> {
+        self.is_active.load(Ordering::Relaxed).then(|| self.state.lock())
+    }
+
+    /// Delays or fails `operation`. A change of the faults restarts it under the new ones.
+    fn inject_faults(&self, operation: Operation) -> io::Result<()> {
+        let Some(mut state) = self.lock_if_active() else { return Ok(()) };
+        loop {
+            self.changed.wait_while(&mut state, |state| state.faults.stall == Some(true));
+            if draw_event(state.faults.error_rate) {
+                return Err(Errno::IO.into());
+            }
+            let delay = state.reserve_time(operation);
+            if delay.is_zero() || self.changed.wait_for(&mut state, delay).timed_out() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Accounts for a file that grows by `size` bytes.
+    fn allocate_bytes(&self, size: u64) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if size > 0 && state.faults.capacity.is_some_and(|limit| state.used_bytes + size > limit) {
+            return Err(Errno::NOSPC.into());
+        }
+        state.used_bytes += size;
+        Ok(())
+    }
+}
+
+impl State {
+    /// Queues `operation` on the modelled disk, and returns the time until it finishes.
+    fn reserve_time(&mut self, operation: Operation) -> Duration {
+        let faults = self.faults;
+        let mut latency = faults.latency.unwrap_or_default();
+        let (service_time, is_queued) = match operation {
+            Operation::Lookup => return Duration::ZERO,
+            Operation::Sync => (faults.sync_time.unwrap_or_default(), faults.sync_time.is_some()),
+            Operation::Transfer { size, starts_shard } => {
+                if starts_shard && draw_event(faults.straggle_rate) {
+                    latency += faults.straggle_delay.unwrap_or_default();
+                }
+                let bandwidth = faults.bandwidth.filter(|&bandwidth| bandwidth > 0);
+                let seconds = bandwidth.map_or(0.0, |bandwidth| size as f64 / bandwidth as f64);
+                (Duration::from_secs_f64(seconds), size > SMALL_TRANSFER_SIZE)
+            }
+        };
+        let now = Instant::now();
+        let end = self.busy_until.map_or(now, |time| time.max(now)) + service_time;
+        self.busy_until = Some(end);
+        latency + if is_queued { end - now } else { service_time }
+    }
+}

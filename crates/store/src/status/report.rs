@@ -1,0 +1,210 @@
+//! The reports that the admin commands print. Their field names are the JSON interface.
+
+use barrow_disk::{DiskState, ServiceRate};
+use barrow_topology::ClusterMap;
+use barrow_types::{DiskId, PartNumber, SET_SIZE};
+use serde::{Deserialize, Serialize};
+
+use super::STALL_THRESHOLD;
+use crate::local_disks::LocalDisk;
+
+/// Element `n` is the number of objects with `n` live holders.
+pub type HolderHistogram = [u64; SET_SIZE + 1];
+
+/// In ascending severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Every disk serves, and every object has 12 live holders.
+    Healthy,
+    /// A disk is out of service or an object lacks holders, but any one more disk may be lost.
+    Degraded,
+    /// Too many disks are still checking their files to tell.
+    Unknown,
+    /// An object has fewer than 9 live holders, or a set has fewer than 9 live disks.
+    AtRisk,
+}
+
+impl Health {
+    pub fn get_exit_code(self) -> u8 {
+        match self {
+            Self::Healthy => 0,
+            Self::Degraded => 1,
+            Self::Unknown | Self::AtRisk => 2,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub health: Health,
+    pub object_count: u64,
+    /// Objects with fewer than 12 live holders.
+    pub degraded_objects: u64,
+    /// Objects with fewer than 9 live holders. Each set names some of them.
+    pub at_risk_objects: u64,
+    pub objects_by_live_holders: HolderHistogram,
+    pub repair: RepairStatus,
+    pub nodes: Vec<NodeStatus>,
+    pub sets: Vec<SetStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    /// Why the node did not answer. Its disks are then reported as failed.
+    pub error: Option<String>,
+    pub disks: Vec<DiskStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub id: String,
+    pub set: u32,
+    pub state: DiskState,
+    /// Why the disk is out of service.
+    pub error: Option<String>,
+    pub is_slow: bool,
+    pub is_stalled: bool,
+    pub is_full: bool,
+    pub has_injected_faults: bool,
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+    pub backlog_bytes: u64,
+    /// The last measured service rates, which are capacities and not current throughput.
+    pub write_bytes_per_second: Option<u64>,
+    pub read_bytes_per_second: Option<u64>,
+    pub repair: RepairStatus,
+    pub scrub: ScrubStatus,
+}
+
+impl DiskStatus {
+    pub(crate) fn new(map: &ClusterMap, id: DiskId, state: DiskState, error: Option<String>) -> Self {
+        Self {
+            id: map.get_disk_name(id),
+            set: map.locate_disk(id).0.0,
+            state,
+            error,
+            is_slow: false,
+            is_stalled: false,
+            is_full: false,
+            has_injected_faults: false,
+            total_bytes: 0,
+            available_bytes: 0,
+            backlog_bytes: 0,
+            write_bytes_per_second: None,
+            read_bytes_per_second: None,
+            repair: RepairStatus::default(),
+            scrub: ScrubStatus::default(),
+        }
+    }
+
+    pub(crate) fn from_open_disk(map: &ClusterMap, disk: &LocalDisk) -> Self {
+        let report = disk.get_report();
+        let get_value = |rate: ServiceRate| rate.bytes_per_second;
+        Self {
+            is_slow: report.is_slow,
+            is_stalled: report.load.stall_age >= STALL_THRESHOLD,
+            is_full: report.is_full,
+            total_bytes: report.space.total_bytes,
+            available_bytes: report.space.available_bytes,
+            backlog_bytes: report.load.backlog_bytes,
+            write_bytes_per_second: report.load.write_rate.map(get_value),
+            read_bytes_per_second: report.load.read_rate.map(get_value),
+            repair: disk.ledger.get_status(),
+            scrub: disk.scrubber.get_status(),
+            ..Self::new(map, disk.id, report.state, None)
+        }
+    }
+}
+
+/// The progress of repair onto one disk, or onto all open disks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RepairStatus {
+    /// Whether an inventory pass that may find more work is requested or running.
+    pub is_auditing: bool,
+    /// An object counts once for each disk that lacks it.
+    pub pending_objects: u64,
+    /// Shard bytes left to write. An object counts in full until its repair has started.
+    pub pending_bytes: u64,
+    /// Shard bytes written since the disk was opened.
+    pub repaired_bytes: u64,
+    pub bytes_per_second: u64,
+    /// `None` while nothing is being repaired.
+    pub remaining_seconds: Option<u64>,
+}
+
+/// Counters start when the disk is opened.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    /// Whether a pass is requested or running.
+    pub is_running: bool,
+    /// An estimate for the current pass, from 0 to 1.
+    pub completed_fraction: f64,
+    pub completed_passes: u64,
+    pub verified_bytes: u64,
+    pub corrupt_shards: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetStatus {
+    pub set: u32,
+    pub health: Health,
+    pub disks: Vec<String>,
+    pub live_disk_count: usize,
+    pub object_count: u64,
+    pub objects_by_live_holders: HolderHistogram,
+    /// The first objects that have fewer than 9 live holders, or whose repair keeps failing.
+    pub named_objects: Vec<DegradedObject>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DegradedObject {
+    /// `bucket/key`.
+    pub name: String,
+    pub live_holders: usize,
+    pub repair_error: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inspection {
+    pub set: u32,
+    /// The 12 disks of the set.
+    pub disks: Vec<String>,
+    /// For an object, the disks recorded as holding every part. For an upload, those that do.
+    pub holders: Vec<String>,
+    pub upload_id: String,
+    pub size: u64,
+    /// `None` for an upload.
+    pub etag: Option<String>,
+    /// Whether the object is stored in its register, of which every disk keeps a copy.
+    pub is_inline: bool,
+    /// Empty for an object.
+    pub parts: Vec<PartInspection>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartInspection {
+    pub number: PartNumber,
+    pub size: u64,
+    pub etag: String,
+    pub holders: Vec<String>,
+}
+
+/// The result of reading every shard of one object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verification {
+    pub health: Health,
+    /// The fewest intact shards that any part has. A read needs 8.
+    pub min_intact_shards: usize,
+    pub disks: Vec<DiskVerification>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DiskVerification {
+    pub id: String,
+    /// The parts whose shard is missing or corrupt.
+    pub damaged_parts: Vec<PartNumber>,
+    /// Why the disk could not be verified.
+    pub error: Option<String>,
+}
