@@ -12,14 +12,17 @@ use tokio_util::sync::CancellationToken;
 
 use crate::files::{ignore_error, read_record_file, replace_record_file};
 use crate::format::{
-    LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed, encode_sealed,
+    LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
+    UPLOADS_DIRECTORY, decode_sealed, encode_sealed,
 };
 use crate::io::{Request, Transfer};
 use crate::opening::prepare_volume;
 use crate::registers::{DATABASE_PATH, Registers};
 use crate::space::SpaceAccount;
 use crate::uploads::Uploads;
-use crate::{DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, VolumeContents};
+use crate::{
+    DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, VolumeContents,
+};
 
 /// After this long without progress, new work is refused instead of queued.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -102,7 +105,6 @@ impl Disk {
         let disk = self.clone();
         let job = move |file_system: &dyn FileSystem| {
             disk.check_token(file_system)?;
-            Registers::erase(file_system)?;
             Registers::format(file_system)?;
             disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)
         };
@@ -183,7 +185,8 @@ impl Disk {
     /// Returns `None` if no intact record is stored.
     pub async fn read_scrub_progress(&self) -> DiskResult<Option<ScrubProgress>> {
         self.run_job(IoClass::Metadata, |_, file_system| {
-            let contents = ignore_error(ErrorKind::NotFound, read_record_file(file_system, SCRUB_FILE))?;
+            let contents =
+                ignore_error(ErrorKind::NotFound, read_record_file(file_system, SCRUB_FILE))?;
             Ok(contents.and_then(|contents| decode_sealed(&contents).ok()))
         })
         .await
@@ -239,7 +242,12 @@ impl Disk {
         DiskError::Io("the disk was emptied, unmounted or replaced".into())
     }
 
-    fn write_root_record(&self, file_system: &dyn FileSystem, name: &str, record: &impl Versioned) -> DiskResult<()> {
+    fn write_root_record(
+        &self,
+        file_system: &dyn FileSystem,
+        name: &str,
+        record: &impl Versioned,
+    ) -> DiskResult<()> {
         self.check_token(file_system)?;
         let temporary_path = self.0.uploads.generate_temporary_path();
         replace_record_file(file_system, &temporary_path, name, &encode_sealed(record))?;

@@ -15,7 +15,12 @@ pub fn read_record_file(file_system: &dyn FileSystem, path: &str) -> io::Result<
 }
 
 /// Replaces `path` atomically. Its contents are then durable, but not its directory entry.
-pub fn replace_record_file(file_system: &dyn FileSystem, temporary_path: &str, path: &str, contents: &[u8]) -> io::Result<()> {
+pub fn replace_record_file(
+    file_system: &dyn FileSystem,
+    temporary_path: &str,
+    path: &str,
+    contents: &[u8],
+) -> io::Result<()> {
     let file = file_system.open_file(temporary_path, OpenMode::Create)?;
     file.write_all_at(contents, 0)
         .and_then(|()| file.sync_data())

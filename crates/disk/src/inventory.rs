@@ -41,8 +41,8 @@ impl Inventory {
             committed: select(&self.committed),
             in_progress: in_progress.collect(),
             markers: select(&self.markers),
-corrupt: select(&self.corrupt),
-manifests: Vec::new(),
+            corrupt: select(&self.corrupt),
+            manifests: Vec::new(),
         }
     }
 
@@ -60,7 +60,7 @@ manifests: Vec::new(),
             UploadFile::Shard(part) => update_sorted_list(&mut self.committed, part, is_present),
             UploadFile::Marker(part) => update_sorted_list(&mut self.markers, part, is_present),
             UploadFile::Manifest(hash) => update_sorted_list(&mut self.manifests, hash, is_present),
-UploadFile::Corrupt(part) => update_sorted_list(&mut self.corrupt, part, is_present),
+            UploadFile::Corrupt(part) => update_sorted_list(&mut self.corrupt, part, is_present),
         }
     }
 }

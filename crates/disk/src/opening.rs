@@ -9,8 +9,10 @@ use std::io::ErrorKind;
 use barrow_types::encoding::DecodeError;
 
 use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
-use crate::format::{LABEL_FILE, Label, TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed};
-use crate::registers::Registers;
+use crate::format::{
+    LABEL_FILE, Label, TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
+};
+use crate::registers::DATABASE_PATH;
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
 
 /// What is on a volume.
@@ -18,7 +20,9 @@ use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
 pub enum VolumeContents {
     Labelled(Label),
     /// Nothing, or a disk's files without an intact label.
-    Blank { is_mount_point: bool },
+    Blank {
+        is_mount_point: bool,
+    },
     /// Files that this program must not touch. The text describes them.
     Unknown(String),
 }
@@ -48,11 +52,16 @@ fn inspect_volume(file_system: &dyn FileSystem) -> DiskResult<VolumeContents> {
 }
 
 /// Removes what earlier openings left, and creates the file `token`.
-pub fn prepare_volume(file_system: &dyn FileSystem, token: &str, is_labelled: bool) -> DiskResult<()> {
+pub fn prepare_volume(
+    file_system: &dyn FileSystem,
+    token: &str,
+    is_labelled: bool,
+) -> DiskResult<()> {
     let names = file_system.list_directory("")?;
     if !is_labelled || !names.iter().any(|name| name == UPLOADS_DIRECTORY) {
         // Registers of unknown origin, or without the part versions beside them, must not vote.
-        Registers::erase(file_system)?;
+        remove_if_present(file_system, DATABASE_PATH)?;
+        file_system.sync_directory("")?;
     }
     for name in names.iter().filter(|name| name.starts_with(TOKEN_PREFIX)) {
         remove_if_present(file_system, name)?;

@@ -60,7 +60,7 @@ pub struct DiskLoad {
     /// otherwise idle disk is not a stall.
     pub stall_age: Duration,
     /// Time since the last job of [`crate::IoClass::Client`] was submitted.
- pub client_idle_time: Option<Duration>,
+    pub client_idle_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

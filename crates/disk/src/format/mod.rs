@@ -3,6 +3,6 @@
 mod names;
 mod records;
 
-pub(crate) use names::*;
-pub(crate) use records::{decode_sealed, encode_sealed};
+pub use names::*;
 pub use records::{Label, ScrubProgress, ShardFooter};
+pub(crate) use records::{decode_sealed, encode_sealed};

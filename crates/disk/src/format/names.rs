@@ -28,7 +28,8 @@ const CHECKSUM_NAMES: [(ChecksumAlgorithm, &str); 5] = [
 /// Returns whether `name` belongs in the root directory of a disk.
 pub fn is_root_name(name: &str) -> bool {
     let names = [LABEL_FILE, SCRUB_FILE, TEMPORARY_DIRECTORY, UPLOADS_DIRECTORY, "lost+found"];
-    names.contains(&name) || [TOKEN_PREFIX, DATABASE_PATH].iter().any(|prefix| name.starts_with(prefix))
+    names.contains(&name)
+        || [TOKEN_PREFIX, DATABASE_PATH].iter().any(|prefix| name.starts_with(prefix))
 }
 
 /// Returns the directory of the uploads whose register id starts with `first_byte`.
@@ -43,7 +44,10 @@ pub fn get_upload_path(upload: UploadRef) -> String {
 
 pub fn parse_upload_name(name: &str) -> Option<UploadRef> {
     let (register, id) = name.split_once('-')?;
-    Some(UploadRef { register: RegisterId(FromHex::from_hex(register).ok()?), id: id.parse().ok()? })
+    Some(UploadRef {
+        register: RegisterId(FromHex::from_hex(register).ok()?),
+        id: id.parse().ok()?,
+    })
 }
 
 /// A file in the directory of an upload. It is displayed as its name.

@@ -58,7 +58,7 @@ pub struct Queue<J> {
     backlog_bytes: u64,
     job_finished_at: Instant,
     transfer_finished_at: Instant,
-client_active_at: Option<Instant>,
+    client_active_at: Option<Instant>,
     write_rate: RateEstimator,
     read_rate: RateEstimator,
 }
@@ -77,15 +77,17 @@ impl<J> Queue<J> {
             backlog_bytes: 0,
             job_finished_at: now,
             transfer_finished_at: now,
-client_active_at: None,
-write_rate: RateEstimator::default(),
+            client_active_at: None,
+            write_rate: RateEstimator::default(),
             read_rate: RateEstimator::default(),
         }
     }
 
     /// Queues `job`, or returns it if its lane is full.
     pub fn push_job(&mut self, request: Request, job: J, now: Instant) -> Result<JobId, J> {
-if request.class == IoClass::Client { self.client_active_at = Some(now); }
+        if request.class == IoClass::Client {
+            self.client_active_at = Some(now);
+        }
         let index = match (request.class, request.transfer) {
             (IoClass::Metadata, _) => METADATA_LANE,
             (IoClass::Client, Transfer::Write(_)) => 1,
@@ -170,8 +172,8 @@ if request.class == IoClass::Client { self.client_active_at = Some(now); }
             write_rate: self.write_rate.get_rate(now),
             read_rate: self.read_rate.get_rate(now),
             backlog_bytes: self.backlog_bytes,
-client_idle_time: self.client_active_at.map(|time| now - time),
-stall_age: now - stalled_since.unwrap_or(now),
+            client_idle_time: self.client_active_at.map(|time| now - time),
+            stall_age: now - stalled_since.unwrap_or(now),
         }
     }
 }

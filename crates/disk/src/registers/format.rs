@@ -7,7 +7,7 @@ use bytes::Bytes;
 use redb::TableDefinition;
 use serde::{Deserialize, Serialize};
 
-pub(super) const DATABASE_PATH: &str = "registers.redb";
+pub(crate) const DATABASE_PATH: &str = "registers.redb";
 /// The latest database that was found corrupt. Nothing reads it.
 pub(super) const CORRUPT_DATABASE_PATH: &str = "registers.redb.corrupt";
 

@@ -26,6 +26,7 @@ use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass};
 use database::Database;
 pub use database::ScanStep;
 pub use digests::{DigestGroup, Digests, RegisterVersion};
+pub(crate) use format::DATABASE_PATH;
 pub use format::IndexRow;
 use writer::Writer;
 

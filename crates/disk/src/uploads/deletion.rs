@@ -87,15 +87,20 @@ impl Disk {
         retention.leased_until.map_or(grace_until, |time| grace_until.max(time + grace)) - now
     }
 
-    async fn find_files(&self, upload: UploadRef) -> DiskResult<BTreeSet<UploadFile>> {
-        let listing = self.run_job(IoClass::Metadata, move |disk, file_system| disk.list_files(file_system, upload));
+    pub(super) async fn find_files(&self, upload: UploadRef) -> DiskResult<BTreeSet<UploadFile>> {
+        let listing = self.run_job(IoClass::Metadata, move |disk, file_system| {
+            disk.list_files(file_system, upload)
+        });
         Ok(listing.await?.unwrap_or_default())
     }
 
     async fn remove_files(&self, upload: UploadRef, files: Vec<UploadFile>) -> DiskResult<()> {
         for batch in files.chunks(REMOVAL_BATCH_SIZE) {
             let batch = batch.to_vec();
-            self.access_directory(upload, move |access| batch.iter().try_for_each(|file| access.remove_file(file))).await?;
+            self.access_directory(upload, move |access| {
+                batch.iter().try_for_each(|file| access.remove_file(file))
+            })
+            .await?;
         }
         Ok(())
     }

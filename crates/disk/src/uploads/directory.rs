@@ -24,7 +24,7 @@ pub struct Directory {
     /// Held by the job that reads or changes the directory.
     pub lock: Arc<tokio::sync::Mutex<()>>,
     pub state: Mutex<DirectoryState>,
- pub writer_finished: Notify,
+    pub writer_finished: Notify,
 }
 
 #[derive(Default)]
@@ -42,7 +42,12 @@ pub struct DirectoryState {
 
 impl Directory {
     pub fn new(upload: UploadRef) -> Self {
-        Self { upload, lock: Arc::default(), state: Mutex::default(), writer_finished: Notify::new() }
+        Self {
+            upload,
+            lock: Arc::default(),
+            state: Mutex::default(),
+            writer_finished: Notify::new(),
+        }
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
@@ -181,7 +186,8 @@ impl DirectoryAccess<'_> {
         let create = || create_if_missing(self.file_system, &get_upload_path(upload));
         if ignore_error(ErrorKind::NotFound, create())?.is_none() {
             let prefix = upload.register.0[0];
-            self.disk.0.uploads.durable_prefixes[usize::from(prefix)].store(false, Ordering::SeqCst);
+            self.disk.0.uploads.durable_prefixes[usize::from(prefix)]
+                .store(false, Ordering::SeqCst);
             create_if_missing(self.file_system, &get_prefix_path(prefix))?;
             create()?;
         }

@@ -37,6 +37,7 @@ pub(crate) struct Uploads {
     /// Which prefix directories are known to be durable.
     durable_prefixes: [AtomicBool; 256],
     writer_count: AtomicUsize,
+    corrupt_shard_count: AtomicU64,
     abandoned_files: Mutex<Vec<AbandonedFile>>,
     /// Starts at a random value, so that the jobs of an earlier opening use other names.
     next_temporary_id: AtomicU64,
@@ -49,7 +50,8 @@ impl Uploads {
             retentions: Mutex::default(),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             writer_count: AtomicUsize::new(0),
- abandoned_files: Mutex::default(),
+            corrupt_shard_count: AtomicU64::new(0),
+            abandoned_files: Mutex::default(),
             next_temporary_id: AtomicU64::new(first_temporary_id),
         }
     }
@@ -67,7 +69,7 @@ impl Uploads {
         directories.entry(upload).or_insert_with(|| Arc::new(Directory::new(upload))).clone()
     }
 
-    fn generate_temporary_path(&self) -> String {
+    pub fn generate_temporary_path(&self) -> String {
         let id = self.next_temporary_id.fetch_add(1, Ordering::Relaxed);
         format!("{TEMPORARY_DIRECTORY}/{id:016x}")
     }

@@ -2,20 +2,28 @@
 
 use std::io::ErrorKind;
 
-use barrow_types::{PartNumber, PartVersion, UploadRef};
+use barrow_types::{PartInfo, PartNumber, PartVersion, UploadRef};
 
 use crate::files::ignore_error;
-use crate::format::{UPLOADS_DIRECTORY, get_prefix_path, parse_upload_name};
+use crate::format::{UPLOADS_DIRECTORY, UploadFile, get_prefix_path, parse_upload_name};
 use crate::{Disk, DiskResult, Inventory, IoClass};
 
 impl Disk {
     /// Returns the highest version of a part, uncommitted ones and markers included.
-    pub async fn get_highest_version(&self, upload: UploadRef, number: PartNumber) -> DiskResult<Option<PartVersion>> {
+    pub async fn get_highest_version(
+        &self,
+        upload: UploadRef,
+        number: PartNumber,
+    ) -> DiskResult<Option<PartVersion>> {
         Ok(self.get_part_inventory(upload, number).await?.get_highest_version(number))
     }
 
     /// Returns the entries of one part number. It needs no I/O while the upload is active.
-    pub async fn get_part_inventory(&self, upload: UploadRef, number: PartNumber) -> DiskResult<Inventory> {
+    pub async fn get_part_inventory(
+        &self,
+        upload: UploadRef,
+        number: PartNumber,
+    ) -> DiskResult<Inventory> {
         self.check_serving()?;
         let directory = self.0.uploads.get_directory(upload);
         loop {
@@ -47,8 +55,20 @@ impl Disk {
         .await
     }
 
+    /// Returns the parts that have a shard file. Unlike an inventory, it proves no durability.
+    pub async fn list_shards(&self, upload: UploadRef) -> DiskResult<Vec<PartInfo>> {
+        let files = self.find_files(upload).await?.into_iter();
+        Ok(files
+            .filter_map(|file| if let UploadFile::Shard(part) = file { Some(part) } else { None })
+            .collect())
+    }
+
     /// Returns up to `limit` uploads that have a directory, in ascending order after `after`.
-    pub async fn list_uploads(&self, after: Option<UploadRef>, limit: usize) -> DiskResult<Vec<UploadRef>> {
+    pub async fn list_uploads(
+        &self,
+        after: Option<UploadRef>,
+        limit: usize,
+    ) -> DiskResult<Vec<UploadRef>> {
         self.run_job(IoClass::Metadata, move |_, file_system| {
             let names = file_system.list_directory(UPLOADS_DIRECTORY)?;
             let mut prefixes: Vec<u8> =

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use barrow_buffer::AlignedBuffer;
 use barrow_erasure::{PartIdentity, PartLayout, STORED_BLOCK_SIZE};
@@ -22,7 +23,13 @@ const AUDIT_BATCH_SIZE: usize = 256;
 
 impl Disk {
     /// Reads `range` of the appended byte stream. The caller verifies the block checksums.
-    pub async fn read_shard(&self, upload: UploadRef, part: &PartInfo, range: Range<u64>, class: IoClass) -> DiskResult<Bytes> {
+    pub async fn read_shard(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        range: Range<u64>,
+        class: IoClass,
+    ) -> DiskResult<Bytes> {
         let length = PartLayout::new(part.size).get_shard_length();
         let size = range.end.checked_sub(range.start);
         let Some(size) = size.filter(|&size| size <= MAX_READ_SIZE && range.end <= length) else {
@@ -32,7 +39,8 @@ impl Disk {
         };
         let part = part.clone();
         self.run_request(Request::new(class, Transfer::Read(size)), move |_, file_system| {
-            let open = |file: UploadFile| file_system.open_file(&file.get_path(upload), OpenMode::Read);
+            let open =
+                |file: UploadFile| file_system.open_file(&file.get_path(upload), OpenMode::Read);
             let file = ignore_error(ErrorKind::NotFound, open(UploadFile::Shard(part.clone())))?;
             let file = file.map_or_else(|| open(UploadFile::Corrupt(part)), Ok)?;
             let mut buffer = AlignedBuffer::allocate(size as usize);
@@ -44,7 +52,12 @@ impl Disk {
 
     /// Reads a whole shard and returns whether it is present and intact. A corrupt shard stops
     /// counting as committed.
-    pub async fn verify_shard(&self, upload: UploadRef, part: &PartInfo, class: IoClass) -> DiskResult<bool> {
+    pub async fn verify_shard(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        class: IoClass,
+    ) -> DiskResult<bool> {
         let footer = self.build_footer(upload, part);
         let length = footer.get_offset();
         let read_count = (length / VERIFICATION_READ_SIZE).max(1);
@@ -53,11 +66,15 @@ impl Disk {
             let end = if index + 1 == read_count { length } else { start + VERIFICATION_READ_SIZE };
             let footer = footer.clone();
             let request = Request::new(class, Transfer::Read(end - start));
-            let verified = self.run_request(request, move |_, file_system| verify_range(file_system, &footer, start..end));
+            let verified = self.run_request(request, move |_, file_system| {
+                verify_range(file_system, &footer, start..end)
+            });
             match verified.await {
                 Ok(()) => {}
                 Err(DiskError::NotFound) => return Ok(false),
-                Err(DiskError::Corrupt(_)) => return self.discard_shard(upload, part).await.map(|()| false),
+                Err(DiskError::Corrupt(_)) => {
+                    return self.discard_shard(upload, part).await.map(|()| false);
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -67,14 +84,25 @@ impl Disk {
     /// Stops counting a shard as committed. It is renamed and not removed, because its intact
     /// blocks may be needed if other shards of the part are damaged too.
     pub async fn discard_shard(&self, upload: UploadRef, part: &PartInfo) -> DiskResult<()> {
-        let [shard, corrupt] = [UploadFile::Shard, UploadFile::Corrupt].map(|kind| kind(part.clone()).get_path(upload));
-        tracing::warn!(disk_index = self.0.label.disk.index, path = shard, "discarding a corrupt shard");
+        let [shard, corrupt] = [UploadFile::Shard, UploadFile::Corrupt]
+            .map(|kind| kind(part.clone()).get_path(upload));
+        tracing::warn!(
+            disk_index = self.0.label.disk.index,
+            path = shard,
+            "discarding a corrupt shard"
+        );
+        self.0.uploads.corrupt_shard_count.fetch_add(1, Ordering::Relaxed);
         metrics::counter!("barrow_disk_corrupt_shards_total").increment(1);
         self.access_directory(upload, move |access| {
             ignore_error(ErrorKind::NotFound, access.file_system.rename_file(&shard, &corrupt))?;
             access.load_files().map(drop)
         })
         .await
+    }
+
+    /// Returns the number of shards discarded since the disk was opened.
+    pub fn get_corrupt_shard_count(&self) -> u64 {
+        self.0.uploads.corrupt_shard_count.load(Ordering::Relaxed)
     }
 
     /// Returns whether the disk has an intact manifest `hash`, and a file of the right size for
@@ -91,12 +119,18 @@ impl Disk {
             let part_count = unchecked.len();
             let files = disk.list_files(file_system, upload)?.unwrap_or_default();
             unchecked.retain(|part| files.contains(&UploadFile::Shard(part.clone())));
-            let audit = Audit { has_all_files: unchecked.len() == part_count, unchecked, corrupt: Vec::new() };
+            let audit = Audit {
+                has_all_files: unchecked.len() == part_count,
+                unchecked,
+                corrupt: Vec::new(),
+            };
             audit.check_batch(disk, file_system, upload)
         });
         let mut audit = first_batch.await?;
         while !audit.unchecked.is_empty() {
-            let batch = self.run_job(IoClass::Metadata, move |disk, file_system| audit.check_batch(disk, file_system, upload));
+            let batch = self.run_job(IoClass::Metadata, move |disk, file_system| {
+                audit.check_batch(disk, file_system, upload)
+            });
             audit = batch.await?;
         }
         for part in &audit.corrupt {
@@ -120,8 +154,14 @@ struct Audit {
 }
 
 impl Audit {
-    fn check_batch(mut self, disk: &Disk, file_system: &dyn FileSystem, upload: UploadRef) -> DiskResult<Self> {
-        for part in self.unchecked.split_off(self.unchecked.len().saturating_sub(AUDIT_BATCH_SIZE)) {
+    fn check_batch(
+        mut self,
+        disk: &Disk,
+        file_system: &dyn FileSystem,
+        upload: UploadRef,
+    ) -> DiskResult<Self> {
+        for part in self.unchecked.split_off(self.unchecked.len().saturating_sub(AUDIT_BATCH_SIZE))
+        {
             let size = file_system.get_file_size(&UploadFile::Shard(part.clone()).get_path(upload));
             match ignore_error(ErrorKind::NotFound, size)? {
                 Some(size) if size == disk.build_footer(upload, &part).get_file_size() => {}
@@ -134,11 +174,16 @@ impl Audit {
 }
 
 /// Verifies the blocks in `range` and, if they are the last ones, the rest of the file.
-fn verify_range(file_system: &dyn FileSystem, footer: &ShardFooter, range: Range<u64>) -> DiskResult<()> {
+fn verify_range(
+    file_system: &dyn FileSystem,
+    footer: &ShardFooter,
+    range: Range<u64>,
+) -> DiskResult<()> {
     let ShardFooter { upload, part, shard_index } = footer;
     let path = UploadFile::Shard(part.clone()).get_path(*upload);
     let file = file_system.open_file(&path, OpenMode::Read)?;
-    let expected_tail = if range.end == footer.get_offset() { footer.to_file_tail() } else { Vec::new() };
+    let expected_tail =
+        if range.end == footer.get_offset() { footer.to_file_tail() } else { Vec::new() };
     let blocks_length = (range.end - range.start) as usize;
     let mut buffer = AlignedBuffer::allocate(blocks_length + expected_tail.len());
     file.read_exact_at(&mut buffer, range.start)?;

@@ -29,7 +29,9 @@ impl Disk {
                 return Ok(());
             }
             let file_system = access.file_system;
-            access.add_files(&markers, |_, path| file_system.open_file(path, OpenMode::Create).map(drop))
+            access.add_files(&markers, |_, path| {
+                file_system.open_file(path, OpenMode::Create).map(drop)
+            })
         })
         .await
     }
@@ -37,11 +39,16 @@ impl Disk {
     /// Stores a manifest, which makes this disk a holder. Fails with [`DiskError::MissingShards`]
     /// unless every shard that it lists is in the upload's directory. It first waits for the listed
     /// shards that are still being written.
-    pub async fn store_manifest(&self, upload: UploadRef, encoded_manifest: Bytes) -> DiskResult<ManifestHash> {
+    pub async fn store_manifest(
+        &self,
+        upload: UploadRef,
+        encoded_manifest: Bytes,
+    ) -> DiskResult<ManifestHash> {
         let manifest = Manifest::from_bytes(&encoded_manifest)
             .map_err(|error| DiskError::InvalidArgument(error.to_string()))?;
         let directory = self.0.uploads.get_directory(upload);
-        let _ = tokio::time::timeout(WRITER_TIMEOUT, directory.wait_for_writers(&manifest.parts)).await;
+        let _ =
+            tokio::time::timeout(WRITER_TIMEOUT, directory.wait_for_writers(&manifest.parts)).await;
         self.access_directory(upload, move |access| {
             let files = access.load_files()?;
             let shards = manifest.parts.into_iter().map(UploadFile::Shard);
@@ -55,11 +62,18 @@ impl Disk {
 
     /// Returns the encoded manifest, verified against `hash`.
     pub async fn read_manifest(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<Bytes> {
-        self.run_job(IoClass::Metadata, move |_, file_system| read_manifest(file_system, upload, hash)).await
+        self.run_job(IoClass::Metadata, move |_, file_system| {
+            read_manifest(file_system, upload, hash)
+        })
+        .await
     }
 }
 
-pub fn read_manifest(file_system: &dyn FileSystem, upload: UploadRef, hash: ManifestHash) -> DiskResult<Bytes> {
+pub fn read_manifest(
+    file_system: &dyn FileSystem,
+    upload: UploadRef,
+    hash: ManifestHash,
+) -> DiskResult<Bytes> {
     let path = UploadFile::Manifest(hash).get_path(upload);
     let contents = read_record_file(file_system, &path)?;
     if ManifestHash::from_encoded(&contents) != hash {
@@ -73,7 +87,7 @@ fn write_manifest(access: &DirectoryAccess, encoded_manifest: &[u8]) -> DiskResu
     let file_system = access.file_system;
     let temporary_path = access.disk.0.uploads.generate_temporary_path();
     access.add_files(&[UploadFile::Manifest(hash)], |_, path| {
-replace_record_file(file_system, &temporary_path, path, encoded_manifest)
+        replace_record_file(file_system, &temporary_path, path, encoded_manifest)
     })?;
     // No more parts are expected.
     access.directory.state.lock().expires_at = None;

@@ -43,7 +43,7 @@ impl Drop for TemporaryShard {
             state.inventory.in_progress.remove(index);
         }
         drop(state);
- self.directory.writer_finished.notify_waiters();
+        self.directory.writer_finished.notify_waiters();
         if *self.exists.get_mut() {
             let (path, file) = (std::mem::take(&mut self.path), self.file.get_mut().take());
             self.disk.0.uploads.abandoned_files.lock().push((path, file));
@@ -78,7 +78,8 @@ impl Disk {
         self.0.space.allocate_bytes(0)?;
         let uploads = &self.0.uploads;
         let increment = |count| (count < MAX_WRITER_COUNT).then_some(count + 1);
-        let counted = uploads.writer_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment);
+        let counted =
+            uploads.writer_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment);
         counted.map_err(|_| DiskError::Overloaded)?;
 
         let (directory, attempt) = (uploads.get_directory(upload), (number, version));
@@ -124,7 +125,8 @@ impl ShardWriter {
     pub async fn append(&mut self, data: Bytes) -> DiskResult<()> {
         self.buffer.push_chunk(data);
         let writer_count = self.shard.disk.0.uploads.writer_count.load(Ordering::Relaxed) as u64;
-        let extent_size = (BUFFER_BUDGET_BYTES / writer_count).clamp(MIN_EXTENT_SIZE, MAX_EXTENT_SIZE);
+        let extent_size =
+            (BUFFER_BUDGET_BYTES / writer_count).clamp(MIN_EXTENT_SIZE, MAX_EXTENT_SIZE);
         // The end of the shard is written together with the footer.
         let remaining = self.size_hint.and_then(|size| size.checked_sub(self.get_size().ok()?));
         let is_near_end = remaining.is_some_and(|size| size <= extent_size / 2);
@@ -150,7 +152,8 @@ impl ShardWriter {
     }
 
     fn get_written_size(&self) -> DiskResult<u64> {
-        self.written_size.ok_or_else(|| DiskError::Io("an earlier write of the shard failed".into()))
+        self.written_size
+            .ok_or_else(|| DiskError::Io("an earlier write of the shard failed".into()))
     }
 
     fn get_size(&self) -> DiskResult<u64> {
@@ -165,12 +168,14 @@ impl ShardWriter {
         let disk = &self.shard.disk;
         disk.0.space.allocate_bytes(size)?;
 
-        let request = Request { class: self.class, transfer: Transfer::Write(size), since: self.created_at };
+        let request =
+            Request { class: self.class, transfer: Transfer::Write(size), since: self.created_at };
         let shard = self.shard.clone();
         let job = move |_: &Disk, file_system: &dyn FileSystem| {
             shard.exists.store(true, Ordering::Relaxed);
             let file = shard.file.lock().take();
-            let file = file.map_or_else(|| file_system.open_file(&shard.path, OpenMode::Create), Ok)?;
+            let file =
+                file.map_or_else(|| file_system.open_file(&shard.path, OpenMode::Create), Ok)?;
             file.write_extent_at(&chunks.iter().map(Bytes::as_ref).collect::<Vec<_>>(), offset)?;
             if is_last {
                 file.sync_data()?;
@@ -222,7 +227,9 @@ fn commit_pending_shards(access: &DirectoryAccess) -> DiskResult<()> {
     let commits = std::mem::take(&mut access.directory.state.lock().pending_commits);
     let (shards, files, senders): (Vec<_>, Vec<_>, Vec<_>) = commits
         .into_iter()
-        .filter_map(|commit| Some((commit.shard.upgrade()?, UploadFile::Shard(commit.part), commit.sender)))
+        .filter_map(|commit| {
+            Some((commit.shard.upgrade()?, UploadFile::Shard(commit.part), commit.sender))
+        })
         .collect();
     if files.is_empty() {
         return Ok(());

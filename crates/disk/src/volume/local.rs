@@ -77,8 +77,8 @@ impl FileSystem for LocalFileSystem {
 }
 
 struct LocalFile {
- file: fs::File,
- requested_direct_io: Once,
+    file: fs::File,
+    requested_direct_io: Once,
 }
 
 impl File for LocalFile {
@@ -110,7 +110,8 @@ impl File for LocalFile {
         let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
         let mut remaining = &mut slices[..];
         while !remaining.is_empty() {
-            let length = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, remaining, offset))?;
+            let length =
+                rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, remaining, offset))?;
             if length == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }

@@ -90,7 +90,8 @@ pub struct Volume {
 impl Volume {
     pub fn new(file_system: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
         let injector = Arc::new(FaultInjector::default());
-        let file_system = Arc::new(FaultyFileSystem { inner: file_system, injector: injector.clone() });
+        let file_system =
+            Arc::new(FaultyFileSystem { inner: file_system, injector: injector.clone() });
         Self { file_system, executor, injector }
     }
 

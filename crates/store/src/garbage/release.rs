@@ -81,7 +81,7 @@ impl Store {
     }
 
     fn schedule_deletion(&self, disk: &LocalDisk, upload: UploadRef) {
-        let deletion = (disk.get_id(), upload);
+        let deletion = (disk.id, upload);
         let mut pending = self.garbage.pending_deletions.lock();
         if pending.len() >= MAX_PENDING_DELETIONS || !pending.insert(deletion) {
             return;

@@ -16,11 +16,12 @@ use crate::listing::pending::RegisterRecord;
 use crate::namespace::{BucketGeneration, BucketRecord, CompletionEpoch, KeyRecord, Upload};
 
 pub(super) const BUCKET_SCOPE: &str = "b";
+pub(crate) const ALL_OBJECTS_SCOPE: &str = "o";
 pub(super) const ALL_UPLOADS_SCOPE: &str = "u";
 
 /// Returns the string that precedes the key in the index keys of the objects of `bucket`.
 pub(super) fn format_object_scope(bucket: &str) -> String {
-    format!("o{bucket}/")
+    format!("{ALL_OBJECTS_SCOPE}{bucket}/")
 }
 
 /// Returns the string that precedes the key in the index keys of the uploads of `bucket`.

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 pub(crate) use disk_scan::list_open_uploads;
-pub(crate) use index::IndexedUpload;
+pub(crate) use index::{ALL_OBJECTS_SCOPE, IndexedUpload};
 pub use page::{ListEntry, ListPage, ListRequest, ObjectSummary, UploadSummary};
 
 use crate::listing::pending::RegisterRecord;

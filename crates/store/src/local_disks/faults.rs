@@ -32,7 +32,11 @@ impl NodeCall for ChangeFaults {
 impl Store {
     /// Changes the injected faults of `disk`, or of all disks of the cluster if it is `None`.
     /// Returns the nodes on which that failed. The caller checks that faults are enabled.
-    pub async fn change_faults(&self, disk: Option<DiskId>, change: FaultChange) -> Vec<(NodeId, CallError)> {
+    pub async fn change_faults(
+        &self,
+        disk: Option<DiskId>,
+        change: FaultChange,
+    ) -> Vec<(NodeId, CallError)> {
         let nodes = self.map.list_nodes().filter(|&node| disk.is_none_or(|disk| disk.node == node));
         let calls = nodes.map(|node| {
             let reply = self.call_node(node, &ChangeFaults { disk, change });

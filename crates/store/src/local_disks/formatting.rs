@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use barrow_disk::DiskResult;
+use barrow_disk::registers::ScanStep;
+use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_types::{DiskId, MemberSet, READ_QUORUM, SetId, WRITE_QUORUM};
 use bytes::Bytes;
 use futures::StreamExt;
@@ -97,14 +98,23 @@ impl Store {
         let previous_status = self.get_set_status(set, survey.formatted).await;
         self.format_members(set, survey.blank).await?;
         tracing::warn!(set = set.0, object_count = previous_status.object_count, "a set was reset");
-        Ok(ResetReport { formatted_disks: self.list_member_names(set, survey.blank), previous_status })
+        Ok(ResetReport {
+            formatted_disks: self.list_member_names(set, survey.blank),
+            previous_status,
+        })
     }
 
-    async fn survey_set(&self, set: SetId, required_count: usize) -> Result<SetSurvey, FormatError> {
+    async fn survey_set(
+        &self,
+        set: SetId,
+        required_count: usize,
+    ) -> Result<SetSurvey, FormatError> {
         let mut survey = SetSurvey::default();
         let mut replies = self.call_members(set, MemberSet::ALL, &SurveyDisk);
         while let Some((member, reply)) = replies.next().await {
-            let Ok(DiskSurvey { is_blank, has_data }) = reply.map(|reply| reply.value) else { continue };
+            let Ok(DiskSurvey { is_blank, has_data }) = reply.map(|reply| reply.value) else {
+                continue;
+            };
             if is_blank { &mut survey.blank } else { &mut survey.formatted }.insert(member);
             survey.has_data |= has_data;
         }
@@ -116,7 +126,8 @@ impl Store {
     }
 
     async fn format_members(&self, set: SetId, members: MemberSet) -> Result<(), FormatError> {
-        let calls = members.iter().map(|member| self.format_disk(self.map.get_members(set)[member]));
+        let calls =
+            members.iter().map(|member| self.format_disk(self.map.get_members(set)[member]));
         join_all(calls).await.into_iter().collect()
     }
 
@@ -142,7 +153,11 @@ impl DiskCall for SurveyDisk {
     type Reply = DiskSurvey;
 
     async fn execute(self, _: &Store, disk: &LocalDisk) -> DiskResult<DiskSurvey> {
-        let has_data = !disk.get_registers().scan_index(Bytes::new(), None, 1).await?.is_empty()
+        let note_row = |has_rows: &mut bool, _| {
+            *has_rows = true;
+            ScanStep::Stop
+        };
+        let has_data = disk.get_registers().scan_local_index(Bytes::new(), false, note_row).await?
             || !disk.list_uploads(None, 1).await?.is_empty();
         Ok(DiskSurvey { is_blank: disk.is_blank(), has_data })
     }
@@ -160,7 +175,7 @@ impl NodeCall for FormatDisk {
     type Reply = DiskResult<()>;
 
     async fn execute(self, store: &Store) -> DiskResult<()> {
-        let not_open = barrow_disk::DiskError::NotServing(barrow_disk::DiskState::Opening);
+        let not_open = DiskError::NotServing(DiskState::Opening);
         let disk = store.get_open_disk(self.disk_index).ok_or(not_open)?;
         let _transition = store.local_disks.get_slot(disk.id).transition.lock().await;
         disk.format_blank_disk().await

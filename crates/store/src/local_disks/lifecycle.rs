@@ -49,7 +49,8 @@ pub(super) async fn run_slot(store: Store, id: DiskId) {
 
 fn publish_contents(store: &Store, id: DiskId, contents: Result<LocalDisk, ClosedDisk>) {
     let closed = contents.as_ref().err().cloned();
-    let previous = std::mem::replace(&mut *store.local_disks.get_slot(id).contents.lock(), contents);
+    let previous =
+        std::mem::replace(&mut *store.local_disks.get_slot(id).contents.lock(), contents);
     if closed != previous.err()
         && let Some(ClosedDisk { state, reason: Some(reason) }) = closed
     {
@@ -67,8 +68,11 @@ async fn open_disk(store: &Store, id: DiskId) -> Result<LocalDisk, ClosedDisk> {
             None => label,
         },
         VolumeContents::Unknown(reason) => return Err(ClosedDisk::new(DiskState::Foreign, reason)),
-        VolumeContents::Blank { is_mount_point: false } if store.config.storage.require_mount_point => {
-            let reason = "the directory is not a mount point, and storage.require_mount_point is true";
+        VolumeContents::Blank { is_mount_point: false }
+            if store.config.storage.require_mount_point =>
+        {
+            let reason =
+                "the directory is not a mount point, and storage.require_mount_point is true";
             return Err(ClosedDisk::new(DiskState::Unmounted, reason));
         }
         VolumeContents::Blank { .. } => {
@@ -86,7 +90,8 @@ fn find_label_conflict(map: &ClusterMap, id: DiskId, label: &Label) -> Option<St
         Err(error) => Some(error.to_string()),
     };
     conflict.or_else(|| {
-        (label.disk != id).then(|| format!("the disk is labelled as {}", map.get_disk_name(label.disk)))
+        (label.disk != id)
+            .then(|| format!("the disk is labelled as {}", map.get_disk_name(label.disk)))
     })
 }
 

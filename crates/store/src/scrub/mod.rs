@@ -1,16 +1,220 @@
-//! Re-reads shards to find silent damage.
+//! Re-reads every shard and the register database of a disk, to find silent damage.
+//!
+//! A pass visits uploads in the order of their names and stores its position, so that a disk that
+//! restarts more often than a pass takes is still covered.
 
-use crate::routing::Router;
-use crate::{Store, StoreOptions};
+use std::time::Duration;
 
-pub(crate) struct State {}
+use barrow_disk::{DiskResult, IoClass, ScrubProgress};
+use barrow_erasure::PartLayout;
+use barrow_types::{NodeId, UploadRef};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
+use crate::local_disks::LocalDisk;
+use crate::routing::{NodeCall, Router};
+use crate::status::ScrubStatus;
+use crate::{CallError, Store};
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_mins(1);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+const PAGE_SIZE: usize = 4096;
+/// What a shard costs at least against `scrub.bandwidth`, as an allowance for seeks.
+const MIN_SHARD_COST_BYTES: u64 = 1 << 20;
+
+/// The part of a disk's scrub that status and the admin command reach.
+#[derive(Default)]
+pub(crate) struct Scrubber {
+    status: Mutex<ScrubStatus>,
+    /// Notified with `status` locked.
+    requested: Notify,
+}
+
+impl Scrubber {
+    pub fn get_status(&self) -> ScrubStatus {
+        *self.status.lock()
+    }
+
+    fn request_pass(&self) {
+        let mut status = self.status.lock();
+        (status.is_running, status.completed_fraction) = (true, 0.0);
+        self.requested.notify_one();
+    }
+
+    /// Returns whether another pass has been requested meanwhile.
+    fn finish_pass(&self) -> bool {
+        let mut status = self.status.lock();
+        status.completed_passes += 1;
+        status.completed_fraction = 1.0;
+        status.is_running = self.requested.notified().now_or_never().is_some();
+        status.is_running
     }
 }
 
-pub(crate) fn add_routes(_router: &mut Router) {}
+impl Store {
+    /// Makes every disk of the cluster scrub itself from the beginning, as fast as its other work
+    /// allows. Returns the nodes that could not be told.
+    pub async fn start_scrub(&self) -> Vec<(NodeId, CallError)> {
+        self.notify_all_nodes(&StartScrub).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StartScrub;
+
+impl NodeCall for StartScrub {
+    const METHOD: &str = "scrub.start";
+    type Reply = ();
+
+    async fn execute(self, store: &Store) {
+        let disks = store.map.list_disks(store.node).filter_map(|id| store.get_open_disk(id.index));
+        disks.for_each(|disk| disk.scrubber.request_pass());
+    }
+}
+
+/// Runs while `disk` is open.
+pub(crate) async fn run_scrub(store: Store, disk: LocalDisk) {
+    let stored = disk.read_scrub_progress().await.ok().flatten();
+    let progress = stored.unwrap_or(ScrubProgress::IdleSince(store.get_timestamp()));
+    let mut scrub =
+        Scrub { store, disk, progress, stored, checkpoint_at: Instant::now(), is_paced: true };
+    loop {
+        if let Err(error) = scrub.run_step().await {
+            tracing::debug!(%error, "scrub was interrupted");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+struct Scrub {
+    store: Store,
+    disk: LocalDisk,
+    progress: ScrubProgress,
+    stored: Option<ScrubProgress>,
+    checkpoint_at: Instant,
+    /// A pass that an operator requested ignores `scrub.bandwidth`.
+    is_paced: bool,
+}
+
+impl Scrub {
+    /// Waits for a pass to become due, or continues the current one.
+    async fn run_step(&mut self) -> DiskResult<()> {
+        let is_requested = match self.progress {
+            ScrubProgress::RunningAfter(after) => self.continue_pass(after).await?,
+            ScrubProgress::IdleSince(time) => {
+                // After the clock is set back, the interval counts from now.
+                let now = self.store.get_timestamp();
+                self.progress = ScrubProgress::IdleSince(time.min(now));
+                let delay =
+                    self.store.config.scrub.interval.saturating_sub(now.duration_since(time));
+                if delay.is_zero() {
+                    (self.progress, self.is_paced) = (ScrubProgress::RunningAfter(None), true);
+                }
+                let requested = self.disk.scrubber.requested.notified();
+                timeout(delay.min(CHECKPOINT_INTERVAL), requested).await.is_ok()
+            }
+        };
+        if is_requested {
+            (self.progress, self.is_paced) = (ScrubProgress::RunningAfter(None), false);
+        }
+        self.store_checkpoint().await;
+        Ok(())
+    }
+
+    /// Returns whether an operator has requested a new pass.
+    async fn continue_pass(&mut self, mut after: Option<UploadRef>) -> DiskResult<bool> {
+        self.disk.check_serving()?;
+        self.disk.scrubber.status.lock().is_running = true;
+        if after.is_none() {
+            self.disk.get_registers().verify_file().await?;
+            // The inventory pass verifies the manifests.
+            self.disk.ledger.request_audit();
+        }
+        let (mut verified_count, upload_count) = self.count_uploads(after).await?;
+        loop {
+            let uploads = self.disk.list_uploads(after, PAGE_SIZE).await?;
+            if uploads.is_empty() {
+                self.progress = ScrubProgress::IdleSince(self.store.get_timestamp());
+                metrics::counter!("barrow_scrub_passes_total").increment(1);
+                return Ok(self.disk.scrubber.finish_pass());
+            }
+            for upload in uploads {
+                if self.scrub_upload(upload).await? {
+                    return Ok(true);
+                }
+                after = Some(upload);
+                verified_count += 1;
+                let fraction = verified_count as f64 / upload_count.max(verified_count) as f64;
+                self.disk.scrubber.status.lock().completed_fraction = fraction;
+                self.progress = ScrubProgress::RunningAfter(after);
+                self.store_checkpoint().await;
+            }
+        }
+    }
+
+    /// Returns the number of uploads up to `last_verified`, and of all uploads.
+    async fn count_uploads(&self, last_verified: Option<UploadRef>) -> DiskResult<(usize, usize)> {
+        let (mut verified_count, mut upload_count, mut after) = (0, 0, None);
+        loop {
+            let uploads = self.disk.list_uploads(after, PAGE_SIZE).await?;
+            verified_count += uploads.partition_point(|&upload| Some(upload) <= last_verified);
+            upload_count += uploads.len();
+            if uploads.len() < PAGE_SIZE {
+                return Ok((verified_count, upload_count));
+            }
+            after = uploads.last().copied();
+        }
+    }
+
+    /// Returns whether a request for a new pass has interrupted it.
+    async fn scrub_upload(&self, upload: UploadRef) -> DiskResult<bool> {
+        let scrubber = &self.disk.scrubber;
+        for part in self.disk.list_shards(upload).await? {
+            let started_at = Instant::now();
+            self.disk.scrub_shard(upload, &part, IoClass::Scrub).await?;
+            let length = PartLayout::new(part.size).get_shard_length();
+            scrubber.status.lock().verified_bytes += length;
+            metrics::counter!("barrow_scrub_verified_bytes_total").increment(length);
+
+            let requested = scrubber.requested.notified();
+            let is_requested = if self.is_paced {
+                let bandwidth = self.store.config.scrub.bandwidth.as_u64();
+                let seconds = length.max(MIN_SHARD_COST_BYTES) as f64 / bandwidth as f64;
+                timeout_at(started_at + Duration::from_secs_f64(seconds), requested).await.is_ok()
+            } else {
+                requested.now_or_never().is_some()
+            };
+            if is_requested {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A failure only means that a restart repeats more of the pass.
+    async fn store_checkpoint(&mut self) {
+        if self.stored != Some(self.progress) && self.checkpoint_at.elapsed() >= CHECKPOINT_INTERVAL
+        {
+            self.checkpoint_at = Instant::now();
+            self.stored =
+                self.disk.store_scrub_progress(self.progress).await.ok().map(|()| self.progress);
+        }
+    }
+}
+
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_node_call::<StartScrub>();
+}
+
+pub(crate) struct State;
+
+impl State {
+    pub(crate) fn new(_options: &crate::StoreOptions) -> Self {
+        Self
+    }
+}
 
 pub(crate) fn start_tasks(_store: &Store) {}

@@ -1,14 +1,138 @@
 //! Reports on the cluster and on single objects.
 
-use crate::routing::Router;
-use crate::{Store, StoreOptions};
+mod gauges;
+mod inspection;
+mod report;
+mod sets;
 
-pub(crate) struct State {}
+use std::time::Duration;
 
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
+use barrow_disk::DiskState;
+use barrow_types::{MemberSet, NodeId, SET_SIZE, SetId, WRITE_QUORUM};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+pub use report::{
+    ClusterStatus, DegradedObject, DiskStatus, DiskVerification, Health, HolderHistogram,
+    Inspection, NodeStatus, PartInspection, RepairStatus, ScrubStatus, SetStatus, Verification,
+};
+
+use crate::routing::{NodeCall, Router};
+use crate::{CallError, Store, StoreOptions};
+
+/// A disk or node that answers nothing for this long is not live.
+pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(3);
+
+impl Store {
+    pub async fn get_cluster_status(&self) -> ClusterStatus {
+        let nodes = join_all(self.map.list_nodes().map(|node| self.get_node_status(node))).await;
+        let get_set_status = |set| {
+            let disks = self.map.get_members(set);
+            let select_members = |state| -> MemberSet {
+                let statuses = disks
+                    .iter()
+                    .map(|disk| &nodes[disk.node.0 as usize].disks[usize::from(disk.index)]);
+                let selected = statuses
+                    .enumerate()
+                    .filter(|(_, disk)| disk.state == state && !disk.is_stalled);
+                selected.map(|(member, _)| member).collect()
+            };
+            let serving = select_members(DiskState::Serving);
+            self.get_set_status(
+                set,
+                if serving.is_empty() { select_members(DiskState::CatchingUp) } else { serving },
+            )
+        };
+        let sets = join_all(self.map.list_sets().map(get_set_status)).await;
+
+        let histogram: HolderHistogram = std::array::from_fn(|count| {
+            sets.iter().map(|set| set.objects_by_live_holders[count]).sum()
+        });
+        ClusterStatus {
+            health: sets.iter().map(|set| set.health).max().unwrap_or(Health::Unknown),
+            object_count: histogram.iter().sum(),
+            degraded_objects: histogram[..SET_SIZE].iter().sum(),
+            at_risk_objects: histogram[..WRITE_QUORUM].iter().sum(),
+            objects_by_live_holders: histogram,
+            repair: combine_repair_statuses(nodes.iter().flat_map(|node| &node.disks)),
+            nodes,
+            sets,
+        }
+    }
+
+    async fn get_node_status(&self, node: NodeId) -> NodeStatus {
+        let reply = self.call_node(node, &ListDiskStatuses).await;
+        let error = reply.as_ref().err().map(CallError::to_string);
+        let disks = reply.unwrap_or_else(|_| {
+            let reason = || Some("its node does not answer".to_owned());
+            let disks = self.map.list_disks(node);
+            disks.map(|id| DiskStatus::new(&self.map, id, DiskState::Failed, reason())).collect()
+        });
+        NodeStatus { name: self.map.get_node(node).name.clone(), error, disks }
+    }
+
+    /// Returns the nodes on which `call` failed.
+    pub(crate) async fn notify_all_nodes(
+        &self,
+        call: &impl NodeCall<Reply = ()>,
+    ) -> Vec<(NodeId, CallError)> {
+        let replies = join_all(self.map.list_nodes().map(|node| self.call_node(node, call))).await;
+        self.map
+            .list_nodes()
+            .zip(replies)
+            .filter_map(|(node, reply)| Some((node, reply.err()?)))
+            .collect()
+    }
+
+    pub(crate) fn list_member_names(&self, set: SetId, members: MemberSet) -> Vec<String> {
+        members
+            .iter()
+            .map(|member| self.map.get_disk_name(self.map.get_members(set)[member]))
+            .collect()
     }
 }
 
-pub(crate) fn add_routes(_router: &mut Router) {}
+/// Disks are repaired in parallel, so the slowest one determines the time that remains.
+fn combine_repair_statuses<'a>(disks: impl Iterator<Item = &'a DiskStatus>) -> RepairStatus {
+    disks.fold(RepairStatus::default(), |total, DiskStatus { repair, .. }| RepairStatus {
+        is_auditing: total.is_auditing || repair.is_auditing,
+        pending_objects: total.pending_objects + repair.pending_objects,
+        pending_bytes: total.pending_bytes + repair.pending_bytes,
+        repaired_bytes: total.repaired_bytes + repair.repaired_bytes,
+        bytes_per_second: total.bytes_per_second + repair.bytes_per_second,
+        remaining_seconds: total.remaining_seconds.max(repair.remaining_seconds),
+    })
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListDiskStatuses;
+
+impl NodeCall for ListDiskStatuses {
+    const METHOD: &str = "status.disks";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = Vec<DiskStatus>;
+
+    async fn execute(self, store: &Store) -> Vec<DiskStatus> {
+        store.list_disk_statuses()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    summaries: sets::SummaryCache,
+}
+
+impl State {
+    pub(crate) fn new(_options: &StoreOptions) -> Self {
+        Self::default()
+    }
+}
+
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_node_call::<ListDiskStatuses>();
+    router.add_disk_call::<sets::SummarizeSet>();
+}
+
+pub(crate) fn start_tasks(store: &Store) {
+    store.environment.spawn_task(gauges::export_gauges(store.clone()));
+}

@@ -79,7 +79,12 @@ pub struct DiskStatus {
 }
 
 impl DiskStatus {
-    pub(crate) fn new(map: &ClusterMap, id: DiskId, state: DiskState, error: Option<String>) -> Self {
+    pub(crate) fn new(
+        map: &ClusterMap,
+        id: DiskId,
+        state: DiskState,
+        error: Option<String>,
+    ) -> Self {
         Self {
             id: map.get_disk_name(id),
             set: map.locate_disk(id).0.0,
@@ -112,7 +117,10 @@ impl DiskStatus {
             write_bytes_per_second: report.load.write_rate.map(get_value),
             read_bytes_per_second: report.load.read_rate.map(get_value),
             repair: disk.ledger.get_status(),
-            scrub: disk.scrubber.get_status(),
+            scrub: ScrubStatus {
+                corrupt_shards: disk.get_corrupt_shard_count(),
+                ..disk.scrubber.get_status()
+            },
             ..Self::new(map, disk.id, report.state, None)
         }
     }

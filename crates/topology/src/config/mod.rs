@@ -83,6 +83,8 @@ impl ConfigFile {
     fn validate_values(&self) -> Result<(), InvalidValue> {
         self.admission.validate_values()?;
         self.read.validate_values()?;
+        self.repair.validate_values()?;
+        self.scrub.validate_values()?;
         self.s3.validate_values()?;
         validate_access_keys(&self.access_keys)?;
         validate_nodes(&self.nodes)

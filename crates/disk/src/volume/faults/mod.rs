@@ -49,7 +49,8 @@ pub enum FaultChange {
 
 impl Faults {
     pub fn validate_values(&self) -> DiskResult<()> {
-        for (name, rate) in [("straggle_rate", self.straggle_rate), ("error_rate", self.error_rate)] {
+        for (name, rate) in [("straggle_rate", self.straggle_rate), ("error_rate", self.error_rate)]
+        {
             if let Some(rate) = rate.filter(|rate| !(0.0..=1.0).contains(rate)) {
                 return Err(DiskError::InvalidArgument(format!("{name} {rate} is not in 0..=1")));
             }
@@ -61,7 +62,9 @@ impl Faults {
         ];
         for (name, delay) in delays {
             if let Some(delay) = delay.filter(|&delay| delay > MAX_DELAY) {
-                return Err(DiskError::InvalidArgument(format!("{name} {delay:?} exceeds {MAX_DELAY:?}")));
+                return Err(DiskError::InvalidArgument(format!(
+                    "{name} {delay:?} exceeds {MAX_DELAY:?}"
+                )));
             }
         }
         Ok(())
@@ -85,7 +88,10 @@ impl Faults {
 enum Operation {
     /// Reads or changes a directory or an inode.
     Lookup,
-    Transfer { size: u64, starts_shard: bool },
+    Transfer {
+        size: u64,
+        starts_shard: bool,
+    },
     Sync,
 }
 

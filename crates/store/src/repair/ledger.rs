@@ -1,0 +1,263 @@
+//! What one disk knows about the objects that lack holders. Healthy objects take no memory.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+use crate::status::RepairStatus;
+
+/// How long a new object is left to the gateway that published it, which records late holders.
+const SETTLE_DELAY: Duration = Duration::from_secs(2);
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// After this many failures in a row, status names the object and the error.
+const REPORTED_FAILURE_COUNT: u32 = 2;
+/// The repair rate is averaged over one to two of these.
+const RATE_WINDOW: Duration = Duration::from_secs(15);
+
+/// How thoroughly a register's object is compared with the disk's files.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Check {
+    /// A disk that the register records as a holder is taken to be one.
+    Record,
+    Files,
+}
+
+/// The outcome of a check that found an object short of holders.
+pub(super) struct Finding {
+    pub upload_id: UploadId,
+    pub object_size: u64,
+    /// The members that the register does not record, and this disk if it must be repaired.
+    pub lacking: MemberSet,
+    pub needs_repair: bool,
+}
+
+/// The form in which peers and status learn of a [`Finding`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Deficit {
+    pub lacking: MemberSet,
+    pub repair_error: Option<String>,
+}
+
+struct Entry {
+    upload_id: UploadId,
+    deficit: Deficit,
+    task: Option<Task>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Task {
+    pub pending_bytes: u64,
+    pub due_at: Instant,
+    attempt_count: u32,
+}
+
+/// The checks that wait for `audit`, and the callers that wait for them.
+#[derive(Default)]
+pub(super) struct PendingChecks {
+    pub registers: BTreeMap<RegisterId, Check>,
+    /// Each caller resumes when its sender is dropped.
+    waiters: Vec<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+struct LedgerState {
+    entries: BTreeMap<RegisterId, Entry>,
+    checks: PendingChecks,
+    /// Inventory passes are numbered by the request that they answer.
+    requested_pass: u64,
+    finished_pass: u64,
+    /// The entries are complete once a pass with a higher number has finished.
+    outdated_pass: u64,
+    repaired_bytes: u64,
+    /// Two earlier values of `repaired_bytes`, the older one first.
+    rate_samples: Option<[(Instant, u64); 2]>,
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    state: Mutex<LedgerState>,
+    pub(super) check_added: Notify,
+    pub(super) check_is_urgent: Notify,
+    pub(super) task_added: Notify,
+}
+
+impl Ledger {
+    /// Starts an inventory pass, and makes the repairs that have failed due again.
+    pub fn request_audit(&self) {
+        let mut state = self.state.lock();
+        state.requested_pass += 1;
+        let tasks = state.entries.values_mut().filter_map(|entry| entry.task.as_mut());
+        tasks.for_each(|task| task.due_at = Instant::now());
+        self.check_is_urgent.notify_one();
+        self.task_added.notify_one();
+    }
+
+    /// Has the files of the register's object checked.
+    pub fn add_suspect(&self, register: RegisterId) {
+        self.add_check(register, Check::Files);
+    }
+
+    pub fn get_status(&self) -> RepairStatus {
+        let state = self.state.lock();
+        let tasks = state.entries.values().filter_map(|entry| entry.task);
+        let pending_objects = tasks.clone().count() as u64;
+        let pending_bytes: u64 = tasks.map(|task| task.pending_bytes).sum();
+        let bytes_per_second = match state.rate_samples {
+            Some([(time, bytes), (newer, _)])
+                if pending_objects > 0 && newer.elapsed() < 2 * RATE_WINDOW =>
+            {
+                ((state.repaired_bytes - bytes) as f64 / time.elapsed().as_secs_f64().max(1.0))
+                    as u64
+            }
+            _ => 0,
+        };
+        RepairStatus {
+            is_auditing: state.finished_pass < state.requested_pass,
+            pending_objects,
+            pending_bytes,
+            repaired_bytes: state.repaired_bytes,
+            bytes_per_second,
+            remaining_seconds: pending_bytes.checked_div(bytes_per_second),
+        }
+    }
+
+    pub(super) fn add_check(&self, register: RegisterId, check: Check) {
+        let mut state = self.state.lock();
+        let pending = state.checks.registers.entry(register).or_insert(check);
+        *pending = check.max(*pending);
+        self.check_added.notify_one();
+    }
+
+    pub(super) fn take_checks(&self) -> PendingChecks {
+        std::mem::take(&mut self.state.lock().checks)
+    }
+
+    /// Waits until the checks that are pending now have been made.
+    pub(super) async fn flush_checks(&self) {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let waiters = &mut self.state.lock().checks.waiters;
+            waiters.retain(|waiter| !waiter.is_closed());
+            waiters.push(sender);
+        }
+        self.check_is_urgent.notify_one();
+        let _ = receiver.await;
+    }
+
+    /// Records that changes were missed.
+    pub(super) fn invalidate_entries(&self) {
+        let mut state = self.state.lock();
+        state.outdated_pass = state.requested_pass;
+        state.requested_pass += 1;
+        self.check_is_urgent.notify_one();
+    }
+
+    /// Returns the number for a pass that starts now, and whether one has been requested.
+    pub(super) fn get_next_pass(&self) -> (u64, bool) {
+        let state = self.state.lock();
+        (state.requested_pass, state.finished_pass < state.requested_pass)
+    }
+
+    pub(super) fn finish_pass(&self, pass: u64) {
+        self.state.lock().finished_pass = pass;
+        self.task_added.notify_one();
+    }
+
+    /// Returns whether the disk holds every object that has no entry.
+    pub(super) fn is_complete(&self) -> bool {
+        let state = self.state.lock();
+        state.finished_pass > state.outdated_pass
+    }
+
+    pub(super) fn has_task(&self, register: RegisterId) -> bool {
+        self.state.lock().entries.get(&register).is_some_and(|entry| entry.task.is_some())
+    }
+
+    pub(super) fn record_finding(
+        &self,
+        register: RegisterId,
+        check: Check,
+        finding: Option<Finding>,
+    ) {
+        let mut state = self.state.lock();
+        let previous = state.entries.remove(&register);
+        let Some(Finding { upload_id, object_size, lacking, needs_repair }) = finding else {
+            return;
+        };
+        let mut entry = previous
+            .filter(|entry| entry.upload_id == upload_id && needs_repair)
+            .unwrap_or(Entry { upload_id, deficit: Deficit::default(), task: None });
+        entry.deficit.lacking = lacking;
+        if needs_repair && entry.task.is_none() {
+            let delay = if check == Check::Record { SETTLE_DELAY } else { Duration::ZERO };
+            let pending_bytes = object_size / READ_QUORUM as u64;
+            entry.task =
+                Some(Task { pending_bytes, due_at: Instant::now() + delay, attempt_count: 0 });
+            self.task_added.notify_one();
+        }
+        state.entries.insert(register, entry);
+    }
+
+    pub(super) fn list_deficits(
+        &self,
+        after: Option<RegisterId>,
+        limit: usize,
+    ) -> Vec<(RegisterId, Deficit)> {
+        let state = self.state.lock();
+        let entries = state
+            .entries
+            .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        entries.take(limit).map(|(&register, entry)| (register, entry.deficit.clone())).collect()
+    }
+
+    pub(super) fn list_tasks(&self) -> Vec<(RegisterId, Task)> {
+        let state = self.state.lock();
+        state
+            .entries
+            .iter()
+            .filter_map(|(&register, entry)| Some((register, entry.task?)))
+            .collect()
+    }
+
+    pub(super) fn set_pending_bytes(&self, register: RegisterId, pending_bytes: u64) {
+        if let Some(Entry { task: Some(task), .. }) = self.state.lock().entries.get_mut(&register) {
+            task.pending_bytes = pending_bytes;
+        }
+    }
+
+    pub(super) fn record_rebuilt_shard(&self, register: RegisterId, size: u64) {
+        metrics::counter!("barrow_repair_written_bytes_total").increment(size);
+        let mut state = self.state.lock();
+        if let Some(Entry { task: Some(task), .. }) = state.entries.get_mut(&register) {
+            task.pending_bytes = task.pending_bytes.saturating_sub(size);
+        }
+        let sample = (Instant::now(), state.repaired_bytes);
+        state.repaired_bytes += size;
+        state.rate_samples = Some(match state.rate_samples {
+            Some([older, newer]) if newer.0.elapsed() < RATE_WINDOW => [older, newer],
+            Some([_, newer]) if newer.0.elapsed() < 2 * RATE_WINDOW => [newer, sample],
+            _ => [sample; 2],
+        });
+    }
+
+    /// Schedules the next attempt. Only a check removes a task, so that damage found during an
+    /// attempt is not forgotten.
+    pub(super) fn record_attempt(&self, register: RegisterId, error: Option<String>) {
+        if let Some(Entry { task: Some(task), deficit, .. }) =
+            self.state.lock().entries.get_mut(&register)
+        {
+            let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(task.attempt_count));
+            task.due_at = Instant::now() + delay.min(MAX_RETRY_DELAY);
+            task.attempt_count += 1;
+            deficit.repair_error = error.filter(|_| task.attempt_count >= REPORTED_FAILURE_COUNT);
+        }
+        self.add_suspect(register);
+    }
+}

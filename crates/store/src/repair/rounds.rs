@@ -1,0 +1,119 @@
+//! Decides what a disk repairs next, and how much of it at once.
+
+use std::time::Duration;
+
+use barrow_types::{RegisterId, WRITE_QUORUM};
+use futures::{StreamExt, stream};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::SetSurvey;
+use super::ledger::Task;
+use super::object::{ObjectRepair, Outcome};
+use crate::Store;
+use crate::local_disks::LocalDisk;
+
+/// A round starts no shard after this long, so that a more urgent object need not wait for it.
+const ROUND_DURATION: Duration = Duration::from_secs(20);
+/// The least time from the start of one round to the next, since each begins with 12 calls.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// A round that does nothing is followed by a pause of this multiple of its duration.
+const IDLE_PAUSE_FACTOR: u32 = 50;
+const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
+/// An object takes one permit for each `BYTES_PER_PERMIT` of shards, and at most half of them. So
+/// many small objects share their register commits, and large ones are finished two at a time.
+const PERMIT_COUNT: usize = 64;
+const BYTES_PER_PERMIT: u64 = 256 << 10;
+
+pub(super) async fn run_rounds(store: &Store, disk: &LocalDisk) {
+    loop {
+        let tasks = wait_for_due_tasks(disk).await;
+        let started_at = Instant::now();
+        // Calls to failed members would only time out.
+        let members = !store.get_set_health(disk.set).failed;
+        let survey = store.survey_deficits(disk.set, members).await;
+        let round = Round { store, disk, survey, deadline: started_at + ROUND_DURATION };
+        let pause = match round.run_tasks(tasks).await {
+            0 => (started_at.elapsed() * IDLE_PAUSE_FACTOR).min(MAX_IDLE_PAUSE),
+            _ => Duration::ZERO,
+        };
+        drop(round);
+        sleep(pause.max(MIN_ROUND_INTERVAL.saturating_sub(started_at.elapsed()))).await;
+    }
+}
+
+async fn wait_for_due_tasks(disk: &LocalDisk) -> Vec<(RegisterId, Task)> {
+    loop {
+        let (mut tasks, now) = (disk.ledger.list_tasks(), Instant::now());
+        match tasks.iter().map(|(_, task)| task.due_at).min() {
+            None => disk.ledger.task_added.notified().await,
+            Some(due_at) if due_at > now => {
+                _ = timeout_at(due_at, disk.ledger.task_added.notified()).await
+            }
+            Some(_) => {
+                tasks.retain(|(_, task)| task.due_at <= now);
+                return tasks;
+            }
+        }
+        // Tasks arrive in bursts.
+        sleep(MIN_ROUND_INTERVAL / 10).await;
+    }
+}
+
+pub(super) struct Round<'a> {
+    pub store: &'a Store,
+    pub disk: &'a LocalDisk,
+    pub survey: SetSurvey,
+    deadline: Instant,
+}
+
+impl Round<'_> {
+    /// Returns whether more work on the register's object may start.
+    ///
+    /// Each shard takes 8 reads from the disks that clients are using. While they are, a slow disk
+    /// is worth that only for an object that is down to a write quorum of holders.
+    pub fn may_continue(&self, register: RegisterId) -> bool {
+        let report = self.disk.get_report();
+        let is_deferred = report.is_slow
+            && self.survey.is_serving_clients
+            && self.survey.get_sources(register).len() > WRITE_QUORUM;
+        Instant::now() < self.deadline && !is_deferred && self.disk.check_serving().is_ok()
+    }
+
+    /// Returns the number of tasks that were eligible.
+    async fn run_tasks(&self, mut tasks: Vec<(RegisterId, Task)>) -> usize {
+        tasks.retain(|&(register, _)| self.may_continue(register));
+        // Members break ties differently, so that two of them rarely change one register at once.
+        tasks.sort_by_cached_key(|&(register, _)| {
+            (
+                self.survey.get_sources(register).len(),
+                register.0[register.0.len() - 1 - self.disk.member],
+            )
+        });
+        let task_count = tasks.len();
+        let permits = &Semaphore::new(PERMIT_COUNT);
+        let run_task = |(register, task): (RegisterId, Task)| async move {
+            let permit_count =
+                (task.pending_bytes / BYTES_PER_PERMIT).clamp(1, PERMIT_COUNT as u64 / 2);
+            let _permits = permits.acquire_many(permit_count as u32).await;
+            if self.may_continue(register) {
+                self.run_task(register).await;
+            }
+        };
+        stream::iter(tasks).for_each_concurrent(PERMIT_COUNT, run_task).await;
+        task_count
+    }
+
+    async fn run_task(&self, register: RegisterId) {
+        match ObjectRepair::repair_object(self, register).await {
+            Ok(Outcome::Unfinished) => {}
+            Ok(Outcome::Finished) => self.disk.ledger.record_attempt(register, None),
+            Err(error) => {
+                metrics::counter!("barrow_repair_failures_total").increment(1);
+                let error = format!("{}: {error}", self.store.map.get_disk_name(self.disk.id));
+                tracing::debug!(?register, error, "a repair failed");
+                self.disk.ledger.record_attempt(register, Some(error));
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Exports the state of this node's disks, and of their sets, as metrics.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use barrow_disk::DiskState;
+use barrow_types::SetId;
+use futures::future::join_all;
+use metrics::gauge;
+use tokio::time::{sleep, timeout};
+
+use super::{DiskStatus, HolderHistogram, STALL_THRESHOLD, SetStatus};
+use crate::Store;
+use crate::local_disks::LocalDisk;
+use crate::shard_calls::Ping;
+
+const DISK_INTERVAL: Duration = Duration::from_secs(2);
+const SET_INTERVAL: Duration = Duration::from_secs(15);
+
+pub(super) async fn export_gauges(store: Store) {
+    let export_disks = async {
+        loop {
+            sleep(DISK_INTERVAL).await;
+            store.list_disk_statuses().iter().for_each(export_disk);
+        }
+    };
+    tokio::join!(biased; export_disks, export_sets(&store));
+}
+
+fn export_disk(disk: &DiskStatus) {
+    let labels = [("disk", disk.id.clone()), ("set", disk.set.to_string())];
+    let is_live = disk.state == DiskState::Serving && !disk.is_stalled;
+    gauge!("barrow_disk_live", &labels).set(f64::from(is_live));
+    gauge!("barrow_disk_full", &labels).set(f64::from(disk.is_full));
+    gauge!("barrow_disk_total_bytes", &labels).set(disk.total_bytes as f64);
+    gauge!("barrow_disk_available_bytes", &labels).set(disk.available_bytes as f64);
+    gauge!("barrow_disk_backlog_bytes", &labels).set(disk.backlog_bytes as f64);
+    gauge!("barrow_repair_pending_objects", &labels).set(disk.repair.pending_objects as f64);
+    gauge!("barrow_repair_pending_bytes", &labels).set(disk.repair.pending_bytes as f64);
+}
+
+/// Each set is exported by its first live member, so the sum over nodes counts each object once.
+async fn export_sets(store: &Store) {
+    let mut exported_sets = BTreeSet::new();
+    loop {
+        sleep(SET_INTERVAL / 2 + store.environment.generate_jitter(SET_INTERVAL)).await;
+        let summaries = store
+            .list_ready_disks()
+            .map(|disk| timeout(SET_INTERVAL, summarize_if_first(store, disk)));
+        let summaries: Vec<_> = join_all(summaries).await.into_iter().flatten().flatten().collect();
+        let sets: BTreeSet<_> = summaries.iter().map(|status| SetId(status.set)).collect();
+        for &set in exported_sets.difference(&sets) {
+            export_histogram(set, HolderHistogram::default());
+        }
+        for status in summaries {
+            export_histogram(SetId(status.set), status.objects_by_live_holders);
+        }
+        exported_sets = sets;
+    }
+}
+
+async fn summarize_if_first(store: &Store, disk: LocalDisk) -> Option<SetStatus> {
+    for &earlier in &store.map.get_members(disk.set)[..disk.member] {
+        if let Ok(reply) = store.call_disk(earlier, &Ping).await
+            && reply.report.state == DiskState::Serving
+            && reply.report.load.stall_age < STALL_THRESHOLD
+        {
+            return None;
+        }
+    }
+    store.summarize_set(&disk).await.ok()
+}
+
+fn export_histogram(set: SetId, histogram: HolderHistogram) {
+    for (holder_count, object_count) in histogram.into_iter().enumerate() {
+        let labels = [("set", set.0.to_string()), ("live_holders", holder_count.to_string())];
+        gauge!("barrow_objects", &labels).set(object_count as f64);
+    }
+}

@@ -1,0 +1,143 @@
+//! Where one object or upload is stored, and whether its shards are intact.
+
+use barrow_types::{
+    DiskId, Holders, Manifest, ManifestHash, MemberSet, ObjectData, ObjectKey, SET_SIZE, SetId,
+    UploadId, UploadRef, WRITE_QUORUM,
+};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+
+use super::{DiskVerification, Health, Inspection, PartInspection, Verification};
+use crate::shard_calls::{Ping, VerifyManifest, VerifyRegister, VerifyShard};
+use crate::{Store, StoreError};
+
+/// Shards that each disk verifies at a time.
+const VERIFICATION_CONCURRENCY: usize = 2;
+
+impl Store {
+    pub async fn inspect_object(&self, key: &ObjectKey) -> Result<Inspection, StoreError> {
+        let object = self.get_object_info(key).await?;
+        let set = self.map.get_set(UploadRef::new(key, object.upload_id).register);
+        let holders = match &object.data {
+            ObjectData::Inline(_) => MemberSet::ALL,
+            ObjectData::Sharded { holders, .. } => self.exclude_replaced_disks(set, holders).await,
+        };
+        Ok(Inspection {
+            size: object.size,
+            etag: Some(object.etag.to_string()),
+            is_inline: matches!(object.data, ObjectData::Inline(_)),
+            ..self.create_inspection(set, object.upload_id, holders)
+        })
+    }
+
+    pub async fn inspect_upload(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<Inspection, StoreError> {
+        self.read_key(key).await?.find_upload(id).ok_or(StoreError::NoSuchUpload)?;
+        let upload = UploadRef::new(key, id);
+        let set = self.map.get_set(upload.register);
+        let parts = self.resolve_parts(upload).await?.parts;
+        let holders = parts.values().fold(MemberSet::ALL, |common, part| common & part.holders);
+        let inspections = parts.values().map(|part| PartInspection {
+            number: part.info.number,
+            size: part.info.size,
+            etag: hex::encode(part.info.md5),
+            holders: self.list_member_names(set, part.holders),
+        });
+        Ok(Inspection {
+            size: parts.values().map(|part| part.info.size).sum(),
+            parts: inspections.collect(),
+            ..self.create_inspection(set, id, holders)
+        })
+    }
+
+    /// Makes all 12 disks read their shards of an object. Repair replaces what is damaged.
+    pub async fn verify_object(&self, key: &ObjectKey) -> Result<Verification, StoreError> {
+        let object = self.get_object_info(key).await?;
+        let upload = UploadRef::new(key, object.upload_id);
+        let manifest = match object.data {
+            ObjectData::Sharded { manifest: hash, .. } => {
+                Some((hash, self.load_manifest(upload, hash).await?))
+            }
+            ObjectData::Inline(_) => None,
+        };
+        let manifest = manifest.as_ref().map(|(hash, manifest)| (*hash, &**manifest));
+        let members = self.map.get_members(self.map.get_set(upload.register));
+        let disks = join_all(members.map(|disk| self.verify_disk(disk, upload, manifest))).await;
+
+        let verified = disks.iter().filter(|disk| disk.error.is_none());
+        let count_intact = |number| {
+            verified
+                .clone()
+                .filter(|disk| disk.damaged_parts.binary_search(number).is_err())
+                .count()
+        };
+        let damaged_parts = verified.clone().flat_map(|disk| &disk.damaged_parts);
+        let min_intact_shards =
+            damaged_parts.map(count_intact).min().unwrap_or(verified.clone().count());
+        let health = match min_intact_shards {
+            SET_SIZE => Health::Healthy,
+            WRITE_QUORUM.. => Health::Degraded,
+            _ => Health::AtRisk,
+        };
+        Ok(Verification { health, min_intact_shards, disks })
+    }
+
+    async fn verify_disk(
+        &self,
+        disk: DiskId,
+        upload: UploadRef,
+        manifest: Option<(ManifestHash, &Manifest)>,
+    ) -> DiskVerification {
+        let mut damaged_parts = Vec::new();
+        let verified = async {
+            let reply = self.call_disk(disk, &VerifyRegister { upload }).await;
+            reply.map_err(|error| format!("register: {error}"))?;
+            let Some((hash, manifest)) = manifest else {
+                return Ok(());
+            };
+            let reply = self.call_disk(disk, &VerifyManifest { upload, hash }).await;
+            reply.map_err(|error| format!("manifest: {error}"))?;
+            let mut replies = stream::iter(manifest.parts.clone())
+                .map(|part| self.call_disk(disk, &VerifyShard { upload, part }))
+                .buffered(VERIFICATION_CONCURRENCY)
+                .enumerate();
+            while let Some((index, reply)) = replies.next().await {
+                let number = manifest.parts[index].number;
+                if !reply.map_err(|error| format!("part {number}: {error}"))?.value {
+                    damaged_parts.push(number);
+                }
+            }
+            Ok(())
+        };
+        let error = verified.await.err();
+        DiskVerification { id: self.map.get_disk_name(disk), damaged_parts, error }
+    }
+
+    /// Returns the recorded holders, except those that answer with another incarnation.
+    async fn exclude_replaced_disks(&self, set: SetId, holders: &Holders) -> MemberSet {
+        let mut members = holders.get_members();
+        let mut replies = self.call_members(set, members, &Ping);
+        while let Some((member, reply)) = replies.next().await {
+            if reply.is_ok_and(|reply| Some(reply.report.incarnation) != holders.0[member]) {
+                members.remove(member);
+            }
+        }
+        members
+    }
+
+    fn create_inspection(&self, set: SetId, id: UploadId, holders: MemberSet) -> Inspection {
+        Inspection {
+            set: set.0,
+            disks: self.list_member_names(set, MemberSet::ALL),
+            holders: self.list_member_names(set, holders),
+            upload_id: id.to_string(),
+            size: 0,
+            etag: None,
+            is_inline: false,
+            parts: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Counts the objects of one set by their live holders. One member does it for the set.
+
+use std::collections::BTreeMap;
+
+use barrow_disk::DiskResult;
+use barrow_disk::registers::IndexRow;
+use barrow_types::{MemberSet, SET_SIZE, SetId, WRITE_QUORUM};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::{DegradedObject, Health, SetStatus};
+use crate::Store;
+use crate::listing::ALL_OBJECTS_SCOPE;
+use crate::local_disks::LocalDisk;
+use crate::repair::SetSurvey;
+use crate::routing::DiskCall;
+
+const MAX_NAMED_OBJECTS: usize = 100;
+/// The summary of a set with at least this many objects is reused for `REUSE_FACTOR` times as long
+/// as its index scan took, so that polling cannot occupy a core.
+const MIN_OBJECT_COUNT_FOR_REUSE: u64 = 50_000;
+const REUSE_FACTOR: u32 = 20;
+
+/// Summaries, and when they expire.
+pub(super) type SummaryCache = Mutex<BTreeMap<SetId, (SetStatus, Instant)>>;
+
+impl Store {
+    /// Asks `candidates` in turn to summarize `set`.
+    pub(crate) async fn get_set_status(&self, set: SetId, candidates: MemberSet) -> SetStatus {
+        let health = self.get_set_health(set);
+        let preferred = candidates - health.slow - health.failed;
+        for member in preferred.iter().chain((candidates - preferred).iter()) {
+            if let Ok(reply) =
+                self.call_disk(self.map.get_members(set)[member], &SummarizeSet).await
+            {
+                return reply.value;
+            }
+        }
+        self.create_set_status(set)
+    }
+
+    pub(super) async fn summarize_set(&self, disk: &LocalDisk) -> DiskResult<SetStatus> {
+        if let Some((status, expires_at)) = self.status.summaries.lock().get(&disk.set)
+            && Instant::now() < *expires_at
+        {
+            return Ok(status.clone());
+        }
+        let survey = self.survey_deficits(disk.set, MemberSet::ALL).await;
+        let tally = Tally { status: self.create_set_status(disk.set), survey };
+        let started_at = Instant::now();
+        let status = disk
+            .scan_objects(ALL_OBJECTS_SCOPE.into(), tally, Tally::count_object)
+            .await?
+            .into_status();
+        if status.object_count >= MIN_OBJECT_COUNT_FOR_REUSE {
+            let expires_at = Instant::now() + started_at.elapsed() * REUSE_FACTOR;
+            self.status.summaries.lock().insert(disk.set, (status.clone(), expires_at));
+        }
+        Ok(status)
+    }
+
+    fn create_set_status(&self, set: SetId) -> SetStatus {
+        SetStatus {
+            set: set.0,
+            health: Health::Unknown,
+            disks: self.list_member_names(set, MemberSet::ALL),
+            live_disk_count: 0,
+            object_count: 0,
+            objects_by_live_holders: Default::default(),
+            named_objects: Vec::new(),
+        }
+    }
+}
+
+/// A member counts as a holder only after its inventory pass, so the count never overstates.
+struct Tally {
+    status: SetStatus,
+    survey: SetSurvey,
+}
+
+impl Tally {
+    fn count_object(&mut self, row: IndexRow) -> bool {
+        let deficit = self.survey.deficits.remove(&row.register).unwrap_or_default();
+        let live_holders = (self.survey.audited - deficit.lacking).len();
+        self.status.objects_by_live_holders[live_holders] += 1;
+        if live_holders < WRITE_QUORUM || deficit.repair_error.is_some() {
+            let named = &mut self.status.named_objects;
+            let index = named.partition_point(|object| object.live_holders <= live_holders);
+            if index < MAX_NAMED_OBJECTS {
+                let name =
+                    String::from_utf8_lossy(&row.key[ALL_OBJECTS_SCOPE.len()..]).into_owned();
+                named.insert(
+                    index,
+                    DegradedObject { name, live_holders, repair_error: deficit.repair_error },
+                );
+                named.truncate(MAX_NAMED_OBJECTS);
+            }
+        }
+        true
+    }
+
+    fn into_status(self) -> SetStatus {
+        let Self { mut status, survey } = self;
+        let histogram = &mut status.objects_by_live_holders;
+        // These are objects that peers know and this member does not yet.
+        for deficit in survey.deficits.values() {
+            histogram[(survey.audited - deficit.lacking).len()] += 1;
+        }
+        let fewest_holders =
+            histogram.iter().position(|&count| count > 0).unwrap_or(survey.audited.len());
+        status.object_count = histogram.iter().sum();
+        status.live_disk_count = survey.live.len();
+        status.health = match fewest_holders {
+            SET_SIZE => Health::Healthy,
+            WRITE_QUORUM.. => Health::Degraded,
+            count if count + (survey.live - survey.audited).len() >= WRITE_QUORUM => {
+                Health::Unknown
+            }
+            _ => Health::AtRisk,
+        };
+        status
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SummarizeSet;
+
+impl DiskCall for SummarizeSet {
+    const METHOD: &str = "status.summarize_set";
+    /// The survivors of a set that has lost its quorum can still name its objects.
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = SetStatus;
+
+    async fn execute(self, store: &Store, disk: &LocalDisk) -> DiskResult<SetStatus> {
+        store.summarize_set(disk).await
+    }
+}
