@@ -1,83 +1,42 @@
-//! Writes one part: open, stage, commit, acknowledge.
+//! Writes one part: open, stage, commit, acknowledge. `docs/write-path.md` explains the protocol.
+//!
+//! On the gateway, `attempt` runs the protocol's steps on a `fanout` of 12 `sender`s, whose
+//! stragglers draw on the node's `budget`. On each disk's node, a `receiver` writes the shard file.
+//! Afterwards, `resolve` applies the rules of [`versions`] to find the attempt that won.
 
-use crate::StoreError;
+mod attempt;
+mod body;
+mod budget;
+mod fanout;
+mod messages;
+mod receiver;
+mod resolve;
+mod sender;
+pub mod versions;
+
+pub use body::{Body, BodyDigests, BodyError};
+pub(crate) use resolve::ResolvedParts;
+pub(crate) use versions::ResolvedPart;
+
+use crate::StoreOptions;
 use crate::routing::Router;
-use crate::{Store, StoreOptions};
-use async_trait::async_trait;
-use barrow_types::{Checksum, Holders, Md5Digest, MemberSet, PartInfo, PartNumber, UploadRef};
-use bytes::Bytes;
-use std::collections::BTreeMap;
 
-/// The body of a part or object, which its source decodes, hashes and verifies.
-#[async_trait]
-pub trait Body: Send {
-    /// Returns the declared length. The chunks never exceed it.
-    fn get_length(&self) -> u64;
-
-    /// Returns `None` at the end. The first call makes the client start sending.
-    async fn read_chunk(&mut self) -> Result<Option<Bytes>, BodyError>;
-
-    /// After the last chunk, verifies the length, signature and checksums.
-    async fn finish(&mut self) -> Result<BodyDigests, BodyError>;
+pub(crate) struct State {
+    budget: budget::StragglerBudget,
+    incoming: receiver::IncomingShards,
 }
-
-pub struct BodyDigests {
-    pub md5: Md5Digest,
-    pub checksum: Option<Checksum>,
-}
-
-/// A [`Body`] failed. The body retains the cause for its owner.
-#[derive(Debug)]
-pub struct BodyError;
-
-impl From<BodyError> for StoreError {
-    fn from(_: BodyError) -> Self {
-        Self::Body
-    }
-}
-
-/// The winning attempt of one part number, and where its shards are.
-pub(crate) struct ResolvedPart {
-    pub info: PartInfo,
-    /// Members with a committed shard of this attempt.
-    pub holders: MemberSet,
-    /// Members that are still writing theirs.
-    pub pending: MemberSet,
-}
-
-pub(crate) struct ResolvedParts {
-    /// The members whose inventory was read.
-    pub respondents: Holders,
-    pub parts: BTreeMap<PartNumber, ResolvedPart>,
-}
-
-impl Store {
-    /// Stores `body` as a new attempt, and returns at 9 commits if no higher version with other
-    /// content is committed. The caller checks the upload's state before and after.
-    pub(crate) async fn write_part(
-        &self,
-        _upload: UploadRef,
-        _number: PartNumber,
-        _body: &mut dyn Body,
-    ) -> Result<ResolvedPart, StoreError> {
-        todo!()
-    }
-
-    /// Takes the members' inventories of `upload`, and decides the winning attempt of each part.
-    pub(crate) async fn resolve_parts(
-        &self,
-        _upload: UploadRef,
-    ) -> Result<ResolvedParts, StoreError> {
-        todo!()
-    }
-}
-
-pub(crate) struct State {}
 
 impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
+    pub(crate) fn new(options: &StoreOptions) -> Self {
+        Self {
+            budget: budget::StragglerBudget::new(options.config.write.straggler_budget.as_u64()),
+            incoming: receiver::IncomingShards::default(),
+        }
     }
 }
 
-pub(crate) fn add_routes(_router: &mut Router) {}
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_stream_call::<messages::WriteShard>();
+    router.add_disk_call::<messages::CancelShard>();
+    router.add_disk_call::<resolve::ReadInventory>();
+}

@@ -1,7 +1,40 @@
 //! The `[write]` section: shard writes and stragglers.
 
+use bytesize::ByteSize;
 use serde::Deserialize;
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct WriteConfig {}
+pub struct WriteConfig {
+    /// Memory of one node for shards that lag behind their part. When it is used up, parts wait
+    /// for their lagging shards.
+    pub straggler_budget: ByteSize,
+    /// What happens to the shards that are unfinished when 9 are committed.
+    pub straggler_policy: StragglerPolicy,
+    /// Whether writes skip a disk that is much slower than the rest of its set.
+    pub exclude_slow_disks: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum StragglerPolicy {
+    /// Acknowledge the part, and finish them in the background.
+    Finish,
+    /// Acknowledge the part after them. This needs no straggler memory and gives every
+    /// acknowledged part all of its shards, but is off because each straggler delays its part and
+    /// holds a permit. Turn it on if disks never straggle; see `journal/stragglers.md`.
+    Wait,
+    /// Cancel them. This needs no straggler memory, but is off because Complete then has to rebuild
+    /// shards of most parts. Turn it on only to repeat the comparison in `journal/stragglers.md`.
+    Drop,
+}
+
+impl Default for WriteConfig {
+    fn default() -> Self {
+        Self {
+            straggler_budget: ByteSize::mib(256),
+            straggler_policy: StragglerPolicy::Finish,
+            exclude_slow_disks: true,
+        }
+    }
+}

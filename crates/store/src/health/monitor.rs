@@ -1,0 +1,149 @@
+//! The task that keeps the verdict on one local disk current. It sleeps while the disk is idle.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use barrow_buffer::AlignedBuffer;
+use barrow_disk::{DiskError, DiskLoad, IoClass};
+use barrow_erasure::{DATA_SHARD_COUNT, PartLayout};
+use barrow_types::{
+    DiskId, MemberSet, PartInfo, PartVersion, RegisterId, Timestamp, UploadId, UploadRef,
+};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::GetReport;
+use super::outlier::{Comparison, MIN_DRAIN_TIME, Verdict, compute_drain_time};
+use crate::Store;
+use crate::local_disks::LocalDisk;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The monitor keeps checking for this long after it last saw a backlog.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An excluded disk is probed after this long without a write.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough writes for the disk's rate estimate to follow a recovery.
+const PROBE_COUNT: usize = 3;
+const MAX_PROBE_LENGTH: u64 = 1 << 20;
+/// A few stragglers on an otherwise idle disk look like a stall. A probe tells them apart.
+const STALL_PROBE_AGE: Duration = Duration::from_secs(1);
+
+/// The shard writes of one local disk.
+#[derive(Default)]
+pub(super) struct Activity {
+    shard_started: Notify,
+    /// Probes have this length, because a disk's rate depends on the size of its writes.
+    last_shard_length: AtomicU64,
+}
+
+impl Store {
+    /// Wakes the monitor of a local disk that is about to write a shard.
+    pub(crate) fn record_shard_start(&self, disk: DiskId, shard_length: u64) {
+        let activity = &self.health.activity[usize::from(disk.index)];
+        activity.last_shard_length.store(shard_length, Relaxed);
+        activity.shard_started.notify_one();
+    }
+}
+
+pub(super) async fn monitor_disk(store: Store, disk_index: u16) {
+    let activity = &store.health.activity[usize::from(disk_index)];
+    loop {
+        activity.shard_started.notified().await;
+        let (mut verdict, mut busy_at) = (Verdict::Normal, Instant::now());
+        while verdict.is_slow() || busy_at.elapsed() < IDLE_TIMEOUT {
+            sleep(if verdict.is_slow() { PROBE_INTERVAL } else { CHECK_INTERVAL }).await;
+            let Some(disk) = store.get_ready_disk(disk_index) else { continue };
+            if disk.get_report().load.backlog_bytes > 0 {
+                busy_at = Instant::now();
+            }
+            verdict = Check { store: &store, disk: &disk, activity }.update_verdict(verdict).await;
+            disk.set_slow(verdict.is_slow());
+        }
+    }
+}
+
+struct Check<'a> {
+    store: &'a Store,
+    disk: &'a LocalDisk,
+    activity: &'a Activity,
+}
+
+impl Check<'_> {
+    async fn update_verdict(&self, previous: Verdict) -> Verdict {
+        let load = self.disk.get_report().load;
+        if load.stall_age >= STALL_PROBE_AGE {
+            self.is_write_prompt().await;
+        }
+        if previous.is_slow() {
+            if load.write_rate.is_none_or(|rate| rate.age >= PROBE_INTERVAL) {
+                self.measure_rate().await;
+            }
+        } else if !self.store.config.write.exclude_slow_disks
+            || compute_drain_time(&load) <= MIN_DRAIN_TIME
+        {
+            return Verdict::Normal;
+        }
+        let peer_loads = self.read_peer_loads().await;
+        let Some(comparison) = Comparison::new(&self.disk.get_report().load, &peer_loads) else {
+            return previous;
+        };
+        let verdict = previous.apply_comparison(comparison, Instant::now());
+        if verdict.is_slow() == previous.is_slow() {
+            return verdict;
+        }
+        // Stragglers distort the rate of a lightly loaded disk, but they delay no other write.
+        if verdict.is_slow() && self.is_write_prompt().await {
+            return Verdict::Normal;
+        }
+        let disk = self.store.map.get_disk_name(self.disk.id);
+        let Comparison { bytes_per_second, rate_ratio, .. } = comparison;
+        if verdict.is_slow() {
+            metrics::counter!("barrow_disk_exclusions_total").increment(1);
+            tracing::warn!(disk, bytes_per_second, rate_ratio, "writes now skip a slow disk");
+        } else {
+            tracing::info!(disk, bytes_per_second, rate_ratio, "a slow disk has recovered");
+        }
+        verdict
+    }
+
+    async fn read_peer_loads(&self) -> Vec<DiskLoad> {
+        let peers = MemberSet::ALL - MemberSet::from_iter([self.disk.member]);
+        let replies = self.store.call_members(self.disk.set, peers, &GetReport);
+        let replies: Vec<_> = replies.take_until(sleep(CHECK_INTERVAL)).collect().await;
+        replies.into_iter().filter_map(|(_, reply)| Some(reply.ok()?.report.load)).collect()
+    }
+
+    /// Returns whether any of a few new writes finishes without waiting behind a backlog.
+    async fn is_write_prompt(&self) -> bool {
+        let mut probes: FuturesUnordered<_> = (0..PROBE_COUNT).map(|_| self.write_probe()).collect();
+        matches!(timeout(MIN_DRAIN_TIME, probes.next()).await, Ok(Some(Ok(()))))
+    }
+
+    /// Gives the disk's rate estimator new samples.
+    async fn measure_rate(&self) {
+        for _ in 0..PROBE_COUNT {
+            if let Err(error) = self.write_probe().await {
+                return tracing::debug!(disk = ?self.disk.id, %error, "a probe write failed");
+            }
+        }
+    }
+
+    /// Stages a shard of no upload, and drops it uncommitted.
+    async fn write_probe(&self) -> Result<(), DiskError> {
+        let shard_length = self.activity.last_shard_length.load(Relaxed).clamp(1, MAX_PROBE_LENGTH);
+        let size = shard_length * DATA_SHARD_COUNT as u64;
+        let length = PartLayout::new(size).get_shard_length();
+        let upload = UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 0, nonce: 0 } };
+        let version = PartVersion { counter: 0, attempt_id: self.store.environment.generate_u64() };
+        let mut writer = self.disk.create_shard(upload, 1, version, Some(length), IoClass::Client)?;
+        // A pooled buffer still contains the bytes of an earlier shard.
+        let mut content = AlignedBuffer::allocate(length as usize);
+        content.fill(0);
+        writer.append(content.freeze()).await?;
+        let (md5, modified) = ([0; 16], Timestamp(0));
+        let part = PartInfo { number: 1, version, size, md5, checksum: None, modified };
+        writer.stage(part).await.map(drop)
+    }
+}

@@ -1,0 +1,189 @@
+//! What a gateway has seen of each disk.
+//!
+//! There are no heartbeats. Reports arrive with the replies of ordinary requests, and a disk is
+//! asked for one only while a request waits for it or avoids it.
+
+use std::time::Duration;
+
+use barrow_disk::{DiskError, DiskLoad, DiskReport, DiskState};
+use barrow_rpc::RpcError;
+use barrow_types::{DiskId, MemberSet, SET_SIZE, SetId};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep};
+
+use super::{GetReport, SetHealth, compute_median};
+use crate::{CallError, Store};
+
+/// A node that takes longer to send a report, or a disk that completes no I/O for longer, has
+/// failed.
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// An observation is disregarded after this long, and an unhealthy disk is polled for this long
+/// after its set was last used.
+const RETENTION: Duration = Duration::from_secs(5);
+/// A disk's backlog may exceed the median of its set by this much of its own work, within
+/// `MAX_EXCESS_BACKLOG_BYTES`. This bounds the wait of a Complete for its last holders.
+const MAX_EXCESS_BACKLOG_TIME: Duration = Duration::from_millis(500);
+const MAX_EXCESS_BACKLOG_BYTES: (u64, u64) = (8 << 20, 128 << 20);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Condition {
+    #[default]
+    Healthy,
+    Slow,
+    /// Requests fail at once.
+    Refusing,
+    /// Requests hang.
+    Unresponsive,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Observation {
+    condition: Condition,
+    load: DiskLoad,
+    observed_at: Option<Instant>,
+    is_polled: bool,
+}
+
+impl Observation {
+    fn is_newer_than(&self, age: Duration, now: Instant) -> bool {
+        self.observed_at.is_some_and(|observed_at| now < observed_at + age)
+    }
+}
+
+#[derive(Default)]
+struct SetObservations {
+    members: [Observation; SET_SIZE],
+    used_at: Option<Instant>,
+}
+
+impl SetObservations {
+    fn find_members(&self, condition: Condition, now: Instant) -> MemberSet {
+        let is_match = |it: &Observation| it.condition == condition && it.is_newer_than(RETENTION, now);
+        (0..SET_SIZE).filter(|&member| is_match(&self.members[member])).collect()
+    }
+}
+
+pub(super) struct Observations(Vec<Mutex<SetObservations>>);
+
+impl Observations {
+    pub fn new(set_count: usize) -> Self {
+        Self((0..set_count).map(|_| Mutex::default()).collect())
+    }
+}
+
+impl Store {
+    /// Returns the current opinion of `set`, and keeps watching its unhealthy members for recovery.
+    pub fn get_set_health(&self, set: SetId) -> SetHealth {
+        let now = Instant::now();
+        let health = {
+            let mut observations = self.lock_observations(set);
+            observations.used_at = Some(now);
+            let [slow, refusing, unresponsive] =
+                [Condition::Slow, Condition::Refusing, Condition::Unresponsive]
+                    .map(|condition| observations.find_members(condition, now));
+            SetHealth { slow, failed: refusing | unresponsive }
+        };
+        self.start_polling(set, health.slow | health.failed, Duration::ZERO);
+        health
+    }
+
+    /// Returns the failed members whose requests fail at once instead of hanging.
+    pub(crate) fn get_refusing_members(&self, set: SetId) -> MemberSet {
+        self.lock_observations(set).find_members(Condition::Refusing, Instant::now())
+    }
+
+    /// Returns the healthy members that are too far behind their peers to take more stragglers.
+    /// A report covers the shards of all gateways, so this bounds each disk's total backlog.
+    pub(crate) fn get_backlogged_members(&self, set: SetId) -> MemberSet {
+        let observations = self.lock_observations(set);
+        let healthy = observations.find_members(Condition::Healthy, Instant::now());
+        let get_load = |member: usize| observations.members[member].load;
+        let median = compute_median(healthy.iter().map(|member| get_load(member).backlog_bytes));
+        let is_backlogged = |load: DiskLoad| {
+            let (minimum, maximum) = MAX_EXCESS_BACKLOG_BYTES;
+            let rate = load.write_rate.map_or(f64::INFINITY, |rate| rate.bytes_per_second as f64);
+            let allowed_excess = (rate * MAX_EXCESS_BACKLOG_TIME.as_secs_f64()) as u64;
+            load.backlog_bytes > median.unwrap_or(0) + allowed_excess.clamp(minimum, maximum)
+        };
+        healthy.iter().filter(|&member| is_backlogged(get_load(member))).collect()
+    }
+
+    /// Asks, in the background, those of `members` that have not been heard from lately.
+    pub(crate) fn refresh_reports(&self, set: SetId, members: MemberSet) {
+        self.start_polling(set, members, REFRESH_INTERVAL);
+    }
+
+    pub(crate) fn record_disk_report(&self, disk: DiskId, report: &DiskReport) {
+        let condition = if report.state != DiskState::Serving {
+            Condition::Refusing
+        } else if report.load.stall_age >= RESPONSE_TIMEOUT {
+            Condition::Unresponsive
+        } else if report.is_slow {
+            Condition::Slow
+        } else {
+            Condition::Healthy
+        };
+        self.record_condition(disk, condition, report.load);
+    }
+
+    pub(crate) fn record_disk_error(&self, disk: DiskId, error: &CallError) {
+        let condition = match error {
+            CallError::Rpc(RpcError::Unreachable { .. } | RpcError::Disconnected)
+            | CallError::Disk(DiskError::NotServing(_))
+            | CallError::DiskUnavailable => Condition::Refusing,
+            CallError::Timeout | CallError::Rpc(RpcError::Congested) => {
+                // A call can time out on a busy disk, so only a request for a report decides.
+                let (set, member) = self.map.locate_disk(disk);
+                return self.refresh_reports(set, MemberSet::from_iter([member]));
+            }
+            _ => return,
+        };
+        self.record_condition(disk, condition, DiskLoad::default());
+    }
+
+    fn record_condition(&self, disk: DiskId, condition: Condition, load: DiskLoad) {
+        let (set, member) = self.map.locate_disk(disk);
+        let observation = &mut self.lock_observations(set).members[member];
+        let observed_at = Some(Instant::now());
+        *observation = Observation { condition, load, observed_at, ..*observation };
+    }
+
+    fn start_polling(&self, set: SetId, members: MemberSet, minimum_age: Duration) {
+        for member in members.iter() {
+            let mut observations = self.lock_observations(set);
+            let observation = &mut observations.members[member];
+            if !observation.is_polled && !observation.is_newer_than(minimum_age, Instant::now()) {
+                observation.is_polled = true;
+                drop(observations);
+                self.environment.spawn_task(self.clone().poll_disk(self.map.get_members(set)[member]));
+            }
+        }
+    }
+
+    /// Asks `disk` for reports until it is healthy or its set is no longer used.
+    async fn poll_disk(self, disk: DiskId) {
+        let (set, member) = self.map.locate_disk(disk);
+        loop {
+            let next_poll = sleep(REFRESH_INTERVAL);
+            let result = self.call_disk(disk, &GetReport).await;
+            if let Err(CallError::Timeout | CallError::Rpc(RpcError::Congested)) = result {
+                self.record_condition(disk, Condition::Unresponsive, DiskLoad::default());
+            }
+            {
+                let mut observations = self.lock_observations(set);
+                let is_used = observations.used_at.is_some_and(|time| time.elapsed() < RETENTION);
+                let observation = &mut observations.members[member];
+                observation.is_polled = is_used && observation.condition != Condition::Healthy;
+                if !observation.is_polled {
+                    return;
+                }
+            }
+            next_poll.await;
+        }
+    }
+
+    fn lock_observations(&self, set: SetId) -> MutexGuard<'_, SetObservations> {
+        self.health.observations.0[set.0 as usize].lock()
+    }
+}

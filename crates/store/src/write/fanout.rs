@@ -1,0 +1,251 @@
+//! The 12 shard streams of one attempt, and the policy for those that lag.
+//!
+//! The attempt proceeds at the pace of its ninth fastest stream. A slower stream continues under
+//! the node's straggler budget. When the budget is used up, or the stream's disk is far behind its
+//! peers, the attempt waits for it instead, because a dropped shard costs 8 reads to rebuild. Only
+//! a stream to a disk that health has singled out is ever dropped.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::Duration;
+use std::{array, mem};
+
+use barrow_disk::DiskError;
+use barrow_erasure::ShardSegments;
+use barrow_topology::StragglerPolicy;
+use barrow_types::{DiskId, MemberIndex, MemberSet, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
+use metrics::counter;
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::budget::StragglerBudget;
+use super::messages::{CancelShard, Command, Progress, ShardTarget};
+use super::sender::ShardSender;
+use crate::{CallError, Store, StoreError};
+
+/// How often an attempt consults disk health, and retries a reservation that did not fit.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// An attempt fails if no stream advances for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_mins(2);
+/// The same while fewer than 9 of its disks respond.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(super) struct Fanout {
+    store: Store,
+    set: SetId,
+    pub target: ShardTarget,
+    /// The streams that have not committed, failed or been dropped.
+    senders: [Option<ShardSender>; SET_SIZE],
+    pub opened: MemberSet,
+    pub staged: MemberSet,
+    pub committed: MemberSet,
+    /// The highest other version that the members in `opened` have.
+    pub highest_other: Option<PartVersion>,
+    pub is_overtaken: bool,
+    is_version_final: bool,
+    has_full_disk: bool,
+    review_timer: Pin<Box<Sleep>>,
+    /// Counted in reviews, so that a pause of this process does not count.
+    time_without_progress: Duration,
+}
+
+impl Fanout {
+    pub fn new(store: &Store, target: ShardTarget, members: MemberSet) -> Self {
+        let set = store.map.get_set(target.upload.register);
+        let disks = store.map.get_members(set);
+        Self {
+            store: store.clone(),
+            set,
+            target,
+            senders: array::from_fn(|m| members.contains(m).then(|| ShardSender::new(disks[m]))),
+            opened: MemberSet::EMPTY,
+            staged: MemberSet::EMPTY,
+            committed: MemberSet::EMPTY,
+            highest_other: None,
+            is_overtaken: false,
+            is_version_final: false,
+            has_full_disk: false,
+            review_timer: Box::pin(sleep(REVIEW_INTERVAL)),
+            time_without_progress: Duration::ZERO,
+        }
+    }
+
+    pub fn get_unfinished(&self) -> MemberSet {
+        (0..SET_SIZE).filter(|&member| self.senders[member].is_some()).collect()
+    }
+
+    /// Queues `command` on every stream, with that member's shard of `segments`.
+    pub fn queue_frames(&mut self, command: Command, mut segments: ShardSegments) {
+        self.is_version_final = !matches!(command, Command::Open);
+        self.time_without_progress = Duration::ZERO;
+        for (member, sender) in self.senders.iter_mut().enumerate() {
+            let Some(sender) = sender else { continue };
+            let payload = mem::take(&mut segments[self.target.version.get_shard_index(member)]);
+            sender.queue_frame(command.clone(), payload);
+        }
+    }
+
+    /// Advances the streams until `future`, which has its own timeout, is ready.
+    pub async fn run_alongside<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+    ) -> Result<T, StoreError> {
+        let mut future = pin!(future);
+        poll_fn(|context| {
+            self.time_without_progress = Duration::ZERO;
+            self.poll_streams(context)?;
+            future.as_mut().poll(context).map(Ok)
+        })
+        .await
+    }
+
+    /// Waits until `get_members` returns at least 9 members.
+    pub async fn wait_for_quorum(
+        &mut self,
+        get_members: fn(&Self) -> MemberSet,
+    ) -> Result<(), StoreError> {
+        self.wait_until(|fanout| get_members(fanout).len() >= WRITE_QUORUM).await
+    }
+
+    /// Waits until the streams can take another frame.
+    pub async fn wait_for_capacity(&mut self) -> Result<(), StoreError> {
+        self.wait_until(|fanout| {
+            let caught_up = fanout.senders.iter().flatten().filter(|sender| sender.is_caught_up());
+            caught_up.count() >= WRITE_QUORUM && fanout.reserve_budget(ShardSender::reserve_queue)
+        })
+        .await
+    }
+
+    /// After 9 commits, waits until the other streams may outlive the request, and lets them finish
+    /// in the background. Returns the members that have committed, and those that still write.
+    pub async fn release_stragglers(mut self) -> (MemberSet, MemberSet) {
+        let policy = self.store.config.write.straggler_policy;
+        let is_releasable = |fanout: &mut Self| {
+            let unfinished = fanout.get_unfinished();
+            unfinished.is_empty()
+                || policy == StragglerPolicy::Finish
+                    && (unfinished & fanout.store.get_backlogged_members(fanout.set)).is_empty()
+                    && fanout.reserve_budget(ShardSender::reserve_stream)
+        };
+        if policy == StragglerPolicy::Drop || self.wait_until(is_releasable).await.is_err() {
+            self.drop_streams(MemberSet::ALL);
+        }
+        let (committed, unfinished) = (self.committed, self.get_unfinished());
+        if !unfinished.is_empty() {
+            self.store.environment.clone().spawn_task(async move {
+                if self.wait_until(|fanout| fanout.get_unfinished().is_empty()).await.is_err() {
+                    self.drop_streams(MemberSet::ALL);
+                }
+            });
+        }
+        (committed, unfinished)
+    }
+
+    fn reserve_budget(&mut self, reserve: fn(&mut ShardSender, &StragglerBudget) -> bool) -> bool {
+        self.senders.iter_mut().flatten().all(|sender| reserve(sender, &self.store.write.budget))
+    }
+
+    async fn wait_until(
+        &mut self,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), StoreError> {
+        poll_fn(|context| {
+            self.poll_streams(context)?;
+            if condition(self) { Poll::Ready(Ok(())) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// Advances every stream. Fails once the attempt cannot reach 9 commits.
+    fn poll_streams(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        for member in 0..SET_SIZE {
+            while let Some(sender) = &mut self.senders[member]
+                && let Poll::Ready(reply) = sender.poll_progress(context, &self.store, &self.target)
+            {
+                match reply {
+                    Ok(progress) => self.record_progress(member, progress),
+                    Err(error) => self.record_failure(member, &error),
+                }
+            }
+        }
+        while self.review_timer.as_mut().poll(context).is_ready() {
+            self.review_timer.as_mut().reset(Instant::now() + REVIEW_INTERVAL);
+            self.review_streams()?;
+        }
+        match (self.get_unfinished() | self.committed).len() {
+            WRITE_QUORUM.. => Ok(()),
+            _ if self.has_full_disk => Err(StoreError::StorageFull { set: self.set }),
+            usable_count => Err(StoreError::from_write_quorum(self.set, usable_count)),
+        }
+    }
+
+    fn record_progress(&mut self, member: MemberIndex, progress: Progress) {
+        self.time_without_progress = Duration::ZERO;
+        match progress {
+            // A stream that opens late can meet an attempt that began after this one's version was
+            // chosen. Committing there could help this attempt to outrank its own retry.
+            Progress::Opened { highest_other: other @ Some(_) }
+                if self.is_version_final && other != self.highest_other =>
+            {
+                self.drop_streams(MemberSet::from_iter([member]));
+            }
+            Progress::Opened { highest_other } => {
+                self.opened.insert(member);
+                self.highest_other = self.highest_other.max(highest_other);
+            }
+            Progress::Staged => self.staged.insert(member),
+            Progress::Committed { is_overtaken } => {
+                self.committed.insert(member);
+                self.is_overtaken |= is_overtaken;
+                self.senders[member] = None;
+            }
+        }
+    }
+
+    fn record_failure(&mut self, member: MemberIndex, error: &CallError) {
+        let disk = self.get_disk(member);
+        tracing::debug!(?disk, part = self.target.number, %error, "a shard stream failed");
+        counter!("barrow_write_failed_shards_total").increment(1);
+        self.store.record_disk_error(disk, error);
+        self.has_full_disk |= matches!(error, CallError::Disk(DiskError::Full));
+        self.remove_stream(member);
+    }
+
+    fn review_streams(&mut self) -> Result<(), StoreError> {
+        let unfinished = self.get_unfinished();
+        self.store.refresh_reports(self.set, unfinished);
+        // A member that has committed has done its work, whatever its health is now.
+        let health = self.store.get_set_health(self.set).restrict_to(unfinished);
+        let usable = unfinished | self.committed;
+        self.drop_streams(usable - health.select_write_members(usable, self.target.upload.id));
+
+        let responsive_count = (usable - health.failed).len();
+        let timeout = if responsive_count < WRITE_QUORUM { OUTAGE_TIMEOUT } else { PROGRESS_TIMEOUT };
+        self.time_without_progress += REVIEW_INTERVAL;
+        if self.time_without_progress >= timeout {
+            let available_count = responsive_count.min(WRITE_QUORUM - 1);
+            return Err(StoreError::from_write_quorum(self.set, available_count));
+        }
+        Ok(())
+    }
+
+    fn drop_streams(&mut self, members: MemberSet) {
+        for member in (members & self.get_unfinished()).iter() {
+            counter!("barrow_write_dropped_shards_total").increment(1);
+            self.remove_stream(member);
+            let call = CancelShard { version: self.target.version };
+            drop(self.store.call_disk(self.get_disk(member), &call));
+        }
+    }
+
+    /// The disk removes the file of a stream that ends uncommitted.
+    fn remove_stream(&mut self, member: MemberIndex) {
+        self.senders[member] = None;
+        self.opened.remove(member);
+        self.staged.remove(member);
+    }
+
+    fn get_disk(&self, member: MemberIndex) -> DiskId {
+        self.store.map.get_members(self.set)[member]
+    }
+}

@@ -1,0 +1,118 @@
+//! The disk's end of a shard stream.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use barrow_disk::{DiskError, IoClass, StagedShard};
+use barrow_rpc::{RpcError, Stream};
+use barrow_types::encoding::{decode_value, encode_value};
+use barrow_types::{DiskId, PartInfo, PartVersion};
+use bytes::Bytes;
+use futures::future::{AbortHandle, Abortable};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::messages::{CancelShard, Command, Progress, ShardReply, ShardTarget, WriteShard};
+use super::versions;
+use crate::local_disks::LocalDisk;
+use crate::routing::{DiskCall, StreamCall};
+use crate::{CallError, Store};
+
+/// Ends the stream of a gateway that is paused or cut off. It is long because a frame waits for
+/// 2 MiB of a body that may arrive slowly.
+const FRAME_TIMEOUT: Duration = Duration::from_mins(5);
+
+/// The streams that this node is receiving, for [`CancelShard`] to find.
+#[derive(Default)]
+pub(super) struct IncomingShards(Mutex<BTreeMap<(DiskId, PartVersion), AbortHandle>>);
+
+impl DiskCall for CancelShard {
+    const METHOD: &str = "write.cancel";
+    type Reply = ();
+
+    async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<(), DiskError> {
+        if let Some(handle) = store.write.incoming.0.lock().get(&(disk.id, self.version)) {
+            handle.abort();
+        }
+        Ok(())
+    }
+}
+
+impl StreamCall for WriteShard {
+    const METHOD: &str = "write.shard";
+
+    async fn serve_stream(self, store: &Store, disk: &LocalDisk, payload: Bytes, stream: Stream) {
+        let key = (disk.id, self.target.version);
+        let (handle, registration) = AbortHandle::new_pair();
+        store.write.incoming.0.lock().insert(key, handle);
+        store.record_shard_start(disk.id, self.target.length);
+        let mut receiver = ShardReceiver { disk, target: self.target, stream };
+        let result = Abortable::new(receiver.write_shard(self.command, payload), registration).await;
+        store.write.incoming.0.lock().remove(&key);
+        if let Ok(Err(CallError::Disk(error))) = result {
+            // If this fails too, the gateway has ended the stream and needs no cause.
+            let _ = receiver.send_reply(Err(error)).await;
+        }
+    }
+}
+
+struct ShardReceiver<'a> {
+    disk: &'a LocalDisk,
+    target: ShardTarget,
+    stream: Stream,
+}
+
+impl ShardReceiver<'_> {
+    async fn write_shard(&mut self, mut command: Command, mut payload: Bytes) -> Result<(), CallError> {
+        let ShardTarget { upload, number, version, length } = self.target;
+        // The shard is registered before the versions are read, so that of two concurrent attempts
+        // at least one sees the other.
+        let mut writer =
+            self.disk.create_shard(upload, number, version, Some(length), IoClass::Client)?;
+        if let Command::Open = command {
+            let inventory = self.disk.get_part_inventory(upload, number).await?;
+            let highest_other = versions::find_highest_other(&inventory, number, version);
+            self.send_reply(Ok(Progress::Opened { highest_other })).await?;
+            (command, payload) = self.receive_command().await?;
+        }
+        while let Command::Append = command {
+            writer.append(payload).await?;
+            (command, payload) = self.receive_command().await?;
+        }
+        let (Command::Stage(part) | Command::StageAndCommit(part)) = &command else {
+            return Err(describe_unexpected(&command));
+        };
+        writer.append(payload).await?;
+        let staged = writer.stage(part.clone()).await?;
+        if let Command::Stage(_) = command {
+            self.send_reply(Ok(Progress::Staged)).await?;
+            match self.receive_command().await?.0 {
+                Command::Commit => {}
+                other => return Err(describe_unexpected(&other)),
+            }
+        }
+        self.commit_shard(staged, part).await
+    }
+
+    async fn commit_shard(&mut self, staged: StagedShard, part: &PartInfo) -> Result<(), CallError> {
+        staged.commit().await?;
+        let inventory = self.disk.get_part_inventory(self.target.upload, part.number).await?;
+        let is_overtaken = versions::is_overtaken(&inventory, part);
+        self.send_reply(Ok(Progress::Committed { is_overtaken })).await
+    }
+
+    async fn receive_command(&mut self) -> Result<(Command, Bytes), CallError> {
+        let frame = timeout(FRAME_TIMEOUT, self.stream.receiver.receive_frame()).await;
+        let frame = frame.map_err(|_| CallError::Timeout)??.ok_or(RpcError::Disconnected)?;
+        Ok((decode_value("shard command", &frame.header)?, frame.payload))
+    }
+
+    async fn send_reply(&mut self, result: Result<Progress, DiskError>) -> Result<(), CallError> {
+        let reply: ShardReply = (self.disk.get_report(), result);
+        Ok(self.stream.sender.send_frame(encode_value(&reply), &[]).await?)
+    }
+}
+
+fn describe_unexpected(command: &Command) -> CallError {
+    DiskError::InvalidArgument(format!("shard command {command:?} is out of order")).into()
+}
