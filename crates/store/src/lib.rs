@@ -71,7 +71,6 @@ pub struct StoreState {
     write: write::State,
     read: read::State,
     rebuild: rebuild::State,
-    backfill: backfill::State,
     repair: repair::State,
     scrub: scrub::State,
     garbage: garbage::State,
@@ -93,7 +92,6 @@ impl Store {
         write::add_routes(&mut router);
         read::add_routes(&mut router);
         rebuild::add_routes(&mut router);
-        backfill::add_routes(&mut router);
         repair::add_routes(&mut router);
         scrub::add_routes(&mut router);
         garbage::add_routes(&mut router);
@@ -108,7 +106,6 @@ impl Store {
             write: write::State::new(&options),
             read: read::State::new(&options),
             rebuild: rebuild::State::new(&options),
-            backfill: backfill::State::new(&options),
             repair: repair::State::new(&options),
             scrub: scrub::State::new(&options),
             garbage: garbage::State::new(&options),

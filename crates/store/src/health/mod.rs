@@ -50,6 +50,20 @@ impl SetHealth {
     }
 }
 
+impl Store {
+    /// Returns whether `disk` is healthy and every member before it in its set is not.
+    pub(crate) async fn is_first_healthy_member(&self, disk: &LocalDisk) -> bool {
+        for (member, &peer) in self.map.get_members(disk.set)[..=disk.member].iter().enumerate() {
+            let is_reachable = self.call_disk(peer, &GetReport).await.is_ok();
+            let health = self.get_set_health(disk.set);
+            if is_reachable && !(health.slow | health.failed).contains(member) {
+                return member == disk.member;
+            }
+        }
+        false
+    }
+}
+
 /// Asks a disk for nothing but the report that comes with every reply.
 #[derive(Serialize, Deserialize)]
 struct GetReport;

@@ -1,6 +1,5 @@
 //! The task that keeps the verdict on one local disk current. It sleeps while the disk is idle.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_buffer::AlignedBuffer;
@@ -11,6 +10,7 @@ use barrow_types::{
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -34,16 +34,22 @@ const STALL_PROBE_AGE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Activity {
     shard_started: Notify,
-    /// Probes have this length, because a disk's rate depends on the size of its writes.
-    last_shard_length: AtomicU64,
+    /// The start time and length of the latest client shard.
+    last_shard: Mutex<Option<(Instant, u64)>>,
 }
 
 impl Store {
     /// Wakes the monitor of a local disk that is about to write a shard.
     pub(crate) fn record_shard_start(&self, disk: DiskId, shard_length: u64) {
         let activity = &self.health.activity[usize::from(disk.index)];
-        activity.last_shard_length.store(shard_length, Relaxed);
+        *activity.last_shard.lock() = Some((Instant::now(), shard_length));
         activity.shard_started.notify_one();
+    }
+
+    /// Returns whether a local disk started a client's shard within the last `period`.
+    pub(crate) fn has_recent_shard(&self, disk: DiskId, period: Duration) -> bool {
+        let last_shard = *self.health.activity[usize::from(disk.index)].last_shard.lock();
+        last_shard.is_some_and(|(started_at, _)| started_at.elapsed() < period)
     }
 }
 
@@ -132,7 +138,9 @@ impl Check<'_> {
 
     /// Stages a shard of no upload, and drops it uncommitted.
     async fn write_probe(&self) -> Result<(), DiskError> {
-        let shard_length = self.activity.last_shard_length.load(Relaxed).clamp(1, MAX_PROBE_LENGTH);
+        // A disk's rate depends on the size of its writes, so a probe resembles a client's shard.
+        let last_shard = *self.activity.last_shard.lock();
+        let shard_length = last_shard.map_or(0, |(_, length)| length).clamp(1, MAX_PROBE_LENGTH);
         let size = shard_length * DATA_SHARD_COUNT as u64;
         let length = PartLayout::new(size).get_shard_length();
         let upload = UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 0, nonce: 0 } };
