@@ -45,7 +45,8 @@ async fn run_passes(store: Store, disk_index: u16) {
         let Some(disk) = store.get_ready_disk(disk_index) else { continue };
         let Ok(uploads) = list_open_uploads(disk.get_registers()).await else { continue };
         let now = Instant::now();
-        let initial = Schedule { due_at: now + PASS_INTERVAL, interval: PASS_INTERVAL, part_count: 0 };
+        let initial =
+            Schedule { due_at: now + PASS_INTERVAL, interval: PASS_INTERVAL, part_count: 0 };
         let get_entry = |upload| (upload, schedules.get(&upload).copied().unwrap_or(initial));
         schedules = uploads.into_iter().map(get_entry).collect();
         let due: Vec<_> = schedules.iter_mut().filter(|(_, it)| it.due_at <= now).collect();
@@ -93,7 +94,8 @@ async fn backfill_upload(
     metrics::counter!("barrow_backfill_rebuilt_shards_total").increment(rebuilt_count as u64);
 
     let has_changed = rebuilt_count > 0 || parts.len() != schedule.part_count;
-    let interval = if has_changed { PASS_INTERVAL } else { MAX_UPLOAD_INTERVAL.min(2 * schedule.interval) };
+    let interval =
+        if has_changed { PASS_INTERVAL } else { MAX_UPLOAD_INTERVAL.min(2 * schedule.interval) };
     *schedule = Schedule { due_at: Instant::now() + interval, interval, part_count: parts.len() };
     Ok(())
 }
@@ -130,7 +132,8 @@ mod tests {
     #[test]
     fn targets_are_the_cheapest_members_that_are_not_slow() {
         let parts = [0, 0, 0, 1, 1, 2, 3, 3, 3, 3].map(create_part);
-        let select = |slow, holder_count| select_targets(&parts, MemberSet::ALL, slow, holder_count);
+        let select =
+            |slow, holder_count| select_targets(&parts, MemberSet::ALL, slow, holder_count);
         assert_eq!(select(MemberSet::EMPTY, 8), MemberSet::EMPTY);
         assert_eq!(select(MemberSet::EMPTY, 10), MemberSet::from_iter([1, 2]));
         assert_eq!(select(MemberSet::from_iter([2]), 10), MemberSet::from_iter([0, 1]));

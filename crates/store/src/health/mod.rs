@@ -117,7 +117,8 @@ mod tests {
 
     fn select_members(slow: &[usize], failed: &[usize], nonce: u64) -> MemberSet {
         let [slow, failed] = [slow, failed].map(|members| members.iter().copied().collect());
-        SetHealth { slow, failed }.select_write_members(MemberSet::ALL, UploadId { number: 1, nonce })
+        SetHealth { slow, failed }
+            .select_write_members(MemberSet::ALL, UploadId { number: 1, nonce })
     }
 
     #[test]

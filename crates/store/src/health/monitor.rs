@@ -123,7 +123,8 @@ impl Check<'_> {
 
     /// Returns whether any of a few new writes finishes without waiting behind a backlog.
     async fn is_write_prompt(&self) -> bool {
-        let mut probes: FuturesUnordered<_> = (0..PROBE_COUNT).map(|_| self.write_probe()).collect();
+        let mut probes: FuturesUnordered<_> =
+            (0..PROBE_COUNT).map(|_| self.write_probe()).collect();
         matches!(timeout(MIN_DRAIN_TIME, probes.next()).await, Ok(Some(Ok(()))))
     }
 
@@ -143,9 +144,11 @@ impl Check<'_> {
         let shard_length = last_shard.map_or(0, |(_, length)| length).clamp(1, MAX_PROBE_LENGTH);
         let size = shard_length * DATA_SHARD_COUNT as u64;
         let length = PartLayout::new(size).get_shard_length();
-        let upload = UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 0, nonce: 0 } };
+        let upload =
+            UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 0, nonce: 0 } };
         let version = PartVersion { counter: 0, attempt_id: self.store.environment.generate_u64() };
-        let mut writer = self.disk.create_shard(upload, 1, version, Some(length), IoClass::Client)?;
+        let mut writer =
+            self.disk.create_shard(upload, 1, version, Some(length), IoClass::Client)?;
         // A pooled buffer still contains the bytes of an earlier shard.
         let mut content = AlignedBuffer::allocate(length as usize);
         content.fill(0);

@@ -59,7 +59,8 @@ struct SetObservations {
 
 impl SetObservations {
     fn find_members(&self, condition: Condition, now: Instant) -> MemberSet {
-        let is_match = |it: &Observation| it.condition == condition && it.is_newer_than(RETENTION, now);
+        let is_match =
+            |it: &Observation| it.condition == condition && it.is_newer_than(RETENTION, now);
         (0..SET_SIZE).filter(|&member| is_match(&self.members[member])).collect()
     }
 }
@@ -156,7 +157,8 @@ impl Store {
             if !observation.is_polled && !observation.is_newer_than(minimum_age, Instant::now()) {
                 observation.is_polled = true;
                 drop(observations);
-                self.environment.spawn_task(self.clone().poll_disk(self.map.get_members(set)[member]));
+                self.environment
+                    .spawn_task(self.clone().poll_disk(self.map.get_members(set)[member]));
             }
         }
     }

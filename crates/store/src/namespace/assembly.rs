@@ -33,6 +33,7 @@ impl CompleteRequest {
         &self,
         resolved: &mut ResolvedParts,
     ) -> Result<Vec<ResolvedPart>, StoreError> {
+        resolved.check_decided(self.parts.iter().map(|listed| listed.number))?;
         let select_part = |listed: &ListedPart| {
             match_part(listed, resolved.parts.remove(&listed.number))
                 .map_err(|defect| StoreError::InvalidPart { number: listed.number, defect })

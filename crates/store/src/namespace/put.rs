@@ -61,7 +61,7 @@ impl Store {
         let started = Instant::now();
         let mut put = Put::new(self, key.clone(), conditions);
         let (upload_id, epoch) = put.begin_upload().await?;
-        let part = self.write_part(UploadRef::new(&key, upload_id), 1, body).await?;
+        let part = self.write_only_part(UploadRef::new(&key, upload_id), body).await?;
         let digests = BodyDigests { md5: part.info.md5, checksum: part.info.checksum.clone() };
         let summary = self.summarize_body(part.info.size, digests);
 

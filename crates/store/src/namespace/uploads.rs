@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use barrow_types::{
-    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, UploadId,
-    UploadRef,
+    ChecksumAlgorithm, ChecksumType, MAX_PART_COUNT, ObjectAttributes, ObjectKey, PartInfo,
+    PartNumber, UploadId, UploadRef,
 };
 use tokio::time::{Instant, sleep};
 
@@ -68,7 +68,9 @@ impl Store {
         if settings.bucket_generation != generation {
             return Err(StoreError::NoSuchUpload);
         }
-        let parts = resolved?.parts.into_values().map(|part| part.info).collect();
+        let resolved = resolved?;
+        resolved.check_decided(1..=MAX_PART_COUNT)?;
+        let parts = resolved.parts.into_values().map(|part| part.info).collect();
         Ok(UploadParts { checksum: settings.checksum, parts })
     }
 

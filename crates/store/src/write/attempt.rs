@@ -94,7 +94,8 @@ impl Store {
             }
         }
         let BodyDigests { md5, checksum } = fanout.run_alongside(body.finish()).await??;
-        let info = PartInfo { number, version, size, md5, checksum, modified: self.get_timestamp() };
+        let info =
+            PartInfo { number, version, size, md5, checksum, modified: self.get_timestamp() };
 
         // Waiting for 9 staged shards keeps an unreadable attempt from hiding an earlier one. The
         // first attempt of a part has none to hide, so each disk commits as soon as it has staged.

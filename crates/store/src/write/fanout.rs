@@ -220,7 +220,8 @@ impl Fanout {
         self.drop_streams(usable - health.select_write_members(usable, self.target.upload.id));
 
         let responsive_count = (usable - health.failed).len();
-        let timeout = if responsive_count < WRITE_QUORUM { OUTAGE_TIMEOUT } else { PROGRESS_TIMEOUT };
+        let timeout =
+            if responsive_count < WRITE_QUORUM { OUTAGE_TIMEOUT } else { PROGRESS_TIMEOUT };
         self.time_without_progress += REVIEW_INTERVAL;
         if self.time_without_progress >= timeout {
             let available_count = responsive_count.min(WRITE_QUORUM - 1);

@@ -37,10 +37,14 @@ pub(super) enum Command {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Progress {
     /// `highest_other` is the highest version of the part besides the stream's own.
-    Opened { highest_other: Option<PartVersion> },
+    Opened {
+        highest_other: Option<PartVersion>,
+    },
     Staged,
     /// `is_overtaken` tells whether the disk has a higher version with other content.
-    Committed { is_overtaken: bool },
+    Committed {
+        is_overtaken: bool,
+    },
 }
 
 /// The header of each frame that the disk sends. An error ends the stream.

@@ -47,7 +47,8 @@ impl StreamCall for WriteShard {
         store.write.incoming.0.lock().insert(key, handle);
         store.record_shard_start(disk.id, self.target.length);
         let mut receiver = ShardReceiver { disk, target: self.target, stream };
-        let result = Abortable::new(receiver.write_shard(self.command, payload), registration).await;
+        let result =
+            Abortable::new(receiver.write_shard(self.command, payload), registration).await;
         store.write.incoming.0.lock().remove(&key);
         if let Ok(Err(CallError::Disk(error))) = result {
             // If this fails too, the gateway has ended the stream and needs no cause.
@@ -63,7 +64,11 @@ struct ShardReceiver<'a> {
 }
 
 impl ShardReceiver<'_> {
-    async fn write_shard(&mut self, mut command: Command, mut payload: Bytes) -> Result<(), CallError> {
+    async fn write_shard(
+        &mut self,
+        mut command: Command,
+        mut payload: Bytes,
+    ) -> Result<(), CallError> {
         let ShardTarget { upload, number, version, length } = self.target;
         // The shard is registered before the versions are read, so that of two concurrent attempts
         // at least one sees the other.
@@ -94,7 +99,11 @@ impl ShardReceiver<'_> {
         self.commit_shard(staged, part).await
     }
 
-    async fn commit_shard(&mut self, staged: StagedShard, part: &PartInfo) -> Result<(), CallError> {
+    async fn commit_shard(
+        &mut self,
+        staged: StagedShard,
+        part: &PartInfo,
+    ) -> Result<(), CallError> {
         staged.commit().await?;
         let inventory = self.disk.get_part_inventory(self.target.upload, part.number).await?;
         let is_overtaken = versions::is_overtaken(&inventory, part);

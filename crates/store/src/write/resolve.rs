@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use barrow_disk::{DiskError, Inventory};
-use barrow_types::{Holders, MemberSet, PartNumber, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_types::{Holders, MemberSet, PartNumber, READ_QUORUM, SetId, UploadRef, WRITE_QUORUM};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -24,8 +24,27 @@ pub(crate) struct ResolvedParts {
     pub respondents: Holders,
     /// The winning attempt of each decided part.
     pub parts: BTreeMap<PartNumber, ResolvedPart>,
-    /// Parts that may or may not exist. A request that depends on one must fail with 503.
-    pub undecided: BTreeSet<PartNumber>,
+    /// Parts that may or may not exist.
+    undecided: BTreeSet<PartNumber>,
+    set: SetId,
+}
+
+impl ResolvedParts {
+    /// Fails unless a part of `numbers` that is absent from `parts` is known not to exist.
+    pub fn check_decided(
+        &self,
+        numbers: impl IntoIterator<Item = PartNumber>,
+    ) -> Result<(), StoreError> {
+        if numbers.into_iter().all(|number| !self.undecided.contains(&number)) {
+            return Ok(());
+        }
+        let available_count = self.respondents.get_members().len();
+        Err(StoreError::NoQuorum {
+            set: self.set,
+            available_count,
+            required_count: available_count + 1,
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,11 +65,15 @@ impl Store {
         &self,
         upload: UploadRef,
     ) -> Result<ResolvedParts, StoreError> {
-        let resolved = self.read_inventories(upload, true).await?;
-        if resolved.undecided.is_empty() {
-            return Ok(resolved);
+        let first = self.read_inventories(upload, true).await?;
+        if first.undecided.is_empty() {
+            return Ok(first);
         }
-        self.read_inventories(upload, false).await
+        // A part is also undecided for a moment while its members commit. One that the first
+        // inventories showed to be absent is newer than this call, and can stay absent.
+        let mut second = self.read_inventories(upload, false).await?;
+        second.undecided.retain(|it| first.undecided.contains(it) || first.parts.contains_key(it));
+        Ok(second)
     }
 
     async fn read_inventories(
@@ -85,6 +108,6 @@ impl Store {
         }
         let inventories: Vec<_> = inventories.iter().map(|(member, it)| (*member, it)).collect();
         let Resolution { winners, undecided } = resolve_versions(&inventories);
-        Ok(ResolvedParts { respondents, parts: winners, undecided })
+        Ok(ResolvedParts { respondents, parts: winners, undecided, set })
     }
 }

@@ -75,7 +75,9 @@ pub fn find_highest_other(
 /// Returns whether `inventory` has a higher version of `part` with other content.
 pub fn is_overtaken(inventory: &Inventory, part: &PartInfo) -> bool {
     iterate_durable(inventory).any(|other| {
-        other.number == part.number && other.version > part.version && !has_same_content(other, part)
+        other.number == part.number
+            && other.version > part.version
+            && !has_same_content(other, part)
     })
 }
 
@@ -90,9 +92,8 @@ pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution
         let is_like_winner = |attempt: &Evidence| {
             winner.is_some_and(|winner| has_same_content(winner.info, attempt.info))
         };
-        let is_undecided = (attempts.iter().rev().take_while(|attempt| !attempt.can_win())).any(|it| {
-            (it.holders | silent).len() >= WINNING_HOLDER_COUNT && !is_like_winner(it)
-        });
+        let is_undecided = (attempts.iter().rev().take_while(|attempt| !attempt.can_win()))
+            .any(|it| (it.holders | silent).len() >= WINNING_HOLDER_COUNT && !is_like_winner(it));
         if is_undecided {
             resolution.undecided.insert(number);
         } else if let Some(winner) = winner {
@@ -101,7 +102,9 @@ pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution
                 is_like_winner(it) && it.can_win() && (it.holders | silent).len() >= READ_QUORUM
             });
             let &Evidence { info, holders, pending, .. } = readable.unwrap_or(winner);
-            resolution.winners.insert(number, ResolvedPart { info: info.clone(), holders, pending });
+            resolution
+                .winners
+                .insert(number, ResolvedPart { info: info.clone(), holders, pending });
         }
     }
     resolution

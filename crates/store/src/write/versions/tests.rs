@@ -24,7 +24,10 @@ impl Set {
     /// Returns the winning counter of part 1, or `Err` if it is undecided.
     fn resolve_counter(&self, members: Range<usize>) -> Result<Option<u32>, ()> {
         let Resolution { winners, undecided } = resolve_versions(&self.list_inventories(members));
-        undecided.is_empty().then(|| winners.get(&1).map(|part| part.info.version.counter)).ok_or(())
+        undecided
+            .is_empty()
+            .then(|| winners.get(&1).map(|part| part.info.version.counter))
+            .ok_or(())
     }
 
     fn catch_up_member(&mut self, member: MemberIndex, peers: Range<usize>) {
