@@ -15,7 +15,8 @@ pub struct Quorums {
 
 impl Quorums {
     /// Returns how many peers with data a member must merge before it votes. A member with data
-    /// counts itself, so that exactly `read` survivors can restart.
+    /// counts itself, so that exactly `read` survivors can restart. It counts toward a write quorum
+    /// only once it has merged `write - 1` peers.
     pub fn get_catch_up_peer_count(&self, is_blank: bool) -> usize {
         if is_blank { self.read } else { self.read - 1 }
     }
@@ -34,12 +35,10 @@ impl StartVector {
         self.0.get(member).copied().unwrap_or(0)
     }
 
-    /// Gives `member` a higher number, at least `minimum`. The caller has merged the vectors of a
-    /// catch-up quorum, which know the previous number unless the most tolerated rollbacks coincide
-    /// with the most tolerated outages. Passing the time as `minimum` covers that case too.
-    pub fn record_start(&mut self, member: usize, minimum: u64) {
+    /// The caller must first merge the vectors of a catch-up quorum, which know the previous start.
+    pub fn record_start(&mut self, member: usize) {
         self.0.resize(self.0.len().max(member + 1), 0);
-        self.0[member] = minimum.max(self.0[member] + 1);
+        self.0[member] += 1;
     }
 
     /// Raises each number to that in `other`.
@@ -91,7 +90,7 @@ mod tests {
     fn reply_from_before_a_start_is_not_counted_in_either_arrival_order() {
         let before = StartVector::default();
         let mut after = StartVector::default();
-        after.record_start(0, 0);
+        after.record_start(0);
 
         for replies in [[(0, &before), (1, &after)], [(1, &after), (0, &before)]] {
             let mut tally = Tally::default();

@@ -59,7 +59,7 @@ impl Digests {
 }
 
 /// One 64th of the key space.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DigestGroup(u8);
 
 impl DigestGroup {

@@ -174,20 +174,6 @@ impl Registers {
         });
         vote.await
     }
-
-    /// Shows `visit` the index rows from key `start` on, in one snapshot, and returns `state`.
-    pub async fn scan_index<S: Send + 'static>(
-        &self,
-        start: Bytes,
-        state: S,
-        visit: impl FnMut(&mut S, IndexRow) -> ScanStep + Send + 'static,
-    ) -> DiskResult<S> {
-        let scan = self.run_read(move |database| {
-            database.check_voting()?;
-            database.scan_index(start, state, visit)
-        });
-        scan.await
-    }
 }
 
 /// Access to this one copy, which may be out of date or hold uncommitted proposals.
@@ -196,8 +182,9 @@ impl Registers {
         self.run_read(move |database| database.read_register(id)).await
     }
 
-    /// Like [`scan_index`](Self::scan_index), but also answers while the disk catches up.
-    pub async fn scan_local_index<S: Send + 'static>(
+    /// Shows `visit` the index rows from key `start` on, in one snapshot, and returns `state`. The
+    /// rows count toward a listing only if the disk is voting.
+    pub async fn scan_index<S: Send + 'static>(
         &self,
         start: Bytes,
         state: S,

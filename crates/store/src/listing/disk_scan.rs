@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::listing::pending::{IndexRow, Registers, ScanStep};
 use barrow_disk::DiskError;
+use barrow_disk::registers::{IndexRow, Registers, ScanStep};
 use barrow_types::UploadRef;
 use barrow_types::encoding::decode_value;
 use bytes::Bytes;
@@ -48,7 +48,7 @@ impl NodeCall for ScanIndexes {
         let (selection, disk_timeout) = (&self.selection, self.disk_timeout);
         let scan_disk = |request: DiskScanRequest| async move {
             let disk = store.get_ready_disk(request.disk_index)?;
-            let scan = scan_names(&Registers, selection, request.start, request.limit);
+            let scan = scan_names(disk.get_registers(), selection, request.start, request.limit);
             tokio::time::timeout(disk_timeout, scan).await.ok()?.ok()
         };
         join_all(self.scans.into_iter().map(scan_disk)).await

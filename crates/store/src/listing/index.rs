@@ -12,8 +12,8 @@ use barrow_types::{ObjectInfo, ObjectKey};
 use serde::{Deserialize, Serialize};
 
 use super::{ObjectSummary, UploadSummary};
-use crate::listing::pending::RegisterRecord;
 use crate::namespace::{BucketGeneration, BucketRecord, CompletionEpoch, KeyRecord, Upload};
+use crate::register::RegisterRecord;
 
 pub(super) const BUCKET_SCOPE: &str = "b";
 pub(crate) const ALL_OBJECTS_SCOPE: &str = "o";

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::listing::pending::IndexRow;
+use barrow_disk::registers::IndexRow;
 use barrow_types::SetId;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use super::fetch::SetScanRequest;
 use super::selection::{Position, Selection};
 use super::tally::{Sighting, tally_scans};
-use crate::listing::pending::RegisterRecord;
+use crate::register::RegisterRecord;
 use crate::{Store, StoreError};
 
 /// Registers that one listing reads at a time.
@@ -139,7 +139,7 @@ impl<'a> Merge<'a> {
     ) -> Result<Option<Bytes>, StoreError> {
         metrics::counter!("barrow_listing_register_reads_total").increment(1);
         // Boxed, to keep the future small for the usual name, which needs no read.
-        let record = self.store.read_register_pending::<R>(row.register).boxed().await?;
+        let record = self.store.read_register::<R>(row.register).boxed().await?;
         let mut entries = record.get_index_entries().into_iter();
         Ok(entries.find(|entry| entry.key == row.key).map(|entry| entry.summary))
     }

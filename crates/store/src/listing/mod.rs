@@ -9,7 +9,6 @@ mod fetch;
 mod index;
 mod merge;
 mod page;
-mod pending;
 mod selection;
 mod tally;
 
@@ -22,8 +21,8 @@ pub(crate) use disk_scan::list_open_uploads;
 pub(crate) use index::{ALL_OBJECTS_SCOPE, IndexedUpload};
 pub use page::{ListEntry, ListPage, ListRequest, ObjectSummary, UploadSummary};
 
-use crate::listing::pending::RegisterRecord;
 use crate::namespace::{BucketInfo, BucketRecord, KeyRecord};
+use crate::register::RegisterRecord;
 use crate::routing::Router;
 use crate::{Store, StoreError};
 use index::{BUCKET_SCOPE, format_object_scope, format_upload_scope};

@@ -1,6 +1,6 @@
 //! Combines the scans of the members of one set.
 
-use crate::listing::pending::IndexRow;
+use barrow_disk::registers::IndexRow;
 use barrow_types::READ_QUORUM;
 use bytes::Bytes;
 

@@ -157,7 +157,7 @@ impl DiskCall for SurveyDisk {
             *has_rows = true;
             ScanStep::Stop
         };
-        let has_data = disk.get_registers().scan_local_index(Bytes::new(), false, note_row).await?
+        let has_data = disk.get_registers().scan_index(Bytes::new(), false, note_row).await?
             || !disk.list_uploads(None, 1).await?.is_empty();
         Ok(DiskSurvey { is_blank: disk.is_blank(), has_data })
     }

@@ -21,7 +21,7 @@ impl From<KeyError> for StoreError {
 
 impl Store {
     pub(crate) async fn read_key(&self, key: &ObjectKey) -> Result<KeyRecord, StoreError> {
-        self.read_register_pending(RegisterId::for_key(key)).await
+        self.read_register(RegisterId::for_key(key)).await
     }
 
     /// Commits `change`, and then tells the set's disks which files it has made garbage.
@@ -36,14 +36,13 @@ impl Store {
             let result = change(record);
             Ok((result, list_releases(owners, record)))
         };
-        let (result, releases) =
-            self.change_register_pending(register, change_and_list_releases).await?;
+        let (result, releases) = self.change_register(register, change_and_list_releases).await?;
         self.announce_releases(register, releases);
         Ok(result)
     }
 
     pub(super) async fn read_bucket(&self, name: &str) -> Result<BucketRecord, StoreError> {
-        self.read_register_pending(RegisterId::for_bucket(name)).await
+        self.read_register(RegisterId::for_bucket(name)).await
     }
 
     pub(super) async fn change_bucket<T: Send>(
@@ -51,7 +50,6 @@ impl Store {
         name: &str,
         change: impl Fn(&mut BucketRecord) -> T + Send + Sync,
     ) -> Result<T, StoreError> {
-        self.change_register_pending(RegisterId::for_bucket(name), |record| Ok(change(record)))
-            .await
+        self.change_register(RegisterId::for_bucket(name), |record| Ok(change(record))).await
     }
 }

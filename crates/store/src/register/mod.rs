@@ -1,48 +1,180 @@
 //! Linearizable reads and changes of the registers on a set's disks.
+//!
+//! This module drives `barrow_consensus` over the network. `phases` sends one message to a set and
+//! waits for a quorum, `contention` chooses ballots and backoff, and `turns` serializes this node's
+//! proposers per register and lets them skip the prepare phase.
 
-use crate::StoreError;
-use crate::routing::Router;
-use crate::{Store, StoreOptions};
-use barrow_types::RegisterId;
+mod contention;
+mod phases;
+mod turns;
+
+use std::time::Duration;
+
+pub use barrow_consensus::IndexEntry;
+use barrow_consensus::{Commit, Payload, Proposal, Proposer, Quorums};
 use barrow_types::encoding::Versioned;
-use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use barrow_types::{READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
+use tokio::time::{Instant, sleep};
+
+use crate::routing::Router;
+use crate::{Store, StoreError, StoreOptions};
+use contention::Contention;
+use phases::PhaseError;
+use turns::Turns;
+
+pub(crate) const QUORUMS: Quorums =
+    Quorums { member_count: SET_SIZE, read: READ_QUORUM, write: WRITE_QUORUM };
+
+/// No new round starts after this long. Stock clients wait 60 s for a response.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pauses between one-round reads of an unsettled register. Together they outlast a writer's
+/// accept phase on busy hard disks, so that a read rarely pre-empts a live writer.
+const READ_RETRY_DELAYS_MS: [u64; 9] = [1, 2, 4, 8, 16, 32, 64, 64, 64];
 
 /// The typed value of a register. `Default` is the value of a register that was never written.
-pub trait Record: Versioned + Clone + Default + PartialEq + Send + Sync + 'static {
-    /// Returns the (key, summary) pairs that this value contributes to the listing index.
-    fn list_index_entries(&self) -> Vec<(Bytes, Bytes)>;
+pub trait RegisterRecord: Versioned + Clone + Default + PartialEq + Send + Sync + 'static {
+    /// Returns the rows that this value contributes to the listing index.
+    fn get_index_entries(&self) -> Vec<IndexEntry>;
 }
 
 impl Store {
-    /// Returns a committed value that is at least as new as every change acknowledged before.
-    pub(crate) async fn read_register<R: Record>(&self, _id: RegisterId) -> Result<R, StoreError> {
-        todo!()
+    /// Returns a committed value that includes every change acknowledged before the call. Needs 8
+    /// disks.
+    pub(crate) async fn read_register<R: RegisterRecord>(
+        &self,
+        id: RegisterId,
+    ) -> Result<R, StoreError> {
+        decode_record(&self.read_payload(id, READ_QUORUM).await?)
     }
 
-    /// Applies `change` exactly once and returns its outcome, which may itself be a refusal.
-    /// `change` may run several times, on different values. If it leaves the value as it was, the
-    /// call is a linearizable read. Every error but `OutcomeUnknown` means that it was not applied.
-    pub(crate) async fn change_register<R, T>(
+    /// Like [`read_register`](Self::read_register), but the value is on 9 disks, so it survives
+    /// state loss as an acknowledged change does. Only such a value may permit deleting files.
+    pub(crate) async fn read_durable_register<R: RegisterRecord>(
         &self,
-        _id: RegisterId,
-        _change: impl Fn(&mut R) -> T + Send + Sync,
-    ) -> Result<T, StoreError>
-    where
-        R: Record,
-        T: Serialize + DeserializeOwned + Send,
-    {
-        todo!()
+        id: RegisterId,
+    ) -> Result<R, StoreError> {
+        decode_record(&self.read_payload(id, WRITE_QUORUM).await?)
+    }
+
+    /// Applies `change` atomically and returns its result. Needs 9 disks.
+    ///
+    /// `change` may run several times, on different values, and at most one run takes effect. If it
+    /// returns an error, its edits are dropped. A result that changes nothing is committed like any
+    /// other, so no earlier change with an unknown outcome can take effect after it. Every error
+    /// but [`StoreError::OutcomeUnknown`] means that the change has not taken effect and never will.
+    pub(crate) async fn change_register<R: RegisterRecord, T: Send>(
+        &self,
+        id: RegisterId,
+        mut change: impl FnMut(&mut R) -> Result<T, StoreError> + Send,
+    ) -> Result<T, StoreError> {
+        let mut results = Vec::new();
+        let mut change_payload = |payload: &Payload| {
+            let (payload, result) = match apply_change(payload, &mut change) {
+                Ok((payload, outcome)) => (payload, Ok(outcome)),
+                Err(error) => (None, Err(error)),
+            };
+            results.push(result);
+            (payload, results.len() - 1)
+        };
+        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        let turn = self.register.turns.wait_for_turn(id, deadline).await?;
+        let previous = turn.take_committed_round();
+        let commit =
+            self.run_proposer(id, WRITE_QUORUM, previous, deadline, &mut change_payload).await?;
+        turn.save_committed_round(commit.proposal);
+        results.swap_remove(commit.outcome)
+    }
+
+    async fn read_payload(&self, id: RegisterId, quorum: usize) -> Result<Payload, StoreError> {
+        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        for delay_ms in READ_RETRY_DELAYS_MS {
+            if let Some(payload) = self.run_read_phase(id, quorum).await? {
+                return Ok(payload);
+            }
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+        let _turn = self.register.turns.wait_for_turn(id, deadline).await?;
+        // Whoever had the previous turn has probably settled the register.
+        if let Some(payload) = self.run_read_phase(id, quorum).await? {
+            return Ok(payload);
+        }
+        metrics::counter!("barrow_register_write_backs_total").increment(1);
+        let commit = self.run_proposer(id, quorum, None, deadline, &mut |_| (None, 0)).await?;
+        Ok(commit.proposal.value.payload)
+    }
+
+    /// Runs rounds until one commits. The first continues the round of `previous`, if there is one.
+    async fn run_proposer(
+        &self,
+        id: RegisterId,
+        quorum: usize,
+        mut previous: Option<Proposal>,
+        deadline: Instant,
+        change: &mut PayloadChange<'_>,
+    ) -> Result<Commit<Payload, RunIndex>, StoreError> {
+        let mut proposer = Proposer::new(quorum);
+        let mut contention = Contention::new(&self.environment);
+        let error = loop {
+            let round_start = Instant::now();
+            let round = async {
+                if let Some(committed) = previous.take() {
+                    proposer.continue_round(committed);
+                } else {
+                    let prepare = proposer.prepare(contention.choose_ballot());
+                    self.run_proposer_phase(id, quorum, &mut proposer, prepare).await?;
+                }
+                let accept = proposer.propose(&mut *change)?;
+                let commit = self.run_proposer_phase(id, quorum, &mut proposer, accept).await?;
+                Ok(commit.expect("a complete accept phase commits"))
+            };
+            match round.await {
+                Ok(commit) => return Ok(commit),
+                Err(PhaseError::Failed(error)) => break error,
+                Err(PhaseError::Preempted(promised)) => {
+                    metrics::counter!("barrow_register_preemptions_total").increment(1);
+                    let backoff = contention.record_preemption(promised, round_start.elapsed());
+                    if Instant::now() + backoff > deadline {
+                        break StoreError::Contended;
+                    }
+                    sleep(backoff).await;
+                }
+            }
+        };
+        Err(if proposer.may_take_effect() { StoreError::OutcomeUnknown } else { error })
     }
 }
 
-pub(crate) struct State {}
+/// Identifies one run of a change, whose result its caller has kept.
+type RunIndex = usize;
+type PayloadChange<'a> = dyn FnMut(&Payload) -> (Option<Payload>, RunIndex) + Send + 'a;
+
+pub(crate) fn decode_record<R: RegisterRecord>(payload: &Payload) -> Result<R, StoreError> {
+    if payload.body.is_empty() { Ok(R::default()) } else { Ok(R::from_bytes(&payload.body)?) }
+}
+
+/// Returns the new payload, or `None` if `change` leaves the record as it is.
+fn apply_change<R: RegisterRecord, T>(
+    payload: &Payload,
+    change: impl FnOnce(&mut R) -> Result<T, StoreError>,
+) -> Result<(Option<Payload>, T), StoreError> {
+    let current: R = decode_record(payload)?;
+    let mut record = current.clone();
+    let outcome = change(&mut record)?;
+    let encode = || Payload { body: record.to_bytes(), index_entries: record.get_index_entries() };
+    Ok(((record != current).then(encode), outcome))
+}
+
+pub(crate) struct State {
+    turns: Turns,
+}
 
 impl State {
     pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self {}
+        Self { turns: Turns::default() }
     }
 }
 
-pub(crate) fn add_routes(_router: &mut Router) {}
+pub(crate) fn add_routes(router: &mut Router) {
+    router.add_disk_call::<phases::ReadVote>();
+    router.add_disk_call::<phases::Propose>();
+}

@@ -54,7 +54,7 @@ impl LocalDisk {
             let is_object = row.key.starts_with(ALL_OBJECTS_SCOPE.as_bytes());
             if is_object && visit(state, row) { ScanStep::Next } else { ScanStep::Stop }
         };
-        self.get_registers().scan_local_index(start, state, visit_row).await
+        self.get_registers().scan_index(start, state, visit_row).await
     }
 }
 

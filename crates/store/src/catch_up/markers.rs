@@ -1,0 +1,72 @@
+//! Copies the winning part versions of open uploads as markers.
+//!
+//! Without them, disks that lose their state one after another could make an acknowledged part
+//! look absent, although never more than 4 had lost it at a time.
+
+use std::collections::BTreeSet;
+
+use barrow_types::UploadRef;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::messages::{ListOpenUploads, ReadInventory};
+use super::{CatchUpError, Peers};
+use crate::Store;
+use crate::listing::list_open_uploads;
+use crate::local_disks::LocalDisk;
+use crate::write::versions::select_markers;
+
+const UPLOAD_CONCURRENCY: usize = 8;
+
+impl Store {
+    pub(super) async fn copy_markers(
+        &self,
+        disk: &LocalDisk,
+        peers: Peers,
+    ) -> Result<(), CatchUpError> {
+        // One copy may hold a proposal that ends an upload but never commits, so any copy's word
+        // that the upload is open counts.
+        let mut uploads = BTreeSet::from_iter(list_open_uploads(disk.get_registers()).await?);
+        for (_, peer_uploads) in self.call_peers(disk, peers, ListOpenUploads).await? {
+            uploads.extend(peer_uploads);
+        }
+        self.copy_markers_of(disk, peers, uploads).await
+    }
+
+    /// Leaves the uploads that have an undecided part in the disk's backlog.
+    pub(super) async fn copy_markers_of(
+        &self,
+        disk: &LocalDisk,
+        peers: Peers,
+        uploads: BTreeSet<UploadRef>,
+    ) -> Result<(), CatchUpError> {
+        let copies =
+            stream::iter(uploads).map(|upload| self.copy_upload_markers(disk, peers, upload));
+        copies.buffer_unordered(UPLOAD_CONCURRENCY).try_collect().await
+    }
+
+    async fn copy_upload_markers(
+        &self,
+        disk: &LocalDisk,
+        peers: Peers,
+        upload: UploadRef,
+    ) -> Result<(), CatchUpError> {
+        let peer_inventories = self.call_peers(disk, peers, ReadInventory(upload)).await?;
+        let own = disk.get_inventory_for_catch_up(upload).await?;
+        let mut inventories: Vec<_> =
+            peer_inventories.iter().map(|(peer, inventory)| (*peer, inventory)).collect();
+        inventories.push((disk.member, &own));
+
+        let (mut markers, is_decided) = select_markers(&inventories);
+        markers.retain(|part| {
+            own.committed.binary_search(part).is_err() && own.markers.binary_search(part).is_err()
+        });
+        if !markers.is_empty() {
+            disk.store_markers(upload, markers).await?;
+        }
+        self.update_backlog(disk, |backlog| match is_decided {
+            true => backlog.undecided_uploads.remove(&upload),
+            false => backlog.undecided_uploads.insert(upload),
+        });
+        Ok(())
+    }
+}
