@@ -158,13 +158,13 @@ impl Disk {
 
     /// Never blocks.
     pub fn get_report(&self) -> DiskReport {
-        let space = self.0.space.get_space();
+        let (space, is_full) = self.0.space.get_usage();
         DiskReport {
             incarnation: self.get_incarnation(),
             state: self.get_state(),
             load: self.0.io.get_load(),
             space,
-            is_full: space.is_full(),
+            is_full,
             is_slow: self.0.is_slow.load(Ordering::Relaxed),
         }
     }

@@ -14,6 +14,8 @@ mod opening;
 pub mod registers;
 mod report;
 mod space;
+#[cfg(test)]
+mod tests;
 mod uploads;
 mod volume;
 

@@ -66,13 +66,15 @@ impl UploadFile {
     }
 
     pub fn parse_name(name: &str) -> Option<Self> {
-        match name.rsplit_once('.')? {
+        let file = match name.rsplit_once('.')? {
             (stem, "shard") => parse_part(stem).map(Self::Shard),
             (stem, "corrupt") => parse_part(stem).map(Self::Corrupt),
             (stem, "marker") => parse_part(stem).map(Self::Marker),
             (stem, "manifest") => Some(Self::Manifest(ManifestHash(FromHex::from_hex(stem).ok()?))),
             _ => None,
-        }
+        };
+        // Another spelling of the same values would be reported but never found.
+        file.filter(|file| file.to_string() == name)
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod queue;
 mod rate;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::directory::{Directory, DirectoryAccess};
 use super::extent::ExtentBuffer;
+use crate::files::remove_if_present;
 use crate::format::UploadFile;
 use crate::io::{Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode};
@@ -33,6 +34,27 @@ pub struct TemporaryShard {
     /// Present between two writes.
     file: Mutex<Option<Box<dyn File>>>,
     exists: AtomicBool,
+}
+
+impl TemporaryShard {
+    fn write_chunks(
+        &self,
+        file_system: &dyn FileSystem,
+        chunks: &[Bytes],
+        offset: u64,
+        is_last: bool,
+    ) -> DiskResult<()> {
+        self.exists.store(true, Ordering::Relaxed);
+        let file = self.file.lock().take();
+        let file = file.map_or_else(|| file_system.open_file(&self.path, OpenMode::Create), Ok)?;
+        file.write_extent_at(&chunks.iter().map(Bytes::as_ref).collect::<Vec<_>>(), offset)?;
+        if is_last {
+            file.sync_data()?;
+        } else {
+            *self.file.lock() = Some(file);
+        }
+        Ok(())
+    }
 }
 
 impl Drop for TemporaryShard {
@@ -75,7 +97,9 @@ impl Disk {
         class: IoClass,
     ) -> DiskResult<ShardWriter> {
         self.check_available()?;
-        self.0.space.allocate_bytes(0)?;
+        if let (_, true) = self.0.space.get_usage() {
+            return Err(DiskError::Full);
+        }
         let uploads = &self.0.uploads;
         let increment = |count| (count < MAX_WRITER_COUNT).then_some(count + 1);
         let counted =
@@ -111,7 +135,7 @@ impl Disk {
             let files = std::mem::take(&mut *abandoned_files.lock());
             for (path, file) in files {
                 drop(file);
-                if crate::files::remove_if_present(file_system, &path).is_err() {
+                if remove_if_present(file_system, &path).is_err() {
                     abandoned_files.lock().push((path, None));
                 }
             }
@@ -165,26 +189,16 @@ impl ShardWriter {
         self.written_size = None;
         let chunks = self.buffer.take_pages();
         let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
-        let disk = &self.shard.disk;
-        disk.0.space.allocate_bytes(size)?;
 
         let request =
             Request { class: self.class, transfer: Transfer::Write(size), since: self.created_at };
         let shard = self.shard.clone();
-        let job = move |_: &Disk, file_system: &dyn FileSystem| {
-            shard.exists.store(true, Ordering::Relaxed);
-            let file = shard.file.lock().take();
-            let file =
-                file.map_or_else(|| file_system.open_file(&shard.path, OpenMode::Create), Ok)?;
-            file.write_extent_at(&chunks.iter().map(Bytes::as_ref).collect::<Vec<_>>(), offset)?;
-            if is_last {
-                file.sync_data()?;
-            } else {
-                *shard.file.lock() = Some(file);
-            }
-            Ok(())
+        let job = move |disk: &Disk, file_system: &dyn FileSystem| {
+            disk.0
+                .space
+                .charge_write(size, || shard.write_chunks(file_system, &chunks, offset, is_last))
         };
-        disk.run_request(request, job).await?;
+        self.shard.disk.run_request(request, job).await?;
         self.written_size = Some(offset + size);
         Ok(())
     }

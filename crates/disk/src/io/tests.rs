@@ -1,0 +1,155 @@
+//! Runs the scheduling policy against a model of a disk with one FIFO queue.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::queue::{JobId, Queue};
+use super::{IoClass, Request, Transfer};
+
+const MB: u64 = 1_000_000;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A write of 1 MB that finishes `delay` after its transfer.
+#[derive(Clone, Copy, Debug)]
+struct Write {
+    class: IoClass,
+    delay: Duration,
+}
+
+const PLAIN: Write = Write { class: IoClass::Client, delay: Duration::ZERO };
+const STRAGGLER: Write = Write { delay: Duration::from_secs(4), ..PLAIN };
+
+struct Model {
+    queue: Queue<Write>,
+    bandwidth: u64,
+    now: Instant,
+    busy_until: Instant,
+    running: BTreeMap<(Instant, JobId), Write>,
+}
+
+impl Model {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            queue: Queue::new(now),
+            bandwidth: 50 * MB,
+            now,
+            busy_until: now,
+            running: BTreeMap::new(),
+        }
+    }
+
+    fn submit_writes(&mut self, write: Write, count: usize) {
+        let request =
+            Request { class: write.class, transfer: Transfer::Write(MB), since: self.now };
+        for _ in 0..count {
+            self.queue.push_job(request, write, self.now).unwrap();
+        }
+    }
+
+    /// Returns the writes that finish within `duration`.
+    fn advance_time(&mut self, duration: Duration) -> Vec<Write> {
+        let (end, mut finished) = (self.now + duration, Vec::new());
+        loop {
+            while let Some((id, write)) = self.queue.start_job(self.now) {
+                self.busy_until = self.busy_until.max(self.now)
+                    + SECOND.mul_f64(MB as f64 / self.bandwidth as f64);
+                self.running.insert((self.busy_until + write.delay, id), write);
+            }
+            let Some(next) = self.running.first_entry().filter(|entry| entry.key().0 <= end) else {
+                self.now = end;
+                return finished;
+            };
+            let ((time, id), write) = next.remove_entry();
+            self.now = time;
+            self.queue.finish_job(id, true, time);
+            finished.push(write);
+        }
+    }
+
+    fn get_rate(&self) -> u64 {
+        self.queue.get_load(self.now).write_rate.unwrap().bytes_per_second
+    }
+}
+
+#[test]
+fn disk_stays_busy_while_a_tenth_of_the_writes_straggle() {
+    let (mut model, mut random) = (Model::new(), fastrand::Rng::with_seed(1));
+    for _ in 0..4000 {
+        model.submit_writes(if random.f64() < 0.1 { STRAGGLER } else { PLAIN }, 1);
+    }
+    let mut finished_count = 0;
+    for _ in 0..60 {
+        finished_count += model.advance_time(SECOND).len();
+        assert!((30 * MB..80 * MB).contains(&model.get_rate()), "rate {}", model.get_rate());
+    }
+    assert!(finished_count + model.running.len() >= 60 * 50);
+}
+
+#[test]
+fn straggler_on_an_idle_disk_is_neither_slowness_nor_a_stall() {
+    let mut model = Model::new();
+    for write in [PLAIN, PLAIN, STRAGGLER] {
+        model.submit_writes(write, 1);
+        model.advance_time(3 * SECOND);
+    }
+    assert_eq!(model.queue.get_load(model.now).stall_age, Duration::ZERO);
+    assert_eq!(model.advance_time(3 * SECOND).len(), 1);
+    assert_eq!(model.get_rate(), 50 * MB);
+}
+
+#[test]
+fn rate_follows_a_slowdown_in_two_writes_and_a_recovery_in_three() {
+    let mut model = Model::new();
+    for (bandwidth, write_count) in [(50 * MB, 100), (MB, 2), (50 * MB, 3)] {
+        model.bandwidth = bandwidth;
+        model.submit_writes(PLAIN, write_count);
+        model.advance_time(3 * SECOND);
+        assert_eq!(model.get_rate(), bandwidth);
+    }
+}
+
+#[test]
+fn repair_gets_its_share_of_a_saturated_disk_and_all_of_an_idle_one() {
+    let mut model = Model::new();
+    model.submit_writes(Write { class: IoClass::Repair, ..PLAIN }, 2000);
+    assert_eq!(model.advance_time(10 * SECOND).len(), 500);
+
+    model.submit_writes(PLAIN, 2000);
+    let finished = model.advance_time(20 * SECOND);
+    let repair_count = finished.iter().filter(|write| write.class == IoClass::Repair).count();
+    assert!((100..=150).contains(&repair_count), "{repair_count} of {} writes", finished.len());
+}
+
+#[test]
+fn stalled_shard_writes_are_bounded_and_do_not_delay_metadata() {
+    let mut model = Model::new();
+    model.submit_writes(Write { delay: 1000 * SECOND, ..PLAIN }, 500);
+    model.advance_time(7 * SECOND);
+    let load = model.queue.get_load(model.now);
+    assert_eq!((load.stall_age, load.backlog_bytes), (7 * SECOND, 500 * MB));
+    assert!(model.running.len() <= 8);
+
+    let id =
+        model.queue.push_job(Request::new(IoClass::Metadata, Transfer::None), PLAIN, model.now);
+    assert_eq!(model.queue.start_job(model.now).unwrap().0, id.unwrap());
+}
+
+#[test]
+fn oldest_shard_is_written_first_unless_cancelled() {
+    let now = Instant::now();
+    let mut queue = Queue::new(now);
+    let ids = [3, 1, 2].map(|seconds| {
+        let request = Request {
+            class: IoClass::Client,
+            transfer: Transfer::Write(MB),
+            since: now + seconds * SECOND,
+        };
+        queue.push_job(request, seconds, now).unwrap()
+    });
+    assert_eq!(queue.cancel_job(ids[1]), Some(1));
+    let order: Vec<_> = std::iter::from_fn(|| queue.start_job(now)).map(|(_, job)| job).collect();
+    assert_eq!(order, [2, 3]);
+}

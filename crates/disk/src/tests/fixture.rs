@@ -1,0 +1,169 @@
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use barrow_erasure::{PartEncoder, PartIdentity};
+use barrow_runtime::Environment;
+use barrow_types::*;
+use bytes::Bytes;
+use tempfile::TempDir;
+
+use crate::*;
+
+pub const UPLOAD: UploadRef =
+    UploadRef { register: RegisterId([7; 32]), id: UploadId { number: 1, nonce: 2 } };
+const MEMBER: MemberIndex = 3;
+
+/// Counts and fails selected operations of a real file system.
+pub struct Interceptor {
+    inner: Arc<dyn FileSystem>,
+    pub directory_sync_count: AtomicUsize,
+    pub fails_directory_syncs: AtomicBool,
+    pub fails_removals: AtomicBool,
+}
+
+fn fail_if(flag: &AtomicBool) -> io::Result<()> {
+    if flag.load(Ordering::SeqCst) { Err(io::Error::other("injected")) } else { Ok(()) }
+}
+
+impl FileSystem for Interceptor {
+    fn sync_directory(&self, path: &str) -> io::Result<()> {
+        self.directory_sync_count.fetch_add(1, Ordering::SeqCst);
+        fail_if(&self.fails_directory_syncs)?;
+        self.inner.sync_directory(path)
+    }
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        fail_if(&self.fails_removals)?;
+        self.inner.remove_file(path)
+    }
+    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        self.inner.open_file(path, mode)
+    }
+    fn get_file_size(&self, path: &str) -> io::Result<u64> {
+        self.inner.get_file_size(path)
+    }
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        self.inner.rename_file(source, destination)
+    }
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        self.inner.create_directory(path)
+    }
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
+        self.inner.list_directory(path)
+    }
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        self.inner.remove_directory(path)
+    }
+    fn get_space(&self) -> io::Result<Space> {
+        self.inner.get_space()
+    }
+    fn is_mount_point(&self) -> io::Result<bool> {
+        self.inner.is_mount_point()
+    }
+}
+
+pub struct Fixture {
+    pub root: TempDir,
+    pub interceptor: Arc<Interceptor>,
+    pub io: DiskIo,
+    pub disk: Disk,
+}
+
+pub fn create_label() -> Label {
+    let disk = DiskId { node: NodeId(0), index: 0 };
+    Label { disk, member: MEMBER, incarnation: Incarnation(5), cluster_map: "map".into() }
+}
+
+pub async fn open_disk(io: &DiskIo) -> Disk {
+    Disk::open(io.clone(), Environment::from_system(), create_label()).await.unwrap()
+}
+
+/// Returns a part of [`UPLOAD`] and the fixture's shard of it.
+pub fn encode_part(number: PartNumber, counter: u32, size: u64) -> (PartInfo, Bytes) {
+    let version = PartVersion { counter, attempt_id: size };
+    let mut body = vec![0; size as usize];
+    fastrand::Rng::with_seed(size).fill(&mut body);
+    let mut encoder = PartEncoder::new(PartIdentity::new(UPLOAD.id, number, version));
+    encoder.push_chunk(body.into());
+    let shard = encoder.finish()[version.get_shard_index(MEMBER)].concat();
+    (
+        PartInfo { number, version, size, md5: [9; 16], checksum: None, modified: Timestamp(1) },
+        shard.into(),
+    )
+}
+
+pub async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let polling = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_mins(1), polling)
+        .await
+        .expect("the condition stayed false");
+}
+
+impl Fixture {
+    /// Creates a disk that serves.
+    pub async fn new() -> Self {
+        let root = TempDir::new().unwrap();
+        let volume = Volume::from_directory(root.path());
+        let interceptor = Arc::new(Interceptor {
+            inner: volume.file_system,
+            directory_sync_count: AtomicUsize::default(),
+            fails_directory_syncs: AtomicBool::default(),
+            fails_removals: AtomicBool::default(),
+        });
+        let io = DiskIo::new(Volume::new(interceptor.clone(), volume.executor));
+        let disk = open_disk(&io).await;
+        disk.format_blank_disk().await.unwrap();
+        let mut fixture = Self { root, interceptor, io, disk };
+        fixture.reopen_disk().await;
+        fixture
+    }
+
+    pub async fn reopen_disk(&mut self) {
+        self.disk.close().await;
+        self.disk = open_disk(&self.io).await;
+        self.disk.get_registers().start_voting().await.unwrap();
+    }
+
+    pub fn create_writer(&self, part: &PartInfo) -> DiskResult<ShardWriter> {
+        self.disk.create_shard(UPLOAD, part.number, part.version, None, IoClass::Client)
+    }
+
+    pub async fn stage_shard(&self, part: &PartInfo, shard: &Bytes) -> DiskResult<StagedShard> {
+        let mut writer = self.create_writer(part)?;
+        writer.append(shard.clone()).await?;
+        writer.stage(part.clone()).await
+    }
+
+    pub async fn commit_part(
+        &self,
+        number: PartNumber,
+        counter: u32,
+        size: u64,
+    ) -> DiskResult<PartInfo> {
+        let (part, shard) = encode_part(number, counter, size);
+        self.stage_shard(&part, &shard).await?.commit().await?;
+        Ok(part)
+    }
+
+    pub async fn get_inventory(&self) -> Inventory {
+        self.disk.get_inventory(UPLOAD).await.unwrap()
+    }
+
+    pub fn get_shard_path(&self, part: &PartInfo) -> PathBuf {
+        self.root.path().join(UploadFile::Shard(part.clone()).get_path(UPLOAD))
+    }
+
+    pub fn count_temporary_files(&self) -> usize {
+        std::fs::read_dir(self.root.path().join("tmp")).unwrap().count()
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        self.io.change_faults(&FaultChange::Set(faults)).unwrap();
+    }
+}

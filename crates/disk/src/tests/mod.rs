@@ -1,0 +1,8 @@
+//! Tests of a [`Disk`] on a real directory.
+
+mod faults;
+mod fixture;
+mod formats;
+mod objects;
+mod opening;
+mod shards;

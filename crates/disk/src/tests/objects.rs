@@ -1,0 +1,103 @@
+use std::fs;
+use std::time::Duration;
+
+use barrow_types::encoding::Versioned;
+use barrow_types::{Manifest, ObjectKey, PartInfo, RegisterId, UploadRef};
+
+use super::fixture::*;
+use crate::*;
+
+const HOUR: Duration = Duration::from_hours(1);
+
+fn create_manifest(parts: &[PartInfo]) -> Manifest {
+    Manifest { key: ObjectKey::new("bucket", "key"), upload_id: UPLOAD.id, parts: parts.to_vec() }
+}
+
+#[tokio::test]
+async fn manifest_is_refused_if_a_shard_file_has_disappeared() {
+    let fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 1, 100).await.unwrap();
+    fs::remove_file(fixture.get_shard_path(&part)).unwrap();
+    let result = fixture.disk.store_manifest(UPLOAD, create_manifest(&[part]).to_bytes()).await;
+    assert_eq!(result, Err(DiskError::MissingShards { count: 1 }));
+    assert_eq!(fixture.get_inventory().await, Inventory::default());
+}
+
+#[tokio::test]
+async fn manifest_waits_for_a_straggler() {
+    let fixture = Fixture::new().await;
+    let (part, shard) = encode_part(1, 1, 100);
+    let staged = fixture.stage_shard(&part, &shard).await.unwrap();
+    let stored = fixture.disk.store_manifest(UPLOAD, create_manifest(&[part]).to_bytes());
+    let (hash, ()) = tokio::try_join!(biased; stored, staged.commit()).unwrap();
+    assert_eq!(fixture.disk.audit_object(UPLOAD, hash).await, Ok(true));
+}
+
+#[tokio::test]
+async fn audit_finds_missing_and_truncated_files() {
+    let fixture = Fixture::new().await;
+    for (is_manifest, is_removed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let part = fixture.commit_part(1, 1, 100).await.unwrap();
+        let manifest = create_manifest(std::slice::from_ref(&part));
+        let hash = fixture.disk.store_manifest(UPLOAD, manifest.to_bytes()).await.unwrap();
+        assert_eq!(fixture.disk.audit_object(UPLOAD, hash).await, Ok(true));
+
+        let file = if is_manifest { UploadFile::Manifest(hash) } else { UploadFile::Shard(part) };
+        let path = fixture.root.path().join(file.get_path(UPLOAD));
+        if is_removed { fs::remove_file(path) } else { fs::write(path, "x") }.unwrap();
+        assert_eq!(fixture.disk.audit_object(UPLOAD, hash).await, Ok(false));
+    }
+}
+
+#[tokio::test]
+async fn trimming_keeps_only_what_the_manifest_lists() {
+    let fixture = Fixture::new().await;
+    let older = [fixture.commit_part(1, 1, 100).await.unwrap()];
+    let newer = [fixture.commit_part(1, 2, 200).await.unwrap()];
+    fixture.disk.store_markers(UPLOAD, vec![encode_part(2, 1, 100).0]).await.unwrap();
+    fixture.disk.store_manifest(UPLOAD, create_manifest(&older).to_bytes()).await.unwrap();
+    let hash =
+        fixture.disk.store_manifest(UPLOAD, create_manifest(&newer).to_bytes()).await.unwrap();
+
+    fixture.disk.trim_upload(UPLOAD, &create_manifest(&newer)).await.unwrap();
+    let expected =
+        Inventory { committed: newer.to_vec(), manifests: vec![hash], ..Inventory::default() };
+    assert_eq!(fixture.get_inventory().await, expected);
+}
+
+#[tokio::test]
+async fn deletion_waits_for_leases_and_grace() {
+    let mut fixture = Fixture::new().await;
+    fixture.commit_part(1, 1, 100).await.unwrap();
+    fixture.disk.renew_lease(UPLOAD, HOUR);
+    let deletion = fixture.disk.delete_upload(UPLOAD, Duration::ZERO).await;
+    assert!(matches!(deletion, Ok(Deletion::Deferred(_))));
+
+    fixture.reopen_disk().await;
+    assert_eq!(fixture.disk.delete_upload(UPLOAD, HOUR).await, Ok(Deletion::Deferred(HOUR)));
+    assert_eq!(fixture.get_inventory().await.committed.len(), 1);
+
+    fixture.reopen_disk().await;
+    assert_eq!(fixture.disk.delete_upload(UPLOAD, Duration::ZERO).await, Ok(Deletion::Done));
+    assert_eq!(fixture.disk.list_uploads(None, 10).await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn uploads_are_listed_in_pages() {
+    let fixture = Fixture::new().await;
+    let create_upload = |index: u8| UploadRef {
+        register: RegisterId(std::array::from_fn(|position| {
+            if position == 0 { index / 3 * 80 } else { index }
+        })),
+        ..UPLOAD
+    };
+    let expected: Vec<_> = (0..10).map(create_upload).collect();
+    for &upload in expected.iter().rev() {
+        fixture.disk.store_markers(upload, vec![encode_part(1, 1, 0).0]).await.unwrap();
+    }
+    let mut after = None;
+    for page in expected.chunks(4).chain([&[][..]]) {
+        assert_eq!(fixture.disk.list_uploads(after, 4).await.unwrap(), page);
+        after = page.last().copied();
+    }
+}
