@@ -1,1 +1,123 @@
-//! Uploads with slow, stalled and dead disks.
+//! Uploads with slow, stalled and dead disks, and attempts of one part that overlap.
+
+use anyhow::Result;
+use barrow_client::{BodyFault, Client, Content, StatusCode, Upload};
+use barrow_testkit::{Cluster, wait_until};
+use tokio_util::sync::CancellationToken;
+
+use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
+
+const PART_SIZE: u64 = 64 * KIB;
+
+async fn get_total(cluster: &Cluster, metric: &str) -> Result<f64> {
+    Ok(cluster.get_metrics().await?.sum_values(metric))
+}
+
+async fn wait_for_twelve_holders(cluster: &Cluster, key: &str) -> Result<()> {
+    let has_twelve = || async { Ok(cluster.get_holders(BUCKET, key).await?.len() == 12) };
+    wait_until("the object has 12 holders", has_twelve).await
+}
+
+/// Uploads 16 parts, and returns how many shards were not sent to their disk.
+async fn count_skipped_shards(cluster: &Cluster, client: &Client, upload: &Upload) -> Result<f64> {
+    let initial_count = get_total(cluster, "barrow_write_skipped_shards_total").await?;
+    client.upload_parts(upload, Content::new(1, 16 * PART_SIZE), PART_SIZE, 16).await?;
+    Ok(get_total(cluster, "barrow_write_skipped_shards_total").await? - initial_count)
+}
+
+#[tokio::test]
+async fn stragglers_finish_and_return_their_budget() -> Result<()> {
+    // The budget holds only a few stragglers, so most parts have to wait for theirs.
+    let builder = configure_cluster().with_setting("write.straggler_budget", "1MiB");
+    let (cluster, client) = start_cluster_with(builder).await?;
+    cluster.set_fault("all", "--straggle-rate 0.1 --straggle-delay 300ms").await?;
+    let content = Content::new(1, 100 * PART_SIZE);
+    client.upload_object(BUCKET, "master", content, PART_SIZE).await?;
+
+    client.verify_object(BUCKET, "master", content).await?;
+    assert_eq!(get_total(&cluster, "barrow_complete_rebuilt_shards_total").await?, 0.0);
+    wait_for_twelve_holders(&cluster, "master").await?;
+    wait_until("the straggler budget is unused", || async {
+        Ok(get_total(&cluster, "barrow_write_straggler_bytes").await? == 0.0)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn parts_larger_than_the_budget_pass_three_unresponsive_disks() -> Result<()> {
+    let builder = configure_cluster().with_setting("write.straggler_budget", "1MiB");
+    let (cluster, _) = start_cluster_with(builder).await?;
+    let client = cluster.create_node_client(0);
+    cluster.set_fault(&cluster.nodes[1].disks[0].id, "--stall").await?;
+    cluster.pause_node(2);
+    cluster.kill_node(3).await?;
+    let content = Content::new(1, 64 * MIB);
+    client.upload_object(BUCKET, "master", content, 32 * MIB).await?;
+    client.verify_object(BUCKET, "master", content).await?;
+    cluster.resume_node(2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn slow_disk_is_skipped_until_it_recovers() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.set_fault(&cluster.nodes[5].disks[0].id, "--bandwidth 20kB").await?;
+    wait_until("writes skip the slow disk", || async {
+        Ok(count_skipped_shards(&cluster, &client, &upload).await? > 0.0
+            && cluster.get_node_metrics(5).await?.sum_values("barrow_disk_exclusions_total") > 0.0)
+    })
+    .await?;
+    cluster.clear_fault("all").await?;
+    wait_until("writes use every disk", || async {
+        Ok(count_skipped_shards(&cluster, &client, &upload).await? == 0.0)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn backfill_restores_common_holders_before_complete() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let client = cluster.create_node_client(11);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let content = Content::new(1, 2 * PART_SIZE);
+    let mut parts = Vec::new();
+    for (payload, (number, nodes)) in content.split_parts(PART_SIZE).zip([(1, 0..3), (2, 3..6)]) {
+        cluster.kill_nodes(nodes.clone()).await?;
+        parts.push(client.upload_part(&upload, number, payload).await?);
+        cluster.start_nodes(nodes).await?;
+        cluster.wait_until_healthy().await?;
+    }
+    wait_until("every part has 12 holders", || async {
+        let inspection = cluster.inspect_upload(&upload).await?;
+        Ok((0..2).all(|index| inspection["parts"][index]["holders"].get(11).is_some()))
+    })
+    .await?;
+    client.complete_upload(&upload, &parts).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn paused_attempt_cannot_outrank_its_retry() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let resume = CancellationToken::new();
+    // The pause follows the first extent, so that files on the disks show the attempt to be open.
+    let paused = (client.build_part_request(&upload, 1, Content::new(1, 64 * MIB)))
+        .with_body_fault(BodyFault::Pause { offset: 63 * MIB, resume: resume.clone() });
+    let retry_content = Content::new(2, PART_SIZE);
+    let send_retry = async {
+        let _resume_on_drop = resume.clone().drop_guard();
+        wait_until("the first attempt has written an extent", || async {
+            let mut files = cluster.list_disks().into_iter().flat_map(|disk| disk.list_files());
+            Ok(files.any(|(path, _)| path.parent().is_some_and(|parent| parent.ends_with("tmp"))))
+        })
+        .await?;
+        anyhow::Ok(client.upload_part(&upload, 1, retry_content).await?)
+    };
+    let (paused_response, part) = tokio::join!(client.send_once(&paused), send_retry);
+
+    assert_eq!(paused_response?.status, StatusCode::SERVICE_UNAVAILABLE);
+    client.complete_upload(&upload, &[part?]).await?;
+    Ok(client.verify_object(BUCKET, "master", retry_content).await?)
+}

@@ -8,6 +8,7 @@ mod attempt;
 mod body;
 mod budget;
 mod fanout;
+mod hedge;
 mod messages;
 mod receiver;
 mod resolve;
@@ -18,18 +19,25 @@ pub use body::{Body, BodyDigests, BodyError};
 pub(crate) use resolve::ResolvedParts;
 pub(crate) use versions::ResolvedPart;
 
+use tokio::sync::Semaphore;
+
 use crate::StoreOptions;
 use crate::routing::Router;
 
 pub(crate) struct State {
     budget: budget::StragglerBudget,
     incoming: receiver::IncomingShards,
+    /// By local disk index.
+    hedge_permits: Vec<Semaphore>,
 }
 
 impl State {
     pub(crate) fn new(options: &StoreOptions) -> Self {
+        let config = &options.config.write;
+        let hedge_count = if config.hedge_writes { hedge::MAX_HEDGES_PER_DISK } else { 0 };
         Self {
-            budget: budget::StragglerBudget::new(options.config.write.straggler_budget.as_u64()),
+            hedge_permits: options.volumes.iter().map(|_| Semaphore::new(hedge_count)).collect(),
+            budget: budget::StragglerBudget::new(config.straggler_budget.as_u64()),
             incoming: receiver::IncomingShards::default(),
         }
     }

@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_disk::{DiskError, IoClass, StagedShard};
+use barrow_disk::{DiskError, StagedShard};
 use barrow_rpc::{RpcError, Stream};
 use barrow_types::encoding::{decode_value, encode_value};
 use barrow_types::{DiskId, PartInfo, PartVersion};
 use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use super::hedge::HedgedWriter;
 use super::messages::{CancelShard, Command, Progress, ShardReply, ShardTarget, WriteShard};
 use super::versions;
 use crate::local_disks::LocalDisk;
@@ -46,7 +48,8 @@ impl StreamCall for WriteShard {
         let (handle, registration) = AbortHandle::new_pair();
         store.write.incoming.0.lock().insert(key, handle);
         store.record_shard_start(disk.id, self.target.length);
-        let mut receiver = ShardReceiver { disk, target: self.target, stream };
+        let hedge_permits = &store.write.hedge_permits[usize::from(disk.id.index)];
+        let mut receiver = ShardReceiver { disk, target: self.target, stream, hedge_permits };
         let result =
             Abortable::new(receiver.write_shard(self.command, payload), registration).await;
         store.write.incoming.0.lock().remove(&key);
@@ -61,6 +64,7 @@ struct ShardReceiver<'a> {
     disk: &'a LocalDisk,
     target: ShardTarget,
     stream: Stream,
+    hedge_permits: &'a Semaphore,
 }
 
 impl ShardReceiver<'_> {
@@ -69,11 +73,10 @@ impl ShardReceiver<'_> {
         mut command: Command,
         mut payload: Bytes,
     ) -> Result<(), CallError> {
-        let ShardTarget { upload, number, version, length } = self.target;
+        let ShardTarget { upload, number, version, .. } = self.target;
         // The shard is registered before the versions are read, so that of two concurrent attempts
         // at least one sees the other.
-        let mut writer =
-            self.disk.create_shard(upload, number, version, Some(length), IoClass::Client)?;
+        let mut writer = HedgedWriter::new(self.disk, self.target, self.hedge_permits)?;
         if let Command::Open = command {
             let inventory = self.disk.get_part_inventory(upload, number).await?;
             let highest_other = versions::find_highest_other(&inventory, number, version);
@@ -81,14 +84,14 @@ impl ShardReceiver<'_> {
             (command, payload) = self.receive_command().await?;
         }
         while let Command::Append = command {
-            writer.append(payload).await?;
+            writer.append_chunk(payload).await?;
             (command, payload) = self.receive_command().await?;
         }
         let (Command::Stage(part) | Command::StageAndCommit(part)) = &command else {
             return Err(describe_unexpected(&command));
         };
-        writer.append(payload).await?;
-        let staged = writer.stage(part.clone()).await?;
+        writer.append_chunk(payload).await?;
+        let staged = writer.stage_shard(part).await?;
         if let Command::Stage(_) = command {
             self.send_reply(Ok(Progress::Staged)).await?;
             match self.receive_command().await?.0 {

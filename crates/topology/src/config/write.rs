@@ -13,6 +13,8 @@ pub struct WriteConfig {
     pub straggler_policy: StragglerPolicy,
     /// Whether writes skip a disk that is much slower than the rest of its set.
     pub exclude_slow_disks: bool,
+    /// Whether an otherwise idle disk writes a straggling shard to a second file.
+    pub hedge_writes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -35,6 +37,7 @@ impl Default for WriteConfig {
             straggler_budget: ByteSize::mib(256),
             straggler_policy: StragglerPolicy::Finish,
             exclude_slow_disks: true,
+            hedge_writes: true,
         }
     }
 }
