@@ -4,7 +4,6 @@
 //! what a part or a Complete waits for, and a second write costs nothing. Only shards that are
 //! still in memory are hedged, so a hedge reads nothing.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use barrow_disk::{DiskResult, IoClass, ShardWriter, StagedShard};

@@ -44,12 +44,19 @@ struct Evidence<'a> {
     info: &'a PartInfo,
     holders: MemberSet,
     pending: MemberSet,
+    /// `holders`, and the members whose committed shard turned out to be corrupt.
+    committers: MemberSet,
     has_marker: bool,
 }
 
-impl Evidence<'_> {
+impl<'a> Evidence<'a> {
+    fn new(info: &'a PartInfo) -> Self {
+        let [holders, pending, committers] = [MemberSet::EMPTY; 3];
+        Self { info, holders, pending, committers, has_marker: false }
+    }
+
     fn can_win(&self) -> bool {
-        self.has_marker || self.holders.len() >= WINNING_HOLDER_COUNT
+        self.has_marker || self.committers.len() >= WINNING_HOLDER_COUNT
     }
 }
 
@@ -92,8 +99,10 @@ pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution
         let is_like_winner = |attempt: &Evidence| {
             winner.is_some_and(|winner| has_same_content(winner.info, attempt.info))
         };
-        let is_undecided = (attempts.iter().rev().take_while(|attempt| !attempt.can_win()))
-            .any(|it| (it.holders | silent).len() >= WINNING_HOLDER_COUNT && !is_like_winner(it));
+        let is_undecided =
+            (attempts.iter().rev().take_while(|attempt| !attempt.can_win())).any(|it| {
+                (it.committers | silent).len() >= WINNING_HOLDER_COUNT && !is_like_winner(it)
+            });
         if is_undecided {
             resolution.undecided.insert(number);
         } else if let Some(winner) = winner {
@@ -121,16 +130,21 @@ pub fn select_markers(inventories: &[(MemberIndex, &Inventory)]) -> (Vec<PartInf
 fn collect_evidence<'a>(inventories: &[(MemberIndex, &'a Inventory)]) -> Vec<Evidence<'a>> {
     let mut attempts = BTreeMap::new();
     for &(member, inventory) in inventories {
-        for (parts, is_marker) in [(&inventory.committed, false), (&inventory.markers, true)] {
-            for info in parts {
-                let attempt = attempts.entry((info.number, info.version)).or_insert(Evidence {
-                    info,
-                    holders: MemberSet::EMPTY,
-                    pending: MemberSet::EMPTY,
-                    has_marker: false,
-                });
-                if is_marker { attempt.has_marker = true } else { attempt.holders.insert(member) }
-            }
+        for info in &inventory.committed {
+            let attempt =
+                attempts.entry((info.number, info.version)).or_insert(Evidence::new(info));
+            attempt.holders.insert(member);
+            attempt.committers.insert(member);
+        }
+        for info in &inventory.corrupt {
+            let attempt =
+                attempts.entry((info.number, info.version)).or_insert(Evidence::new(info));
+            attempt.committers.insert(member);
+        }
+        for info in &inventory.markers {
+            let attempt =
+                attempts.entry((info.number, info.version)).or_insert(Evidence::new(info));
+            attempt.has_marker = true;
         }
     }
     for &(member, inventory) in inventories {
@@ -146,7 +160,7 @@ fn collect_evidence<'a>(inventories: &[(MemberIndex, &'a Inventory)]) -> Vec<Evi
 }
 
 fn iterate_durable(inventory: &Inventory) -> impl Iterator<Item = &PartInfo> {
-    inventory.committed.iter().chain(&inventory.markers)
+    inventory.committed.iter().chain(&inventory.corrupt).chain(&inventory.markers)
 }
 
 fn has_same_content(left: &PartInfo, right: &PartInfo) -> bool {
