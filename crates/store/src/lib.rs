@@ -84,7 +84,6 @@ impl Store {
         let mut router = Router::default();
         local_disks::add_routes(&mut router);
         shard_calls::add_routes(&mut router);
-        health::add_routes(&mut router);
         register::add_routes(&mut router);
         catch_up::add_routes(&mut router);
         namespace::add_routes(&mut router);

@@ -9,12 +9,10 @@ mod monitor;
 mod observations;
 mod outlier;
 
-use barrow_disk::DiskError;
 use barrow_types::{MemberSet, SET_SIZE, UploadId, WRITE_QUORUM};
-use serde::{Deserialize, Serialize};
 
 use crate::local_disks::LocalDisk;
-use crate::routing::{DiskCall, Router};
+use crate::shard_calls::Ping;
 use crate::{Store, StoreOptions};
 
 /// This node's current opinion of a set.
@@ -54,27 +52,13 @@ impl Store {
     /// Returns whether `disk` is healthy and every member before it in its set is not.
     pub(crate) async fn is_first_healthy_member(&self, disk: &LocalDisk) -> bool {
         for (member, &peer) in self.map.get_members(disk.set)[..=disk.member].iter().enumerate() {
-            let is_reachable = self.call_disk(peer, &GetReport).await.is_ok();
+            let is_reachable = self.call_disk(peer, &Ping).await.is_ok();
             let health = self.get_set_health(disk.set);
             if is_reachable && !(health.slow | health.failed).contains(member) {
                 return member == disk.member;
             }
         }
         false
-    }
-}
-
-/// Asks a disk for nothing but the report that comes with every reply.
-#[derive(Serialize, Deserialize)]
-struct GetReport;
-
-impl DiskCall for GetReport {
-    const METHOD: &str = "health.report";
-    const TIMEOUT: std::time::Duration = observations::RESPONSE_TIMEOUT;
-    type Reply = ();
-
-    async fn execute(self, _: &Store, _: &LocalDisk) -> Result<(), DiskError> {
-        Ok(())
     }
 }
 
@@ -99,10 +83,6 @@ impl State {
             activity: options.volumes.iter().map(|_| monitor::Activity::default()).collect(),
         }
     }
-}
-
-pub(crate) fn add_routes(router: &mut Router) {
-    router.add_disk_call::<GetReport>();
 }
 
 pub(crate) fn start_tasks(store: &Store) {

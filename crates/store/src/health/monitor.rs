@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::GetReport;
 use super::outlier::{Comparison, MIN_DRAIN_TIME, Verdict, compute_drain_time};
 use crate::Store;
 use crate::local_disks::LocalDisk;
+use crate::shard_calls::Ping;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The monitor keeps checking for this long after it last saw a backlog.
@@ -116,7 +116,7 @@ impl Check<'_> {
 
     async fn read_peer_loads(&self) -> Vec<DiskLoad> {
         let peers = MemberSet::ALL - MemberSet::from_iter([self.disk.member]);
-        let replies = self.store.call_members(self.disk.set, peers, &GetReport);
+        let replies = self.store.call_members(self.disk.set, peers, &Ping);
         let replies: Vec<_> = replies.take_until(sleep(CHECK_INTERVAL)).collect().await;
         replies.into_iter().filter_map(|(_, reply)| Some(reply.ok()?.report.load)).collect()
     }

@@ -11,12 +11,12 @@ use barrow_types::{DiskId, MemberSet, SET_SIZE, SetId};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use super::{GetReport, SetHealth, compute_median};
+use super::{SetHealth, compute_median};
+use crate::shard_calls::Ping;
 use crate::{CallError, Store};
 
-/// A node that takes longer to send a report, or a disk that completes no I/O for longer, has
-/// failed.
-pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A disk that completes no I/O for this long has failed.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// An observation is disregarded after this long, and an unhealthy disk is polled for this long
 /// after its set was last used.
@@ -118,7 +118,7 @@ impl Store {
     pub(crate) fn record_disk_report(&self, disk: DiskId, report: &DiskReport) {
         let condition = if report.state != DiskState::Serving {
             Condition::Refusing
-        } else if report.load.stall_age >= RESPONSE_TIMEOUT {
+        } else if report.load.stall_age >= STALL_TIMEOUT {
             Condition::Unresponsive
         } else if report.is_slow {
             Condition::Slow
@@ -168,7 +168,7 @@ impl Store {
         let (set, member) = self.map.locate_disk(disk);
         loop {
             let next_poll = sleep(REFRESH_INTERVAL);
-            let result = self.call_disk(disk, &GetReport).await;
+            let result = self.call_disk(disk, &Ping).await;
             if let Err(CallError::Timeout | CallError::Rpc(RpcError::Congested)) = result {
                 self.record_condition(disk, Condition::Unresponsive, DiskLoad::default());
             }
