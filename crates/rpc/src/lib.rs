@@ -15,3 +15,9 @@ pub use transport::{
     Frame, FrameReceiver, FrameSender, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, RpcError, Service,
     Stream, Transport,
 };
+
+/// The parsers of the wire format, exported for fuzzing.
+pub mod wire {
+    pub use crate::tcp::control::read_messages;
+    pub use crate::tcp::frame::FrameReader;
+}

@@ -64,7 +64,7 @@ impl ShardFooter {
     }
 
     /// Returns all bytes after the blocks: zeros that align the file's size, then the footer.
-    pub(crate) fn to_file_tail(&self) -> Vec<u8> {
+    pub fn to_file_tail(&self) -> Vec<u8> {
         let sealed = encode_sealed(self);
         let unpadded_size = self.get_offset() + sealed.len() as u64;
         let padding = unpadded_size.next_multiple_of(ALIGNMENT as u64) - unpadded_size;

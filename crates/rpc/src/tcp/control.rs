@@ -175,7 +175,8 @@ async fn exchange_messages(
     }
 }
 
-pub(super) async fn read_messages(
+/// Passes the id and body of each message to `handle_message`, until `reader` fails or ends.
+pub async fn read_messages(
     reader: impl AsyncRead + Unpin,
     mut handle_message: impl FnMut(u64, Bytes),
 ) -> io::Result<()> {

@@ -61,7 +61,7 @@ pub(super) async fn write_end_marker(writer: &mut (impl AsyncWrite + Unpin)) -> 
 
 /// Holds a partly received frame, so that a cancelled read loses nothing.
 #[derive(Default)]
-pub(super) struct FrameReader {
+pub struct FrameReader {
     prefix: PartialBuffer<[u8; PREFIX_SIZE]>,
     header: Option<PartialBuffer<Vec<u8>>>,
     payload: Option<PartialBuffer<AlignedBuffer>>,
@@ -69,7 +69,7 @@ pub(super) struct FrameReader {
 
 impl FrameReader {
     /// Returns `None` for the end marker, and reads no byte past it.
-    pub(super) async fn read_frame(
+    pub async fn read_frame(
         &mut self,
         reader: &mut (impl AsyncRead + Unpin),
     ) -> io::Result<Option<Frame>> {

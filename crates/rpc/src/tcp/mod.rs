@@ -13,8 +13,8 @@
 //! | `local` | Deliver a node's calls and streams to itself |
 
 mod connection;
-mod control;
-mod frame;
+pub(crate) mod control;
+pub(crate) mod frame;
 mod half;
 mod handshake;
 mod local;
