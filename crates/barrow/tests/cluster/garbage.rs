@@ -1,1 +1,193 @@
-//! Garbage collection.
+//! Garbage collection: disk use returns to what live objects need, and nothing else is deleted.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use barrow_client::{BodyFault, Client, Content, Method, Request};
+use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+use futures::{StreamExt, stream};
+use tokio_util::sync::CancellationToken;
+
+use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster_with};
+
+const PART_SIZE: u64 = 100 * KIB;
+
+fn configure_garbage(sweep_interval: &str) -> ClusterBuilder {
+    configure_cluster()
+        .with_setting("garbage.grace_period", "1s")
+        .with_setting("garbage.sweep_interval", sweep_interval)
+}
+
+fn list_files_in(disks: &[&Disk], directory: &str) -> BTreeSet<PathBuf> {
+    let list_disk = |disk: &&Disk| {
+        let directory = disk.path.join(directory);
+        let paths = disk.list_files().into_iter().map(|(path, _)| path);
+        paths.filter(move |path| path.starts_with(&directory))
+    };
+    disks.iter().flat_map(list_disk).collect()
+}
+
+/// Returns the committed shard files and the manifests on `disks`.
+pub fn list_upload_files(disks: &[&Disk]) -> BTreeSet<PathBuf> {
+    list_files_in(disks, "uploads")
+}
+
+/// Waits until each disk has `files_per_disk` shard files and manifests, unfinished ones included.
+async fn wait_for_file_count(cluster: &Cluster, files_per_disk: usize) -> Result<()> {
+    wait_until("the garbage is deleted", || async {
+        for disk in cluster.list_disks() {
+            let files = &list_upload_files(&[disk]) | &list_files_in(&[disk], "tmp");
+            ensure!(files.len() == files_per_disk, "{} has {files:?}", disk.id);
+        }
+        Ok(true)
+    })
+    .await
+}
+
+/// Uploads an object that needs two shard files and a manifest on each disk.
+async fn upload_live_object(client: &Client) -> Result<Content> {
+    let content = Content::new(100, 2 * PART_SIZE);
+    client.upload_object(BUCKET, "live", content, PART_SIZE).await?;
+    Ok(content)
+}
+
+#[tokio::test]
+async fn aborts_overwrites_deletes_and_unlisted_parts_leave_no_files() -> Result<()> {
+    let (cluster, client) = start_cluster_with(configure_garbage("2s")).await?;
+    let garbage = Content::new(1, 3 * PART_SIZE);
+    let aborted = client.create_upload(BUCKET, "aborted").await?;
+    client.upload_parts(&aborted, garbage, PART_SIZE, 3).await?;
+    client.abort_upload(&aborted).await?;
+    client.upload_object(BUCKET, "deleted", garbage, PART_SIZE).await?;
+    client.delete_object(BUCKET, "deleted").await?;
+    client.put_object(BUCKET, "live", garbage).await?;
+
+    let content = Content::new(2, 2 * PART_SIZE);
+    let upload = client.create_upload(BUCKET, "live").await?;
+    client.upload_parts(&upload, garbage, PART_SIZE, 3).await?;
+    let parts = client.upload_parts(&upload, content, PART_SIZE, 2).await?;
+    client.complete_upload(&upload, &parts).await?;
+
+    wait_for_file_count(&cluster, 3).await?;
+    Ok(client.verify_object(BUCKET, "live", content).await?)
+}
+
+#[tokio::test]
+async fn deletion_does_not_wait_for_a_sweep() -> Result<()> {
+    let (cluster, client) = start_cluster_with(configure_garbage("7d")).await?;
+    upload_live_object(&client).await?;
+    wait_for_file_count(&cluster, 3).await?;
+    client.delete_object(BUCKET, "live").await?;
+    wait_for_file_count(&cluster, 0).await
+}
+
+#[tokio::test]
+async fn thousand_disconnects_leave_no_files() -> Result<()> {
+    let (cluster, client) = start_cluster_with(configure_garbage("2s")).await?;
+    let content = upload_live_object(&client).await?;
+    let upload = client.create_upload(BUCKET, "open").await?;
+    let disconnect = async |index: u32| {
+        let body = Content::new(index.into(), 4 * MIB);
+        let request = match index % 2 {
+            0 => client.build_part_request(&upload, index + 1, body),
+            _ => Request::for_object(Method::PUT, BUCKET, &format!("put-{index}")).with_body(body),
+        };
+        // Some bodies get far enough for the disks to have created files.
+        let offset = if index.is_multiple_of(25) { 3 * MIB } else { 64 * KIB };
+        let request = request.with_body_fault(BodyFault::Disconnect { offset });
+        assert!(client.send_once(&request).await.is_err());
+    };
+    stream::iter(0..1000).for_each_concurrent(16, disconnect).await;
+
+    wait_for_file_count(&cluster, 3).await?;
+    assert_eq!(client.list_parts(&upload).await?, []);
+    assert_eq!(client.list_objects(BUCKET, "").await?.len(), 1);
+    Ok(client.verify_object(BUCKET, "live", content).await?)
+}
+
+#[tokio::test]
+async fn sweep_deletes_what_a_disk_missed_while_it_was_down() -> Result<()> {
+    let (cluster, client) = start_cluster_with(configure_garbage("1s")).await?;
+    let content = upload_live_object(&client).await?;
+    client.put_object(BUCKET, "deleted", content).await?;
+    wait_for_file_count(&cluster, 5).await?;
+    cluster.kill_nodes(9..12).await?;
+    cluster.create_node_client(0).delete_object(BUCKET, "deleted").await?;
+    cluster.start_nodes(9..12).await?;
+
+    wait_for_file_count(&cluster, 3).await?;
+    Ok(client.verify_object(BUCKET, "live", content).await?)
+}
+
+#[tokio::test]
+async fn put_of_a_crashed_gateway_is_aborted_but_a_paused_one_is_not() -> Result<()> {
+    let (cluster, client) = start_cluster_with(configure_garbage("500ms")).await?;
+    let (content, resume) = (Content::new(1, 64 * MIB), CancellationToken::new());
+    let put = async |node_index, key| {
+        let fault = BodyFault::Pause { offset: 60 * MIB, resume: resume.clone() };
+        let request = Request::for_object(Method::PUT, BUCKET, key).with_body(content);
+        let client = cluster.create_node_client(node_index);
+        client.send_once(&request.with_body_fault(fault)).await?.check_status().await.map(drop)
+    };
+    let crash_gateway = async {
+        let _resume_on_return = resume.clone().drop_guard();
+        wait_until("both bodies have reached a disk", || async {
+            Ok(list_files_in(&cluster.list_disks()[5..6], "tmp").len() == 2)
+        })
+        .await?;
+        cluster.kill_node(0).await?;
+        wait_until("the abandoned upload is aborted", || async {
+            Ok(cluster.get_metrics().await?.sum_values("barrow_expired_uploads_total") == 1.0)
+        })
+        .await
+    };
+    let (crashed, paused, crash) = tokio::join!(put(0, "crashed"), put(1, "paused"), crash_gateway);
+
+    crash?;
+    paused?;
+    assert!(crashed.is_err());
+    cluster.start_node(0).await?;
+    wait_for_file_count(&cluster, 2).await?;
+    Ok(client.verify_object(BUCKET, "paused", content).await?)
+}
+
+#[tokio::test]
+async fn idle_upload_expires_but_an_active_one_does_not() -> Result<()> {
+    let builder = configure_garbage("500ms").with_setting("garbage.upload_expiry", "8s");
+    let (cluster, client) = start_cluster_with(builder).await?;
+    let content = Content::new(1, PART_SIZE);
+    let active = client.create_upload(BUCKET, "active").await?;
+    let part = client.upload_part(&active, 1, content).await?;
+    let idle = client.create_upload(BUCKET, "idle").await?;
+    client.upload_part(&idle, 1, content).await?;
+
+    wait_until("the idle upload expires", || async {
+        client.upload_part(&active, 1, content).await?;
+        Ok(client.list_parts(&idle).await.is_err_and(|error| error.get_code() == "NoSuchUpload"))
+    })
+    .await?;
+
+    client.complete_upload(&active, &[part]).await?;
+    wait_for_file_count(&cluster, 2).await?;
+    Ok(client.verify_object(BUCKET, "active", content).await?)
+}
+
+#[tokio::test]
+async fn slow_get_survives_an_overwrite_and_a_delete() -> Result<()> {
+    let (cluster, client) = start_cluster_with(configure_garbage("500ms")).await?;
+    // Larger than the gateway's read-ahead and the socket buffers together.
+    let content = Content::new(1, 96 * MIB);
+    client.upload_object(BUCKET, "master", content, 8 * MIB).await?;
+    let response = client.send_once(&Request::for_object(Method::GET, BUCKET, "master")).await?;
+
+    client.put_object(BUCKET, "master", Content::new(2, PART_SIZE)).await?;
+    client.delete_object(BUCKET, "master").await?;
+    // The second object has no reader. Once its files are gone, only a lease protects the first.
+    wait_for_file_count(&cluster, 13).await?;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    response.verify_body(content).await?;
+    wait_for_file_count(&cluster, 0).await
+}

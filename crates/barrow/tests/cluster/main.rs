@@ -6,6 +6,7 @@ mod catch_up;
 mod completion;
 mod disks;
 mod garbage;
+mod listing;
 mod main_job;
 mod operations;
 mod reads;

@@ -7,17 +7,29 @@
 //!
 //! [`KeyRecord::get_retention`]: crate::namespace::KeyRecord::get_retention
 
+mod expiry;
 mod release;
+mod sweep;
 
 use std::collections::BTreeSet;
 
+use barrow_disk::DiskError;
 use barrow_types::{DiskId, UploadRef};
 use parking_lot::Mutex;
 
 pub(crate) use release::{list_file_owners, list_releases};
 
 use crate::routing::Router;
-use crate::{Store, StoreOptions};
+use crate::{Store, StoreError, StoreOptions};
+
+/// Why a sweep left something for the next one.
+#[derive(Debug, thiserror::Error)]
+enum SweepError {
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
 
 #[derive(Default)]
 pub(crate) struct State {
@@ -33,6 +45,11 @@ impl State {
 
 pub(crate) fn add_routes(router: &mut Router) {
     router.add_disk_call::<release::ReleaseFiles>();
+    router.add_disk_call::<expiry::IsUploadIdle>();
 }
 
-pub(crate) fn start_tasks(_store: &Store) {}
+pub(crate) fn start_tasks(store: &Store) {
+    for disk in store.map.list_disks(store.node) {
+        store.environment.spawn_task(store.clone().run_sweeps(disk.index));
+    }
+}

@@ -80,6 +80,10 @@ impl Store {
         Ok(())
     }
 
+    pub(super) fn is_deletion_pending(&self, disk: &LocalDisk, upload: UploadRef) -> bool {
+        self.garbage.pending_deletions.lock().contains(&(disk.id, upload))
+    }
+
     fn schedule_deletion(&self, disk: &LocalDisk, upload: UploadRef) {
         let deletion = (disk.id, upload);
         let mut pending = self.garbage.pending_deletions.lock();

@@ -17,6 +17,8 @@ mod objects;
 mod put;
 mod registers;
 mod requests;
+#[cfg(test)]
+mod tests;
 mod uploads;
 
 pub use bucket_record::{BucketGeneration, BucketInfo, BucketRecord, DeletionEpoch};
