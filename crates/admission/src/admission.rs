@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use barrow_types::SetId;
+use barrow_types::{SetId, UploadId};
 use metrics::{Gauge, counter, gauge, histogram};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -75,6 +75,11 @@ impl Admission {
         let is_accepted = self.0.lock().scheduler.accepts_new_upload(set, Instant::now());
         counter!("barrow_admission_refused_uploads_total").increment(u64::from(!is_accepted));
         is_accepted
+    }
+
+    /// Limits the permits of `upload` for a while, because its client sent a body too slowly.
+    pub fn record_slow_upload(&self, upload: UploadId) {
+        self.0.lock().scheduler.record_slow_upload(upload, Instant::now());
     }
 
     pub fn get_status(&self) -> AdmissionStatus {

@@ -17,6 +17,9 @@ use crate::{AdmissionStatus, Limits, QueueOrder, Refusal, Request};
 /// each permit in the gap between a fast set's reply and that client's next request.
 const SHARE_RETENTION: Duration = Duration::from_secs(10);
 
+/// An upload counts as slow for this long after one of its bodies arrived too slowly.
+const SLOW_UPLOAD_RETENTION: Duration = Duration::from_mins(2);
+
 /// Identifies a request from [`Scheduler::submit_request`] until it is refused or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
@@ -64,6 +67,8 @@ pub(crate) struct Scheduler {
     status: AdmissionStatus,
     sets: BTreeMap<SetId, SetState>,
     refusals: RefusalHistory,
+    /// When each slow upload stops counting as slow.
+    slow_uploads: BTreeMap<UploadId, Instant>,
     next_sequence: u64,
     decisions: Vec<Decision>,
 }
@@ -77,6 +82,7 @@ impl Scheduler {
             status: AdmissionStatus { permits, queue_limit, ..AdmissionStatus::default() },
             sets: BTreeMap::new(),
             refusals: RefusalHistory::default(),
+            slow_uploads: BTreeMap::new(),
             next_sequence: 0,
             decisions: Vec::new(),
         }
@@ -140,6 +146,10 @@ impl Scheduler {
         self.grant_permits(now);
     }
 
+    pub(crate) fn record_slow_upload(&mut self, upload: UploadId, now: Instant) {
+        self.slow_uploads.insert(upload, now + SLOW_UPLOAD_RETENTION);
+    }
+
     /// Returns false once waiting no longer absorbs the load on `set`, which shows in its retries:
     /// they go first, so if they wait long or fill the queue, parts will run out of attempts.
     pub(crate) fn accepts_new_upload(&self, set: SetId, now: Instant) -> bool {
@@ -162,6 +172,7 @@ impl Scheduler {
             self.sets.retain(|_, set| {
                 !set.uploads.is_empty() || now < set.last_active + SHARE_RETENTION
             });
+            self.slow_uploads.retain(|_, expiry| now < *expiry);
             let Some(ticket) = self.select_next(now) else { return };
             self.take_waiter(ticket);
             self.add_permits(ticket, 1);
@@ -171,10 +182,28 @@ impl Scheduler {
     }
 
     fn select_next(&self, now: Instant) -> Option<Ticket> {
-        let candidates = self.iterate_waiters().filter_map(|(set, upload, waiter)| {
-            Some((self.compute_priority(set, upload, waiter, now)?, waiter.ticket))
-        });
+        let admits_slow_upload = self.admits_slow_upload();
+        let candidates = self
+            .iterate_waiters()
+            .filter(|(.., waiter)| admits_slow_upload || !self.is_slow(waiter.ticket.upload))
+            .filter_map(|(set, upload, waiter)| {
+                Some((self.compute_priority(set, upload, waiter, now)?, waiter.ticket))
+            });
         candidates.min().map(|(_, ticket)| ticket)
+    }
+
+    fn is_slow(&self, upload: Option<UploadId>) -> bool {
+        upload.is_some_and(|upload| self.slow_uploads.contains_key(&upload))
+    }
+
+    /// A client that loses its permit for sending too slowly returns with a retry, which goes
+    /// first. So all slow uploads together get a quarter of the permits, or half of the unused ones.
+    fn admits_slow_upload(&self) -> bool {
+        let uploads = self.sets.values().flat_map(|set| &set.uploads);
+        let slow_uploads = uploads.filter(|(id, _)| self.is_slow(**id));
+        let slow_permits: usize = slow_uploads.map(|(_, upload)| upload.permits_in_use).sum();
+        let permits = self.limits.permits;
+        slow_permits * 4 < permits || slow_permits < permits - self.status.permits_in_use
     }
 
     /// Returns `None` if the waiter's set may not take another permit.

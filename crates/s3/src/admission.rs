@@ -86,7 +86,11 @@ impl Request {
     /// Returns the monitor for a body that is read under [`Self::acquire_body_permit`].
     pub fn create_upload_monitor(&self) -> RateMonitor {
         let admission = Some(self.service.pools.bodies.clone());
-        RateMonitor { admission, ..RateMonitor::new(&self.service.config) }
+        RateMonitor {
+            admission,
+            upload: self.get_upload_id().ok(),
+            ..RateMonitor::new(&self.service.config)
+        }
     }
 
     fn get_set(&self) -> SetId {
@@ -100,6 +104,8 @@ impl Request {
 pub(crate) struct RateMonitor {
     /// If present, the minimum rate applies only while a request waits in its queue.
     admission: Option<Admission>,
+    /// The upload that the body is a part of.
+    upload: Option<UploadId>,
     min_bytes_per_second: u64,
     max_lag: Duration,
     idle_timeout: Duration,
@@ -115,6 +121,7 @@ impl RateMonitor {
     pub fn new(config: &S3Config) -> Self {
         Self {
             admission: None,
+            upload: None,
             min_bytes_per_second: config.min_body_rate.as_u64(),
             max_lag: config.max_body_lag,
             idle_timeout: config.idle_timeout,
@@ -140,6 +147,9 @@ impl RateMonitor {
         } else {
             return Ok(());
         };
+        if let (Some(admission), Some(upload)) = (&self.admission, self.upload) {
+            admission.record_slow_upload(upload);
+        }
         Err(ErrorCode::RequestTimeout.with_message(message))
     }
 }

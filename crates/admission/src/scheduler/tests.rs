@@ -96,3 +96,13 @@ fn new_uploads_are_refused_only_on_a_set_whose_retries_wait_long() {
     assert!(!fixture.scheduler.accepts_new_upload(SetId(0), fixture.now));
     assert!(fixture.scheduler.accepts_new_upload(SetId(1), fixture.now));
 }
+
+#[test]
+fn retries_of_a_slow_upload_get_a_quarter_of_the_permits() {
+    let mut fixture = Fixture::new(8, 64);
+    let others: [Ticket; 16] = fixture.submit_parts(0, 1);
+    fixture.scheduler.record_slow_upload(UploadId { number: 1, nonce: 2 }, fixture.now);
+    let retries: Vec<_> = (1..=8).map(|part| fixture.submit_attempt(0, 2, part, 2)).collect();
+    others[..8].iter().for_each(|&ticket| fixture.remove_request(ticket));
+    assert_eq!(retries.into_iter().filter_map(|ticket| fixture.get_decision(ticket)).count(), 2);
+}
