@@ -1,3 +1,106 @@
-//! The `barrow` command.
+//! The `barrow` command. Each subcommand has its own module.
 
-fn main() {}
+mod admin;
+mod cluster;
+mod fault;
+mod server;
+mod signals;
+
+use std::io;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use barrow_topology::Config;
+use clap::{Args, CommandFactory, Parser, Subcommand, ValueHint};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// The exit status of a failed command. `barrow admin status` uses 1 for a degraded cluster.
+const FAILURE_EXIT_CODE: u8 = 2;
+
+/// An S3-compatible, erasure-coded object store
+#[derive(Parser)]
+#[command(version, after_help = "To see it work, run `barrow demo`.")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Ingest masters under faults on a local cluster, destroy 4 disks, verify every byte
+    Demo(barrow_bench::DemoArguments),
+    /// Run one node
+    Server(server::ServerArguments),
+    /// Run a local cluster, or configure and format one on real machines
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Inspect and maintain a running cluster
+    #[command(subcommand)]
+    Admin(admin::AdminCommand),
+    /// Inject disk faults into a running test cluster
+    #[command(subcommand)]
+    Fault(fault::FaultCommand),
+    /// Upload masters to any S3 endpoint, verify every byte and report goodput
+    Bench(Box<barrow_bench::BenchArguments>),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Args)]
+struct ConfigArgument {
+    /// The cluster's configuration file
+    #[arg(long, env = "BARROW_CONFIG", value_name = "FILE", value_hint = ValueHint::FilePath)]
+    config: PathBuf,
+}
+
+impl ConfigArgument {
+    fn load_config(&self) -> Result<Config> {
+        Ok(Config::load_file(&self.config)?)
+    }
+}
+
+fn main() -> ExitCode {
+    run_program(Arguments::parse().command).unwrap_or_else(|error| {
+        // A reader such as `head` may close the output early.
+        if error.downcast_ref::<io::Error>().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe)
+        {
+            eprintln!("error: {error:#}");
+        }
+        ExitCode::from(FAILURE_EXIT_CODE)
+    })
+}
+
+fn run_program(command: Command) -> Result<ExitCode> {
+    // Every client and shard stream takes a descriptor, and the usual soft limit is 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit on open files")?;
+
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Command::Server(server::ServerArguments { worker_threads: Some(count), .. }) = command {
+        builder.worker_threads(count.into());
+    }
+    let runtime = builder.enable_all().build()?;
+    let result = runtime.block_on(run_command(command));
+    // A thread may be blocked on a stalled disk or in a name lookup.
+    runtime.shutdown_background();
+    result
+}
+
+async fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Admin(command) => return admin::run_command(command).await,
+        Command::Bench(arguments) => return barrow_bench::run_bench(*arguments).await,
+        Command::Cluster(command) => cluster::run_command(command).await?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "barrow", &mut script);
+            io::Write::write_all(&mut io::stdout(), &script)?;
+        }
+        Command::Demo(arguments) => barrow_bench::run_demo(arguments).await?,
+        Command::Fault(command) => fault::run_command(command).await?,
+        Command::Server(arguments) => server::run_server(arguments).await?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -6,7 +6,6 @@ use std::time::SystemTime;
 
 use barrow_store::Store;
 use barrow_topology::{AccessKey, S3Config};
-use bytes::Bytes;
 use http::header::{CONNECTION, SERVER};
 use http::request::Parts;
 use http::{Method, StatusCode};
@@ -27,7 +26,7 @@ use crate::payload::Payload;
 use crate::protocol::query::Query;
 use crate::protocol::target::parse_target;
 use crate::request::{Request, RequestId};
-use crate::response::{Response, ResponseExt, create_body};
+use crate::response::{Response, ResponseExt};
 use crate::routing::select_operation;
 
 /// Bucket names cannot contain an underscore, so this never hides a path-style request.
@@ -92,7 +91,7 @@ impl Service {
         if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
             exchange.operation = "Monitor";
             let _permit = self.pools.monitoring.acquire_permit().await?;
-            return Ok(self.call_admin_api(head, Bytes::new()).await);
+            return self.admin.handle_request(&head, &[]).await;
         }
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
@@ -115,7 +114,7 @@ impl Service {
             }
             let _permit = self.pools.admin.acquire_permit().await?;
             let body = payload.read_document(&request).await?;
-            return Ok(self.call_admin_api(request.head, body).await);
+            return self.admin.handle_request(&request.head, &body).await;
         }
 
         let operation = select_operation(&request)?;
@@ -124,10 +123,6 @@ impl Service {
         let permit = self.pools.acquire_pool_permit(operation).await?;
         let response = run_operation(operation, request, payload).await?;
         Ok(response.hold_until_sent(permit))
-    }
-
-    async fn call_admin_api(&self, head: Parts, body: Bytes) -> Response {
-        self.admin.handle_request(http::Request::from_parts(head, body)).await.map(create_body)
     }
 }
 

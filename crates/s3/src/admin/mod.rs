@@ -1,12 +1,156 @@
-//! The calls under `/_barrow/`.
+//! The paths under `/_barrow/`: health, metrics and the admin [`calls`].
 
+pub mod calls;
+mod uploads;
+
+use barrow_admission::Admission;
+use barrow_store::local_disks::FormatError;
+use barrow_store::status::Inspection;
+use barrow_store::{CallError, Store};
+use barrow_topology::FaultsConfig;
+use barrow_types::NodeId;
 use bytes::Bytes;
+use http::Method;
+use http::header::CONTENT_TYPE;
+use http::request::Parts;
+use metrics_exporter_prometheus::PrometheusHandle;
 
-pub struct AdminApi {}
+use self::calls::*;
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::response::{Response, ResponseExt, create_body};
+
+pub struct AdminApi {
+    pub store: Store,
+    pub admission: Admission,
+    pub faults: FaultsConfig,
+    pub metrics: PrometheusHandle,
+}
 
 impl AdminApi {
     /// The caller has verified an admin key, except for the health and metrics paths.
-    pub(crate) async fn handle_request(&self, _: http::Request<Bytes>) -> http::Response<Bytes> {
-        todo!()
+    pub(crate) async fn handle_request(&self, head: &Parts, body: &[u8]) -> Result<Response> {
+        match head.uri.path() {
+            // A gateway serves requests even if all of its own disks have failed.
+            "/_barrow/health" => Ok(create_response("text/plain", "ok\n")),
+            "/_barrow/metrics" => {
+                Ok(create_response("text/plain; version=0.0.4", self.metrics.render()))
+            }
+            path => match path.strip_prefix(PATH_PREFIX) {
+                // Boxed, so that the future of every S3 request does not have the size of this one.
+                Some(name) if head.method == Method::POST => {
+                    Box::pin(self.route_call(name, body)).await
+                }
+                _ => Err(S3Error::from_unsupported(format!("{} {path}", head.method))),
+            },
+        }
     }
+
+    async fn route_call(&self, name: &str, body: &[u8]) -> Result<Response> {
+        let store = &self.store;
+        match name {
+            GetNodeReport::NAME => encode_reply::<GetNodeReport>(self.get_node_report()),
+            GetClusterStatus::NAME => {
+                encode_reply::<GetClusterStatus>(store.get_cluster_status().await)
+            }
+            InspectKey::NAME => {
+                encode_reply::<InspectKey>(self.inspect_key(decode_call(body)?).await?)
+            }
+            VerifyObject::NAME => {
+                let VerifyObject { key } = decode_call(body)?;
+                encode_reply::<VerifyObject>(store.verify_object(&key).await?)
+            }
+            ListUploads::NAME => {
+                let ListUploads { limit } = decode_call(body)?;
+                encode_reply::<ListUploads>(uploads::list_uploads(store, limit).await?)
+            }
+            StartRepair::NAME => {
+                encode_reply::<StartRepair>(self.describe_failures(store.start_repair().await))
+            }
+            StartScrub::NAME => {
+                encode_reply::<StartScrub>(self.describe_failures(store.start_scrub().await))
+            }
+            ChangeFaults::NAME => {
+                encode_reply::<ChangeFaults>(self.change_faults(decode_call(body)?).await?)
+            }
+            FormatCluster::NAME => encode_reply::<FormatCluster>(store.format_cluster().await?),
+            ResetSet::NAME => {
+                let ResetSet { set } = decode_call(body)?;
+                encode_reply::<ResetSet>(store.reset_set(set).await?)
+            }
+            _ => Err(S3Error::from_unsupported(format!("The admin call {name:?}"))),
+        }
+    }
+
+    fn get_node_report(&self) -> NodeReport {
+        let metrics = self.metrics.render();
+        let get_counter = |name| {
+            let parse_line = |line: &str| line.strip_prefix(name)?.trim().parse().ok();
+            metrics.lines().find_map(parse_line).unwrap_or(0)
+        };
+        let gateway = GatewayStatus {
+            node: self.store.map.get_node(self.store.node).name.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            admission: self.admission.get_status(),
+            received_bytes: get_counter("barrow_s3_received_bytes_total"),
+            sent_bytes: get_counter("barrow_s3_sent_bytes_total"),
+        };
+        NodeReport { gateway, disks: self.store.list_disk_statuses() }
+    }
+
+    async fn inspect_key(&self, InspectKey { key, upload_id }: InspectKey) -> Result<Inspection> {
+        let Some(text) = upload_id else { return Ok(self.store.inspect_object(&key).await?) };
+        let upload_id =
+            text.parse().map_err(|_| S3Error::from_invalid_value("upload_id", &text))?;
+        Ok(self.store.inspect_upload(&key, upload_id).await?)
+    }
+
+    async fn change_faults(&self, call: ChangeFaults) -> Result<NodeFailures> {
+        if !self.faults.enabled {
+            let message =
+                "Fault injection needs faults.enabled = true in the nodes' configuration.";
+            return Err(ErrorCode::AccessDenied.with_message(message));
+        }
+        let find_disk = |name| {
+            self.store.map.find_disk(name).ok_or_else(|| S3Error::from_invalid_value("disk", name))
+        };
+        let disk = call.disk.as_deref().map(find_disk).transpose()?;
+        Ok(self.describe_failures(self.store.change_faults(disk, call.change).await))
+    }
+
+    fn describe_failures(&self, failures: Vec<(NodeId, CallError)>) -> NodeFailures {
+        let describe_failure =
+            |(node, error)| format!("{}: {error}", self.store.map.get_node(node).name);
+        failures.into_iter().map(describe_failure).collect()
+    }
+}
+
+impl From<FormatError> for S3Error {
+    fn from(error: FormatError) -> Self {
+        let code = match error {
+            FormatError::DisksUnavailable { .. } | FormatError::Disk { .. } => {
+                ErrorCode::ServiceUnavailable
+            }
+            _ => ErrorCode::InvalidRequest,
+        };
+        code.with_message(error.to_string())
+    }
+}
+
+fn decode_call<C: AdminCall>(body: &[u8]) -> Result<C> {
+    serde_json::from_slice(body).map_err(|error| {
+        ErrorCode::InvalidRequest
+            .with_message(format!("The {} call is malformed: {error}.", C::NAME))
+    })
+}
+
+fn encode_reply<C: AdminCall>(reply: C::Reply) -> Result<Response> {
+    let json = serde_json::to_vec(&reply)
+        .map_err(|error| ErrorCode::InternalError.with_message(error.to_string()))?;
+    Ok(create_response("application/json", json))
+}
+
+fn create_response(content_type: &str, body: impl Into<Bytes>) -> Response {
+    let mut response = Response::new(create_body(body));
+    response.set_header(CONTENT_TYPE, content_type);
+    response
 }

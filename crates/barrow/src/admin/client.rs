@@ -1,0 +1,70 @@
+//! Sends admin calls to the nodes of a cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use barrow_client::{Client, ClientOptions, Error, Method, Request};
+use barrow_s3::admin::calls::{AdminCall, GetNodeReport, PATH_PREFIX};
+use barrow_topology::{ClusterMap, Config};
+use barrow_types::NodeId;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::select_ok;
+use tokio::time::{sleep, timeout};
+
+/// After each such delay without an answer, the number of nodes that have been asked doubles.
+const PROBE_DELAY: Duration = Duration::from_millis(100);
+
+pub struct AdminClient {
+    pub map: Arc<ClusterMap>,
+    /// Indexed by `NodeId`.
+    node_clients: Vec<Client>,
+}
+
+impl AdminClient {
+    pub fn new(config: &Config) -> Result<Self> {
+        let mut options = ClientOptions::from_config(config)?;
+        options.max_attempts = 1;
+        // Each call has a timeout of its own.
+        options.timeout = Duration::from_hours(24);
+        let node_clients = std::mem::take(&mut options.endpoints)
+            .into_iter()
+            .map(|endpoint| {
+                Client::new(ClientOptions { endpoints: vec![endpoint], ..options.clone() })
+            })
+            .collect::<Result<_, _>>()?;
+        Ok(Self { map: config.map.clone(), node_clients })
+    }
+
+    /// Sends `call` to a node that answers, which executes it for the whole cluster.
+    pub async fn call_cluster<C: AdminCall>(&self, call: &C) -> Result<C::Reply> {
+        self.send_call(self.find_live_node().await?, call).await
+    }
+
+    pub async fn call_node<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
+        self.send_call(node, call).await.with_context(|| self.map.get_node(node).name.clone())
+    }
+
+    async fn find_live_node(&self) -> Result<NodeId> {
+        let probes = self.map.list_nodes().map(|node| {
+            async move {
+                sleep(PROBE_DELAY * (node.0 + 1).ilog2()).await;
+                self.call_node(node, &GetNodeReport).await.map(|_| node)
+            }
+            .boxed()
+        });
+        Ok(select_ok(probes).await.context("no node accepts admin calls")?.0)
+    }
+
+    async fn send_call<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
+        let request = Request::new(Method::POST, format!("{PATH_PREFIX}{}", C::NAME))
+            .with_body(Bytes::from(serde_json::to_vec(call)?));
+        match timeout(C::TIMEOUT, self.node_clients[node.0 as usize].send(&request)).await {
+            Ok(Ok(response)) => serde_json::from_slice(&response.body).context("invalid reply"),
+            Ok(Err(Error::Service { message, .. })) if !message.is_empty() => Err(anyhow!(message)),
+            Ok(Err(error)) => Err(anyhow!(error.to_string())),
+            Err(_) => Err(anyhow!("no reply within {:?}", C::TIMEOUT)),
+        }
+    }
+}

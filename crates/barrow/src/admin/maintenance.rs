@@ -1,0 +1,102 @@
+//! `barrow admin repair`, `scrub` and `reset-set`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use barrow_s3::admin::calls::{GetClusterStatus, ResetSet, StartRepair, StartScrub};
+use barrow_store::status::ClusterStatus;
+use barrow_types::SetId;
+use clap::Args;
+use indicatif::ProgressBar;
+use tokio::time::sleep;
+
+use super::output::{escape_name, summarize_lines};
+use super::status::{describe_repair, describe_scrub, list_disks, print_status};
+use super::{AdminClient, warn_of_failures};
+use crate::ConfigArgument;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Args)]
+pub struct MaintenanceArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Show progress until the work is done, then print and exit as `status` does
+    #[arg(long)]
+    wait: bool,
+}
+
+pub async fn run_repair(arguments: MaintenanceArguments) -> Result<ExitCode> {
+    let client = arguments.config.create_admin_client()?;
+    warn_of_failures(&client.call_cluster(&StartRepair).await?);
+    if !arguments.wait {
+        println!("Repair has started. `barrow admin status` shows its progress.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    wait_for_work(&client, get_repair_progress).await?;
+    print_status(&client, false).await
+}
+
+pub async fn run_scrub(arguments: MaintenanceArguments) -> Result<ExitCode> {
+    let client = arguments.config.create_admin_client()?;
+    warn_of_failures(&client.call_cluster(&StartScrub).await?);
+    if !arguments.wait {
+        println!("Scrub has started. `barrow admin status` shows its progress.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    wait_for_work(&client, get_scrub_progress).await?;
+    wait_for_work(&client, get_repair_progress).await?;
+    print_status(&client, false).await
+}
+
+pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
+    let report = client.call_cluster(&ResetSet { set }).await?;
+    let status = report.previous_status;
+    let names: Vec<_> =
+        status.named_objects.iter().map(|object| escape_name(&object.name)).collect();
+    println!("Formatted these disks of set {}:{}", set.0, summarize_lines(&report.formatted_disks));
+    println!(
+        "The set held {} objects. Those with fewer than 8 holders are lost, and `barrow admin \
+         status` reports them until they are deleted or uploaded again:{}",
+        status.object_count,
+        summarize_lines(&names)
+    );
+    Ok(())
+}
+
+/// Shows the result of `get_progress` until it is `None`.
+async fn wait_for_work(
+    client: &AdminClient,
+    get_progress: fn(&ClusterStatus) -> Option<String>,
+) -> Result<()> {
+    let spinner = ProgressBar::new_spinner();
+    spinner.enable_steady_tick(MIN_POLL_INTERVAL);
+    while let Some(progress) = get_progress(&client.call_cluster(&GetClusterStatus).await?) {
+        spinner.set_message(progress);
+        sleep((spinner.elapsed() / 10).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+    }
+    spinner.finish_and_clear();
+    Ok(())
+}
+
+fn get_repair_progress(status: &ClusterStatus) -> Option<String> {
+    // Repairs that keep failing stay pending, so waiting for them would never end.
+    let named_objects = status
+        .sets
+        .iter()
+        .flat_map(|set| set.named_objects.iter().map(move |object| (set, object)));
+    let failing_count: usize = named_objects
+        .filter(|(_, object)| object.repair_error.is_some())
+        .map(|(set, object)| set.live_disk_count.saturating_sub(object.live_holders))
+        .sum();
+    let is_running =
+        status.repair.is_auditing || status.repair.pending_objects > failing_count as u64;
+    is_running.then(|| format!("Repair: {}", describe_repair(&status.repair)))
+}
+
+fn get_scrub_progress(status: &ClusterStatus) -> Option<String> {
+    let is_running = list_disks(status).any(|disk| disk.scrub.is_running);
+    is_running.then(|| format!("Scrub: {}", describe_scrub(status)))
+}

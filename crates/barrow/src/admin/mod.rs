@@ -1,0 +1,116 @@
+//! `barrow admin`: reports on a running cluster, and starts maintenance.
+
+mod client;
+mod maintenance;
+mod objects;
+mod output;
+mod status;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use barrow_s3::admin::calls::{InspectKey, ListUploads, VerifyObject};
+use barrow_types::{ObjectKey, SetId};
+use clap::{Args, Subcommand};
+
+pub use self::client::AdminClient;
+use self::output::print_report;
+pub use self::output::{summarize_lines, warn_of_failures};
+use crate::ConfigArgument;
+
+#[derive(Subcommand)]
+pub enum AdminCommand {
+    /// Show nodes, disks, queues, redundancy and repair. Exits 0 if healthy, 1 if degraded, 2 if at risk or unknown
+    Status(ReportArguments),
+    /// Show which disks hold an object or an upload
+    Inspect {
+        #[arg(value_name = "BUCKET/KEY", value_parser = parse_object_key)]
+        key: ObjectKey,
+        /// Show this upload in progress instead of the object
+        #[arg(long, value_name = "ID")]
+        upload_id: Option<String>,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
+    /// Read and check every shard of one object. Exits as `status` does
+    Verify {
+        #[arg(value_name = "BUCKET/KEY", value_parser = parse_object_key)]
+        key: ObjectKey,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
+    /// List the multipart uploads in progress, oldest first
+    Uploads {
+        /// The most uploads to show
+        #[arg(long, value_name = "COUNT", default_value_t = 50)]
+        limit: usize,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
+    /// Look for missing shards now and rebuild them. Repair also runs by itself
+    Repair(maintenance::MaintenanceArguments),
+    /// Read and check every shard of the cluster now. Scrub also runs by itself
+    Scrub(maintenance::MaintenanceArguments),
+    /// Return a set that has lost 5 or more disks to service, without its objects
+    ResetSet {
+        /// The set's number, as `status` shows it
+        set: u32,
+        /// Confirm that the lost disks will not come back
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+}
+
+#[derive(Args)]
+pub struct ReportArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl ConfigArgument {
+    pub fn create_admin_client(&self) -> Result<AdminClient> {
+        AdminClient::new(&self.load_config()?)
+    }
+}
+
+pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
+    match command {
+        AdminCommand::Status(report) => {
+            return status::print_status(&report.config.create_admin_client()?, report.json).await;
+        }
+        AdminCommand::Inspect { key, upload_id, report } => {
+            let client = report.config.create_admin_client()?;
+            let inspection = client.call_cluster(&InspectKey { key, upload_id }).await?;
+            print_report(&inspection, report.json, objects::write_inspection)?;
+        }
+        AdminCommand::Verify { key, report } => {
+            let client = report.config.create_admin_client()?;
+            let verification = client.call_cluster(&VerifyObject { key }).await?;
+            print_report(&verification, report.json, objects::write_verification)?;
+            return Ok(verification.health.get_exit_code().into());
+        }
+        AdminCommand::Uploads { limit, report } => {
+            let client = report.config.create_admin_client()?;
+            let uploads = client.call_cluster(&ListUploads { limit }).await?;
+            print_report(&uploads, report.json, objects::write_uploads)?;
+        }
+        AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,
+        AdminCommand::Scrub(arguments) => return maintenance::run_scrub(arguments).await,
+        AdminCommand::ResetSet { set, config, .. } => {
+            maintenance::reset_set(&config.create_admin_client()?, SetId(set)).await?
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn parse_object_key(text: &str) -> Result<ObjectKey> {
+    let names = text.strip_prefix("s3://").unwrap_or(text).split_once('/');
+    let names = names.filter(|(bucket, key)| !bucket.is_empty() && !key.is_empty());
+    let (bucket, key) = names.context("expected a bucket, a slash and a key")?;
+    Ok(ObjectKey::new(bucket, key))
+}

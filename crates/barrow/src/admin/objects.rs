@@ -1,0 +1,78 @@
+//! The text form of the reports on objects and uploads.
+
+use std::io::{self, Write};
+
+use barrow_s3::admin::calls::UploadList;
+use barrow_store::status::{Inspection, Verification};
+use barrow_types::{READ_QUORUM, SET_SIZE};
+
+use super::output::{escape_name, format_bytes, format_health};
+
+pub fn write_inspection(output: &mut dyn Write, inspection: &Inspection) -> io::Result<()> {
+    let describe_holders = |holders: &[String]| {
+        let others = inspection.disks.iter().filter(|disk| !holders.contains(disk));
+        match others.map(String::as_str).collect::<Vec<_>>().join(" ") {
+            others if others.is_empty() => format!("{SET_SIZE} of {SET_SIZE}"),
+            others => format!("{} of {SET_SIZE}, all except {others}", holders.len()),
+        }
+    };
+    let storage = if inspection.is_inline { ", stored with its metadata" } else { "" };
+    writeln!(
+        output,
+        "Size     {} ({} bytes){storage}",
+        format_bytes(inspection.size),
+        inspection.size
+    )?;
+    if let Some(etag) = &inspection.etag {
+        writeln!(output, "ETag     {etag}")?;
+    }
+    writeln!(output, "Upload   {}", inspection.upload_id)?;
+    writeln!(output, "Set      {}", inspection.set)?;
+    writeln!(output, "Disks    {}", inspection.disks.join(" "))?;
+    writeln!(output, "Holders  {}", describe_holders(&inspection.holders))?;
+    if !inspection.parts.is_empty() {
+        writeln!(output, "\n PART       SIZE  HOLDERS")?;
+    }
+    inspection.parts.iter().try_for_each(|part| {
+        let (size, holders) = (format_bytes(part.size), describe_holders(&part.holders));
+        writeln!(output, "{:>5}  {size:>9}  {holders}", part.number)
+    })
+}
+
+pub fn write_verification(output: &mut dyn Write, verification: &Verification) -> io::Result<()> {
+    let width = verification.disks.iter().map(|disk| disk.id.len()).max().unwrap_or(0);
+    for disk in &verification.disks {
+        let outcome = match (&disk.error, &disk.damaged_parts[..]) {
+            (Some(error), _) => format!("not verified: {error}"),
+            (None, []) => "intact".to_owned(),
+            (None, [part]) => format!("part {part} is missing or corrupt"),
+            (None, [part, others @ ..]) => {
+                format!("part {part} and {} more are missing or corrupt", others.len())
+            }
+        };
+        writeln!(output, "{:width$}  {outcome}", disk.id)?;
+    }
+    writeln!(
+        output,
+        "\nThe object is {}: every part has at least {} intact shards, and a read needs {READ_QUORUM}.",
+        format_health(verification.health),
+        verification.min_intact_shards
+    )
+}
+
+pub fn write_uploads(output: &mut dyn Write, list: &UploadList) -> io::Result<()> {
+    if let Some(first) = list.uploads.first() {
+        let width = first.upload_id.len();
+        writeln!(output, "{:width$}  PARTS       SIZE  HOLDERS  KEY", "UPLOAD")?;
+    }
+    for upload in &list.uploads {
+        let holders = upload.common_holder_count.map_or("?".to_owned(), |count| count.to_string());
+        let (size, name) = (format_bytes(upload.size), escape_name(&upload.name));
+        writeln!(
+            output,
+            "{}  {:>5}  {size:>9}  {holders:>7}  {name}",
+            upload.upload_id, upload.part_count
+        )?;
+    }
+    writeln!(output, "Shown: {} of {} uploads in progress.", list.uploads.len(), list.upload_count)
+}

@@ -1,0 +1,64 @@
+//! Text formatting that the admin commands share.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use barrow_store::status::Health;
+use bytesize::ByteSize;
+use console::{StyledObject, style};
+use serde::Serialize;
+
+/// Longer lists are cut off in text. JSON always has all entries.
+const MAX_LINE_COUNT: usize = 24;
+
+/// Prints `report` as JSON if `is_json`, and otherwise with `write_text`.
+pub fn print_report<T: Serialize>(
+    report: &T,
+    is_json: bool,
+    write_text: fn(&mut dyn Write, &T) -> io::Result<()>,
+) -> Result<()> {
+    let mut output = io::stdout().lock();
+    if is_json {
+        writeln!(output, "{}", serde_json::to_string_pretty(report)?)?;
+    } else {
+        write_text(&mut output, report)?;
+    }
+    Ok(())
+}
+
+/// Formats `lines` as an indented list to follow a colon.
+pub fn summarize_lines(lines: &[String]) -> String {
+    let mut text: String =
+        lines.iter().take(MAX_LINE_COUNT).flat_map(|line| ["\n  ", line]).collect();
+    if lines.len() > MAX_LINE_COUNT {
+        text += &format!("\n  and {} more", lines.len() - MAX_LINE_COUNT);
+    }
+    text
+}
+
+pub fn warn_of_failures(failures: &[String]) {
+    if !failures.is_empty() {
+        eprintln!("warning: the command failed on these nodes:{}", summarize_lines(failures));
+    }
+}
+
+/// Escapes the control characters of an object's name, so that it cannot control the terminal.
+pub fn escape_name(name: &str) -> String {
+    let escape_character = |character: char| {
+        if character.is_control() { character.escape_debug().to_string() } else { character.into() }
+    };
+    name.chars().map(escape_character).collect()
+}
+
+pub fn format_bytes(byte_count: u64) -> String {
+    ByteSize(byte_count).display().si().to_string()
+}
+
+pub fn format_health(health: Health) -> StyledObject<&'static str> {
+    match health {
+        Health::Healthy => style("healthy").green(),
+        Health::Degraded => style("degraded").yellow(),
+        Health::Unknown => style("unknown").red(),
+        Health::AtRisk => style("at risk").red(),
+    }
+}

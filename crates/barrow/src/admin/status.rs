@@ -1,0 +1,196 @@
+//! `barrow admin status`.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use barrow_admission::AdmissionStatus;
+use barrow_disk::DiskState;
+use barrow_s3::admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
+use barrow_store::status::{ClusterStatus, DiskStatus, Health, RepairStatus};
+use barrow_types::SET_SIZE;
+use futures::future::{TryFutureExt, join_all};
+use serde::Serialize;
+use serde_json::json;
+
+use super::AdminClient;
+use super::output::{escape_name, format_bytes, format_health, print_report, summarize_lines};
+
+#[derive(Serialize)]
+pub struct StatusReport {
+    #[serde(flatten)]
+    cluster: ClusterStatus,
+    /// The nodes whose S3 port answered.
+    gateways: Vec<GatewayStatus>,
+}
+
+pub async fn fetch_status(client: &AdminClient) -> Result<StatusReport> {
+    let fetch_gateway =
+        |node| client.call_node(node, &GetNodeReport).map_ok(|report| report.gateway);
+    let gateways = join_all(client.map.list_nodes().map(fetch_gateway));
+    let (cluster, gateways) = tokio::join!(client.call_cluster(&GetClusterStatus), gateways);
+    Ok(StatusReport { cluster: cluster?, gateways: gateways.into_iter().flatten().collect() })
+}
+
+pub async fn print_status(client: &AdminClient, is_json: bool) -> Result<ExitCode> {
+    let report = fetch_status(client).await.inspect_err(|error| {
+        if is_json {
+            let error = format!("{error:#}");
+            println!(
+                "{:#}",
+                json!({"health": Health::Unknown, "degraded_objects": null, "error": error})
+            );
+        }
+    })?;
+    print_report(&report, is_json, write_status)?;
+    Ok(report.cluster.health.get_exit_code().into())
+}
+
+pub fn list_disks(status: &ClusterStatus) -> impl Iterator<Item = &DiskStatus> + Clone {
+    status.nodes.iter().flat_map(|node| &node.disks)
+}
+
+fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()> {
+    let StatusReport { cluster, gateways } = report;
+    let up_count = cluster.nodes.iter().filter(|node| node.error.is_none()).count();
+    let versions: BTreeSet<_> = gateways.iter().map(|gateway| gateway.version.as_str()).collect();
+    let versions = Vec::from_iter(versions).join(" and ");
+    let healthy_set_count = cluster.sets.iter().filter(|set| set.health == Health::Healthy).count();
+    writeln!(output, "Health   {}", format_health(cluster.health))?;
+    writeln!(output, "Nodes    {up_count} of {} up, version {versions}", cluster.nodes.len())?;
+    writeln!(output, "Disks    {}", describe_disks(cluster))?;
+    writeln!(output, "Sets     {healthy_set_count} of {} healthy", cluster.sets.len())?;
+    writeln!(output, "Objects  {}", describe_objects(cluster))?;
+    writeln!(output, "Queues   {}", describe_queues(gateways))?;
+    writeln!(output, "Repair   {}", describe_repair(&cluster.repair))?;
+    writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
+    for (heading, lines) in [
+        ("Nodes and disks with problems", list_hardware_problems(cluster)),
+        ("Sets at risk or unknown", list_set_problems(cluster)),
+        ("Objects at risk or failing repair", list_object_problems(cluster)),
+    ] {
+        if !lines.is_empty() {
+            writeln!(output, "\n{heading}:{}", summarize_lines(&lines))?;
+        }
+    }
+    Ok(())
+}
+
+fn describe_disks(status: &ClusterStatus) -> String {
+    let disks = list_disks(status);
+    let serving_count = disks.clone().filter(|disk| disk.state == DiskState::Serving).count();
+    let available = format_bytes(disks.clone().map(|disk| disk.available_bytes).sum());
+    let total = format_bytes(disks.clone().map(|disk| disk.total_bytes).sum());
+    format!("{serving_count} of {} serving, {available} free of {total}", disks.count())
+}
+
+fn describe_objects(status: &ClusterStatus) -> String {
+    let counts = status.objects_by_live_holders.into_iter().enumerate().rev();
+    let groups: Vec<_> = counts
+        .filter(|&(_, object_count)| object_count > 0)
+        .map(|(holder_count, object_count)| {
+            format!("{object_count} with {holder_count} live holders")
+        })
+        .collect();
+    if groups.is_empty() { "none".to_owned() } else { groups.join(", ") }
+}
+
+fn describe_queues(gateways: &[GatewayStatus]) -> String {
+    let sum_field = |get_field: fn(&AdmissionStatus) -> usize| -> usize {
+        gateways.iter().map(|gateway| get_field(&gateway.admission)).sum()
+    };
+    format!(
+        "{} of {} permits in use, {} requests waiting, {} refused since the nodes started",
+        sum_field(|status| status.permits_in_use),
+        sum_field(|status| status.permits),
+        sum_field(|status| status.queue_depth),
+        sum_field(|status| status.refused_count as usize),
+    )
+}
+
+pub fn describe_repair(repair: &RepairStatus) -> String {
+    if repair.pending_objects == 0 {
+        return if repair.is_auditing { "looking for missing shards" } else { "idle" }.to_owned();
+    }
+    let mut text = format!(
+        "{} holders to restore, {}",
+        repair.pending_objects,
+        format_bytes(repair.pending_bytes)
+    );
+    if let Some(seconds) = repair.remaining_seconds {
+        let remaining = humantime::format_duration(Duration::from_secs(seconds));
+        text += &format!(" at {}/s, {remaining} remaining", format_bytes(repair.bytes_per_second));
+    }
+    text
+}
+
+pub fn describe_scrub(status: &ClusterStatus) -> String {
+    let scrubs = list_disks(status).map(|disk| disk.scrub);
+    let running = scrubs.clone().filter(|scrub| scrub.is_running);
+    let progress = match running.clone().count() {
+        0 => "idle".to_owned(),
+        disk_count => {
+            let fraction_sum: f64 = running.map(|scrub| scrub.completed_fraction).sum();
+            format!("{:.0}% done on {disk_count} disks", 100.0 * fraction_sum / disk_count as f64)
+        }
+    };
+    let verified = format_bytes(scrubs.clone().map(|scrub| scrub.verified_bytes).sum());
+    let corrupt_count: u64 = scrubs.map(|scrub| scrub.corrupt_shards).sum();
+    format!("{progress}, {verified} verified, {corrupt_count} corrupt shards found")
+}
+
+fn list_hardware_problems(status: &ClusterStatus) -> Vec<String> {
+    let mut lines = Vec::new();
+    for node in &status.nodes {
+        match &node.error {
+            Some(error) => lines.push(format!("{}: down: {error}", node.name)),
+            None => lines.extend(node.disks.iter().filter_map(describe_disk_problem)),
+        }
+    }
+    lines
+}
+
+fn describe_disk_problem(disk: &DiskStatus) -> Option<String> {
+    let state = disk.state.to_string();
+    let conditions = [
+        (disk.state != DiskState::Serving).then_some(state.as_str()),
+        disk.error.as_deref(),
+        disk.is_stalled.then_some("stalled"),
+        disk.is_slow.then_some("slow"),
+        disk.is_full.then_some("full"),
+        disk.has_injected_faults.then_some("has injected faults"),
+    ];
+    let conditions: Vec<_> = conditions.into_iter().flatten().collect();
+    (!conditions.is_empty())
+        .then(|| format!("{} (set {}): {}", disk.id, disk.set, conditions.join("; ")))
+}
+
+fn list_set_problems(status: &ClusterStatus) -> Vec<String> {
+    let sets = status.sets.iter().filter(|set| set.health > Health::Degraded);
+    sets.map(|set| {
+        format!(
+            "set {}: {}, {} of {SET_SIZE} disks live",
+            set.set,
+            format_health(set.health),
+            set.live_disk_count
+        )
+    })
+    .collect()
+}
+
+fn list_object_problems(status: &ClusterStatus) -> Vec<String> {
+    let mut objects: Vec<_> = status.sets.iter().flat_map(|set| &set.named_objects).collect();
+    objects.sort_by_key(|object| object.live_holders);
+    let lines = objects.into_iter().map(|object| {
+        let error = object.repair_error.as_ref().map(|error| format!("; repair failed: {error}"));
+        format!(
+            "{}: {} live holders{}",
+            escape_name(&object.name),
+            object.live_holders,
+            error.unwrap_or_default()
+        )
+    });
+    lines.collect()
+}

@@ -1,0 +1,106 @@
+//! Generates and edits the text of a configuration file.
+
+use std::net::IpAddr;
+
+use anyhow::{Context, Result, ensure};
+use barrow_topology::{DEFAULT_RPC_PORT, DEFAULT_S3_PORT, NodeConfig};
+use toml_edit::{Array, DocumentMut, Item, Table, Value, table, value};
+
+pub const CLUSTER_SECRET_PATH: &str = "secrets/cluster.key";
+pub const ADMIN_SECRET_PATH: &str = "secrets/admin.key";
+
+/// The argument of `--set`.
+#[derive(Clone)]
+pub struct Setting {
+    section: String,
+    key: String,
+    value: Value,
+}
+
+impl Setting {
+    pub fn new(section: &str, key: &str, value: impl Into<Value>) -> Self {
+        Self { section: section.to_owned(), key: key.to_owned(), value: value.into() }
+    }
+
+    /// Parses `SECTION.KEY=VALUE`. A value that is not TOML, such as `64MiB`, is a string.
+    pub fn parse_argument(text: &str) -> Result<Self> {
+        const EXPECTED_FORM: &str = "expected SECTION.KEY=VALUE, such as admission.permits=64";
+        let (name, value) = text.split_once('=').context(EXPECTED_FORM)?;
+        let (section, key) = name.trim().split_once('.').context(EXPECTED_FORM)?;
+        ensure!(!section.is_empty() && !key.is_empty(), EXPECTED_FORM);
+        let value = value.trim();
+        Ok(Self::new(section, key, value.parse::<Value>().unwrap_or_else(|_| value.into())))
+    }
+}
+
+pub fn apply_settings(document: &mut DocumentMut, settings: &[Setting]) -> Result<()> {
+    for setting in settings {
+        let section = document.entry(&setting.section).or_insert_with(table).as_table_like_mut();
+        let section = section.with_context(|| {
+            format!(
+                "--set cannot change {}.{}; edit the file instead",
+                setting.section, setting.key
+            )
+        })?;
+        section.insert(&setting.key, value(setting.value.clone()));
+    }
+    Ok(())
+}
+
+/// Returns the configuration of a new cluster, with a random cluster id and admin key id.
+pub fn create_document(
+    nodes: &[NodeConfig],
+    listen_address: IpAddr,
+    uses_tls: bool,
+) -> DocumentMut {
+    let cluster_id: u128 = rand::random();
+    let key_id: u64 = rand::random();
+    let tls_section = if uses_tls { "[tls]\ns3 = true\nrpc = true\n\n" } else { "" };
+    let text = format!(
+        r#"# This file is the same on every node. Relative paths start at its directory.
+# After formatting, the cluster id and the names, order, racks and disk counts of the nodes are fixed.
+
+[cluster]
+id = "{cluster_id:032x}"
+secret = {{ file = "{CLUSTER_SECRET_PATH}" }}
+listen_address = "{listen_address}"
+
+{tls_section}[[access_keys]]
+id = "BRRW{key_id:016X}"
+secret = {{ file = "{ADMIN_SECRET_PATH}" }}
+admin = true
+"#
+    );
+    let mut document: DocumentMut = text.parse().expect("the template is valid TOML");
+    document["nodes"] = Item::ArrayOfTables(nodes.iter().map(create_node_table).collect());
+    document
+}
+
+fn create_node_table(node: &NodeConfig) -> Table {
+    let mut table = Table::new();
+    table["name"] = value(&node.name);
+    table["host"] = value(&node.host);
+    if (node.s3_port, node.rpc_port) != (DEFAULT_S3_PORT, DEFAULT_RPC_PORT) {
+        table["s3_port"] = value(i64::from(node.s3_port));
+        table["rpc_port"] = value(i64::from(node.rpc_port));
+    }
+    if let Some(rack) = &node.rack {
+        table["rack"] = value(rack);
+    }
+    table["disks"] =
+        value(node.disks.iter().map(|path| path.display().to_string()).collect::<Array>());
+    table
+}
+
+/// Returns the S3 and node-to-node ports of `node_count` nodes on one host. The S3 ports come first.
+pub fn assign_ports(
+    base_port: u16,
+    node_count: u16,
+) -> Result<impl Iterator<Item = (u16, u16)> + Clone> {
+    let last_port = u32::from(base_port) + 2 * u32::from(node_count) - 1;
+    ensure!(
+        last_port <= u32::from(u16::MAX),
+        "--base-port {base_port}: {node_count} nodes need ports up to {last_port}, past 65535"
+    );
+    Ok((base_port..base_port + node_count).map(move |port| (port, port + node_count)))
+}

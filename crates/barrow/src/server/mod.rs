@@ -1,0 +1,175 @@
+//! `barrow server`: assembles one node from the other crates.
+
+mod telemetry;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use barrow_admission::{Admission, Limits};
+use barrow_disk::Volume;
+use barrow_rpc::{NodeAddress, TcpOptions, TcpTransport, TlsIdentity};
+use barrow_runtime::Environment;
+use barrow_s3::ServerOptions;
+use barrow_s3::admin::AdminApi;
+use barrow_store::{Store, StoreOptions};
+use barrow_topology::{AccessKey, AdmissionConfig, Config};
+use barrow_types::NodeId;
+use clap::Args;
+use rustix::process::{Signal, set_parent_process_death_signal};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use self::telemetry::LogFormat;
+use crate::ConfigArgument;
+use crate::signals::StopSignals;
+
+#[derive(Args)]
+#[command(
+    after_help = "SIGTERM and SIGINT drain the node and then stop it; a second signal stops \
+                        it at once. SIGHUP reloads the access keys. BARROW_LOG sets the log level."
+)]
+pub struct ServerArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// This node's name in the configuration file
+    #[arg(long, value_name = "NAME")]
+    node: String,
+    /// Threads for networking, hashing and encoding [default: one per CPU]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub worker_threads: Option<u16>,
+    /// Format of the log, which goes to standard error
+    #[arg(long, value_enum, default_value_t, value_name = "FORMAT")]
+    log_format: LogFormat,
+    /// Exit when the parent process does, so that a killed `cluster up` leaves no nodes
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
+}
+
+pub async fn run_server(arguments: ServerArguments) -> Result<()> {
+    if arguments.exit_with_parent {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+    }
+    let mut stop_signals = StopSignals::new()?;
+    let config = arguments.config.load_config()?;
+    let node = config.map.find_node(&arguments.node).with_context(|| {
+        format!("--node {:?}: {} has no node of that name", arguments.node, config.path.display())
+    })?;
+    telemetry::install_logger(arguments.log_format)?;
+    let metrics = telemetry::install_metrics_recorder()?;
+    let tls = load_tls_identity(&config, &arguments.node)?;
+    let access_keys = watch_access_keys(&config)?;
+
+    // Binding comes first, so that a second process for the same node never opens its disks.
+    let (s3_listener, rpc_listener) = bind_listeners(&config, node)?;
+    let store = start_store(&config, node, rpc_listener, config.get_rpc_tls().and(tls.clone()))?;
+    let AdmissionConfig { permits, queue_limit, queue_timeout, order } = config.admission;
+    let admission = Admission::new(Limits { permits, queue_limit, queue_timeout }, order);
+    let options = ServerOptions {
+        admin: AdminApi {
+            store: store.clone(),
+            admission: admission.clone(),
+            faults: config.faults.clone(),
+            metrics,
+        },
+        config: config.s3.clone(),
+        tls: config.get_s3_tls().and(tls).map(|identity| identity.server_config),
+        store,
+        access_keys,
+        admission,
+    };
+    let shutdown = CancellationToken::new();
+    let s3_server = tokio::spawn(barrow_s3::serve(s3_listener, options, shutdown.clone()));
+    let (endpoint, version) = (config.get_endpoint(node), env!("CARGO_PKG_VERSION"));
+    tracing::info!(node = arguments.node, endpoint, version, "started");
+
+    stop_signals.receive_signal().await;
+    let drain_timeout = config.cluster.drain_timeout;
+    tracing::info!(?drain_timeout, "draining");
+    shutdown.cancel();
+    tokio::select! {
+        _ = s3_server => tracing::info!("stopped after draining"),
+        () = sleep(drain_timeout) => tracing::warn!("stopped at cluster.drain_timeout"),
+        () = stop_signals.receive_signal() => tracing::warn!("stopped by a second signal"),
+    }
+    Ok(())
+}
+
+fn load_tls_identity(config: &Config, node_name: &str) -> Result<Option<TlsIdentity>> {
+    let Some(tls) = config.get_s3_tls().or(config.get_rpc_tls()) else { return Ok(None) };
+    let certificate = tls.get_certificate_path(node_name);
+    let private_key = tls.get_private_key_path(node_name);
+    let identity = TlsIdentity::load_files(&tls.ca_certificate, &certificate, &private_key);
+    identity.map(Some).with_context(|| config.path.display().to_string())
+}
+
+/// Returns the S3 listener and the node-to-node listener.
+fn bind_listeners(config: &Config, node: NodeId) -> Result<(TcpListener, TcpListener)> {
+    let s3_address = SocketAddr::new(config.cluster.listen_address, config.get_node(node).s3_port);
+    let rpc_address = SocketAddr::new(s3_address.ip(), config.get_node(node).rpc_port);
+    let s3_listener = barrow_s3::bind_listener(s3_address, &config.s3)
+        .with_context(|| format!("cannot listen on {s3_address} (s3_port)"))?;
+    let rpc_listener = barrow_rpc::bind_listener(rpc_address)
+        .with_context(|| format!("cannot listen on {rpc_address} (rpc_port)"))?;
+    Ok((s3_listener, rpc_listener))
+}
+
+fn start_store(
+    config: &Config,
+    node: NodeId,
+    listener: TcpListener,
+    tls: Option<TlsIdentity>,
+) -> Result<Store> {
+    let addresses = config
+        .nodes
+        .iter()
+        .map(|node| NodeAddress { host: node.host.clone(), port: node.rpc_port });
+    let transport = TcpTransport::new(TcpOptions {
+        local_node: node,
+        map: config.map.clone(),
+        addresses: addresses.collect(),
+        secret: config.load_cluster_secret()?,
+        tls,
+    });
+    let store = Store::new(StoreOptions {
+        node,
+        map: config.map.clone(),
+        config: config.store.clone(),
+        environment: Environment::from_system(),
+        transport: transport.clone(),
+        volumes: config.get_node(node).disks.iter().map(Volume::from_directory).collect(),
+    });
+    transport.start_server(listener, Arc::new(store.clone()));
+    store.start_background_tasks();
+    Ok(store)
+}
+
+/// Loads the access keys, and again at each SIGHUP.
+fn watch_access_keys(config: &Config) -> Result<watch::Receiver<Vec<AccessKey>>> {
+    let (sender, receiver) = watch::channel(config.load_access_keys()?);
+    let mut hangups = signal(SignalKind::hangup())?;
+    let path = config.path.clone();
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            let result = reload_access_keys(path.clone()).await;
+            metrics::gauge!("barrow_config_reload_failed").set(u8::from(result.is_err()));
+            match result {
+                Ok(keys) => {
+                    let key_count = keys.len();
+                    sender.send_replace(keys);
+                    tracing::info!(key_count, "reloaded the access keys");
+                }
+                Err(error) => tracing::error!(%error, "kept the previous access keys"),
+            }
+        }
+    });
+    Ok(receiver)
+}
+
+async fn reload_access_keys(path: PathBuf) -> Result<Vec<AccessKey>> {
+    Ok(tokio::task::spawn_blocking(move || Config::load_file(&path)?.load_access_keys()).await??)
+}
