@@ -72,7 +72,6 @@ pub struct StoreState {
     read: read::State,
     rebuild: rebuild::State,
     repair: repair::State,
-    scrub: scrub::State,
     garbage: garbage::State,
     status: status::State,
 }
@@ -106,7 +105,6 @@ impl Store {
             read: read::State::new(&options),
             rebuild: rebuild::State::new(&options),
             repair: repair::State::new(&options),
-            scrub: scrub::State::new(&options),
             garbage: garbage::State::new(&options),
             status: status::State::new(&options),
 
@@ -125,8 +123,7 @@ impl Store {
         health::start_tasks(self);
         catch_up::start_tasks(self);
         backfill::start_tasks(self);
-        repair::start_tasks(self);
-        scrub::start_tasks(self);
+        status::start_tasks(self);
         garbage::start_tasks(self);
     }
 

@@ -9,6 +9,7 @@ mod failures;
 mod findings;
 mod harness;
 mod hoarding;
+mod maintenance;
 mod overload;
 
 use std::process::ExitCode;
@@ -87,6 +88,16 @@ enum Scenario {
     SlowDisks,
     /// The same faults, with parts of 8 MiB on uncapped disks
     FastDisks,
+    /// Parts of 64 MiB on disks of 180 MB/s that each fsync occupies for 10 ms
+    HardDisks,
+    /// A disk of an idle cluster is replaced, and then all disks are scrubbed
+    RepairIdle,
+    /// A disk is replaced at peak
+    RepairPeak,
+    /// Restart, scrub and repair with 100 masters of 1,000 parts
+    ManyShards,
+    /// Restart, scrub and repair with 100,000 objects of one part
+    ManyObjects,
 }
 
 impl Scenario {
@@ -113,6 +124,11 @@ impl Scenario {
             Self::SmallParts => extremes::run_capped(arguments, 64 * KIB, 5 * MB).await,
             Self::LargeParts => extremes::run_capped(arguments, 64 * MIB, 50 * MB).await,
             Self::SlowDisks => extremes::run_capped(arguments, 8 * MIB, 5 * MB).await,
+            Self::HardDisks => maintenance::run_hard_disks(arguments).await,
+            Self::RepairIdle => maintenance::run_idle_repair(arguments).await,
+            Self::RepairPeak => maintenance::run_peak_repair(arguments).await,
+            Self::ManyShards => maintenance::run_many_shards(arguments, 1000).await,
+            Self::ManyObjects => maintenance::run_many_shards(arguments, 1).await,
             Self::FastDisks => extremes::run_uncapped(arguments, 8 * MIB).await,
         }
     }

@@ -157,6 +157,17 @@ impl DirectoryAccess<'_> {
         Ok(())
     }
 
+    /// Removes the corrupt shards that have an intact replacement. Trimming retries a failure.
+    pub fn remove_replaced_shards(&self) {
+        let state = self.directory.state.lock();
+        let mut replaced = state.inventory.corrupt.clone();
+        replaced.retain(|part| state.inventory.committed.binary_search(part).is_ok());
+        drop(state);
+        for part in replaced {
+            let _ = self.remove_file(&UploadFile::Corrupt(part));
+        }
+    }
+
     /// Removes the directory, unless a file has been added since it was emptied.
     pub fn remove_directory(&self) -> DiskResult<()> {
         let removal = self.file_system.remove_directory(&get_upload_path(self.directory.upload));

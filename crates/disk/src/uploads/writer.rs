@@ -254,6 +254,7 @@ fn commit_pending_shards(access: &DirectoryAccess) -> DiskResult<()> {
         Ok(())
     });
     drop(shards);
+    access.remove_replaced_shards();
     for sender in senders {
         let _ = sender.send(result.clone());
     }

@@ -98,7 +98,11 @@ impl Store {
                 Ok(disk) => DiskStatus::from_open_disk(&self.map, &disk),
                 Err(ClosedDisk { state, reason }) => DiskStatus::new(&self.map, id, state, reason),
             };
-            DiskStatus { has_injected_faults: slot.io.get_faults() != Default::default(), ..status }
+            DiskStatus {
+                lagging_registers: self.get_lagging_register_count(id.index),
+                has_injected_faults: slot.io.get_faults() != Default::default(),
+                ..status
+            }
         };
         self.map.list_disks(self.node).map(get_status).collect()
     }

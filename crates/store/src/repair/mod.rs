@@ -90,7 +90,3 @@ pub(crate) fn add_routes(router: &mut Router) {
     router.add_node_call::<StartRepair>();
     router.add_disk_call::<survey::ListDeficits>();
 }
-
-pub(crate) fn start_tasks(store: &Store) {
-    crate::status::start_tasks(store);
-}

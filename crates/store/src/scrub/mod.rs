@@ -208,13 +208,3 @@ impl Scrub {
 pub(crate) fn add_routes(router: &mut Router) {
     router.add_node_call::<StartScrub>();
 }
-
-pub(crate) struct State;
-
-impl State {
-    pub(crate) fn new(_options: &crate::StoreOptions) -> Self {
-        Self
-    }
-}
-
-pub(crate) fn start_tasks(_store: &Store) {}

@@ -48,13 +48,16 @@ impl Store {
         let histogram: HolderHistogram = std::array::from_fn(|count| {
             sets.iter().map(|set| set.objects_by_live_holders[count]).sum()
         });
+        let disks = nodes.iter().flat_map(|node| &node.disks);
+        let is_lagging = disks.clone().any(|disk| disk.lagging_registers > 0);
+        let register_health = if is_lagging { Health::Degraded } else { Health::Healthy };
         ClusterStatus {
-            health: sets.iter().map(|set| set.health).max().unwrap_or(Health::Unknown),
+            health: sets.iter().map(|set| set.health).fold(register_health, Health::max),
             object_count: histogram.iter().sum(),
             degraded_objects: histogram[..SET_SIZE].iter().sum(),
             at_risk_objects: histogram[..WRITE_QUORUM].iter().sum(),
             objects_by_live_holders: histogram,
-            repair: combine_repair_statuses(nodes.iter().flat_map(|node| &node.disks)),
+            repair: combine_repair_statuses(disks),
             nodes,
             sets,
         }

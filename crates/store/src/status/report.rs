@@ -68,6 +68,8 @@ pub struct DiskStatus {
     pub is_stalled: bool,
     pub is_full: bool,
     pub has_injected_faults: bool,
+    /// Registers in which the disk is known to be behind its peers.
+    pub lagging_registers: usize,
     pub total_bytes: u64,
     pub available_bytes: u64,
     pub backlog_bytes: u64,
@@ -94,6 +96,7 @@ impl DiskStatus {
             is_stalled: false,
             is_full: false,
             has_injected_faults: false,
+            lagging_registers: 0,
             total_bytes: 0,
             available_bytes: 0,
             backlog_bytes: 0,
