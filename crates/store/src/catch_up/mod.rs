@@ -30,7 +30,7 @@ use crate::register::QUORUMS;
 use crate::routing::{DiskCall, Router};
 use crate::{Store, StoreError, StoreOptions};
 pub(crate) use anti_entropy::start_tasks;
-use messages::{ExchangeStarts, PeerSummary};
+use messages::ExchangeStarts;
 
 /// The peers that a disk must have merged before it counts toward a write quorum.
 const WRITE_PEER_COUNT: usize = WRITE_QUORUM - 1;

@@ -1,0 +1,319 @@
+//! Two attempts of one part with different bodies, on 12 disks that lose state and catch up.
+//!
+//! The version rules have the real quorum sizes built in. To keep the state space small, the disks
+//! act in groups whose sizes can form each threshold (5, 8 and 9) and fall one short of it.
+
+use barrow_disk::Inventory;
+use barrow_store::write::versions::{
+    find_highest_other, get_next_counter, resolve_versions, select_markers,
+};
+use barrow_types::{
+    MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp,
+    WRITE_QUORUM,
+};
+use stateright::{Model, Property};
+
+use crate::{SAFETY, assert_caught, assert_safe, run_checker};
+
+const PART: PartNumber = 1;
+const GROUP_SIZES: [usize; 4] = [1, 3, 4, 4];
+const TOLERATED_LOSS_COUNT: usize = SET_SIZE - READ_QUORUM;
+/// The earlier attempt has the higher id, so that it would win a tie.
+const ATTEMPT_IDS: [u64; 2] = [2, 1];
+
+#[test]
+fn paused_attempt_never_outranks_its_acknowledged_retry() {
+    let run = |protocol| run_checker(Scenario { protocol, attempt_count: 2, loss_count: 0 });
+    assert_safe(run(Protocol::Real));
+    assert_caught(run(Protocol::OpenIgnoresUncommittedVersions));
+}
+
+#[test]
+fn attempt_committed_on_few_disks_never_hides_the_acknowledged_one() {
+    let run = |protocol| run_checker(Scenario { protocol, attempt_count: 2, loss_count: 1 });
+    assert_safe(run(Protocol::Real));
+    assert_caught(run(Protocol::AnyCommitWins));
+    assert_caught(run(Protocol::AnyCommitIsMarked));
+}
+
+#[test]
+fn acknowledged_part_never_looks_absent_after_successive_rollbacks() {
+    let run = |protocol| run_checker(Scenario { protocol, attempt_count: 1, loss_count: 5 });
+    assert_safe(run(Protocol::Real));
+    assert_caught(run(Protocol::NoMarkers));
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Protocol {
+    Real,
+    OpenIgnoresUncommittedVersions,
+    AnyCommitWins,
+    AnyCommitIsMarked,
+    NoMarkers,
+}
+
+struct Scenario {
+    protocol: Protocol,
+    attempt_count: usize,
+    loss_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Status {
+    #[default]
+    Recovered,
+    CatchingUp,
+    /// Serves, but must repeat the marker step, and counts as a loss until then.
+    Undecided,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Group {
+    status: Status,
+    /// These three are indexed by attempt.
+    in_progress: [Option<PartVersion>; 2],
+    committed: [Option<PartVersion>; 2],
+    markers: [Option<PartVersion>; 2],
+}
+
+impl Group {
+    fn get_inventory(&self) -> Inventory {
+        let list_parts =
+            |versions: [_; 2]| versions.into_iter().flatten().map(create_part).collect();
+        Inventory {
+            committed: list_parts(self.committed),
+            markers: list_parts(self.markers),
+            in_progress: self.in_progress.into_iter().flatten().map(|it| (PART, it)).collect(),
+            ..Inventory::default()
+        }
+    }
+}
+
+/// What an attempt's gateway knows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Attempt {
+    version: PartVersion,
+    opened: MemberSet,
+    highest_other: Option<PartVersion>,
+    may_commit: bool,
+    committed: MemberSet,
+}
+
+impl Attempt {
+    fn new(index: usize, highest: Option<PartVersion>) -> Self {
+        let (counter, attempt_id) = (get_next_counter(highest), ATTEMPT_IDS[index]);
+        let (opened, committed) = (MemberSet::EMPTY, MemberSet::EMPTY);
+        let version = PartVersion { counter, attempt_id };
+        Self { version, opened, highest_other: None, may_commit: false, committed }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    /// The client has its reply to the previous attempt, or has disconnected from it.
+    StartAttempt,
+    Open {
+        attempt: usize,
+        group: usize,
+    },
+    Commit {
+        attempt: usize,
+        group: usize,
+    },
+    LoseState {
+        group: usize,
+    },
+    CatchUp {
+        group: usize,
+        respondents: MemberSet,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    groups: [Group; GROUP_SIZES.len()],
+    attempts: Vec<Attempt>,
+    acknowledged_attempt: Option<usize>,
+    loss_count: usize,
+}
+
+fn create_part(version: PartVersion) -> PartInfo {
+    let md5 = [version.attempt_id as u8; 16];
+    PartInfo { number: PART, version, size: 1, md5, checksum: None, modified: Timestamp(0) }
+}
+
+fn get_attempt_index(part: &PartInfo) -> usize {
+    ATTEMPT_IDS.iter().position(|&id| id == part.version.attempt_id).unwrap()
+}
+
+fn get_members(group: usize) -> MemberSet {
+    (GROUP_SIZES[..group].iter().sum()..).take(GROUP_SIZES[group]).collect()
+}
+
+/// Lists the unions of groups that have at least 8 members.
+fn list_read_quorums() -> impl Iterator<Item = MemberSet> {
+    let unions = (0..1 << GROUP_SIZES.len()).map(|mask: u32| {
+        let groups = (0..GROUP_SIZES.len()).filter(|group| mask & (1 << group) != 0);
+        groups.fold(MemberSet::EMPTY, |members, group| members | get_members(group))
+    });
+    unions.filter(|members| members.len() >= READ_QUORUM)
+}
+
+fn select_replies(
+    by_group: &[Inventory],
+    respondents: MemberSet,
+) -> Vec<(MemberIndex, &Inventory)> {
+    let list_replies = |(group, inventory)| {
+        (get_members(group) & respondents).iter().map(move |member| (member, inventory))
+    };
+    by_group.iter().enumerate().flat_map(list_replies).collect()
+}
+
+impl State {
+    fn select_members(&self, status: Status) -> MemberSet {
+        let groups = (0..self.groups.len()).filter(|&group| self.groups[group].status == status);
+        groups.flat_map(|group| get_members(group).iter()).collect()
+    }
+
+    fn open_shard(&mut self, protocol: Protocol, index: usize, group: usize) {
+        let is_connected = index + 1 == self.attempts.len();
+        let attempt = &mut self.attempts[index];
+        attempt.opened = attempt.opened | get_members(group);
+        self.groups[group].in_progress[index] = Some(attempt.version);
+        if attempt.may_commit {
+            return;
+        }
+        let mut inventory = self.groups[group].get_inventory();
+        if protocol == Protocol::OpenIgnoresUncommittedVersions {
+            inventory.in_progress.clear();
+        }
+        let highest_other = find_highest_other(&inventory, PART, attempt.version);
+        attempt.highest_other = attempt.highest_other.max(highest_other);
+        if attempt.opened.len() >= WRITE_QUORUM {
+            let highest_other = attempt.highest_other.take();
+            attempt.may_commit = is_connected;
+            if highest_other > Some(attempt.version) && is_connected {
+                *attempt = Attempt::new(index, highest_other);
+            }
+        }
+    }
+
+    fn commit_shard(&mut self, index: usize, group: usize) {
+        self.groups[group].committed[index] = self.groups[group].in_progress[index].take();
+        let committed = &mut self.attempts[index].committed;
+        *committed = *committed | get_members(group);
+        if committed.len() >= WRITE_QUORUM && index + 1 == self.attempts.len() {
+            self.acknowledged_attempt = Some(index);
+        }
+    }
+
+    fn catch_up(&mut self, protocol: Protocol, group: usize, respondents: MemberSet) {
+        let inventories = self.groups.each_ref().map(Group::get_inventory);
+        let (markers, is_decided) = select_markers(&select_replies(&inventories, respondents));
+        let markers = match protocol {
+            Protocol::NoMarkers => Vec::new(),
+            Protocol::AnyCommitIsMarked => inventories.map(|it| it.committed).concat(),
+            _ => markers,
+        };
+        for part in markers {
+            self.groups[group].markers[get_attempt_index(&part)] = Some(part.version);
+        }
+        self.groups[group].status = if is_decided { Status::Recovered } else { Status::Undecided };
+        // Shard commits carry no start vector, so a gateway still counts one that the disk has lost.
+        if let Some(Attempt { committed, .. }) = self.attempts.last()
+            && committed.len() < WRITE_QUORUM
+            && !(*committed & get_members(group)).is_empty()
+        {
+            self.groups[group].status = Status::Undecided;
+        }
+    }
+
+    /// Any 8 serving disks must be undecided, or choose the acknowledged attempt, or choose a later
+    /// one that could have been acknowledged as far as they can tell.
+    fn is_safe(&self, protocol: Protocol) -> bool {
+        let Some(acknowledged) = self.acknowledged_attempt else { return true };
+        let mut inventories = self.groups.each_ref().map(Group::get_inventory);
+        if protocol == Protocol::AnyCommitWins {
+            inventories.iter_mut().for_each(|it| it.markers.extend(it.committed.clone()));
+        }
+        let silent = self.select_members(Status::CatchingUp);
+        list_read_quorums().filter(|&quorum| (quorum & silent).is_empty()).all(|quorum| {
+            let resolution = resolve_versions(&select_replies(&inventories, quorum));
+            match resolution.winners.get(&PART).map(|winner| get_attempt_index(&winner.info)) {
+                Some(winner) => {
+                    winner >= acknowledged
+                        && self.attempts[winner].committed.len() > TOLERATED_LOSS_COUNT
+                }
+                None => resolution.undecided.contains(&PART),
+            }
+        })
+    }
+}
+
+impl Model for Scenario {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.attempts.len() < self.attempt_count {
+            actions.push(Action::StartAttempt);
+        }
+        let lost_members = !state.select_members(Status::Recovered);
+        for (group, disks) in state.groups.iter().enumerate() {
+            let members = get_members(group);
+            if disks.status != Status::Recovered {
+                let quorums = list_read_quorums().filter(|&quorum| (members - quorum).is_empty());
+                actions.extend(quorums.map(|respondents| Action::CatchUp { group, respondents }));
+            } else if state.loss_count < self.loss_count
+                && (lost_members | members).len() <= TOLERATED_LOSS_COUNT
+                && *disks != Group::default()
+            {
+                actions.push(Action::LoseState { group });
+            }
+            if disks.status == Status::CatchingUp {
+                continue;
+            }
+            for (attempt, gateway) in state.attempts.iter().enumerate() {
+                if (gateway.opened & members).is_empty() {
+                    actions.push(Action::Open { attempt, group });
+                } else if gateway.may_commit && disks.in_progress[attempt].is_some() {
+                    actions.push(Action::Commit { attempt, group });
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::StartAttempt => state.attempts.push(Attempt::new(state.attempts.len(), None)),
+            Action::Open { attempt, group } => state.open_shard(self.protocol, attempt, group),
+            Action::Commit { attempt, group } => state.commit_shard(attempt, group),
+            Action::LoseState { group } => {
+                state.groups[group] = Group { status: Status::CatchingUp, ..Group::default() };
+                state.loss_count += 1;
+            }
+            Action::CatchUp { group, respondents } => {
+                state.catch_up(self.protocol, group, respondents);
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFETY, |model: &Self, state: &State| state.is_safe(model.protocol)),
+            Property::sometimes(
+                "the last attempt is acknowledged",
+                |model: &Self, state: &State| {
+                    state.acknowledged_attempt == Some(model.attempt_count - 1)
+                        && state.loss_count == model.loss_count
+                },
+            ),
+        ]
+    }
+}
