@@ -1,1 +1,195 @@
+use std::fs;
+use std::os::unix::fs::FileExt;
 
+use barrow_consensus::{Ballot, IndexEntry, Payload, Proposal};
+use tempfile::TempDir;
+
+use super::format::{CORRUPT_DATABASE_PATH, DATABASE_PATH};
+use super::*;
+use crate::Volume;
+
+async fn open_registers(directory: &TempDir) -> Registers {
+    let io = DiskIo::new(Volume::from_directory(directory.path()));
+    Registers::open(io, Environment::from_system()).await.unwrap()
+}
+
+async fn create_voting_registers(register_count: usize, body_size: usize) -> (TempDir, Registers) {
+    let directory = TempDir::new().unwrap();
+    let registers = open_registers(&directory).await;
+    registers.start_voting().await.unwrap();
+    let accepts = (0..register_count).map(|index| {
+        let proposal = create_proposal(1, &format!("{index:05}"), body_size);
+        registers.handle_request(create_id(index), Request::Accept(proposal))
+    });
+    futures::future::try_join_all(accepts).await.unwrap();
+    (directory, registers)
+}
+
+fn create_id(index: usize) -> RegisterId {
+    RegisterId::for_bucket(&index.to_string())
+}
+
+fn create_proposal(counter: u64, index_key: &str, body_size: usize) -> Proposal {
+    let mut proposal: Proposal =
+        Proposal { ballot: Ballot::new(counter, 0), ..Proposal::default() };
+    let entry = IndexEntry { key: index_key.to_owned().into(), summary: Bytes::new() };
+    let body = index_key.bytes().cycle().take(body_size).collect();
+    proposal.value.payload = Payload { body, index_entries: vec![entry] };
+    proposal
+}
+
+async fn list_rows(registers: &Registers) -> Vec<(Bytes, Option<Ballot>)> {
+    let scan = registers.scan_index(Bytes::new(), Vec::new(), |rows, row| {
+        rows.push((row.key, row.vote));
+        ScanStep::Next
+    });
+    scan.await.unwrap()
+}
+
+/// Returns the number of registers copied.
+async fn merge_peer(registers: &Registers, peer: &Registers) -> usize {
+    let mut copy_count = 0;
+    for group in registers.get_group_digests().list_differing_groups(&peer.get_group_digests()) {
+        let digests = registers.get_range_digests(group);
+        let mut versions: Vec<(RegisterId, _)> = Vec::new();
+        loop {
+            let after = versions.last().map(|&(id, _)| id);
+            let page = peer.list_versions(group, &digests, after, 2).await.unwrap();
+            if page.is_empty() {
+                break;
+            }
+            versions.extend(page);
+        }
+        let outdated = registers.select_outdated(versions).await.unwrap();
+        let copies = peer.read_copies(outdated, usize::MAX).await.unwrap();
+        copy_count += copies.len();
+        registers.merge_copies(copies).await.unwrap();
+    }
+    copy_count
+}
+
+#[tokio::test]
+async fn reopened_disk_keeps_its_promise_but_does_not_vote_before_catch_up() {
+    let (directory, registers) = create_voting_registers(3, 10).await;
+    let (id, promised) = (create_id(0), Ballot::new(5, 0));
+    registers.handle_request(id, Request::Prepare(promised)).await.unwrap();
+    let digests = registers.get_group_digests();
+    registers.close().await;
+    assert!(registers.reopen_if_failed().await.is_err());
+
+    let registers = open_registers(&directory).await;
+    let accept = Request::Accept(create_proposal(4, "late", 10));
+    assert!(!registers.is_blank());
+    assert_eq!(registers.get_group_digests(), digests);
+    assert!(registers.read_vote(id).await.is_err());
+    assert!(registers.handle_request(id, accept.clone()).await.is_err());
+    registers.start_voting().await.unwrap();
+    assert_eq!(registers.handle_request(id, accept).await.unwrap().0, Reply::Rejected(promised));
+}
+
+#[tokio::test]
+async fn disk_stays_blank_until_its_catch_up_finishes() {
+    let (_peer_directory, peer) = create_voting_registers(3, 10).await;
+    let directory = TempDir::new().unwrap();
+    let registers = open_registers(&directory).await;
+    assert_eq!(merge_peer(&registers, &peer).await, 3);
+    registers.close().await;
+    assert!(open_registers(&directory).await.is_blank());
+}
+
+#[tokio::test]
+async fn digests_find_exactly_the_outdated_registers() {
+    let (_peer_directory, peer) = create_voting_registers(500, 10).await;
+    let (_directory, registers) = create_voting_registers(100, 10).await;
+    peer.handle_request(create_id(7), Request::Prepare(Ballot::new(2, 0))).await.unwrap();
+    assert_eq!(merge_peer(&peer, &registers).await, 0);
+    assert_eq!(merge_peer(&registers, &peer).await, 401);
+    assert_eq!(registers.get_group_digests(), peer.get_group_digests());
+    assert_eq!(list_rows(&registers).await, list_rows(&peer).await);
+}
+
+#[tokio::test]
+async fn copy_below_a_promise_has_no_vote_in_reads_or_in_the_index() {
+    let (_directory, registers) = create_voting_registers(1, 10).await;
+    let (id, accepted) = (create_id(0), create_proposal(2, "new", 10));
+    let copy = AcceptorState { promised: accepted.ballot, accepted, is_copied: false };
+    registers.merge_copies(vec![(id, copy.clone())]).await.unwrap();
+    assert_eq!(list_rows(&registers).await, [("new".into(), Some(copy.promised))]);
+
+    let promise = AcceptorState { promised: Ballot::new(3, 0), ..AcceptorState::default() };
+    registers.merge_copies(vec![(id, promise)]).await.unwrap();
+    assert_eq!(list_rows(&registers).await, [("new".into(), None)]);
+    assert_eq!(registers.read_vote(id).await.unwrap().0, Vote::Abstained);
+}
+
+#[tokio::test]
+async fn file_corrupted_while_closed_opens_intact_or_blank() {
+    let (directory, registers) = create_voting_registers(40, 1000).await;
+    registers.close().await;
+    // redb answers a corrupt last commit with the one before, so the last must not be the accepts.
+    open_registers(&directory).await.close().await;
+    let path = directory.path().join(DATABASE_PATH);
+    let original = fs::read(&path).unwrap();
+    let used_offsets: Vec<_> = (0..original.len()).filter(|&i| original[i] != 0).collect();
+
+    let mut random = fastrand::Rng::with_seed(1);
+    for iteration in 0..120 {
+        let mut damaged = original.clone();
+        let offset = *random.choice(&used_offsets).unwrap();
+        match iteration % 4 {
+            0 => damaged[random.usize(..320)] ^= 1 << random.u8(..8),
+            1 => damaged[offset] ^= 1 << random.u8(..8),
+            2 => random.fill(&mut damaged[offset / 4096 * 4096..][..64]),
+            _ => damaged.truncate(offset),
+        }
+        fs::write(&path, damaged).unwrap();
+        let registers = open_registers(&directory).await;
+        for index in 0..40 {
+            let expected = match registers.is_blank() {
+                true => Proposal::default(),
+                false => create_proposal(1, &format!("{index:05}"), 1000),
+            };
+            let actual = registers.read_local(create_id(index)).await.unwrap().accepted;
+            assert_eq!(actual, expected, "iteration {iteration}");
+        }
+        registers.close().await;
+    }
+    assert!(directory.path().join(CORRUPT_DATABASE_PATH).exists());
+}
+
+#[tokio::test]
+async fn file_corrupted_while_open_is_never_served() {
+    // Several times the size of the caches, so that reads reach the file.
+    let (register_count, body_size) = (400, 30_000);
+    let (directory, registers) = create_voting_registers(register_count, body_size).await;
+    let file = fs::File::options().write(true).open(directory.path().join(DATABASE_PATH)).unwrap();
+    for offset in (4096..file.metadata().unwrap().len()).step_by(4096) {
+        file.write_all_at(&[0xff; 8], offset).unwrap();
+    }
+    for index in 0..register_count {
+        if let Ok((vote, _)) = registers.read_vote(create_id(index)).await {
+            assert_eq!(vote, Vote::Accepted(create_proposal(1, &format!("{index:05}"), body_size)));
+        }
+    }
+    assert!(!registers.is_voting());
+    registers.reopen_if_failed().await.unwrap();
+    assert!(registers.is_blank() && !registers.is_voting());
+}
+
+#[tokio::test]
+async fn verification_finds_a_zeroed_truncated_or_removed_file() {
+    let damages: [fn(&std::path::Path) -> std::io::Result<()>; 3] = [
+        |path| fs::write(path, vec![0; fs::read(path)?.len()]),
+        |path| fs::File::options().write(true).open(path)?.set_len(4096),
+        |path| fs::remove_file(path),
+    ];
+    for damage in damages {
+        let (directory, registers) = create_voting_registers(40, 1000).await;
+        registers.verify_file().await.unwrap();
+        damage(&directory.path().join(DATABASE_PATH)).unwrap();
+        assert!(registers.verify_file().await.is_err());
+        registers.wait_until_not_voting().await;
+        registers.reopen_if_failed().await.unwrap();
+        assert!(registers.is_blank());
+    }
+}
