@@ -1,0 +1,131 @@
+//! The simulated cluster: real stores on modelled processes, drives and network.
+
+mod drive;
+mod file_tree;
+mod network;
+mod process;
+mod random;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use barrow_runtime::Environment;
+use barrow_store::{Store, StoreOptions};
+use barrow_topology::{ClusterMap, StoreConfig};
+use barrow_types::{ClusterId, MemberIndex, MemberSet, NodeId, SET_SIZE, SetId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+pub use drive::{Drive, DriveFaults, Snapshot};
+pub use network::{Endpoint, Network, NetworkFaults};
+pub use process::Process;
+pub use random::Random;
+
+/// One set of 12 drives, on 12, 6 or 3 nodes.
+pub struct World {
+    pub random: Random,
+    pub network: Arc<Network>,
+    pub nodes: Vec<NodeId>,
+    /// Indexed by member.
+    pub drives: Vec<Drive>,
+    pub start: Instant,
+    /// When each member lost state, since the cluster last converged.
+    pub state_losses: Mutex<Vec<(Instant, MemberIndex)>>,
+    map: Arc<ClusterMap>,
+    config: StoreConfig,
+}
+
+impl World {
+    /// Starts every node on blank drives.
+    pub fn start_cluster(seed: u64) -> Result<Self> {
+        let random = Random::from_seed(seed);
+        let node_count = random.choose_item(&[12, 12, 12, 6, 3]);
+        let map = ClusterMap::new_uniform(ClusterId([1; 16]), node_count, SET_SIZE / node_count)?;
+        let mut config = StoreConfig::default();
+        // Safety must not depend on these timers, so they are short enough to race with requests.
+        config.garbage.grace_period = Duration::from_secs(random.choose_item(&[1, 15]));
+        config.garbage.sweep_interval = Duration::from_secs(random.choose_item(&[10, 60]));
+        let world = Self {
+            network: Network::new(random.clone()),
+            nodes: map.list_nodes().collect(),
+            drives: (0..SET_SIZE).map(|_| Drive::new(random.clone())).collect(),
+            start: Instant::now(),
+            state_losses: Mutex::default(),
+            map: Arc::new(map),
+            config,
+            random,
+        };
+        world.nodes.iter().for_each(|&node| world.start_node(node));
+        Ok(world)
+    }
+
+    pub fn get_node(&self, member: MemberIndex) -> NodeId {
+        self.map.get_members(SetId(0))[member].node
+    }
+
+    /// Returns the members on `node`, in the order of its disk indexes.
+    pub fn list_members(&self, node: NodeId) -> impl Iterator<Item = MemberIndex> {
+        self.map.list_disks(node).map(|disk| self.map.locate_disk(disk).1)
+    }
+
+    pub fn get_endpoint(&self, node: NodeId) -> Endpoint {
+        self.network.endpoints.lock()[&node].clone()
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.network.endpoints.lock().get(&node).is_some_and(|peer| peer.process.is_alive())
+    }
+
+    /// Does nothing if `node` is running.
+    pub fn start_node(&self, node: NodeId) {
+        if self.is_alive(node) {
+            return;
+        }
+        let process = Process::new(node, self.random.clone(), self.start);
+        let mount_volume = |member: MemberIndex| self.drives[member].mount_volume(process.clone());
+        let store = Store::new(StoreOptions {
+            node,
+            map: self.map.clone(),
+            config: self.config.clone(),
+            environment: Environment::new(Arc::new(process.clone())),
+            transport: self.network.create_transport(node, process.clone()),
+            volumes: self.list_members(node).map(mount_volume).collect(),
+        });
+        self.network.endpoints.lock().insert(node, Endpoint { process, store: store.clone() });
+        store.start_background_tasks();
+    }
+
+    /// Kills the process of `node`. Its unsynced writes stay in the page cache.
+    pub fn kill_node(&self, node: NodeId) {
+        self.get_endpoint(node).process.kill();
+    }
+
+    /// Kills the process of `node`, and drops all or some of its unsynced writes.
+    pub fn cut_power(&self, node: NodeId) {
+        self.kill_node(node);
+        for drive in self.list_members(node).map(|member| &self.drives[member]) {
+            drive.restore_snapshot(drive.take_snapshot(self.random.choose_item(&[0.0, 0.5])));
+        }
+    }
+
+    /// Replaces the files of `member`, as a wipe or a rollback does.
+    pub fn replace_files(&self, member: MemberIndex, snapshot: Snapshot) {
+        self.drives[member].restore_snapshot(snapshot);
+        self.state_losses.lock().push((Instant::now(), member));
+    }
+
+    /// Returns the members that have lost state at `time` or later.
+    pub fn find_state_losses(&self, time: Instant) -> MemberSet {
+        let losses = self.state_losses.lock();
+        losses.iter().filter(|loss| loss.0 >= time).map(|loss| loss.1).collect()
+    }
+}
+
+impl Drop for World {
+    /// Breaks the reference cycle between the stores and the network.
+    fn drop(&mut self) {
+        let endpoints = std::mem::take(&mut *self.network.endpoints.lock());
+        endpoints.values().for_each(|endpoint| endpoint.process.kill());
+    }
+}

@@ -1,0 +1,105 @@
+//! One run of a node's process: its tasks, which pause and die together, and its wall clock.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use barrow_runtime::Host;
+use barrow_types::NodeId;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tracing::{Instrument, Span};
+
+use super::Random;
+
+const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
+
+#[derive(Default)]
+struct ProcessState {
+    /// The tasks to wake on resumption; `None` while the process runs.
+    paused_tasks: Option<Vec<Waker>>,
+    clock_offset_ms: i64,
+}
+
+#[derive(Clone)]
+pub struct Process {
+    span: Span,
+    random: Random,
+    run_start: Instant,
+    death: CancellationToken,
+    state: Arc<Mutex<ProcessState>>,
+}
+
+impl Process {
+    pub fn new(node: NodeId, random: Random, run_start: Instant) -> Self {
+        let span = tracing::error_span!(parent: None, "node", id = node.0);
+        Self { span, random, run_start, death: CancellationToken::new(), state: Arc::default() }
+    }
+
+    pub fn is_alive(&self) -> bool {
+        !self.death.is_cancelled()
+    }
+
+    /// Drops every task without polling it again.
+    pub fn kill(&self) {
+        self.death.cancel();
+    }
+
+    pub fn pause(&self) {
+        self.state.lock().paused_tasks.get_or_insert_default();
+    }
+
+    pub fn resume(&self) {
+        let paused_tasks = self.state.lock().paused_tasks.take();
+        paused_tasks.into_iter().flatten().for_each(Waker::wake);
+    }
+
+    pub fn set_clock_offset(&self, offset_ms: i64) {
+        self.state.lock().clock_offset_ms = offset_ms;
+    }
+
+    /// Starts `task` in this process. The result is `None` if the process dies first.
+    pub fn run_task<F>(&self, task: F) -> impl Future<Output = Option<F::Output>> + use<F>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_task(task.map(|output| drop(sender.send(output))).boxed());
+        receiver.map(Result::ok)
+    }
+}
+
+impl Host for Process {
+    fn get_unix_time_ms(&self) -> u64 {
+        let time_ms = INITIAL_UNIX_TIME_MS + self.run_start.elapsed().as_millis() as u64;
+        time_ms.saturating_add_signed(self.state.lock().clock_offset_ms)
+    }
+
+    fn generate_u64(&self) -> u64 {
+        self.random.generate_u64()
+    }
+
+    fn spawn_task(&self, mut task: BoxFuture<'static, ()>) {
+        let state = self.state.clone();
+        let pausable_task = poll_fn(move |context| {
+            if let Some(paused_tasks) = &mut state.lock().paused_tasks {
+                paused_tasks.push(context.waker().clone());
+                return Poll::Pending;
+            }
+            task.poll_unpin(context)
+        })
+        .instrument(self.span.clone());
+        let death = self.death.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = death.cancelled() => {}
+                () = pausable_task => {}
+            }
+        });
+    }
+}

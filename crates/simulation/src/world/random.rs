@@ -1,0 +1,49 @@
+//! The one random number generator of a run.
+
+use std::ops::RangeBounds;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+#[derive(Clone)]
+pub struct Random(Arc<Mutex<fastrand::Rng>>);
+
+impl Random {
+    pub fn from_seed(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(fastrand::Rng::with_seed(seed).fork())))
+    }
+
+    pub fn generate_u64(&self) -> u64 {
+        self.0.lock().u64(..)
+    }
+
+    pub fn generate_in(&self, range: impl RangeBounds<usize>) -> usize {
+        self.0.lock().usize(range)
+    }
+
+    /// Returns true with `probability`.
+    pub fn generate_bool(&self, probability: f64) -> bool {
+        probability > 0.0 && self.0.lock().f64() < probability
+    }
+
+    /// Returns a log-uniform duration from 1 ms to `maximum`, so that every scale occurs.
+    pub fn generate_delay(&self, maximum: Duration) -> Duration {
+        Duration::from_millis((maximum.as_millis() as f64).powf(self.0.lock().f64()) as u64)
+    }
+
+    pub fn generate_bytes(&self, length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        self.0.lock().fork().fill(&mut bytes);
+        bytes
+    }
+
+    pub fn choose_item<T: Clone>(&self, items: &[T]) -> T {
+        items[self.generate_in(..items.len())].clone()
+    }
+
+    /// Returns `count` distinct indexes below `limit`.
+    pub fn choose_indexes(&self, count: usize, limit: usize) -> Vec<usize> {
+        self.0.lock().choose_multiple(0..limit, count)
+    }
+}
