@@ -63,7 +63,7 @@ impl Store {
 /// Decides from the disk's own state, so that a sweep that finds nothing sends no message.
 async fn may_have_garbage(disk: &LocalDisk, upload: UploadRef) -> Result<bool, SweepError> {
     let record = read_local_record(disk, upload.register).await?;
-    let part_count = record.get_object().and_then(|object| object.etag.part_count);
+    let part_count = record.get_object().map(|object| object.etag.part_count.unwrap_or(1));
     Ok(match (record.get_retention(upload.id), part_count) {
         (Retention::Nothing, _) => true,
         (Retention::Manifest(hash), Some(part_count)) => {
