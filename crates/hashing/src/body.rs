@@ -1,12 +1,17 @@
 //! All digests of one request body.
 
+use std::sync::LazyLock;
+
 use barrow_types::{Checksum, ChecksumAlgorithm, Md5Digest};
 use bytes::Bytes;
-use md5::{Digest, Md5};
-use sha2::Sha256;
 
 use crate::Sha256Digest;
+use crate::batcher::{Batcher, BlockQueue};
 use crate::checksum::ChecksumHasher;
+use crate::kernel::{HashState, list_kernels};
+use crate::lanes::BlockSplitter;
+
+static BATCHER: LazyLock<Batcher> = LazyLock::new(|| Batcher::new(list_kernels().first().copied()));
 
 /// The digests to compute besides MD5.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,37 +29,108 @@ pub struct BodyDigests {
     pub checksum: Option<Checksum>,
 }
 
+/// Hashes one body. All hashers of the process share SIMD lanes for MD5 and SHA-256.
 pub struct BodyHasher {
-    md5: Md5,
-    sha256: Option<Sha256>,
+    options: HashOptions,
+    blocks: BlockQueue<'static>,
+    splitter: BlockSplitter,
+    /// `None` also for a SHA-256 checksum, which `blocks` computes.
     checksum: Option<ChecksumHasher>,
 }
 
 impl BodyHasher {
     pub fn new(options: HashOptions) -> Self {
+        Self::with_batcher(options, &BATCHER)
+    }
+
+    fn with_batcher(options: HashOptions, batcher: &'static Batcher) -> Self {
+        let has_sha256_checksum = options.checksum == Some(ChecksumAlgorithm::Sha256);
+        let needs_sha256 = options.sha256 || has_sha256_checksum;
+        let state = if needs_sha256 { HashState::MD5_AND_SHA256 } else { HashState::MD5 };
         Self {
-            md5: Md5::new(),
-            sha256: options.sha256.then(Sha256::new),
-            checksum: options.checksum.map(ChecksumHasher::new),
+            options,
+            blocks: batcher.create_queue(state),
+            splitter: BlockSplitter::default(),
+            checksum: options.checksum.filter(|_| !has_sha256_checksum).map(ChecksumHasher::new),
         }
     }
 
     /// Appends `chunk` to the body. The chunk is recorded when the future is first polled.
+    /// The hasher retains the last 2 MiB of chunks at most.
     pub async fn update(&mut self, chunk: Bytes) {
-        self.md5.update(&chunk);
-        if let Some(sha256) = &mut self.sha256 {
-            sha256.update(&chunk);
-        }
         if let Some(checksum) = &mut self.checksum {
             checksum.update(&chunk);
         }
+        self.splitter.split_chunk(chunk).for_each(|run| self.blocks.push_run(run));
+        self.blocks.enforce_limit().await;
     }
 
     pub async fn finish(self) -> BodyDigests {
-        BodyDigests {
-            md5: self.md5.finalize().into(),
-            sha256: self.sha256.map(|sha256| sha256.finalize().into()),
-            checksum: self.checksum.map(ChecksumHasher::finish),
+        let (md5, sha256) = self.splitter.finish(self.blocks.finish().await);
+        let md5 = md5.expect("every body is hashed with MD5");
+        let checksum = self.checksum.map(ChecksumHasher::finish).or_else(|| {
+            Some(Checksum { algorithm: self.options.checksum?, digest: sha256?.to_vec() })
+        });
+        BodyDigests { md5, sha256: sha256.filter(|_| self.options.sha256), checksum }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use md5::{Digest, Md5};
+    use sha2::Sha256;
+    use tokio::task::JoinSet;
+
+    use super::*;
+    use crate::compute_checksum;
+
+    async fn check_body(batcher: &'static Batcher, length: usize) {
+        let mut random = fastrand::Rng::with_seed(length as u64);
+        let algorithms = [None, Some(ChecksumAlgorithm::Crc32), Some(ChecksumAlgorithm::Sha256)];
+        let options =
+            HashOptions { sha256: random.bool(), checksum: algorithms[random.usize(..3)] };
+        // Odd lengths use MD5 alone, so that a test can select the kernels without SHA-256.
+        let options = if length % 2 == 1 { HashOptions::default() } else { options };
+        let mut body = vec![0; length];
+        random.fill(&mut body);
+        let expected = BodyDigests {
+            md5: Md5::digest(&body).into(),
+            sha256: options.sha256.then(|| Sha256::digest(&body).into()),
+            checksum: options.checksum.map(|algorithm| compute_checksum(algorithm, &body)),
+        };
+
+        let mut hasher = BodyHasher::with_batcher(options, batcher);
+        let mut body = Bytes::from(body);
+        while !body.is_empty() {
+            let max_chunk_size = [100, 300_000][random.usize(..2)];
+            hasher.update(body.split_to(random.usize(..max_chunk_size).min(body.len()))).await;
+            tokio::task::yield_now().await;
         }
+        assert_eq!(hasher.finish().await, expected, "length {length}, {options:?}");
+    }
+
+    /// Hashes bodies of `lengths` concurrently, with each SIMD kernel and with none.
+    async fn check_concurrent_bodies(lengths: impl Iterator<Item = usize> + Clone) {
+        for kernel in list_kernels().into_iter().map(Some).chain([None]) {
+            let batcher: &Batcher = Box::leak(Box::new(Batcher::new(kernel)));
+            let checks: JoinSet<_> =
+                lengths.clone().map(|length| check_body(batcher, length)).collect();
+            checks.join_all().await;
+        }
+    }
+
+    #[tokio::test]
+    async fn digests_match_the_reference_at_every_padding_length() {
+        check_concurrent_bodies(0..300).await;
+    }
+
+    #[tokio::test]
+    async fn digests_match_the_reference_when_no_body_needs_sha256() {
+        check_concurrent_bodies((1..3_000_000).step_by(150_002)).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn digests_match_the_reference_when_batches_run_in_parallel() {
+        check_concurrent_bodies((0..5_000_000).step_by(125_001)).await;
     }
 }

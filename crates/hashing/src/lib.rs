@@ -2,12 +2,21 @@
 //!
 //! [`BodyHasher`] computes every digest of one body as its chunks arrive. The `combine_*` functions
 //! derive an object's ETag and checksum from those of its parts.
+//!
+//! MD5 and SHA-256 are serial within a message, and would cost more than the rest of an upload.
+//! The `kernel` module therefore hashes up to 16 messages at once, one per SIMD lane. They are the
+//! concurrent bodies of a node (`batcher`), or the signed chunks of one body ([`Sha256Sequence`]).
 
+mod batcher;
 mod body;
 mod checksum;
 mod crc_polynomial;
+mod kernel;
+mod lanes;
+mod sequence;
 
 pub use body::{BodyDigests, BodyHasher, HashOptions};
 pub use checksum::{combine_checksums, combine_etags, compute_checksum, get_digest_length};
+pub use sequence::Sha256Sequence;
 
 pub type Sha256Digest = [u8; 32];
