@@ -86,10 +86,14 @@ impl Request {
     /// Returns the monitor for a body that is read under [`Self::acquire_body_permit`].
     pub fn create_upload_monitor(&self) -> RateMonitor {
         let admission = Some(self.service.pools.bodies.clone());
+        let config = &self.service.config;
+        // Congestion can delay a healthy client too, and its last attempt decides the whole upload.
+        let max_lag = config.max_body_lag * get_attempt_number(&self.head.headers).clamp(1, 3);
         RateMonitor {
             admission,
             upload: self.get_upload_id().ok(),
-            ..RateMonitor::new(&self.service.config)
+            max_lag,
+            ..RateMonitor::new(config)
         }
     }
 

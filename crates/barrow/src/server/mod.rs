@@ -78,7 +78,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
         },
         config: config.s3.clone(),
         tls: config.get_s3_tls().and(tls).map(|identity| identity.server_config),
-        store,
+        store: store.clone(),
         access_keys,
         admission,
     };
@@ -91,8 +91,12 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let drain_timeout = config.cluster.drain_timeout;
     tracing::info!(?drain_timeout, "draining");
     shutdown.cancel();
+    let drain = async {
+        _ = s3_server.await;
+        store.finish_background_writes().await;
+    };
     tokio::select! {
-        _ = s3_server => tracing::info!("stopped after draining"),
+        () = drain => tracing::info!("stopped after draining"),
         () = sleep(drain_timeout) => tracing::warn!("stopped at cluster.drain_timeout"),
         () = stop_signals.receive_signal() => tracing::warn!("stopped by a second signal"),
     }

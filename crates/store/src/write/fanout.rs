@@ -132,7 +132,9 @@ impl Fanout {
         }
         let (committed, unfinished) = (self.committed, self.get_unfinished());
         if !unfinished.is_empty() {
+            let guard = self.store.write.background_writes.subscribe();
             self.store.environment.clone().spawn_task(async move {
+                let _guard = guard;
                 if self.wait_until(|fanout| fanout.get_unfinished().is_empty()).await.is_err() {
                     self.drop_streams(MemberSet::ALL);
                 }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use barrow_disk::{DiskResult, IoClass, ShardWriter, StagedShard};
+use barrow_erasure::STORED_BLOCK_SIZE;
 use barrow_types::PartInfo;
 use bytes::Bytes;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -103,7 +104,11 @@ impl Hedge<'_> {
             let read_age = load.read_rate.map_or(Duration::MAX, |rate| rate.age);
             let idle_time = started_at.elapsed().min(write_rate.age).min(read_age);
             let idle_bytes = idle_time.as_secs_f64() * write_rate.bytes_per_second as f64;
+            // When many writes wait, the whole device has paused, and hedges would wait too.
+            let max_backlog_bytes =
+                MAX_HEDGES_PER_DISK as u64 * 2 * self.target.length.max(STORED_BLOCK_SIZE as u64);
             if idle_time >= CHECK_INTERVAL
+                && load.backlog_bytes <= max_backlog_bytes
                 && idle_bytes >= IDLE_SHARD_COUNT * self.target.length as f64
                 && let Ok(permit) = self.permits.try_acquire()
             {

@@ -19,12 +19,21 @@ pub use body::{Body, BodyDigests, BodyError};
 pub(crate) use resolve::ResolvedParts;
 pub(crate) use versions::ResolvedPart;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
-use crate::StoreOptions;
 use crate::routing::Router;
+use crate::{Store, StoreOptions};
+
+impl Store {
+    /// Waits until no shard of a part that this node has acknowledged is still being written.
+    pub async fn finish_background_writes(&self) {
+        self.write.background_writes.closed().await;
+    }
+}
 
 pub(crate) struct State {
+    /// Each part whose stragglers outlive its request holds a receiver.
+    background_writes: watch::Sender<()>,
     budget: budget::StragglerBudget,
     incoming: receiver::IncomingShards,
     /// By local disk index.
@@ -36,6 +45,7 @@ impl State {
         let config = &options.config.write;
         let hedge_count = if config.hedge_writes { hedge::MAX_HEDGES_PER_DISK } else { 0 };
         Self {
+            background_writes: watch::Sender::new(()),
             hedge_permits: options.volumes.iter().map(|_| Semaphore::new(hedge_count)).collect(),
             budget: budget::StragglerBudget::new(config.straggler_budget.as_u64()),
             incoming: receiver::IncomingShards::default(),
