@@ -150,7 +150,7 @@ impl Planner {
             let rack_pool = self.rack_pools[self.rack_indexes[node]];
             let node_usage = node_pool.get_usage(self.remaining_set_count);
             let rack_usage = rack_pool.get_usage(self.remaining_set_count);
-            (node_usage, rack_usage, Reverse(node_pool.disk_count), overlap_costs[node])
+            (node_usage, rack_usage, overlap_costs[node], Reverse(node_pool.disk_count))
         };
         (0..self.node_pools.len()).min_by_key(get_rank).expect("the node count was validated")
     }
