@@ -21,6 +21,8 @@ mod local;
 mod peer;
 mod server;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

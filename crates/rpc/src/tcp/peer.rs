@@ -131,6 +131,13 @@ impl Peer {
             .take_if(|control| is_expired(control.used_at) && !control.queue.has_pending_calls());
     }
 
+    /// Counts the control connection and the idle stream connections.
+    #[cfg(test)]
+    pub(super) fn count_connections(&self) -> usize {
+        let state = self.state.lock();
+        usize::from(state.control.is_some()) + state.idle_connections.len()
+    }
+
     fn get_name(&self) -> &str {
         &self.authenticator.options.map.get_node(self.node).name
     }

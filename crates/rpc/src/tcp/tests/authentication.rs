@@ -1,0 +1,55 @@
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::*;
+
+async fn assert_refused(options: TcpOptions, node: NodeId, expected_reason: &str) {
+    let result = TcpTransport::new(options).call(node, "request".into()).await;
+    assert!(
+        matches!(&result, Err(RpcError::Unreachable { reason }) if reason.contains(expected_reason)),
+        "expected {expected_reason:?}, got {result:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_different_configuration_is_refused_by_name() {
+    for (server, _) in start_remote_pairs() {
+        let options = server.get_options(CLIENT);
+        let secret = Secret::new("another secret");
+        assert_refused(TcpOptions { secret, ..options.clone() }, SERVER, "cluster.secret").await;
+        for (map, reason) in [(create_map(2, 4), "cluster.id"), (create_map(1, 8), "layout")] {
+            assert_refused(TcpOptions { map, ..options.clone() }, SERVER, reason).await;
+        }
+        let addresses = vec![options.addresses[SERVER.0 as usize].clone(); 3];
+        assert_refused(TcpOptions { addresses, ..options }, NodeId(2), "node at this address")
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn an_untrusted_or_misnamed_certificate_is_refused() {
+    let server =
+        TestServer::start(TcpOptions { tls: Some(create_identity("other")), ..create_options() });
+    let options = server.get_options(CLIENT);
+    assert_refused(options.clone(), SERVER, "not valid for name").await;
+    let tls = Some(create_identity("127.0.0.1"));
+    assert_refused(TcpOptions { tls, ..options }, SERVER, "invalid peer certificate").await;
+}
+
+#[tokio::test]
+async fn a_client_without_the_secret_gets_no_reply() {
+    let server = TestServer::start(create_options());
+    let options = server.get_options(CLIENT);
+    let port = options.addresses[SERVER.0 as usize].port;
+    let mut socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.unwrap();
+    let (cluster_id, digest) = (options.map.cluster_id.0, options.map.compute_digest());
+    let hello = [b"barrow\0\x01", &[0; 13][..], &cluster_id, &digest, &[0; 16]].concat();
+    socket.write_all(&hello).await.unwrap();
+    let mut reply = vec![0; hello.len() + 32];
+    socket.read_exact(&mut reply).await.unwrap();
+
+    // The only proof that such a client has is the server's own.
+    let empty_call = [0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0, 0];
+    socket.write_all(&[&reply[hello.len()..], &empty_call].concat()).await.unwrap();
+    assert!(socket.read_u8().await.is_err());
+}
