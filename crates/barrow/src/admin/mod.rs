@@ -1,6 +1,7 @@
 //! `barrow admin`: reports on a running cluster, and starts maintenance.
 
 mod client;
+mod dashboard;
 mod maintenance;
 mod objects;
 mod output;
@@ -22,6 +23,8 @@ use crate::ConfigArgument;
 pub enum AdminCommand {
     /// Show nodes, disks, queues, redundancy and repair. Exits 0 if healthy, 1 if degraded, 2 if at risk or unknown
     Status(ReportArguments),
+    /// Serve a live view of the cluster to a browser on this machine
+    Dashboard(dashboard::DashboardArguments),
     /// Show which disks hold an object or an upload
     Inspect {
         #[arg(value_name = "BUCKET/KEY", value_parser = parse_object_key)]
@@ -83,6 +86,7 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
         AdminCommand::Status(report) => {
             return status::print_status(&report.config.create_admin_client()?, report.json).await;
         }
+        AdminCommand::Dashboard(arguments) => dashboard::serve_dashboard(arguments).await?,
         AdminCommand::Inspect { key, upload_id, report } => {
             let client = report.config.create_admin_client()?;
             let inspection = client.call_cluster(&InspectKey { key, upload_id }).await?;

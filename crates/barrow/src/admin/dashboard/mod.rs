@@ -1,0 +1,108 @@
+//! `barrow admin dashboard`: a live page on loopback.
+//!
+//! The page polls this process, which signs the admin calls, so the browser never has the admin
+//! key. The cluster is queried only while a page is visible.
+
+use std::convert::Infallible;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use barrow_s3::admin::calls::ListUploads;
+use bytes::Bytes;
+use clap::Args;
+use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HOST};
+use http::uri::Authority;
+use http::{Request, StatusCode};
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use serde::Serialize;
+use tokio::net::TcpListener;
+
+use super::AdminClient;
+use super::status::fetch_status;
+use crate::ConfigArgument;
+
+const MAX_UPLOAD_COUNT: usize = 24;
+
+type Response = http::Response<Full<Bytes>>;
+
+#[derive(Args)]
+pub struct DashboardArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The loopback port to serve the page on; 0 selects a free one
+    #[arg(long, default_value_t = 8900)]
+    port: u16,
+}
+
+pub async fn serve_dashboard(arguments: DashboardArguments) -> Result<()> {
+    let client = Arc::new(arguments.config.create_admin_client()?);
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, arguments.port)).await;
+    let listener =
+        listener.with_context(|| format!("cannot listen on --port {}", arguments.port))?;
+    println!("The dashboard is at http://{}/", listener.local_addr()?);
+    loop {
+        let (socket, _) = listener.accept().await?;
+        let client = client.clone();
+        let service = service_fn(move |request| {
+            let client = client.clone();
+            async move { Ok::<_, Infallible>(handle_request(&client, request).await) }
+        });
+        tokio::spawn(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .serve_connection(TokioIo::new(socket), service),
+        );
+    }
+}
+
+async fn handle_request(client: &AdminClient, request: Request<Incoming>) -> Response {
+    if !has_loopback_host(&request) {
+        return create_response(StatusCode::FORBIDDEN, "text/plain", "The host must be localhost.");
+    }
+    let (content_type, content) = match request.uri().path() {
+        "/" => ("text/html", include_str!("index.html")),
+        "/dashboard.css" => ("text/css", include_str!("dashboard.css")),
+        "/dashboard.js" => ("text/javascript", include_str!("dashboard.js")),
+        "/status.json" => return encode_report(fetch_status(client).await),
+        "/uploads.json" => {
+            return encode_report(
+                client.call_cluster(&ListUploads { limit: MAX_UPLOAD_COUNT }).await,
+            );
+        }
+        _ => return create_response(StatusCode::NOT_FOUND, "text/plain", "Not found."),
+    };
+    create_response(StatusCode::OK, content_type, content)
+}
+
+/// Keeps a web site from reading object names by resolving its own name to loopback.
+fn has_loopback_host(request: &Request<Incoming>) -> bool {
+    let authority =
+        request.headers().get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    authority
+        .is_some_and(|authority| matches!(authority.host(), "localhost" | "127.0.0.1" | "[::1]"))
+}
+
+fn encode_report(report: Result<impl Serialize>) -> Response {
+    match report.and_then(|report| Ok(serde_json::to_vec(&report)?)) {
+        Ok(json) => create_response(StatusCode::OK, "application/json", json),
+        Err(error) => create_response(StatusCode::BAD_GATEWAY, "text/plain", format!("{error:#}")),
+    }
+}
+
+fn create_response(status: StatusCode, content_type: &str, content: impl Into<Bytes>) -> Response {
+    http::Response::builder()
+        .status(status)
+        .header(CONTENT_TYPE, format!("{content_type}; charset=utf-8"))
+        .header(CACHE_CONTROL, "no-store")
+        .header(
+            CONTENT_SECURITY_POLICY,
+            "default-src 'self'; img-src data:; frame-ancestors 'none'",
+        )
+        .body(Full::new(content.into()))
+        .expect("the headers are valid")
+}
