@@ -1,0 +1,111 @@
+# Alert rules for one cluster, whose nodes Prometheus scrapes under the job name "barrow".
+groups:
+  - name: barrow-durability
+    rules:
+      - alert: BarrowObjectsAtRisk
+        expr: sum(barrow_objects{live_holders=~"[0-8]"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} objects cannot survive the loss of another disk"
+          runbook: docs/runbook.md#objects-at-risk
+      - alert: BarrowObjectsDegraded
+        expr: sum(barrow_objects{live_holders!="12"}) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} objects have fewer than 12 live holders"
+          runbook: docs/runbook.md#objects-at-risk
+      - alert: BarrowSetBelowWriteQuorum
+        expr: sum by (set) (barrow_disk_live) < 9
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Set {{ $labels.set }} has {{ $value }} live disks, and writes need 9"
+          runbook: docs/runbook.md#objects-at-risk
+      - alert: BarrowRepairFailing
+        expr: increase(barrow_repair_failures_total[30m]) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Repair keeps failing on {{ $labels.instance }}"
+          runbook: docs/runbook.md#objects-at-risk
+      - alert: BarrowCorruptShards
+        # The counter appears with its first event, which increase() alone would miss.
+        expr: >
+          increase(barrow_disk_corrupt_shards_total[1h]) > 0
+          or (barrow_disk_corrupt_shards_total > 0 unless barrow_disk_corrupt_shards_total offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: "A disk of {{ $labels.instance }} returned corrupt data"
+          runbook: docs/runbook.md#corrupt-data
+
+  - name: barrow-hardware
+    rules:
+      - alert: BarrowNotMonitored
+        expr: absent(barrow_objects)
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: No node reports the redundancy of the objects
+          runbook: docs/monitoring.md#prometheus
+      - alert: BarrowNodeDown
+        expr: up{job="barrow"} == 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/runbook.md#replace-a-node
+      - alert: BarrowDiskOutOfService
+        expr: barrow_disk_live == 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.disk }} is out of service"
+          runbook: docs/runbook.md#replace-a-disk
+      - alert: BarrowDiskSlow
+        expr: avg_over_time(barrow_disk_slow[10m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.disk }} is far slower than the rest of its set"
+          runbook: docs/runbook.md#slow-disk
+      - alert: BarrowSetNearlyFull
+        expr: min by (set) (barrow_disk_available_bytes / (barrow_disk_total_bytes > 0)) < 0.15
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A disk of set {{ $labels.set }} has {{ $value | humanizePercentage }} free"
+          runbook: docs/runbook.md#full-cluster
+      - alert: BarrowDiskFull
+        expr: barrow_disk_full == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.disk }} refuses new shards"
+          runbook: docs/runbook.md#full-cluster
+
+  - name: barrow-service
+    rules:
+      - alert: BarrowOverloaded
+        expr: sum(rate(barrow_admission_refused_total[5m])) > 0 or sum(rate(barrow_admission_refused_uploads_total[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Nodes are refusing requests with SlowDown
+          runbook: docs/runbook.md#overload
+      - alert: BarrowServerErrors
+        expr: >
+          sum(rate(barrow_s3_requests_total{status=~"50[03]"}[5m]))
+          / sum(rate(barrow_s3_requests_total{operation!="Monitor"}[5m])) > 0.01
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests get status 500 or 503"
+          runbook: docs/runbook.md#failed-requests
+      - alert: BarrowReloadFailed
+        expr: barrow_config_reload_failed == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} still uses its previous access keys"
+          runbook: docs/security.md#add-change-or-revoke-a-key
