@@ -63,7 +63,7 @@ async fn open_disk(store: &Store, id: DiskId) -> Result<LocalDisk, ClosedDisk> {
     let _transition = slot.transition.lock().await;
     let (set, member) = store.map.locate_disk(id);
     let label = match slot.io.inspect_volume().await? {
-        VolumeContents::Labelled(label) => match find_label_conflict(&store.map, id, &label) {
+        VolumeContents::Labelled(label) => match find_label_conflict(store, id, &label) {
             Some(conflict) => return Err(ClosedDisk::new(DiskState::Foreign, conflict)),
             None => label,
         },
@@ -84,15 +84,19 @@ async fn open_disk(store: &Store, id: DiskId) -> Result<LocalDisk, ClosedDisk> {
     Ok(LocalDisk { id, set, member, disk, ledger: Arc::default(), scrubber: Arc::default() })
 }
 
-fn find_label_conflict(map: &ClusterMap, id: DiskId, label: &Label) -> Option<String> {
-    let conflict = match ClusterMap::from_bytes(&label.cluster_map) {
-        Ok(stored_map) => map.find_conflict(&stored_map),
-        Err(error) => Some(error.to_string()),
+fn find_label_conflict(store: &Store, id: DiskId, label: &Label) -> Option<String> {
+    let stored_map = match ClusterMap::from_bytes(&label.cluster_map) {
+        Ok(stored_map) => stored_map,
+        Err(error) => return Some(error.to_string()),
     };
-    conflict.or_else(|| {
-        (label.disk != id)
-            .then(|| format!("the disk is labelled as {}", map.get_disk_name(label.disk)))
-    })
+    if let Some(conflict) = store.map.find_conflict(&stored_map) {
+        if stored_map.cluster_id == store.map.cluster_id {
+            let _ = store.local_disks.layout_conflict.set(conflict.clone());
+        }
+        return Some(conflict);
+    }
+    (label.disk != id)
+        .then(|| format!("the disk is labelled as {}", store.map.get_disk_name(label.disk)))
 }
 
 /// Runs the disk's tasks until it must be reopened.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use barrow_disk::{Disk, DiskIo, DiskState};
 use barrow_types::{DiskId, MemberIndex, SetId};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 pub use formatting::{FormatError, FormatReport, ResetReport};
 
@@ -57,6 +58,7 @@ struct Slot {
 
 pub(crate) struct State {
     slots: Vec<Slot>,
+    layout_conflict: SetOnce<String>,
 }
 
 impl State {
@@ -66,7 +68,7 @@ impl State {
             contents: Mutex::new(Err(ClosedDisk { state: DiskState::Opening, reason: None })),
             transition: tokio::sync::Mutex::default(),
         });
-        Self { slots: slots.collect() }
+        Self { slots: slots.collect(), layout_conflict: SetOnce::new() }
     }
 
     fn get_slot(&self, disk: DiskId) -> &Slot {
@@ -87,6 +89,12 @@ impl Store {
 
     pub(crate) fn list_ready_disks(&self) -> impl Iterator<Item = LocalDisk> {
         self.map.list_disks(self.node).filter_map(|disk| self.get_ready_disk(disk.index))
+    }
+
+    /// Resolves, with a description, once a disk of this cluster turns out to have been formatted
+    /// with another layout than the configured one.
+    pub async fn wait_for_layout_conflict(&self) -> String {
+        self.local_disks.layout_conflict.wait().await.clone()
     }
 
     /// Describes this node's disks, without any I/O.

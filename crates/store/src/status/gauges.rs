@@ -31,6 +31,7 @@ fn export_disk(disk: &DiskStatus) {
     let labels = [("disk", disk.id.clone()), ("set", disk.set.to_string())];
     let is_live = disk.state == DiskState::Serving && !disk.is_stalled;
     gauge!("barrow_disk_live", &labels).set(f64::from(is_live));
+    gauge!("barrow_disk_slow", &labels).set(f64::from(disk.is_slow));
     gauge!("barrow_disk_full", &labels).set(f64::from(disk.is_full));
     gauge!("barrow_disk_total_bytes", &labels).set(disk.total_bytes as f64);
     gauge!("barrow_disk_available_bytes", &labels).set(disk.available_bytes as f64);
