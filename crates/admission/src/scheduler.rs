@@ -40,11 +40,28 @@ struct Waiter {
     deadline: Instant,
 }
 
+impl Waiter {
+    fn get_creation_order(&self) -> Option<u64> {
+        self.ticket.upload.map(|upload| upload.nonce)
+    }
+}
+
 /// The lowest priority value gets the next permit.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
-    Urgent { retry_count: Reverse<u32>, deadline: Instant },
-    Normal { set_permits: usize, upload_permits: usize },
+    /// Retries wait only when some uploads will fail. Older uploads go first, so that every node
+    /// finishes the same ones.
+    Retry {
+        retry_count: Reverse<u32>,
+        creation_order: Option<u64>,
+    },
+    Urgent {
+        deadline: Instant,
+    },
+    Normal {
+        set_permits: usize,
+        upload_permits: usize,
+    },
 }
 
 #[derive(Default)]
@@ -153,12 +170,18 @@ impl Scheduler {
     /// Returns false once waiting no longer absorbs the load on `set`, which shows in its retries:
     /// they go first, so if they wait long or fill the queue, parts will run out of attempts.
     pub(crate) fn accepts_new_upload(&self, set: SetId, now: Instant) -> bool {
-        let retries = || self.iterate_waiters().map(|entry| entry.2).filter(|w| w.retry_count > 0);
-        let arrivals = retries().filter(|retry| retry.ticket.set == set).map(|retry| retry.arrival);
-        arrivals.min().is_none_or(|oldest| {
-            now - oldest < self.limits.queue_timeout / 2
-                && retries().count() <= (self.limits.queue_limit / 2).max(self.limits.permits)
+        let retries = self.iterate_retries().filter(|retry| retry.ticket.set == set);
+        retries.map(|retry| retry.arrival).min().is_none_or(|oldest| {
+            now - oldest < self.limits.queue_timeout / 2 && !self.is_filled_with_retries()
         })
+    }
+
+    fn is_filled_with_retries(&self) -> bool {
+        self.iterate_retries().count() > (self.limits.queue_limit / 2).max(self.limits.permits)
+    }
+
+    fn iterate_retries(&self) -> impl Iterator<Item = &Waiter> {
+        self.iterate_waiters().map(|(.., waiter)| waiter).filter(|waiter| waiter.retry_count > 0)
     }
 
     fn iterate_waiters(&self) -> impl Iterator<Item = (&SetState, &UploadState, &Waiter)> {
@@ -224,10 +247,13 @@ impl Scheduler {
         let (permits, set_permits) = (self.limits.permits, set.permits_in_use);
         let is_within_share = set_permits * self.sets.len() < permits
             || set_permits < permits - self.status.permits_in_use;
-        if waiter.retry_count > 0 || now >= waiter.urgent_from {
-            let (retry_count, deadline) = (Reverse(waiter.retry_count), waiter.deadline);
-            (is_within_share || set_permits * 4 < permits * 3)
-                .then_some(Priority::Urgent { retry_count, deadline })
+        let is_within_urgent_share = is_within_share || set_permits * 4 < permits * 3;
+        if waiter.retry_count > 0 {
+            let (retry_count, creation_order) =
+                (Reverse(waiter.retry_count), waiter.get_creation_order());
+            is_within_urgent_share.then_some(Priority::Retry { retry_count, creation_order })
+        } else if now >= waiter.urgent_from {
+            is_within_urgent_share.then_some(Priority::Urgent { deadline: waiter.deadline })
         } else {
             // Each PutObject is an upload of its own, which holds no other permit.
             let upload_permits = waiter.ticket.upload.map_or(0, |_| upload.permits_in_use);
@@ -235,11 +261,17 @@ impl Scheduler {
         }
     }
 
-    /// Selects the request that leaves an overfull queue: among those with the most attempts left,
-    /// the newest of the set and upload that occupy most of the queue.
+    /// Selects the request that leaves an overfull queue: one with the most attempts left, of the set
+    /// and upload that occupy most of the queue. Once retries fill the queue, spreading refusals like
+    /// this would fail every upload, so they all go to the newest one.
     fn select_victim(&self) -> Ticket {
+        let is_shedding = self.is_filled_with_retries();
         let candidates = self.iterate_waiters().map(|(set, upload, waiter)| {
-            let rank = (Reverse(waiter.retry_count), set.queue_depth, upload.waiters.len());
+            let rank = if is_shedding {
+                (Reverse(0), set.queue_depth, 0, waiter.get_creation_order())
+            } else {
+                (Reverse(waiter.retry_count), set.queue_depth, upload.waiters.len(), None)
+            };
             ((self.order == QueueOrder::Fair).then_some(rank), waiter.ticket)
         });
         candidates.max().expect("an overfull queue has a waiter").1

@@ -6,6 +6,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::Timestamp;
+
 /// The full name of an object. It is never used as a file path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectKey {
@@ -56,8 +58,16 @@ impl fmt::Debug for RegisterId {
 pub struct UploadId {
     /// Issued in increasing order by the key's register.
     pub number: u64,
-    /// Random, so that the id of one key's upload is not valid for another key.
+    /// At least partly random, so that the id of one key's upload is not valid for another key.
     pub nonce: u64,
+}
+
+impl UploadId {
+    /// Returns the nonce of a multipart upload: its creation second, then 32 bits of `random`.
+    /// Overloaded nodes can thus agree on which uploads are the newest without asking anyone.
+    pub fn build_nonce(created: Timestamp, random: u64) -> u64 {
+        (created.0 / 1000) << 32 | random >> 32
+    }
 }
 
 impl fmt::Display for UploadId {

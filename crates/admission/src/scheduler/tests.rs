@@ -106,3 +106,15 @@ fn retries_of_a_slow_upload_get_a_quarter_of_the_permits() {
     others[..8].iter().for_each(|&ticket| fixture.remove_request(ticket));
     assert_eq!(retries.into_iter().filter_map(|ticket| fixture.get_decision(ticket)).count(), 2);
 }
+
+#[test]
+fn queue_full_of_retries_sheds_the_newest_upload_and_serves_the_oldest() {
+    let mut fixture = Fixture::new(1, 3);
+    let [holder] = fixture.submit_parts(0, 1);
+    let [newest, _, oldest] = [9, 5, 2].map(|upload| fixture.submit_attempt(0, upload, 1, 2));
+    let [first_attempt] = fixture.submit_parts(0, 3);
+    assert_eq!(fixture.get_decision(newest), Some(Err(Refusal::QueueFull)));
+    fixture.remove_request(holder);
+    assert_eq!(fixture.get_decision(oldest), Some(Ok(())));
+    assert_eq!(fixture.get_decision(first_attempt), None);
+}

@@ -25,7 +25,8 @@ impl Store {
     ) -> Result<UploadId, StoreError> {
         let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
         let settings = MultipartSettings { bucket_generation, attributes, checksum };
-        let (nonce, initiated) = (self.environment.generate_u64(), self.get_timestamp());
+        let initiated = self.get_timestamp();
+        let nonce = UploadId::build_nonce(initiated, self.environment.generate_u64());
         let creation = self.change_key(key, |record| {
             record.create_upload(key, nonce, initiated, UploadKind::Multipart(settings.clone()))
         });
