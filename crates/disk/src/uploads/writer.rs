@@ -144,6 +144,11 @@ impl Disk {
 }
 
 impl ShardWriter {
+    /// Queues the writes as if the writer had been created at `created_at`. The oldest goes first.
+    pub fn with_creation_time(self, created_at: Instant) -> Self {
+        Self { created_at, ..self }
+    }
+
     /// Adds `data` to the shard. It waits while a full extent is written, which bounds the memory
     /// of a disk's backlog and applies backpressure to the sender.
     pub async fn append(&mut self, data: Bytes) -> DiskResult<()> {

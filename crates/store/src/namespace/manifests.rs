@@ -40,7 +40,8 @@ impl DiskCall for StoreManifest {
     const TIMEOUT: Duration = Duration::from_secs(30);
     type Reply = ();
 
-    async fn execute(self, _: &Store, disk: &LocalDisk) -> Result<(), DiskError> {
+    async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<(), DiskError> {
+        store.expedite_shards(disk.id, self.upload);
         disk.store_manifest(self.upload, self.encoded_manifest).await.map(drop)
     }
 }

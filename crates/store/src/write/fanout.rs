@@ -25,6 +25,8 @@ use crate::{CallError, Store, StoreError};
 
 /// How often an attempt consults disk health, and retries a reservation that did not fit.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// An attempt asks all of its disks for a report after this many reviews without progress.
+const REVIEWS_PER_SURVEY: u128 = 12;
 /// An attempt fails if no stream advances for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_mins(2);
 /// The same while fewer than 9 of its disks respond.
@@ -215,7 +217,7 @@ impl Fanout {
 
     fn review_streams(&mut self) -> Result<(), StoreError> {
         let unfinished = self.get_unfinished();
-        self.store.refresh_reports(self.set, unfinished);
+        self.store.refresh_reports(self.set, self.find_suspects());
         // A member that has committed has done its work, whatever its health is now.
         let health = self.store.get_set_health(self.set).restrict_to(unfinished);
         let usable = unfinished | self.committed;
@@ -230,6 +232,21 @@ impl Fanout {
             return Err(StoreError::from_write_quorum(self.set, available_count));
         }
         Ok(())
+    }
+
+    /// Returns the members whose health is worth a call: those that lag behind a quorum or, now and
+    /// then while the attempt makes no progress, all.
+    fn find_suspects(&self) -> MemberSet {
+        let review_count = self.time_without_progress.as_millis() / REVIEW_INTERVAL.as_millis();
+        if self.committed.len() >= WRITE_QUORUM
+            || (review_count + 1).is_multiple_of(REVIEWS_PER_SURVEY)
+        {
+            return self.get_unfinished();
+        }
+        let is_behind = |member: &MemberIndex| {
+            self.senders[*member].as_ref().is_some_and(ShardSender::has_reserved_frame)
+        };
+        (0..SET_SIZE).filter(is_behind).collect()
     }
 
     fn drop_streams(&mut self, members: MemberSet) {

@@ -1,15 +1,17 @@
-//! Writes a shard to a second file when its first write straggles on an otherwise idle disk.
+//! Writes a shard to a second file when its first write straggles.
 //!
-//! A busy disk hides a straggler behind other work. An idle disk does not: then the straggler is
-//! what a part or a Complete waits for, and a second write costs nothing. Only shards that are
-//! still in memory are hedged, so a hedge reads nothing.
+//! A straggler costs nothing until something waits for it, and a hedge costs one more write. So a
+//! write is hedged only if the disk is otherwise idle, or if Complete is waiting for the shard. Only
+//! shards that are still in memory are hedged, so a hedge reads nothing.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_disk::{DiskResult, IoClass, ShardWriter, StagedShard};
 use barrow_erasure::STORED_BLOCK_SIZE;
 use barrow_types::PartInfo;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
@@ -17,12 +19,34 @@ use super::messages::ShardTarget;
 use crate::local_disks::LocalDisk;
 
 /// A stalled disk looks idle too, so its hedges need a bound.
-pub(super) const MAX_HEDGES_PER_DISK: usize = 8;
+const MAX_HEDGES_PER_DISK: usize = 8;
 /// A writer retains this many bytes, which is about what it buffers for one extent anyway.
 const MAX_RETAINED_BYTES: usize = 2 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A disk is idle when it has finished no transfer in the time that this many shards take.
 const IDLE_SHARD_COUNT: f64 = 3.0;
+
+/// What the writers of one disk share.
+pub(super) struct DiskHedging {
+    /// Each running hedge holds one.
+    permits: Semaphore,
+    last_staged: Mutex<Option<WriteTimes>>,
+}
+
+#[derive(Clone, Copy)]
+struct WriteTimes {
+    /// When the shard's writer was created.
+    created_at: Instant,
+    /// When its last write was submitted.
+    started_at: Instant,
+}
+
+impl DiskHedging {
+    pub fn new(is_enabled: bool) -> Self {
+        let permits = Semaphore::new(if is_enabled { MAX_HEDGES_PER_DISK } else { 0 });
+        Self { permits, last_staged: Mutex::new(None) }
+    }
+}
 
 /// A [`ShardWriter`] that hedges its writes.
 pub(super) struct HedgedWriter<'a> {
@@ -33,20 +57,23 @@ pub(super) struct HedgedWriter<'a> {
 struct Hedge<'a> {
     disk: &'a LocalDisk,
     target: ShardTarget,
-    permits: &'a Semaphore,
+    hedging: &'a DiskHedging,
+    is_awaited: &'a AtomicBool,
+    created_at: Instant,
     /// Every byte of the shard so far, or `None` if it is too long to hedge.
     chunks: Option<Vec<Bytes>>,
 }
 
 impl<'a> HedgedWriter<'a> {
-    /// Each running hedge holds one of `permits`.
+    /// `is_awaited` is set when Complete starts to wait for the shard.
     pub fn new(
         disk: &'a LocalDisk,
         target: ShardTarget,
-        permits: &'a Semaphore,
+        hedging: &'a DiskHedging,
+        is_awaited: &'a AtomicBool,
     ) -> DiskResult<Self> {
         let chunks = (target.length <= MAX_RETAINED_BYTES as u64).then(Vec::new);
-        let hedge = Hedge { disk, target, permits, chunks };
+        let hedge = Hedge { disk, target, hedging, is_awaited, created_at: Instant::now(), chunks };
         Ok(Self { writer: hedge.create_writer()?, hedge })
     }
 
@@ -63,13 +90,17 @@ impl<'a> HedgedWriter<'a> {
     }
 
     pub async fn stage_shard(self, part: &PartInfo) -> DiskResult<StagedShard> {
+        let times = WriteTimes { created_at: self.hedge.created_at, started_at: Instant::now() };
         let second_file = async {
             let (writer, _permit) = self.hedge.rewrite_chunks().await?;
             writer.stage(part.clone()).await.ok()
         };
         tokio::select! {
             biased;
-            result = self.writer.stage(part.clone()) => result,
+            result = self.writer.stage(part.clone()) => {
+                *self.hedge.hedging.last_staged.lock() = Some(times);
+                result
+            }
             Some(staged) = second_file => Ok(staged),
         }
     }
@@ -78,13 +109,15 @@ impl<'a> HedgedWriter<'a> {
 impl Hedge<'_> {
     fn create_writer(&self) -> DiskResult<ShardWriter> {
         let ShardTarget { upload, number, version, length } = self.target;
-        self.disk.create_shard(upload, number, version, Some(length), IoClass::Client)
+        let writer =
+            self.disk.create_shard(upload, number, version, Some(length), IoClass::Client)?;
+        Ok(writer.with_creation_time(self.created_at))
     }
 
-    /// Once the disk is idle, returns a second writer with the same content as the first.
+    /// Once a hedge is due, returns a second writer with the same content as the first.
     async fn rewrite_chunks(&self) -> Option<(ShardWriter, SemaphorePermit<'_>)> {
         let chunks = self.chunks.as_ref()?;
-        let permit = self.wait_until_idle().await;
+        let permit = self.wait_until_due().await;
         metrics::counter!("barrow_write_hedged_shards_total").increment(1);
         let mut writer = self.create_writer().ok()?;
         for chunk in chunks {
@@ -93,27 +126,34 @@ impl Hedge<'_> {
         Some((writer, permit))
     }
 
-    async fn wait_until_idle(&self) -> SemaphorePermit<'_> {
-        let (started_at, mut interval) = (Instant::now(), CHECK_INTERVAL);
+    async fn wait_until_due(&self) -> SemaphorePermit<'_> {
+        let (started_at, mut was_overtaken) = (Instant::now(), false);
         loop {
-            sleep(interval).await;
-            let load = self.disk.get_report().load;
             // The checks thin out, because on a saturated disk every writer makes them.
-            interval = (started_at.elapsed() / 4).clamp(CHECK_INTERVAL, 4 * CHECK_INTERVAL);
-            let Some(write_rate) = load.write_rate else { continue };
-            let read_age = load.read_rate.map_or(Duration::MAX, |rate| rate.age);
-            let idle_time = started_at.elapsed().min(write_rate.age).min(read_age);
-            let idle_bytes = idle_time.as_secs_f64() * write_rate.bytes_per_second as f64;
-            // When many writes wait, the whole device has paused, and hedges would wait too.
-            let max_backlog_bytes =
-                MAX_HEDGES_PER_DISK as u64 * 2 * self.target.length.max(STORED_BLOCK_SIZE as u64);
-            if idle_time >= CHECK_INTERVAL
-                && load.backlog_bytes <= max_backlog_bytes
-                && idle_bytes >= IDLE_SHARD_COUNT * self.target.length as f64
-                && let Ok(permit) = self.permits.try_acquire()
-            {
+            sleep((started_at.elapsed() / 4).clamp(CHECK_INTERVAL, 4 * CHECK_INTERVAL)).await;
+            let is_due = was_overtaken && self.is_awaited.load(Relaxed)
+                || self.is_disk_idle(started_at.elapsed());
+            if is_due && let Ok(permit) = self.hedging.permits.try_acquire() {
                 return permit;
             }
+            // The disk writes its oldest shard first, so a write that was overtaken is not just queued.
+            was_overtaken |= self.hedging.last_staged.lock().is_some_and(|other| {
+                other.created_at > self.created_at && other.started_at > started_at
+            });
         }
+    }
+
+    /// Returns whether the disk has had nothing but stragglers to do, within the last `wait`.
+    fn is_disk_idle(&self, wait: Duration) -> bool {
+        let load = self.disk.get_report().load;
+        let Some(write_rate) = load.write_rate else { return false };
+        let read_age = load.read_rate.map_or(Duration::MAX, |rate| rate.age);
+        let idle_time = wait.min(write_rate.age).min(read_age);
+        let idle_bytes = idle_time.as_secs_f64() * write_rate.bytes_per_second as f64;
+        // When many writes wait, the whole device has paused, and hedges would wait too.
+        let waiting_count = load.backlog_bytes / self.target.length.max(STORED_BLOCK_SIZE as u64);
+        idle_time >= CHECK_INTERVAL
+            && idle_bytes >= IDLE_SHARD_COUNT * self.target.length as f64
+            && waiting_count <= 2 * MAX_HEDGES_PER_DISK as u64
     }
 }

@@ -19,7 +19,7 @@ pub use body::{Body, BodyDigests, BodyError};
 pub(crate) use resolve::ResolvedParts;
 pub(crate) use versions::ResolvedPart;
 
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::routing::Router;
 use crate::{Store, StoreOptions};
@@ -37,16 +37,19 @@ pub(crate) struct State {
     budget: budget::StragglerBudget,
     incoming: receiver::IncomingShards,
     /// By local disk index.
-    hedge_permits: Vec<Semaphore>,
+    hedging: Vec<hedge::DiskHedging>,
 }
 
 impl State {
     pub(crate) fn new(options: &StoreOptions) -> Self {
         let config = &options.config.write;
-        let hedge_count = if config.hedge_writes { hedge::MAX_HEDGES_PER_DISK } else { 0 };
         Self {
             background_writes: watch::Sender::new(()),
-            hedge_permits: options.volumes.iter().map(|_| Semaphore::new(hedge_count)).collect(),
+            hedging: options
+                .volumes
+                .iter()
+                .map(|_| hedge::DiskHedging::new(config.hedge_writes))
+                .collect(),
             budget: budget::StragglerBudget::new(config.straggler_budget.as_u64()),
             incoming: receiver::IncomingShards::default(),
         }

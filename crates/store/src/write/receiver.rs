@@ -1,19 +1,20 @@
 //! The disk's end of a shard stream.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_disk::{DiskError, StagedShard};
 use barrow_rpc::{RpcError, Stream};
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{DiskId, PartInfo, PartVersion};
+use barrow_types::{DiskId, PartInfo, PartVersion, UploadRef};
 use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::hedge::HedgedWriter;
+use super::hedge::{DiskHedging, HedgedWriter};
 use super::messages::{CancelShard, Command, Progress, ShardReply, ShardTarget, WriteShard};
 use super::versions;
 use crate::local_disks::LocalDisk;
@@ -24,17 +25,36 @@ use crate::{CallError, Store};
 /// 2 MiB of a body that may arrive slowly.
 const FRAME_TIMEOUT: Duration = Duration::from_mins(5);
 
-/// The streams that this node is receiving, for [`CancelShard`] to find.
+/// The streams that this node is receiving.
 #[derive(Default)]
-pub(super) struct IncomingShards(Mutex<BTreeMap<(DiskId, PartVersion), AbortHandle>>);
+pub(super) struct IncomingShards(Mutex<BTreeMap<(DiskId, PartVersion), Arc<IncomingShard>>>);
+
+struct IncomingShard {
+    upload: UploadRef,
+    handle: AbortHandle,
+    is_awaited: AtomicBool,
+}
+
+impl Store {
+    /// Tells the unfinished shards of `upload` on a local disk that its publication waits for them.
+    pub(crate) fn expedite_shards(&self, disk: DiskId, upload: UploadRef) {
+        let [first, last] = [(0, 0), (u32::MAX, u64::MAX)]
+            .map(|(counter, attempt_id)| (disk, PartVersion { counter, attempt_id }));
+        for (_, shard) in self.write.incoming.0.lock().range(first..=last) {
+            if shard.upload == upload {
+                shard.is_awaited.store(true, Relaxed);
+            }
+        }
+    }
+}
 
 impl DiskCall for CancelShard {
     const METHOD: &str = "write.cancel";
     type Reply = ();
 
     async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<(), DiskError> {
-        if let Some(handle) = store.write.incoming.0.lock().get(&(disk.id, self.version)) {
-            handle.abort();
+        if let Some(shard) = store.write.incoming.0.lock().get(&(disk.id, self.version)) {
+            shard.handle.abort();
         }
         Ok(())
     }
@@ -46,10 +66,18 @@ impl StreamCall for WriteShard {
     async fn serve_stream(self, store: &Store, disk: &LocalDisk, payload: Bytes, stream: Stream) {
         let key = (disk.id, self.target.version);
         let (handle, registration) = AbortHandle::new_pair();
-        store.write.incoming.0.lock().insert(key, handle);
+        let is_awaited = AtomicBool::new(false);
+        let shard = Arc::new(IncomingShard { upload: self.target.upload, handle, is_awaited });
+        store.write.incoming.0.lock().insert(key, shard.clone());
         store.record_shard_start(disk.id, self.target.length);
-        let hedge_permits = &store.write.hedge_permits[usize::from(disk.id.index)];
-        let mut receiver = ShardReceiver { disk, target: self.target, stream, hedge_permits };
+        let hedging = &store.write.hedging[usize::from(disk.id.index)];
+        let mut receiver = ShardReceiver {
+            disk,
+            target: self.target,
+            stream,
+            hedging,
+            is_awaited: &shard.is_awaited,
+        };
         let result =
             Abortable::new(receiver.write_shard(self.command, payload), registration).await;
         store.write.incoming.0.lock().remove(&key);
@@ -64,7 +92,8 @@ struct ShardReceiver<'a> {
     disk: &'a LocalDisk,
     target: ShardTarget,
     stream: Stream,
-    hedge_permits: &'a Semaphore,
+    hedging: &'a DiskHedging,
+    is_awaited: &'a AtomicBool,
 }
 
 impl ShardReceiver<'_> {
@@ -76,7 +105,7 @@ impl ShardReceiver<'_> {
         let ShardTarget { upload, number, version, .. } = self.target;
         // The shard is registered before the versions are read, so that of two concurrent attempts
         // at least one sees the other.
-        let mut writer = HedgedWriter::new(self.disk, self.target, self.hedge_permits)?;
+        let mut writer = HedgedWriter::new(self.disk, self.target, self.hedging, self.is_awaited)?;
         if let Command::Open = command {
             let inventory = self.disk.get_part_inventory(upload, number).await?;
             let highest_other = versions::find_highest_other(&inventory, number, version);

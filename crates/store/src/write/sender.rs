@@ -73,6 +73,11 @@ impl ShardSender {
         self.queue.is_empty()
     }
 
+    /// Returns whether the part has proceeded without one of the queued frames.
+    pub fn has_reserved_frame(&self) -> bool {
+        self.queue.front().is_some_and(|frame| frame.reservation.is_some())
+    }
+
     /// Moves the queued frames under `budget`, so that the part can proceed without this stream.
     /// Returns false if they do not fit.
     pub fn reserve_queue(&mut self, budget: &StragglerBudget) -> bool {
