@@ -9,8 +9,9 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 
-/// Below Linux's ephemeral ports, so that no outgoing connection takes one.
-const PORTS: Range<usize> = 20_000..32_000;
+/// Below the ephemeral ports, so that no outgoing connection takes one. Linux starts those at 32768,
+/// but many hosts lower that limit.
+const PORTS: Range<usize> = 4096..8960;
 const BLOCK_SIZE: usize = 32;
 const MAX_ATTEMPTS: usize = 1000;
 

@@ -2,6 +2,7 @@
 //!
 //! Each test starts its own cluster. Set `BARROW_KEEP_CLUSTER=1` to keep its logs and disks.
 
+mod bench;
 mod catch_up;
 mod completion;
 mod disks;

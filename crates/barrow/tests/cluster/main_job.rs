@@ -39,3 +39,15 @@ async fn eight_restarted_holders_serve_a_master_and_seven_answer_503() -> Result
     .await?;
     Ok(client.verify_object(BUCKET, "master", content).await?)
 }
+
+#[tokio::test]
+async fn master_with_several_pages_of_parts_up_to_number_10_000_reads_back() -> Result<()> {
+    let (_cluster, client) = start_cluster().await?;
+    let content = Content::new(1, 1101 * KIB);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let mut parts = client.upload_parts(&upload, content.slice(0..1100 * KIB), KIB, 64).await?;
+    parts.push(client.upload_part(&upload, 10_000, content.slice(1100 * KIB..1101 * KIB)).await?);
+    assert_eq!(client.list_parts(&upload).await?.len(), 1101);
+    assert!(client.complete_upload(&upload, &parts).await?.ends_with("-1101\""));
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}

@@ -6,7 +6,9 @@ use barrow_types::SET_SIZE;
 
 use super::ScenarioArguments;
 use super::findings::{Findings, Limit};
-use super::harness::{ALL_NODES, CLIENTS_AT_PEAK, Harness, WINDOW_SECONDS, measure_steady_state};
+use super::harness::{
+    ALL_NODES, CLIENTS_AT_PEAK, DISK_BANDWIDTH, Harness, WINDOW_SECONDS, measure_steady_state,
+};
 use crate::load::Load;
 use crate::recording::{Operation, Window};
 use crate::workload::Workload;
@@ -137,8 +139,11 @@ pub(super) async fn run_killed_node(arguments: &ScenarioArguments) -> Result<Fin
 }
 
 pub(super) async fn run_rolling_restart(arguments: &ScenarioArguments) -> Result<Findings> {
-    let harness = Harness::start(arguments, 1).await?;
-    let load = harness.start_load(ALL_NODES, harness.build_peak_workload()).await?;
+    // Each node drains its queue for 20 s, so the full rate would store too much.
+    let harness = Harness::start_with_bandwidth(arguments, 1, Some(DISK_BANDWIDTH / 2)).await?;
+    let mut workload = harness.build_peak_workload();
+    workload.part_size /= 2;
+    let load = harness.start_load(ALL_NODES, workload).await?;
     let start = load.run_window(WINDOW_SECONDS).await.end;
     for index in ALL_NODES {
         harness.cluster.stop_node(index).await?;

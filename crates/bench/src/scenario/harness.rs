@@ -26,7 +26,7 @@ pub(super) const CLIENTS_AT_PEAK: usize = 4 * CLIENTS_AT_CAPACITY;
 /// At peak a part takes 20 s, so this is the time in which every waiting part is replaced.
 pub(super) const WINDOW_SECONDS: u32 = 20;
 const WARMUP_SECONDS: u32 = 25;
-const DISK_BANDWIDTH: u64 = 10 * MB;
+pub(super) const DISK_BANDWIDTH: u64 = 10 * MB;
 
 /// A cluster of 12 nodes whose disks have equal bandwidth.
 pub(super) struct Harness {
