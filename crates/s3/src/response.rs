@@ -4,18 +4,19 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use http::header::{CONTENT_TYPE, IntoHeaderName};
 use http_body::Frame;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::error::{Result, S3Error};
 use crate::protocol::xml::{XML_DECLARATION, XmlWriter};
-use crate::request::Request;
+use crate::request::{Request, RequestId};
 
 /// The CRT client abandons a request after 31 s without a response.
 const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(25);
@@ -87,7 +88,14 @@ where
     F: Future<Output = Result<XmlWriter>> + Send + 'static,
 {
     let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
-    let mut outcome = operation(request).in_current_span().boxed();
+    wait_for_document(operation(request).in_current_span().boxed(), request_id, deadline).await
+}
+
+async fn wait_for_document(
+    mut outcome: BoxFuture<'static, Result<XmlWriter>>,
+    request_id: RequestId,
+    deadline: Instant,
+) -> Result<Response> {
     if let Ok(result) = timeout_at(deadline, &mut outcome).await {
         return result.map(respond_with_xml);
     }
@@ -105,4 +113,36 @@ where
     // XML parsers refuse whitespace before the declaration.
     let chunks = stream::iter([XML_DECLARATION.to_owned()]).chain(remainder);
     Ok(create_xml_response(create_streaming_body(chunks.map(|text| Ok(text.into())))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::error::ErrorCode;
+
+    /// Returns the response body of an operation that ends `delay_ms` after its request arrived.
+    async fn run_operation(delay_ms: u64, result: Result<XmlWriter>) -> Result<String> {
+        let outcome = tokio::time::sleep(Duration::from_millis(delay_ms)).map(|()| result).boxed();
+        let deadline = Instant::now() + KEEP_ALIVE_DELAY;
+        let response = wait_for_document(outcome, RequestId::generate(), deadline).await?;
+        Ok(String::from_utf8(response.collect().await?.to_bytes().into()).unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_result_follows_the_declaration_and_a_space_per_second() {
+        let body = run_operation(28_500, Ok(XmlWriter::without_namespace("Result"))).await;
+        assert_eq!(body.unwrap(), format!("{XML_DECLARATION}   <Result></Result>"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn early_error_keeps_its_status_and_late_error_is_in_the_body() {
+        let create_error = || Err(ErrorCode::InvalidPart.with_message(""));
+        let error = run_operation(24_000, create_error()).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidPart);
+        let body = run_operation(26_500, create_error()).await.unwrap();
+        assert!(
+            body.starts_with(&format!("{XML_DECLARATION} <Error><Code>InvalidPart<")),
+            "{body}"
+        );
+    }
 }

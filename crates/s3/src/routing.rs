@@ -97,6 +97,7 @@ const ARGUMENT_NAMES: &[&str] = &[
 
 /// Prefixes of the headers that request a feature which does not exist here.
 const UNSUPPORTED_HEADER_PREFIXES: &[&str] = &[
+    "content-range",
     "x-amz-copy-source-server-side-encryption",
     "x-amz-expected-bucket-owner",
     "x-amz-grant-",

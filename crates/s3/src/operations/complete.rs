@@ -27,7 +27,7 @@ struct CompleteMultipartUpload {
 #[derive(Deserialize)]
 struct PartElement {
     #[serde(rename = "PartNumber")]
-    number: PartNumber,
+    number: i64,
     #[serde(rename = "ETag")]
     etag: String,
     #[serde(rename = "ChecksumCRC32")]
@@ -89,12 +89,12 @@ impl PartElement {
         let number = self.number;
         let create_error =
             |defect: &str| ErrorCode::InvalidPart.with_message(format!("Part {number} {defect}."));
-        if !(1..=MAX_PART_COUNT).contains(&number) {
+        if !(1..=MAX_PART_COUNT.into()).contains(&number) {
             return Err(create_error(&format!("is not in the range 1 to {MAX_PART_COUNT}")));
         }
         let md5 = FromHex::from_hex(unquote_etag(&self.etag));
         Ok(ListedPart {
-            number,
+            number: number as PartNumber,
             md5: md5.map_err(|_| create_error("has a malformed ETag"))?,
             checksum: self
                 .parse_checksum()

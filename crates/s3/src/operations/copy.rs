@@ -96,7 +96,8 @@ fn parse_source(request: &Request) -> Result<ObjectKey> {
     let header = request.get_header("x-amz-copy-source")?.unwrap_or_default();
     let (path, version_id) = header.split_once("?versionId=").unzip();
     check_version_id(version_id)?;
-    let source = parse_path(path.unwrap_or(header))?;
+    // S3 decodes `+` as a space here, and s5cmd relies on that.
+    let source = parse_path(&path.unwrap_or(header).replace('+', " "))?;
     if source.key.is_empty() {
         return Err(S3Error::from_invalid_value("x-amz-copy-source", header));
     }

@@ -93,9 +93,11 @@ impl Payload {
     }
 
     fn get_decoded_length(&self, request: &Request) -> Result<Option<u64>> {
+        // The header binds in every mode, so that undeclared framing is never stored as content.
+        let length = request.parse_header("x-amz-decoded-content-length")?;
         match self.signing {
-            PayloadSigning::Chunked(_) => request.parse_header("x-amz-decoded-content-length"),
-            _ => Ok(self.body.size_hint().exact()),
+            PayloadSigning::Chunked(_) => Ok(length),
+            _ => Ok(length.or(self.body.size_hint().exact())),
         }
     }
 

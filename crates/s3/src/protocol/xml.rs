@@ -99,7 +99,7 @@ pub fn is_representable(text: &str) -> bool {
 
 pub fn parse_document<T: DeserializeOwned>(document: &[u8]) -> Result<T> {
     quick_xml::de::from_reader(document).map_err(|error| {
-        let reason = error.to_string();
+        let reason = error.to_string().replace(char::is_control, " ");
         ErrorCode::MalformedXML.with_message(format!("The XML is invalid: {reason:.200}"))
     })
 }

@@ -1,1 +1,0 @@
-//! The S3 API over HTTP.

@@ -1,0 +1,110 @@
+//! Admission as a client sees it, and the limits on connections.
+
+use anyhow::Result;
+use barrow_testkit::{Cluster, wait_until};
+
+use super::start_small_cluster;
+use super::wire::{CONTINUE, RawConnection, sign_head};
+use crate::BUCKET;
+
+/// Sends the head of a PutObject whose body has `length` bytes.
+async fn start_put(cluster: &Cluster, length: usize) -> Result<RawConnection> {
+    let headers = [("content-length", &*length.to_string()), ("expect", "100-continue")];
+    RawConnection::open(cluster, &sign_head(cluster, "PUT /masters/object", &headers)?).await
+}
+
+#[tokio::test]
+async fn slow_down_precedes_the_body_and_other_requests_proceed() -> Result<()> {
+    let settings =
+        [("admission.permits", "1"), ("admission.queue_limit", "1"), ("s3.max_body_lag", "1h")];
+    let (cluster, _) = start_small_cluster(&settings).await?;
+    let client = cluster.create_node_client(0);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let part = client.upload_part(&upload, 1, "master").await?;
+    let mut holder = start_put(&cluster, 1).await?;
+    holder.expect_response(CONTINUE).await?;
+    let mut waiter = start_put(&cluster, 1).await?;
+    wait_until("a request waits", || async {
+        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_admission_queue_depth") == 1.0)
+    })
+    .await?;
+
+    let body = vec![0; 32 << 20];
+    let mut refused = start_put(&cluster, body.len()).await?;
+    let response = refused.expect_response("<Code>SlowDown</Code>").await?;
+    assert!(response.starts_with("HTTP/1.1 503") && response.contains("connection: close"));
+    assert_eq!(refused.read_response().await?, "");
+    // This would block or be reset if the server did not discard it.
+    refused.send_bytes(&body).await?;
+
+    client.complete_upload(&upload, &[part]).await?;
+    assert_eq!(client.get_object(BUCKET, "master").await?, "master");
+    drop(holder);
+    waiter.expect_response(CONTINUE).await?;
+    waiter.send_bytes(b"a").await?;
+    waiter.expect_response("200 OK").await.map(drop)
+}
+
+#[tokio::test]
+async fn stalled_client_loses_its_permit_to_a_waiting_request() -> Result<()> {
+    let settings = [("admission.permits", "1"), ("s3.max_body_lag", "1s")];
+    let (cluster, _) = start_small_cluster(&settings).await?;
+    let mut stalled = start_put(&cluster, 1 << 20).await?;
+    stalled.expect_response(CONTINUE).await?;
+    stalled.send_bytes(&[0; 1000]).await?;
+
+    cluster.create_node_client(0).put_object(BUCKET, "object", "content").await?;
+    stalled.expect_response("<Code>RequestTimeout</Code>").await.map(drop)
+}
+
+#[tokio::test]
+async fn continue_is_sent_on_request_and_to_the_crt_client_only() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let line = format!("PUT /masters/master?partNumber=1&uploadId={}", upload.id);
+    let mut connection = RawConnection::open(&cluster, "").await?;
+    for (header, body, expects_continue) in [
+        (("expect", "100-continue"), "", true),
+        (("expect", "100-continue"), "a", true),
+        (("user-agent", "aws-cli CRTS3NativeClient/0.1.x"), "a", true),
+        (("user-agent", "s3cmd"), "a", false),
+    ] {
+        let headers = [header, ("content-length", &body.len().to_string())];
+        connection.send_bytes((sign_head(&cluster, &line, &headers)? + body).as_bytes()).await?;
+        if expects_continue {
+            connection.expect_response(CONTINUE).await?;
+        }
+        connection.expect_response("200 OK").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn oversized_and_idle_requests_end_their_connections() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[("s3.idle_timeout", "3s")]).await?;
+    for headers in [format!("a: {}\r\n", "b".repeat(4 << 20)), "a: b\r\n".repeat(101)] {
+        let head = format!("GET / HTTP/1.1\r\n{headers}\r\n");
+        RawConnection::open(&cluster, &head).await?.expect_response("HTTP/1.1 431").await?;
+    }
+    let mut in_headers = RawConnection::open(&cluster, "GET / HTTP/1.1\r\n").await?;
+    let mut in_body = start_put(&cluster, 1).await?;
+    in_body.expect_response(CONTINUE).await?;
+    assert_eq!(in_headers.read_response().await?, "");
+    in_body.expect_response("<Code>RequestTimeout</Code>").await.map(drop)
+}
+
+#[tokio::test]
+async fn connections_past_the_limit_are_closed_until_others_end() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[("s3.max_connections", "20")]).await?;
+    let mut connections = Vec::new();
+    for _ in 0..40 {
+        connections.push(RawConnection::open(&cluster, "").await?);
+    }
+    assert_eq!(connections[39].read_response().await?, "");
+    drop(connections);
+    wait_until("the node answers again", || async {
+        let metrics = cluster.get_node_metrics(0).await?;
+        Ok(metrics.sum_values("barrow_s3_refused_connections_total") >= 20.0)
+    })
+    .await
+}

@@ -1,0 +1,32 @@
+//! The S3 API on the wire: what stock clients never send, and what they cannot observe.
+//!
+//! `tests/clients` covers the operations themselves.
+
+mod access;
+mod bad_input;
+mod limits;
+mod wire;
+
+use anyhow::Result;
+use barrow_client::{Client, Method, Request};
+use barrow_testkit::Cluster;
+
+use crate::{BUCKET, configure_cluster, start_cluster_with};
+
+/// Starts the smallest cluster, since these tests exercise one gateway.
+async fn start_small_cluster(settings: &[(&str, &str)]) -> Result<(Cluster, Client)> {
+    let mut builder = configure_cluster().with_nodes(3).with_disks_per_node(4);
+    for (key, value) in settings {
+        builder = builder.with_setting(key, value);
+    }
+    start_cluster_with(builder).await
+}
+
+fn build_request(method: Method, key: &str) -> Request {
+    Request::for_object(method, BUCKET, key)
+}
+
+/// Returns the S3 error code, or `OK`.
+fn get_code<T>(result: barrow_client::Result<T>) -> String {
+    result.as_ref().map_or_else(|error| error.get_code(), |_| "OK").to_owned()
+}

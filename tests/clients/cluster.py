@@ -1,0 +1,107 @@
+"""Runs `barrow cluster up` for the duration of a test."""
+
+import json
+import os
+import random
+import re
+import socket
+import ssl
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from http.client import HTTPConnection, HTTPSConnection
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+from urllib.parse import urlsplit
+
+import boto3
+
+REGION = "us-east-1"
+TIMEOUT_SECONDS = 180
+DEFAULT_BINARY = Path(__file__).parents[2] / "target/debug/barrow"
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """The first node of a running cluster, and its admin key."""
+
+    endpoint: str
+    access_key: str
+    secret_key: str
+    ca_certificate: str | None
+    description: dict[str, Any]
+    """The content of `cluster.json`."""
+
+    @property
+    def address(self) -> str:
+        return urlsplit(self.endpoint).netloc
+
+    def create_client(self, **options: Any) -> Any:
+        session = boto3.Session(self.access_key, self.secret_key, region_name=REGION)
+        return session.client(
+            "s3", endpoint_url=self.endpoint, verify=self.ca_certificate, **options
+        )
+
+    def open_connection(self) -> HTTPConnection:
+        if self.ca_certificate is None:
+            return HTTPConnection(self.address, timeout=TIMEOUT_SECONDS)
+        context = ssl.create_default_context(cafile=self.ca_certificate)
+        return HTTPSConnection(self.address, timeout=TIMEOUT_SECONDS, context=context)
+
+    def send_request(self, method: str, url: str, **options: Any) -> tuple[int, bytes]:
+        """Sends a request without signing it, and returns the status and the body."""
+        connection = self.open_connection()
+        connection.request(method, url.removeprefix(self.endpoint), **options)
+        response = connection.getresponse()
+        body = response.read()
+        connection.close()
+        return response.status, body
+
+    def sum_metric(self, name: str) -> float:
+        text = self.send_request("GET", "/_barrow/metrics")[1].decode()
+        return sum(map(float, re.findall(rf"^{name}\b.* (\S+)$", text, re.MULTILINE)))
+
+
+@contextmanager
+def run_cluster(scheme: str, *settings: str, node_count: int = 3) -> Iterator[Cluster]:
+    with TemporaryDirectory(prefix="barrow-clients-") as directory:
+        command = [os.environ.get("BARROW_BIN", str(DEFAULT_BINARY)), "cluster", "up"]
+        command += [f"--dir={directory}", f"--base-port={find_base_port(2 * node_count)}"]
+        command += [f"--nodes={node_count}"]
+        command += [f"--set={setting}" for setting in settings]
+        command += ["--tls"] if scheme == "https" else []
+        with subprocess.Popen(command) as process:
+            try:
+                path = Path(directory, "cluster.json")
+                wait_until(lambda: path.exists() or process.poll() is not None)
+                description = json.loads(path.read_text())
+                yield Cluster(
+                    description["nodes"][0]["endpoint"],
+                    description["access_key"],
+                    description["secret_key"],
+                    description.get("ca_certificate"),
+                    description,
+                )
+            finally:
+                process.terminate()
+
+
+def find_base_port(port_count: int) -> int:
+    while True:
+        base_port = random.randrange(20_000, 31_000)
+        try:
+            for port in range(base_port, base_port + port_count):
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        return base_port
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"timed out after {TIMEOUT_SECONDS} s"
+        time.sleep(0.02)
