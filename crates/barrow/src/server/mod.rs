@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use barrow_admission::{Admission, Limits};
 use barrow_disk::Volume;
 use barrow_rpc::{NodeAddress, TcpOptions, TcpTransport, TlsIdentity};
@@ -87,7 +87,12 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let (endpoint, version) = (config.get_endpoint(node), env!("CARGO_PKG_VERSION"));
     tracing::info!(node = arguments.node, endpoint, version, "started");
 
-    stop_signals.receive_signal().await;
+    tokio::select! {
+        () = stop_signals.receive_signal() => {}
+        conflict = store.wait_for_layout_conflict() => {
+            bail!("{}: a cluster's layout cannot change: {conflict}", config.path.display());
+        }
+    }
     let drain_timeout = config.cluster.drain_timeout;
     tracing::info!(?drain_timeout, "draining");
     shutdown.cancel();

@@ -163,9 +163,7 @@ async fn a_changed_layout_is_refused_without_changing_any_file() -> Result<()> {
     });
     fs::write(&cluster.config_path, added_disks)?;
     let expected = "has node0 with 6 disks, but the stored map has node0 with 3 disks";
-    cluster.start_node(0).await?;
-    wait_for_log(&cluster, expected).await?;
-    cluster.kill_node(0).await?;
+    wait_for_output(&cluster, "server --node node0", 2, expected).await?;
     assert!(read_files()? == original_files);
 
     fs::write(&cluster.config_path, original)?;
