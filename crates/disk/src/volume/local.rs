@@ -6,10 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Once;
 
-use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Executor, File, FileSystem, Job, OpenMode, Space};
+
+const GROWTH_RESERVE_BYTES: u64 = 512 << 10;
 
 pub struct LocalFileSystem {
     root: PathBuf,
@@ -29,6 +31,9 @@ impl FileSystem for LocalFileSystem {
             .create(mode != OpenMode::Read)
             .truncate(mode == OpenMode::Create)
             .open(self.root.join(path))?;
+        if mode == OpenMode::ReadWrite {
+            reserve_growth(&file, file.metadata()?.len());
+        }
         Ok(Box::new(LocalFile { file, requested_direct_io: Once::new() }))
     }
 
@@ -76,6 +81,12 @@ impl FileSystem for LocalFileSystem {
     }
 }
 
+/// Allocates blocks up to and beyond `size`, so that the register database can record deletions
+/// after another program has filled the file system. A failure only forgoes that.
+fn reserve_growth(file: &fs::File, size: u64) {
+    let _ = rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, size + GROWTH_RESERVE_BYTES);
+}
+
 struct LocalFile {
     file: fs::File,
     requested_direct_io: Once,
@@ -95,7 +106,7 @@ impl File for LocalFile {
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        self.file.set_len(size).inspect(|()| reserve_growth(&self.file, size))
     }
 
     fn sync_data(&self) -> io::Result<()> {
