@@ -2,10 +2,10 @@
 
 use std::io::ErrorKind;
 
-use barrow_types::{PartInfo, PartNumber, PartVersion, UploadRef};
+use barrow_types::{PartNumber, PartVersion, UploadRef};
 
 use crate::files::ignore_error;
-use crate::format::{UPLOADS_DIRECTORY, UploadFile, get_prefix_path, parse_upload_name};
+use crate::format::{UPLOADS_DIRECTORY, get_prefix_path, parse_upload_name};
 use crate::{Disk, DiskResult, Inventory, IoClass};
 
 impl Disk {
@@ -55,12 +55,11 @@ impl Disk {
         .await
     }
 
-    /// Returns the parts that have a shard file. Unlike an inventory, it proves no durability.
-    pub async fn list_shards(&self, upload: UploadRef) -> DiskResult<Vec<PartInfo>> {
-        let files = self.find_files(upload).await?.into_iter();
-        Ok(files
-            .filter_map(|file| if let UploadFile::Shard(part) = file { Some(part) } else { None })
-            .collect())
+    /// Lists the upload's files for background work. It needs no fsync, and so proves no durability.
+    pub async fn get_unsynced_inventory(&self, upload: UploadRef) -> DiskResult<Inventory> {
+        let mut inventory = Inventory::default();
+        self.find_files(upload).await?.iter().for_each(|file| inventory.set_presence(file, true));
+        Ok(inventory)
     }
 
     /// Returns up to `limit` uploads that have a directory, in ascending order after `after`.

@@ -67,7 +67,7 @@ async fn may_have_garbage(disk: &LocalDisk, upload: UploadRef) -> Result<bool, S
     Ok(match (record.get_retention(upload.id), part_count) {
         (Retention::Nothing, _) => true,
         (Retention::Manifest(hash), Some(part_count)) => {
-            let inventory = disk.get_inventory(upload).await?;
+            let inventory = disk.get_unsynced_inventory(upload).await?;
             inventory.manifests.contains(&hash)
                 && (inventory.committed.len() > usize::from(part_count)
                     || inventory.manifests.len() > 1

@@ -172,7 +172,7 @@ impl Scrub {
     /// Returns whether a request for a new pass has interrupted it.
     async fn scrub_upload(&self, upload: UploadRef) -> DiskResult<bool> {
         let scrubber = &self.disk.scrubber;
-        for part in self.disk.list_shards(upload).await? {
+        for part in self.disk.get_unsynced_inventory(upload).await?.committed {
             let started_at = Instant::now();
             self.disk.scrub_shard(upload, &part, IoClass::Scrub).await?;
             let length = PartLayout::new(part.size).get_shard_length();
