@@ -10,7 +10,7 @@ use barrow_types::Incarnation;
 use barrow_types::encoding::Versioned;
 use tokio_util::sync::CancellationToken;
 
-use crate::files::{ignore_error, read_record_file, replace_record_file};
+use crate::files::{ignore_error, read_record_file};
 use crate::format::{
     LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
     UPLOADS_DIRECTORY, decode_sealed, encode_sealed,
@@ -19,6 +19,7 @@ use crate::io::{Request, Transfer};
 use crate::opening::prepare_volume;
 use crate::registers::{DATABASE_PATH, Registers};
 use crate::space::SpaceAccount;
+use crate::temporary::TemporaryFiles;
 use crate::uploads::Uploads;
 use crate::{
     DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, VolumeContents,
@@ -36,6 +37,7 @@ pub(crate) struct OpenDisk {
     pub label: Label,
     pub space: SpaceAccount,
     pub uploads: Uploads,
+    pub temporary_files: TemporaryFiles,
     registers: Registers,
     /// The name of a file that only this opening has created.
     token: String,
@@ -65,7 +67,8 @@ impl Disk {
             io,
             label,
             space: SpaceAccount::new(space),
-            uploads: Uploads::new(opening_id),
+            uploads: Uploads::new(),
+            temporary_files: TemporaryFiles::new(opening_id),
             token,
             is_labelled: AtomicBool::new(is_labelled),
             is_slow: AtomicBool::new(false),
@@ -249,8 +252,7 @@ impl Disk {
         record: &impl Versioned,
     ) -> DiskResult<()> {
         self.check_token(file_system)?;
-        let temporary_path = self.0.uploads.generate_temporary_path();
-        replace_record_file(file_system, &temporary_path, name, &encode_sealed(record))?;
+        self.replace_file(file_system, name, &encode_sealed(record))?;
         Ok(file_system.sync_directory("")?)
     }
 }

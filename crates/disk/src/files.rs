@@ -14,20 +14,6 @@ pub fn read_record_file(file_system: &dyn FileSystem, path: &str) -> io::Result<
     Ok(contents)
 }
 
-/// Replaces `path` atomically. Its contents are then durable, but not its directory entry.
-pub fn replace_record_file(
-    file_system: &dyn FileSystem,
-    temporary_path: &str,
-    path: &str,
-    contents: &[u8],
-) -> io::Result<()> {
-    let file = file_system.open_file(temporary_path, OpenMode::Create)?;
-    file.write_all_at(contents, 0)
-        .and_then(|()| file.sync_data())
-        .and_then(|()| file_system.rename_file(temporary_path, path))
-        .inspect_err(|_| drop(file_system.remove_file(temporary_path)))
-}
-
 /// Converts an error of `kind` to `None`.
 pub fn ignore_error<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
     match result {

@@ -14,6 +14,7 @@ mod opening;
 pub mod registers;
 mod report;
 mod space;
+mod temporary;
 #[cfg(test)]
 mod tests;
 mod uploads;

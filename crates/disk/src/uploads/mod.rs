@@ -13,7 +13,7 @@ mod writer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use barrow_types::UploadRef;
 use parking_lot::Mutex;
@@ -22,13 +22,9 @@ use tokio::time::Instant;
 pub use deletion::Deletion;
 pub use writer::{ShardWriter, StagedShard};
 
-use crate::format::TEMPORARY_DIRECTORY;
-use crate::{Disk, DiskResult, File, FileSystem, IoClass};
+use crate::{Disk, DiskResult, FileSystem, IoClass};
 use deletion::Retention;
 use directory::{Directory, DirectoryAccess};
-
-/// The path of a dropped writer's file, and its handle if it is open.
-type AbandonedFile = (String, Option<Box<dyn File>>);
 
 /// What a disk keeps in memory about its uploads.
 pub(crate) struct Uploads {
@@ -38,21 +34,16 @@ pub(crate) struct Uploads {
     durable_prefixes: [AtomicBool; 256],
     writer_count: AtomicUsize,
     corrupt_shard_count: AtomicU64,
-    abandoned_files: Mutex<Vec<AbandonedFile>>,
-    /// Starts at a random value, so that the jobs of an earlier opening use other names.
-    next_temporary_id: AtomicU64,
 }
 
 impl Uploads {
-    pub fn new(first_temporary_id: u64) -> Self {
+    pub fn new() -> Self {
         Self {
             directories: Mutex::default(),
             retentions: Mutex::default(),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             writer_count: AtomicUsize::new(0),
             corrupt_shard_count: AtomicU64::new(0),
-            abandoned_files: Mutex::default(),
-            next_temporary_id: AtomicU64::new(first_temporary_id),
         }
     }
 
@@ -67,11 +58,6 @@ impl Uploads {
     fn get_directory(&self, upload: UploadRef) -> Arc<Directory> {
         let mut directories = self.directories.lock();
         directories.entry(upload).or_insert_with(|| Arc::new(Directory::new(upload))).clone()
-    }
-
-    pub fn generate_temporary_path(&self) -> String {
-        let id = self.next_temporary_id.fetch_add(1, Ordering::Relaxed);
-        format!("{TEMPORARY_DIRECTORY}/{id:016x}")
     }
 }
 

@@ -7,7 +7,7 @@ use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
 use bytes::Bytes;
 
 use super::directory::DirectoryAccess;
-use crate::files::{read_record_file, replace_record_file};
+use crate::files::read_record_file;
 use crate::format::UploadFile;
 use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
@@ -84,10 +84,8 @@ pub fn read_manifest(
 
 fn write_manifest(access: &DirectoryAccess, encoded_manifest: &[u8]) -> DiskResult<ManifestHash> {
     let hash = ManifestHash::from_encoded(encoded_manifest);
-    let file_system = access.file_system;
-    let temporary_path = access.disk.0.uploads.generate_temporary_path();
     access.add_files(&[UploadFile::Manifest(hash)], |_, path| {
-        replace_record_file(file_system, &temporary_path, path, encoded_manifest)
+        access.disk.replace_file(access.file_system, path, encoded_manifest)
     })?;
     // No more parts are expected.
     access.directory.state.lock().expires_at = None;

@@ -14,7 +14,6 @@ use tokio::time::Instant;
 
 use super::directory::{Directory, DirectoryAccess};
 use super::extent::ExtentBuffer;
-use crate::files::remove_if_present;
 use crate::format::UploadFile;
 use crate::io::{Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode};
@@ -68,8 +67,7 @@ impl Drop for TemporaryShard {
         self.directory.writer_finished.notify_waiters();
         if *self.exists.get_mut() {
             let (path, file) = (std::mem::take(&mut self.path), self.file.get_mut().take());
-            self.disk.0.uploads.abandoned_files.lock().push((path, file));
-            self.disk.remove_abandoned_files();
+            self.disk.abandon_file(path, file);
         }
     }
 }
@@ -115,31 +113,12 @@ impl Disk {
             disk: self.clone(),
             directory,
             attempt,
-            path: uploads.generate_temporary_path(),
+            path: self.0.temporary_files.generate_path(),
             file: Mutex::new(None),
             exists: AtomicBool::new(false),
         });
         let (created_at, buffer) = (Instant::now(), ExtentBuffer::default());
         Ok(ShardWriter { shard, class, created_at, size_hint, buffer, written_size: Some(0) })
-    }
-
-    /// Closes and removes the files of dropped writers in the background. A file whose removal
-    /// fails stays on the list for the next call.
-    pub(crate) fn remove_abandoned_files(&self) {
-        if self.0.uploads.abandoned_files.lock().is_empty() {
-            return;
-        }
-        let disk = self.clone();
-        self.0.io.spawn_cleanup(move |file_system| {
-            let abandoned_files = &disk.0.uploads.abandoned_files;
-            let files = std::mem::take(&mut *abandoned_files.lock());
-            for (path, file) in files {
-                drop(file);
-                if remove_if_present(file_system, &path).is_err() {
-                    abandoned_files.lock().push((path, None));
-                }
-            }
-        });
     }
 }
 

@@ -1,0 +1,73 @@
+//! The files under `tmp/`. Each is either renamed to its final path or abandoned.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+
+use crate::files::remove_if_present;
+use crate::format::TEMPORARY_DIRECTORY;
+use crate::{Disk, File, FileSystem, OpenMode};
+
+struct AbandonedFile {
+    path: String,
+    /// Closing it may block.
+    handle: Option<Box<dyn File>>,
+}
+
+pub struct TemporaryFiles {
+    next_id: AtomicU64,
+    abandoned: Mutex<Vec<AbandonedFile>>,
+}
+
+impl TemporaryFiles {
+    /// `first_id` is random, so that the jobs of an earlier opening use other names.
+    pub fn new(first_id: u64) -> Self {
+        Self { next_id: AtomicU64::new(first_id), abandoned: Mutex::default() }
+    }
+
+    pub fn generate_path(&self) -> String {
+        format!("{TEMPORARY_DIRECTORY}/{:016x}", self.next_id.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+impl Disk {
+    /// Replaces `path` atomically. Its contents are then durable, but not its directory entry.
+    pub(crate) fn replace_file(
+        &self,
+        file_system: &dyn FileSystem,
+        path: &str,
+        contents: &[u8],
+    ) -> io::Result<()> {
+        let temporary_path = self.0.temporary_files.generate_path();
+        file_system
+            .open_file(&temporary_path, OpenMode::Create)
+            .and_then(|file| file.write_all_at(contents, 0).and_then(|()| file.sync_data()))
+            .and_then(|()| file_system.rename_file(&temporary_path, path))
+            .inspect_err(|_| self.abandon_file(temporary_path, None))
+    }
+
+    /// Closes and removes a temporary file in the background.
+    pub(crate) fn abandon_file(&self, path: String, handle: Option<Box<dyn File>>) {
+        self.0.temporary_files.abandoned.lock().push(AbandonedFile { path, handle });
+        self.remove_abandoned_files();
+    }
+
+    /// A file whose removal fails stays on the list for the next call.
+    pub(crate) fn remove_abandoned_files(&self) {
+        if self.0.temporary_files.abandoned.lock().is_empty() {
+            return;
+        }
+        let disk = self.clone();
+        self.0.io.spawn_cleanup(move |file_system| {
+            let abandoned = &disk.0.temporary_files.abandoned;
+            let files = std::mem::take(&mut *abandoned.lock());
+            for AbandonedFile { path, handle } in files {
+                drop(handle);
+                if remove_if_present(file_system, &path).is_err() {
+                    abandoned.lock().push(AbandonedFile { path, handle: None });
+                }
+            }
+        });
+    }
+}
