@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::load::Load;
 use crate::local_cluster::{run_until_interrupt, wait_for_interrupt};
+use crate::metadata::{MetadataArguments, run_metadata};
 use crate::recording::Recording;
 use crate::report::Report;
 use crate::scenario::{ScenarioArguments, run_scenarios};
@@ -54,6 +55,8 @@ enum BenchCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// Time Complete, listings and other operations on many parts or keys, in a temporary bucket
+    Metadata(MetadataArguments),
     /// Run fault scenarios on a local cluster and compare the results with their targets
     Scenario(ScenarioArguments),
 }
@@ -84,6 +87,7 @@ pub(crate) fn print_result(result: &(impl Display + Serialize), as_json: bool) -
 pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
     match arguments.command {
         None => run_load(arguments).await,
+        Some(BenchCommand::Metadata(arguments)) => run_metadata(arguments).await,
         Some(BenchCommand::Scenario(arguments)) => {
             run_until_interrupt(run_scenarios(arguments)).await
         }

@@ -9,6 +9,7 @@ mod demo;
 mod histogram;
 mod load;
 mod local_cluster;
+mod metadata;
 mod recording;
 mod report;
 mod scenario;
