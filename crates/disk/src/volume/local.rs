@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Once;
 
-use rustix::fs::{AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Executor, File, FileSystem, Job, OpenMode, Space};
@@ -32,6 +32,9 @@ impl FileSystem for LocalFileSystem {
             .truncate(mode == OpenMode::Create)
             .open(self.root.join(path))?;
         if mode == OpenMode::ReadWrite {
+            // After a failed fsync, also by an earlier process, the page cache may hold clean pages
+            // that the device lacks. Recovery must see the device.
+            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
             reserve_growth(&file, file.metadata()?.len());
         }
         Ok(Box::new(LocalFile { file, requested_direct_io: Once::new() }))
