@@ -95,7 +95,9 @@ impl Client {
         let is_read = matches!(operation, Operation::Read | Operation::DurableRead)
             || (operation == Operation::Refuse && scenario.has(Weakening::RefusalOnlyReads));
         let mut proposer = self.create_proposer(scenario);
-        if is_read {
+        if is_read && scenario.has(Weakening::ReadsAlwaysWriteBack) {
+            self.restart_with_highest_ballot(scenario);
+        } else if is_read {
             let round = ReadRound::new(scenario.get_required_count(operation));
             self.set_activity(scenario, Activity::Reading(round));
         } else if let Some(committed) = committed {
@@ -184,12 +186,16 @@ impl Client {
         match proposer.propose(|history| (is_append.then(|| append(history)), ())) {
             Ok(request) => self.set_activity(scenario, Activity::Proposing(proposer, request)),
             Err(_) if scenario.has(Weakening::RetryAfterExpiry) => {
-                let mut proposer = self.create_proposer(scenario);
-                let request = proposer.prepare(Ballot::new(u64::MAX, u64::MAX));
-                self.set_activity(scenario, Activity::Proposing(proposer, request));
+                self.restart_with_highest_ballot(scenario);
             }
             Err(_) => self.set_activity(scenario, Activity::OutcomeUnknown),
         }
+    }
+
+    fn restart_with_highest_ballot(&mut self, scenario: &Scenario) {
+        let mut proposer = self.create_proposer(scenario);
+        let request = proposer.prepare(Ballot::new(u64::MAX, u64::MAX - self.index as u64));
+        self.set_activity(scenario, Activity::Proposing(proposer, request));
     }
 
     fn set_activity(&mut self, scenario: &Scenario, activity: Activity) {

@@ -83,6 +83,16 @@ fn retry_never_applies_a_change_whose_outcome_has_left_the_log() {
     assert_caught(&scenario, Weakening::RetryAfterExpiry);
 }
 
+/// The readers have no rounds, as if their retries outlasted the change.
+#[test]
+fn reads_never_preempt_a_change() {
+    let [read, durable_read] = [Read, DurableRead].map(|it| Script::new(it).limit_rounds(0));
+    let scenario = Scenario::new(THREE_MEMBERS, [Script::new(Append), read, durable_read]);
+    let scenario = Scenario { forbids_rejections: true, ..scenario };
+    assert_safe(&scenario);
+    assert_caught(&scenario, Weakening::ReadsAlwaysWriteBack);
+}
+
 #[test]
 fn rolled_back_members_catch_up_before_they_vote() {
     let scripts = [Script::new(Append), Script::new(Read).start_after(0).limit_rounds(0)];

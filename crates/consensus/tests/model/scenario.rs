@@ -15,6 +15,7 @@ pub enum Weakening {
     RefusalOnlyReads,
     TimeoutIsDefinite,
     RetryAfterExpiry,
+    ReadsAlwaysWriteBack,
     NoCatchUp,
     NoBlankMarker,
     NoStartVectors,
@@ -32,6 +33,8 @@ pub struct Scenario {
     pub concurrent_loss_limit: usize,
     /// The most anti-entropy merges between voting members.
     pub copy_count: usize,
+    /// Whether it is a violation if a member rejects the first client.
+    pub forbids_rejections: bool,
     pub weakening: Option<Weakening>,
 }
 
@@ -44,6 +47,7 @@ impl Scenario {
             losses: Vec::new(),
             concurrent_loss_limit: 1,
             copy_count: 0,
+            forbids_rejections: false,
             weakening: None,
         }
     }

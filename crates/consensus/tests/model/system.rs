@@ -56,6 +56,9 @@ impl State {
     }
 
     fn is_safe(&self, scenario: &Scenario) -> bool {
+        if scenario.forbids_rejections && self.clients[0].deliveries.contains(&Delivery::Declined) {
+            return false;
+        }
         let durable_history = self.get_durable_history(scenario);
         let may_appear = |client: usize| {
             self.clients[client].activity != Activity::FailedDefinitely

@@ -1,0 +1,78 @@
+# Model checks
+
+## Problem
+
+The starting design listed 11 interleavings that break simpler protocols, and had only been partly
+checked. A model in another language would drift from the code, so the proposer, the acceptor, the
+key and bucket records and the version rules have no I/O, and `stateright` drives those same types.
+The order of steps within a request is restated in the models; the simulation covers the real one.
+
+A check that cannot fail shows nothing. Each therefore has variants with one safeguard removed, and
+the test fails unless the checker finds a violation in every variant. The variants live in the test
+harness, so the product has no switch that weakens it.
+
+## Coverage
+
+| | Interleaving | States | Variant that is caught |
+|---|---|---|---|
+| 1 | Collection sees no reference, then the gateway commits | 5,641 | `AbsencePermitsDeletion` |
+| 2 | Restarted disks copy a minority Complete, a GET sees it, Abort commits | 1,049,262 | `CopiesVote` |
+| 3 | A paused attempt outranks its acknowledged retry | 6,422 | `OpenIgnoresUncommittedVersions` |
+| 4 | A retry fails definitely, then the first proposal commits | 35,326 | `RefusalOnlyReads`, `TimeoutIsDefinite`, `FailureLeavesEpochRunning` |
+| 5 | A retry's outcome has left the log | 7,364 | `RetryAfterExpiry` |
+| 6 | A blank disk crashes during catch-up | 116,700 | `NoBlankMarker` |
+| 6 | A paused proposer counts disks wiped since | 1,112,320 | `NoStartVectors` |
+| 7 | Reads pre-empt a Complete | 6,062 | `ReadsAlwaysWriteBack` |
+| 8 | A write is acknowledged in a deleted bucket | 1,217 | `BucketCheckedOnlyBeforeCompleting`, `ObjectsScannedBeforeUploads` |
+| 9 | Deletion follows the wrong one of two manifests | 5,641 | `DeletionFollowsNewestManifest` |
+| 10 | An attempt on one disk hides the acknowledged one | 130,683 | `AnyCommitWins`, `AnyCommitIsMarked` |
+| 11 | Successive rollbacks make a part look absent | 3,711 | `NoMarkers` |
+
+Writers can pre-empt each other forever in any Paxos model, so that half of 7 is a matter of backoff.
+A cluster test covers it, and [metadata.md](metadata.md) has the figures.
+
+## What was wrong in the starting design
+
+**The margin of 9 over 8 does not cover successive losses.** A disk accepts, is wiped, and catches up
+from peers that the request has not reached yet. The proposer still counts its reply. Only one disk
+has lost state at a time, yet the acknowledged value has fewer than 9 copies. The fix follows the
+idea known as crash vectors: starts are numbered and stored on peers, and a tally drops replies from
+before a start that any other reply reveals. That was enough for wipes. For rollbacks the checker
+refuted four versions in a row, each with three rollbacks on 3 members:
+
+| Version | Counterexample |
+|---|---|
+| Next number = highest known + 1 | A disk that rolls back twice asks other peers the second time, and reuses the number |
+| The clock as a lower bound on the number | The one peer that stored a start rolls back too |
+| Claim only that two rollbacks per accept phase are safe | The reused number comes from a rollback before the phase |
+| Store the start on 8 peers before voting in changes | Two disks catch up from different peers and miss each other's start |
+| **Merge 8 peers before voting in changes** | None in 7,636,087 states |
+
+The cause was the same each time: a disk and 7 peers are a read quorum, which does not mask 4 losses.
+A restart of exactly 8 disks needs that rule, but only for reads. A change needs a ninth disk anyway,
+so the stricter rule costs no availability while the disks can reach each other.
+
+**Eight equal votes may not permit deletion.** An unacknowledged Delete on exactly 8 disks can be read,
+and then vanish when 4 roll back. The object would return without its shards. Deletion and refusals
+now need 9 votes (`WriteQuorumEqualsReadQuorum` is caught). A plain read has the same anomaly, and it
+cannot be removed: 8 disks cannot tell whether a ninth had accepted, and they must serve.
+
+**A marker must be proof of a win.** If catch-up marked every version that it saw, one commit would
+spread until it hid the acknowledged attempt.
+
+**The copied flag was stricter than necessary.** A copy at the disk's promised ballot equals an accept
+request that arrived late, so it may vote. Otherwise, after 5 disk replacements, the first read of
+every key would have to write.
+
+## What is not covered
+
+Shard commits carry no start numbers. The part model therefore counts a disk as lost until its markers
+are decided and the attempt in flight has ended. No model combines the register with the upload
+protocol.
+
+## Cost
+
+Skipping members that are in the same situation as a lower one halved one check (75,601 to 35,326
+states) but cut the largest by only a quarter (1,412,781 to 1,049,262). Two attempts with three
+losses on 12 disks did not finish in 3 minutes, so it is split into two attempts with one loss and
+one attempt with five.
