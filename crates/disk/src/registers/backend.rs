@@ -14,7 +14,7 @@ use redb::{BackendError, StorageBackend};
 use tokio::sync::{RwLock, SetOnce};
 
 use super::create_corruption_error;
-use super::format::DATABASE_PATH;
+use super::format::{DATABASE_PATH, LOG_PATH};
 use crate::{DiskError, DiskResult, DiskState, File, FileSystem};
 
 /// redb reads and writes whole pages, except for its header in page 0.
@@ -23,13 +23,14 @@ const PAGE_SIZE: usize = 4096;
 const EXTENT_SIZE: u64 = 1 << 20;
 const CLOSED_ERROR: DiskError = DiskError::NotServing(DiskState::Opening);
 
-/// A shared handle to the database file. After its first failure, every operation fails.
+/// A shared handle to the database file and its log. After the first failure, every operation fails.
 #[derive(Clone)]
 pub(super) struct CheckedFile(Arc<Shared>);
 
 struct Shared {
     /// Operations hold the read lock, so that `close` can wait for them.
     file: RwLock<Box<dyn File>>,
+    log: Box<dyn File>,
     /// By page index. `None` if the page was never touched or is being written.
     checksums: Mutex<Vec<Option<u32>>>,
     failure: SetOnce<DiskError>,
@@ -37,9 +38,10 @@ struct Shared {
 }
 
 impl CheckedFile {
-    pub fn new(file: Box<dyn File>) -> Self {
+    pub fn new(file: Box<dyn File>, log: Box<dyn File>) -> Self {
         Self(Arc::new(Shared {
             file: RwLock::new(file),
+            log,
             checksums: Mutex::default(),
             failure: SetOnce::new(),
             has_failed_sync: AtomicBool::new(false),
@@ -61,6 +63,10 @@ impl CheckedFile {
 
     pub async fn wait_for_failure(&self) {
         self.0.failure.wait().await;
+    }
+
+    pub fn access_log<T>(&self, access: impl FnOnce(&dyn File) -> io::Result<T>) -> DiskResult<T> {
+        self.run_operation(|_| Ok(access(&*self.0.log)?))
     }
 
     pub fn has_failed_sync(&self) -> bool {
@@ -87,7 +93,8 @@ impl CheckedFile {
         self.run_operation(|file| {
             let page_count = EXTENT_SIZE as usize / PAGE_SIZE;
             let before = self.get_checksums(offset, page_count);
-            // Going through the path also detects that the open file was unlinked.
+            // Going through the path also detects that an open file was unlinked.
+            file_system.get_file_size(LOG_PATH)?;
             let file_size = file_system.get_file_size(DATABASE_PATH)?;
             let extent = match read_extent(file, offset, file_size) {
                 // redb has shrunk the file since `file_size` was read.

@@ -1,7 +1,7 @@
 //! One opening of the database file. Everything here blocks.
 
 use std::ops::{Bound, RangeInclusive};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use barrow_consensus::AcceptorState;
 use barrow_types::RegisterId;
@@ -11,16 +11,22 @@ use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableDatabase, ReadableTable, Table};
 
 use super::backend::{CheckedFile, rewrite_file};
+use super::batch::Batch;
 use super::create_corruption_error;
 use super::digests::{DigestTree, RegisterVersion};
 use super::format::{
-    CORRUPT_DATABASE_PATH, DATABASE_PATH, INDEX_TABLE, IndexRow, MEMBER_TABLE, MemberState,
-    REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key, encode_key,
+    CORRUPT_DATABASE_PATH, DATABASE_PATH, INDEX_TABLE, IndexRow, LOG_PATH, MEMBER_TABLE,
+    MemberState, REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key,
+    encode_key,
 };
+use super::log::{LogFrame, MemoryTable, RegisterMap};
 use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
 
 /// Enough for the branch pages. Leaves come from the kernel's page cache, which all disks share.
 const CACHE_SIZE: usize = 2 << 20;
+/// Either limit triggers a checkpoint. Writes wait for it, so it must stay short on a hard disk.
+const MAX_LOGGED_REGISTERS: usize = 64;
+const MAX_LOG_SIZE: u64 = 256 << 10;
 
 /// How an index scan continues after a row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +52,12 @@ macro_rules! convert_redb_errors {
 }
 convert_redb_errors!(CommitError, StorageError, TableError, TransactionError);
 
+impl From<DiskError> for Failure {
+    fn from(error: DiskError) -> Self {
+        Self(error)
+    }
+}
+
 impl From<DecodeError> for Failure {
     fn from(error: DecodeError) -> Self {
         Self(match error {
@@ -59,6 +71,9 @@ impl From<DecodeError> for Failure {
 pub(super) struct Database {
     pub file: CheckedFile,
     redb: redb::Database,
+    memory: Mutex<MemoryTable>,
+    /// Where the next frame goes.
+    log_offset: AtomicU64,
     /// Like `member_state`, it is updated after a commit and before the commit's replies.
     pub digests: Mutex<DigestTree>,
     member_state: Mutex<MemberState>,
@@ -90,7 +105,8 @@ impl Database {
     }
 
     fn open_file(file_system: &dyn FileSystem) -> DiskResult<Self> {
-        let file = CheckedFile::new(file_system.open_file(DATABASE_PATH, OpenMode::ReadWrite)?);
+        let open = |path| file_system.open_file(path, OpenMode::ReadWrite);
+        let file = CheckedFile::new(open(DATABASE_PATH)?, open(LOG_PATH)?);
         let redb = redb::Builder::new()
             .set_cache_size(CACHE_SIZE)
             .set_check_integrity_on_open(true)
@@ -99,11 +115,14 @@ impl Database {
         let database = Self {
             file,
             redb,
+            memory: Mutex::default(),
+            log_offset: AtomicU64::new(0),
             digests: Mutex::new(DigestTree::new()),
             member_state: Mutex::default(),
             is_voting: AtomicBool::new(false),
         };
         database.run_transaction(|| database.load_tables())?;
+        database.replay_log()?;
         Ok(database)
     }
 
@@ -137,10 +156,30 @@ impl Database {
         if is_voting { Ok(()) } else { Err(DiskError::NotServing(DiskState::CatchingUp)) }
     }
 
+    /// Does not block.
+    pub fn find_in_memory(&self, id: RegisterId) -> Option<AcceptorState> {
+        self.memory.lock().find_register(&encode_key(id))
+    }
+
     pub fn read_register(&self, id: RegisterId) -> DiskResult<AcceptorState> {
-        self.read_snapshot(|snapshot| {
-            load_register(&snapshot.open_table(REGISTER_TABLE)?, &encode_key(id))
+        self.run_transaction(|| match self.find_in_memory(id) {
+            Some(state) => Ok(state),
+            None => {
+                load_register(&self.redb.begin_read()?.open_table(REGISTER_TABLE)?, &encode_key(id))
+            }
         })
+    }
+
+    pub fn read_and_cache_register(&self, id: RegisterId) -> DiskResult<AcceptorState> {
+        let checkpoint_count = self.memory.lock().checkpoint_count;
+        let state = self.read_register(id)?;
+        self.memory.lock().cache_register(encode_key(id), state.clone(), checkpoint_count);
+        Ok(state)
+    }
+
+    /// Whether scans, which see only redb, would miss a durable change. Does not block.
+    pub fn has_logged_changes(&self) -> bool {
+        !self.memory.lock().logged.is_empty()
     }
 
     pub fn scan_index<S>(
@@ -192,30 +231,33 @@ impl Database {
         })
     }
 
-    /// Runs `write` in one transaction, and syncs it if it changed anything. Calls must not overlap.
+    /// Runs `write` and makes its changes durable. Calls must not overlap.
     pub fn write_batch<T>(
         &self,
         write: impl FnOnce(&mut Batch) -> Result<T, Failure>,
     ) -> DiskResult<T> {
         self.run_transaction(|| {
-            let transaction = self.redb.begin_write()?;
             let mut batch = Batch {
-                registers: transaction.open_table(REGISTER_TABLE)?,
-                index: transaction.open_table(INDEX_TABLE)?,
-                member_state: self.get_member_state(),
+                database: self,
+                updates: RegisterMap::new(),
                 digest_changes: Vec::new(),
+                member_state: self.get_member_state(),
                 changed_registers: Vec::new(),
+                needs_checkpoint: false,
             };
             let result = write(&mut batch)?;
-            let Batch { member_state, digest_changes, .. } = { batch };
-            if member_state != *self.member_state.lock() {
-                transaction.open_table(MEMBER_TABLE)?.insert((), &member_state.to_bytes()[..])?;
-            } else if digest_changes.is_empty() {
-                transaction.abort()?;
-                return Ok(result);
+            let Batch { updates, member_state, digest_changes, needs_checkpoint, .. } = batch;
+            let logged_count = self.memory.lock().logged.len();
+            let is_log_full = logged_count >= MAX_LOGGED_REGISTERS
+                || self.log_offset.load(Ordering::Acquire) >= MAX_LOG_SIZE;
+            if member_state != self.get_member_state()
+                || is_log_full
+                || (needs_checkpoint && logged_count + updates.len() > 0)
+            {
+                self.write_checkpoint(updates, &member_state)?;
+            } else if !updates.is_empty() {
+                self.append_to_log(LogFrame(updates))?;
             }
-            transaction.commit()?;
-            metrics::counter!("barrow_register_commits_total").increment(1);
 
             // A peer that sees its start in `member_state` relies on the digests being as new.
             let mut digests = self.digests.lock();
@@ -223,6 +265,57 @@ impl Database {
             *self.member_state.lock() = member_state;
             Ok(result)
         })
+    }
+
+    fn append_to_log(&self, frame: LogFrame) -> DiskResult<()> {
+        let bytes = frame.encode_with_header();
+        let offset = self.log_offset.fetch_add(bytes.len() as u64, Ordering::AcqRel);
+        self.file
+            .access_log(|log| log.write_all_at(&bytes, offset).and_then(|()| log.sync_data()))?;
+        metrics::counter!("barrow_register_log_appends_total").increment(1);
+        self.memory.lock().logged.extend(frame.0);
+        Ok(())
+    }
+
+    /// Commits the logged registers, `updates` and `member_state` to redb, and empties the log.
+    fn write_checkpoint(
+        &self,
+        updates: RegisterMap,
+        member_state: &MemberState,
+    ) -> Result<(), Failure> {
+        let mut changes = self.memory.lock().logged.clone();
+        changes.extend(updates);
+        let transaction = self.redb.begin_write()?;
+        transaction.open_table(MEMBER_TABLE)?.insert((), &member_state.to_bytes()[..])?;
+        let mut registers = transaction.open_table(REGISTER_TABLE)?;
+        let mut index = transaction.open_table(INDEX_TABLE)?;
+        for (key, state) in changes {
+            update_index(&mut index, decode_key(key), &load_register(&registers, &key)?, &state)?;
+            registers.insert(&key, &StoredRegister(state).to_bytes()[..])?;
+        }
+        drop((registers, index));
+        transaction.commit()?;
+        metrics::counter!("barrow_register_checkpoints_total").increment(1);
+        self.memory.lock().finish_checkpoint();
+        Ok(self.truncate_log()?)
+    }
+
+    /// Overwriting instead would let replay mistake the bytes of an old inline object for a frame.
+    fn truncate_log(&self) -> DiskResult<()> {
+        if self.log_offset.swap(0, Ordering::AcqRel) == 0 {
+            return Ok(());
+        }
+        self.file.access_log(|log| log.set_size(0).and_then(|()| log.sync_data()))
+    }
+
+    fn replay_log(&self) -> DiskResult<()> {
+        let log = self.file.access_log(|log| {
+            let mut bytes = vec![0; log.get_size()? as usize];
+            log.read_exact_at(&mut bytes, 0).map(|()| bytes)
+        })?;
+        self.log_offset.store(log.len() as u64, Ordering::Release);
+        self.write_batch(|batch| batch.replay_frames(LogFrame::decode_log(&log)?))?;
+        self.truncate_log()
     }
 
     fn read_snapshot<T>(
@@ -245,61 +338,21 @@ impl Drop for Database {
     }
 }
 
-/// An open write transaction.
-pub(super) struct Batch<'a> {
-    registers: Table<'a, &'static RegisterKey, &'static [u8]>,
-    index: Table<'a, &'static [u8], &'static [u8]>,
-    digest_changes: Vec<(RegisterKey, u64)>,
-    pub member_state: MemberState,
-    /// The registers whose accepted proposal has changed.
-    pub changed_registers: Vec<RegisterId>,
-}
-
-impl Batch<'_> {
-    /// Applies `update` to a register, and keeps the index and the digests consistent with it.
-    pub fn update_register<T>(
-        &mut self,
-        id: RegisterId,
-        update: impl FnOnce(&mut AcceptorState) -> T,
-    ) -> Result<T, Failure> {
-        let key = encode_key(id);
-        let old = load_register(&self.registers, &key)?;
-        let mut new = old.clone();
-        let result = update(&mut new);
-
-        let (old_version, new_version) = (RegisterVersion::from(&old), RegisterVersion::from(&new));
-        if new_version == old_version {
-            return Ok(result);
-        }
-        let has_new_proposal = new_version.accepted != old_version.accepted;
-        if has_new_proposal {
-            self.changed_registers.push(id);
-        }
-        if has_new_proposal || new.get_voted_ballot() != old.get_voted_ballot() {
-            self.update_index(id, &old, &new)?;
-        }
-        self.registers.insert(&key, &StoredRegister(new).to_bytes()[..])?;
-        let hash_change = old_version.compute_hash(&key) ^ new_version.compute_hash(&key);
-        self.digest_changes.push((key, hash_change));
-        Ok(result)
+fn update_index(
+    index: &mut Table<&'static [u8], &'static [u8]>,
+    register: RegisterId,
+    old: &AcceptorState,
+    new: &AcceptorState,
+) -> Result<(), Failure> {
+    for entry in &old.accepted.value.payload.index_entries {
+        index.remove(&entry.key[..])?;
     }
-
-    fn update_index(
-        &mut self,
-        register: RegisterId,
-        old: &AcceptorState,
-        new: &AcceptorState,
-    ) -> Result<(), Failure> {
-        for entry in &old.accepted.value.payload.index_entries {
-            self.index.remove(&entry.key[..])?;
-        }
-        let vote = new.get_voted_ballot();
-        for entry in &new.accepted.value.payload.index_entries {
-            let row = StoredIndexRow { summary: entry.summary.clone(), register, vote };
-            self.index.insert(&entry.key[..], &row.to_bytes()[..])?;
-        }
-        Ok(())
+    let vote = new.get_voted_ballot();
+    for entry in &new.accepted.value.payload.index_entries {
+        let row = StoredIndexRow { summary: entry.summary.clone(), register, vote };
+        index.insert(&entry.key[..], &row.to_bytes()[..])?;
     }
+    Ok(())
 }
 
 fn load_register(

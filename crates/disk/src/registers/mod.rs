@@ -1,14 +1,16 @@
 //! The disk's copies of its set's registers: the durable acceptor and the listing index.
 //!
-//! [`Registers`] wraps one redb file. Writes share transactions (`writer`), and reads use
-//! snapshots of what is durable. Each opening of the file starts without a vote, and ends at the
+//! [`Registers`] wraps one redb file and its `log`. Writes share fsyncs (`writer`), and reads
+//! see only what is durable. Each opening of the file starts without a vote, and ends at the
 //! first I/O error or corrupt page. The store then calls [`Registers::reopen_if_failed`] and catches
 //! up again. A corrupt or missing file is replaced by a blank one.
 
 mod backend;
+mod batch;
 mod database;
 mod digests;
 mod format;
+mod log;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -141,6 +143,21 @@ impl Registers {
         self.0.writer.lock().database.clone()
     }
 
+    async fn run_scan<T: Send + 'static>(
+        &self,
+        scan: impl FnOnce(&Database) -> DiskResult<T> + Send + 'static,
+    ) -> DiskResult<T> {
+        let writer = self.get_writer();
+        if writer.database.has_logged_changes() {
+            let checkpoint = writer.submit_operation(|batch| {
+                batch.needs_checkpoint = true;
+                Ok(())
+            });
+            checkpoint.await?;
+        }
+        self.run_read(scan).await
+    }
+
     async fn run_read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Database) -> DiskResult<T> + Send + 'static,
@@ -168,11 +185,19 @@ impl Registers {
     }
 
     pub async fn read_vote(&self, id: RegisterId) -> DiskResult<(Vote, StartVector)> {
-        let vote = self.run_read(move |database| {
-            database.check_voting()?;
-            Ok((database.read_register(id)?.into_vote(), database.get_member_state().starts))
-        });
-        vote.await
+        let database = self.get_database();
+        database.check_voting()?;
+        let state = match database.find_in_memory(id) {
+            Some(state) => state,
+            None => {
+                let database = database.clone();
+                self.0
+                    .io
+                    .run_job(IoClass::Metadata, move |_| database.read_and_cache_register(id))
+                    .await?
+            }
+        };
+        Ok((state.into_vote(), database.get_member_state().starts))
     }
 }
 
@@ -190,7 +215,7 @@ impl Registers {
         state: S,
         visit: impl FnMut(&mut S, IndexRow) -> ScanStep + Send + 'static,
     ) -> DiskResult<S> {
-        self.run_read(move |database| database.scan_index(start, state, visit)).await
+        self.run_scan(move |database| database.scan_index(start, state, visit)).await
     }
 
     /// Yields a register's id after each durable change of its accepted proposal.
@@ -234,7 +259,7 @@ impl Registers {
         limit: usize,
     ) -> DiskResult<Vec<(RegisterId, RegisterVersion)>> {
         let ranges = group.list_differing_ranges(&self.get_range_digests(group), peer_digests);
-        self.run_read(move |database| database.list_versions(&ranges, after, limit)).await
+        self.run_scan(move |database| database.list_versions(&ranges, after, limit)).await
     }
 
     /// Returns the registers for which `peer_versions` has a higher promise or proposal.

@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use barrow_consensus::{Ballot, IndexEntry, Payload, Proposal};
 use tempfile::TempDir;
 
-use super::format::{CORRUPT_DATABASE_PATH, DATABASE_PATH};
+use super::format::{CORRUPT_DATABASE_PATH, DATABASE_PATH, LOG_PATH};
 use super::*;
 use crate::Volume;
 
@@ -88,6 +88,40 @@ async fn reopened_disk_keeps_its_promise_but_does_not_vote_before_catch_up() {
 }
 
 #[tokio::test]
+async fn reads_and_replay_give_the_latest_state_across_checkpoints() {
+    let (directory, mut registers) = create_voting_registers(0, 0).await;
+    let (mut random, mut expected) = (fastrand::Rng::with_seed(1), vec![Proposal::default(); 3]);
+    for counter in 1..120 {
+        let index = random.usize(..expected.len());
+        expected[index] = create_proposal(counter, &index.to_string(), 20_000);
+        let accept = Request::Accept(expected[index].clone());
+        registers.handle_request(create_id(index), accept).await.unwrap();
+        if random.usize(..20) == 0 {
+            registers.close().await;
+            registers = open_registers(&directory).await;
+            registers.start_voting().await.unwrap();
+        }
+        for (index, proposal) in expected.iter().enumerate() {
+            let (vote, _) = registers.read_vote(create_id(index)).await.unwrap();
+            assert!(vote == Vote::Accepted(proposal.clone()), "counter {counter}, index {index}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn corrupt_log_frame_rolls_the_disk_back_to_the_frame_before() {
+    let (directory, registers) = create_voting_registers(1, 100).await;
+    let accept = Request::Accept(create_proposal(2, "00000", 100));
+    registers.handle_request(create_id(0), accept).await.unwrap();
+    registers.close().await;
+    let log = fs::File::options().write(true).open(directory.path().join(LOG_PATH)).unwrap();
+    log.write_all_at(b"x", log.metadata().unwrap().len() - 50).unwrap();
+
+    let state = open_registers(&directory).await.read_local(create_id(0)).await.unwrap();
+    assert_eq!(state.accepted, create_proposal(1, "00000", 100));
+}
+
+#[tokio::test]
 async fn disk_stays_blank_until_its_catch_up_finishes() {
     let (_peer_directory, peer) = create_voting_registers(3, 10).await;
     let directory = TempDir::new().unwrap();
@@ -127,7 +161,10 @@ async fn file_corrupted_while_closed_opens_intact_or_blank() {
     let (directory, registers) = create_voting_registers(40, 1000).await;
     registers.close().await;
     // redb answers a corrupt last commit with the one before, so the last must not be the accepts.
-    open_registers(&directory).await.close().await;
+    for _ in 0..2 {
+        open_registers(&directory).await.close().await;
+    }
+    fs::remove_file(directory.path().join(LOG_PATH)).unwrap();
     let path = directory.path().join(DATABASE_PATH);
     let original = fs::read(&path).unwrap();
     let used_offsets: Vec<_> = (0..original.len()).filter(|&i| original[i] != 0).collect();
@@ -162,6 +199,7 @@ async fn file_corrupted_while_open_is_never_served() {
     // Several times the size of the caches, so that reads reach the file.
     let (register_count, body_size) = (400, 30_000);
     let (directory, registers) = create_voting_registers(register_count, body_size).await;
+    assert_eq!(list_rows(&registers).await.len(), register_count);
     let file = fs::File::options().write(true).open(directory.path().join(DATABASE_PATH)).unwrap();
     for offset in (4096..file.metadata().unwrap().len()).step_by(4096) {
         file.write_all_at(&[0xff; 8], offset).unwrap();

@@ -1,4 +1,4 @@
-//! Group commit: the operations that arrive during one fsync share the next transaction.
+//! Group commit: the operations that arrive during one fsync share the next one.
 
 use std::sync::Arc;
 
@@ -6,7 +6,8 @@ use barrow_runtime::Environment;
 use barrow_types::RegisterId;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
-use super::database::{Batch, Database, Failure};
+use super::batch::Batch;
+use super::database::{Database, Failure};
 use crate::{DiskError, DiskIo, DiskResult, IoClass};
 
 /// Bounds the memory that waits for a stalled disk.

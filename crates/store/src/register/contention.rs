@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(1);
 const MAX_BACKOFF_WINDOW: Duration = Duration::from_secs(2);
+/// A proposer that has sent its change must retry before the outcome leaves the register's log.
+const MAX_ROUNDS_WITH_SENT_CHANGE: u32 = 32;
 
 pub(super) struct Contention<'a> {
     environment: &'a Environment,
@@ -32,11 +34,18 @@ impl<'a> Contention<'a> {
 
     /// Returns how long to wait: one round for the competitor to finish, plus a random time whose
     /// window doubles with each pre-emption. Both scale with the measured `round_duration`.
-    pub fn record_preemption(&mut self, promised: Ballot, round_duration: Duration) -> Duration {
+    pub fn record_preemption(
+        &mut self,
+        promised: Ballot,
+        round_duration: Duration,
+        has_sent_change: bool,
+    ) -> Duration {
         self.highest_counter = (self.estimate_counter().max(promised.counter), Instant::now());
         self.preemption_count += 1;
         let round_duration = round_duration.clamp(MIN_ROUND_DURATION, MAX_BACKOFF_WINDOW);
-        let window = round_duration.saturating_mul(2u32.saturating_pow(self.preemption_count + 1));
+        let round_limit = if has_sent_change { MAX_ROUNDS_WITH_SENT_CHANGE } else { u32::MAX };
+        let round_count = 2u32.saturating_pow(self.preemption_count + 1).min(round_limit);
+        let window = round_duration.saturating_mul(round_count);
         round_duration + self.environment.generate_jitter(window.min(MAX_BACKOFF_WINDOW))
     }
 

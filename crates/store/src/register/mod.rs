@@ -132,7 +132,11 @@ impl Store {
                 Err(PhaseError::Failed(error)) => break error,
                 Err(PhaseError::Preempted(promised)) => {
                     metrics::counter!("barrow_register_preemptions_total").increment(1);
-                    let backoff = contention.record_preemption(promised, round_start.elapsed());
+                    let backoff = contention.record_preemption(
+                        promised,
+                        round_start.elapsed(),
+                        proposer.may_take_effect(),
+                    );
                     if Instant::now() + backoff > deadline {
                         break StoreError::Contended;
                     }

@@ -1,0 +1,90 @@
+//! The write-ahead log, and the memory that serves its contents until the next checkpoint.
+//!
+//! A redb commit writes about 13 scattered pages. A batch therefore costs only one append to the
+//! log, and a checkpoint moves many registers into redb at once. The log is then truncated. A crash
+//! in between is harmless, since replay only moves a register forward. A corrupt frame ends the
+//! replay, which is a rollback like any other.
+
+use std::collections::BTreeMap;
+
+use barrow_consensus::AcceptorState;
+use barrow_types::encoding::{DecodeError, Versioned};
+use serde::{Deserialize, Serialize};
+
+use super::format::RegisterKey;
+
+/// Bytes of registers that are kept after a read.
+const READ_CACHE_SIZE: usize = 256 << 10;
+
+pub(super) type RegisterMap = BTreeMap<RegisterKey, AcceptorState>;
+
+/// The registers that one batch changed. On disk it follows its length and its CRC-32C.
+#[derive(Serialize, Deserialize)]
+pub(super) struct LogFrame(pub RegisterMap);
+
+impl Versioned for LogFrame {
+    const FORMAT_NAME: &str = "register log frame";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl LogFrame {
+    pub fn encode_with_header(&self) -> Vec<u8> {
+        let body = self.to_bytes();
+        let header = [body.len() as u32, crc_fast::crc32_iscsi(&body)].map(u32::to_le_bytes);
+        [header.as_flattened(), &body].concat()
+    }
+
+    /// Decodes the frames before the first one that is torn or corrupt.
+    pub fn decode_log(mut log: &[u8]) -> Result<Vec<Self>, DecodeError> {
+        let take_body = || {
+            let (length, rest) = log.split_first_chunk()?;
+            let (crc, rest) = rest.split_first_chunk()?;
+            let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+            log = rest;
+            (!body.is_empty() && crc_fast::crc32_iscsi(body).to_le_bytes() == *crc).then_some(body)
+        };
+        std::iter::from_fn(take_body).map(Self::from_bytes).collect()
+    }
+}
+
+/// The durable registers that can be read without I/O.
+#[derive(Default)]
+pub(super) struct MemoryTable {
+    /// In the log, and newer than in redb.
+    pub logged: RegisterMap,
+    /// Equal to redb.
+    cached: RegisterMap,
+    cached_size: usize,
+    pub checkpoint_count: u64,
+}
+
+impl MemoryTable {
+    pub fn find_register(&self, key: &RegisterKey) -> Option<AcceptorState> {
+        self.logged.get(key).or_else(|| self.cached.get(key)).cloned()
+    }
+
+    /// Keeps `state`, which was read from redb, unless a checkpoint has finished since the read
+    /// began at `checkpoint_count`.
+    pub fn cache_register(
+        &mut self,
+        key: RegisterKey,
+        state: AcceptorState,
+        checkpoint_count: u64,
+    ) {
+        if checkpoint_count != self.checkpoint_count {
+            return;
+        }
+        if self.cached_size >= READ_CACHE_SIZE {
+            (self.cached, self.cached_size) = (RegisterMap::new(), 0);
+        }
+        self.cached_size += size_of::<AcceptorState>() + state.accepted.value.payload.body.len();
+        self.cached.insert(key, state);
+    }
+
+    pub fn finish_checkpoint(&mut self) {
+        for key in std::mem::take(&mut self.logged).keys() {
+            self.cached.remove(key);
+        }
+        self.checkpoint_count += 1;
+    }
+}
