@@ -65,8 +65,7 @@ impl Store {
         let mut members = self.select_members(target.upload);
         for _ in 0..MAX_OPEN_ROUNDS {
             let mut fanout = Fanout::new(self, target, members);
-            fanout.queue_frames(Command::Open, ShardSegments::default());
-            match fanout.wait_for_quorum(|fanout| fanout.opened).await {
+            match fanout.open_streams().await {
                 Ok(()) if fanout.highest_other < Some(target.version) => return Ok(fanout),
                 Ok(()) => target.version.counter = versions::get_next_counter(fanout.highest_other),
                 // The quorum may need a member that was skipped as slow.

@@ -38,7 +38,7 @@ pub(super) struct Fanout {
     pub target: ShardTarget,
     /// The streams that have not committed, failed or been dropped.
     senders: [Option<ShardSender>; SET_SIZE],
-    pub opened: MemberSet,
+    opened: MemberSet,
     pub staged: MemberSet,
     pub committed: MemberSet,
     /// The highest other version that the members in `opened` have.
@@ -76,9 +76,16 @@ impl Fanout {
         (0..SET_SIZE).filter(|&member| self.senders[member].is_some()).collect()
     }
 
+    /// Opens the streams, and waits until 9 disks have reported their versions of the part.
+    pub async fn open_streams(&mut self) -> Result<(), StoreError> {
+        self.queue_frames(Command::Open, ShardSegments::default());
+        self.wait_for_quorum(|fanout| fanout.opened).await?;
+        self.is_version_final = true;
+        Ok(())
+    }
+
     /// Queues `command` on every stream, with that member's shard of `segments`.
     pub fn queue_frames(&mut self, command: Command, mut segments: ShardSegments) {
-        self.is_version_final = !matches!(command, Command::Open);
         self.time_without_progress = Duration::ZERO;
         for (member, sender) in self.senders.iter_mut().enumerate() {
             let Some(sender) = sender else { continue };
@@ -218,8 +225,9 @@ impl Fanout {
     fn review_streams(&mut self) -> Result<(), StoreError> {
         let unfinished = self.get_unfinished();
         self.store.refresh_reports(self.set, self.find_suspects());
-        // A member that has committed has done its work, whatever its health is now.
-        let health = self.store.get_set_health(self.set).restrict_to(unfinished);
+        // A member that has committed has done its work, and one that refuses ends its own stream.
+        let droppable = unfinished - self.store.get_refusing_members(self.set);
+        let health = self.store.get_set_health(self.set).restrict_to(droppable);
         let usable = unfinished | self.committed;
         self.drop_streams(usable - health.select_write_members(usable, self.target.upload.id));
 
