@@ -27,6 +27,10 @@ impl StragglerBudget {
         Self { limit_bytes, usage: Arc::new(Usage { reserved_bytes: AtomicU64::new(0), gauge }) }
     }
 
+    pub fn is_half_used(&self) -> bool {
+        self.usage.reserved_bytes.load(Relaxed) >= self.limit_bytes / 2
+    }
+
     /// Returns `None` if fewer than `byte_count` bytes are left.
     pub fn reserve_bytes(&self, byte_count: u64) -> Option<Reservation> {
         let add_bytes = |used: u64| Some(used + byte_count).filter(|&sum| sum <= self.limit_bytes);

@@ -46,6 +46,8 @@ pub(super) struct Fanout {
     pub is_overtaken: bool,
     is_version_final: bool,
     has_full_disk: bool,
+    /// Whether the latest reservation failed.
+    lacks_budget: bool,
     review_timer: Pin<Box<Sleep>>,
     /// Counted in reviews, so that a pause of this process does not count.
     time_without_progress: Duration,
@@ -67,6 +69,7 @@ impl Fanout {
             is_overtaken: false,
             is_version_final: false,
             has_full_disk: false,
+            lacks_budget: false,
             review_timer: Box::pin(sleep(REVIEW_INTERVAL)),
             time_without_progress: Duration::ZERO,
         }
@@ -153,7 +156,10 @@ impl Fanout {
     }
 
     fn reserve_budget(&mut self, reserve: fn(&mut ShardSender, &StragglerBudget) -> bool) -> bool {
-        self.senders.iter_mut().flatten().all(|sender| reserve(sender, &self.store.write.budget))
+        let budget = &self.store.write.budget;
+        self.lacks_budget =
+            !self.senders.iter_mut().flatten().all(|sender| reserve(sender, budget));
+        !self.lacks_budget
     }
 
     async fn wait_until(
@@ -229,7 +235,15 @@ impl Fanout {
         let droppable = unfinished - self.store.get_refusing_members(self.set);
         let health = self.store.get_set_health(self.set).restrict_to(droppable);
         let usable = unfinished | self.committed;
-        self.drop_streams(usable - health.select_write_members(usable, self.target.upload.id));
+        let mut dropped = usable - health.select_write_members(usable, self.target.upload.id);
+        // Most hangs end within seconds, so their streams stay while the budget can spare the memory.
+        if !self.lacks_budget
+            && !self.store.write.budget.is_half_used()
+            && self.time_without_progress < OUTAGE_TIMEOUT
+        {
+            dropped = dropped - health.failed;
+        }
+        self.drop_streams(dropped);
 
         let responsive_count = (usable - health.failed).len();
         let timeout =
