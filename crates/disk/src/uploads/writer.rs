@@ -123,6 +123,10 @@ impl Disk {
 }
 
 impl ShardWriter {
+    /// A shard whose size hint is at most this stays in memory until it is staged. Written in
+    /// extents, the rest of it would only wait in socket buffers, which are scarcer.
+    pub const MAX_SINGLE_WRITE_SIZE: u64 = 2 << 20;
+
     /// Queues the writes as if the writer had been created at `created_at`. The oldest goes first.
     pub fn with_creation_time(self, created_at: Instant) -> Self {
         Self { created_at, ..self }
@@ -138,7 +142,8 @@ impl ShardWriter {
         // The end of the shard is written together with the footer.
         let remaining = self.size_hint.and_then(|size| size.checked_sub(self.get_size().ok()?));
         let is_near_end = remaining.is_some_and(|size| size <= extent_size / 2);
-        if self.buffer.get_size() >= extent_size && !is_near_end {
+        let is_small = self.size_hint.is_some_and(|size| size <= Self::MAX_SINGLE_WRITE_SIZE);
+        if self.buffer.get_size() >= extent_size && !is_near_end && !is_small {
             self.write_extent(false).await?;
         }
         Ok(())

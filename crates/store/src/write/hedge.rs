@@ -20,8 +20,6 @@ use crate::local_disks::LocalDisk;
 
 /// A stalled disk looks idle too, so its hedges need a bound.
 const MAX_HEDGES_PER_DISK: usize = 8;
-/// A writer retains this many bytes, which is about what it buffers for one extent anyway.
-const MAX_RETAINED_BYTES: usize = 2 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A disk is idle when it has finished no transfer in the time that this many shards take.
 const IDLE_SHARD_COUNT: f64 = 3.0;
@@ -60,7 +58,7 @@ struct Hedge<'a> {
     hedging: &'a DiskHedging,
     is_awaited: &'a AtomicBool,
     created_at: Instant,
-    /// Every byte of the shard so far, or `None` if it is too long to hedge.
+    /// Every byte of the shard so far, or `None` if the writer does not keep them in memory.
     chunks: Option<Vec<Bytes>>,
 }
 
@@ -72,7 +70,7 @@ impl<'a> HedgedWriter<'a> {
         hedging: &'a DiskHedging,
         is_awaited: &'a AtomicBool,
     ) -> DiskResult<Self> {
-        let chunks = (target.length <= MAX_RETAINED_BYTES as u64).then(Vec::new);
+        let chunks = (target.length <= ShardWriter::MAX_SINGLE_WRITE_SIZE).then(Vec::new);
         let hedge = Hedge { disk, target, hedging, is_awaited, created_at: Instant::now(), chunks };
         Ok(Self { writer: hedge.create_writer()?, hedge })
     }
@@ -81,27 +79,18 @@ impl<'a> HedgedWriter<'a> {
         if let Some(chunks) = &mut self.hedge.chunks {
             chunks.push(chunk.clone());
         }
-        self.writer = tokio::select! {
-            biased;
-            result = self.writer.append(chunk) => return result,
-            Some((writer, _)) = self.hedge.rewrite_chunks() => writer,
-        };
-        Ok(())
+        self.writer.append(chunk).await
     }
 
     pub async fn stage_shard(self, part: &PartInfo) -> DiskResult<StagedShard> {
         let times = WriteTimes { created_at: self.hedge.created_at, started_at: Instant::now() };
-        let second_file = async {
-            let (writer, _permit) = self.hedge.rewrite_chunks().await?;
-            writer.stage(part.clone()).await.ok()
-        };
         tokio::select! {
             biased;
             result = self.writer.stage(part.clone()) => {
                 *self.hedge.hedging.last_staged.lock() = Some(times);
                 result
             }
-            Some(staged) = second_file => Ok(staged),
+            Some(staged) = self.hedge.stage_copy(part) => Ok(staged),
         }
     }
 }
@@ -114,16 +103,16 @@ impl Hedge<'_> {
         Ok(writer.with_creation_time(self.created_at))
     }
 
-    /// Once a hedge is due, returns a second writer with the same content as the first.
-    async fn rewrite_chunks(&self) -> Option<(ShardWriter, SemaphorePermit<'_>)> {
+    /// Once a hedge is due, stages the shard in a second file.
+    async fn stage_copy(&self, part: &PartInfo) -> Option<StagedShard> {
         let chunks = self.chunks.as_ref()?;
-        let permit = self.wait_until_due().await;
+        let _permit = self.wait_until_due().await;
         metrics::counter!("barrow_write_hedged_shards_total").increment(1);
         let mut writer = self.create_writer().ok()?;
         for chunk in chunks {
             writer.append(chunk.clone()).await.ok()?;
         }
-        Some((writer, permit))
+        writer.stage(part.clone()).await.ok()
     }
 
     async fn wait_until_due(&self) -> SemaphorePermit<'_> {
