@@ -32,11 +32,13 @@ async fn wait_for_repair(cluster: &Cluster) -> Result<()> {
     wait_for_status(cluster, "the cluster is healthy", |status| status["health"] == "healthy").await
 }
 
-/// Puts an empty disk in the place of node 0's, while the node runs.
-fn replace_disk(cluster: &Cluster) -> Result<Instant> {
-    let path = &cluster.nodes[0].disks[0].path;
-    std::fs::rename(path, cluster.get_directory().join("replaced"))?;
-    std::fs::create_dir(path)?;
+/// Replaces the disks of the first `disk_count` nodes with empty ones, while the nodes run.
+fn replace_disks(cluster: &Cluster, disk_count: usize) -> Result<Instant> {
+    for node in &cluster.nodes[..disk_count] {
+        let path = &node.disks[0].path;
+        std::fs::rename(path, path.with_extension("replaced"))?;
+        std::fs::create_dir(path)?;
+    }
     Ok(Instant::now())
 }
 
@@ -69,11 +71,14 @@ async fn fill_disks(harness: &Harness, seconds: f64) -> Result<Load> {
     Ok(load)
 }
 
-pub(super) async fn run_idle_repair(arguments: &ScenarioArguments) -> Result<Findings> {
+pub(super) async fn run_idle_repair(
+    arguments: &ScenarioArguments,
+    disk_count: usize,
+) -> Result<Findings> {
     let harness = Harness::start_with_bandwidth(arguments, 1, Some(25 * MB)).await?;
     let cluster = &harness.cluster;
     let load = fill_disks(&harness, 20.0).await?;
-    let replaced_at = replace_disk(cluster)?;
+    let replaced_at = replace_disks(cluster, disk_count)?;
     let has_begun = || async { Ok(get_repaired_bytes(cluster).await? > 0) };
     wait_until_within(STEP_TIMEOUT, "repair has begun", has_begun).await?;
     let delay_seconds = replaced_at.elapsed().as_secs_f64();
@@ -104,7 +109,7 @@ pub(super) async fn run_peak_repair(arguments: &ScenarioArguments) -> Result<Fin
     let cluster = &harness.cluster;
     let stored = fill_disks(&harness, 8.0).await?;
     let (load, before) = harness.start_peak(ALL_NODES).await?;
-    replace_disk(cluster)?;
+    replace_disks(cluster, 1)?;
     load.run_window(5).await;
     let (started_at, earlier_bytes) = (Instant::now(), get_repaired_bytes(cluster).await?);
     let during = load.run_window(WINDOW_SECONDS).await;
@@ -162,7 +167,7 @@ pub(super) async fn run_many_shards(
     figures.push(("Seconds for admin status", started_at.elapsed().as_secs_f64()));
     figures.extend(time_restart(cluster).await?);
     figures.push(("Seconds to scrub all 12 disks", time_scrub(cluster).await?));
-    let replaced_at = replace_disk(cluster)?;
+    let replaced_at = replace_disks(cluster, 1)?;
     wait_for_status(cluster, "the loss is noticed", |status| status["health"] != "healthy").await?;
     wait_for_repair(cluster).await?;
     figures.push(("Seconds to refill a replaced disk", replaced_at.elapsed().as_secs_f64()));

@@ -92,6 +92,8 @@ enum Scenario {
     HardDisks,
     /// A disk of an idle cluster is replaced, and then all disks are scrubbed
     RepairIdle,
+    /// The same with 4 disks of one set
+    RepairFourDisks,
     /// A disk is replaced at peak
     RepairPeak,
     /// Restart, scrub and repair with 100 masters of 1,000 parts
@@ -125,7 +127,8 @@ impl Scenario {
             Self::LargeParts => extremes::run_capped(arguments, 64 * MIB, 50 * MB).await,
             Self::SlowDisks => extremes::run_capped(arguments, 8 * MIB, 5 * MB).await,
             Self::HardDisks => maintenance::run_hard_disks(arguments).await,
-            Self::RepairIdle => maintenance::run_idle_repair(arguments).await,
+            Self::RepairIdle => maintenance::run_idle_repair(arguments, 1).await,
+            Self::RepairFourDisks => maintenance::run_idle_repair(arguments, 4).await,
             Self::RepairPeak => maintenance::run_peak_repair(arguments).await,
             Self::ManyShards => maintenance::run_many_shards(arguments, 1000).await,
             Self::ManyObjects => maintenance::run_many_shards(arguments, 1).await,

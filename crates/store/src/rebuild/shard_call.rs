@@ -48,7 +48,9 @@ impl WriteRebuiltShard {
             let argument = format!("shard length {length}, expected {expected_length}");
             return Err(DiskError::InvalidArgument(argument));
         }
-        writer.stage(part).await?.commit().await
+        writer.stage(part.clone()).await?.commit().await?;
+        disk.ledger.record_rebuilt_shard(upload, part.number, length);
+        Ok(())
     }
 }
 

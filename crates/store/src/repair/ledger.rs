@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId};
+use barrow_types::{MemberSet, PartNumber, READ_QUORUM, RegisterId, UploadId, UploadRef};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use super::claims::Claims;
 use crate::status::RepairStatus;
 
 /// How long a new object is left to the gateway that published it, which records late holders.
@@ -83,6 +84,7 @@ struct LedgerState {
 #[derive(Default)]
 pub(crate) struct Ledger {
     state: Mutex<LedgerState>,
+    pub(super) claims: Claims,
     pub(super) check_added: Notify,
     pub(super) check_is_urgent: Notify,
     pub(super) task_added: Notify,
@@ -232,12 +234,15 @@ impl Ledger {
         }
     }
 
-    pub(super) fn record_rebuilt_shard(&self, register: RegisterId, size: u64) {
-        metrics::counter!("barrow_repair_written_bytes_total").increment(size);
+    /// Counts a shard of `size` bytes as progress, if this disk is repairing its object.
+    pub fn record_rebuilt_shard(&self, upload: UploadRef, number: PartNumber, size: u64) {
+        self.claims.release_claim(upload, number);
         let mut state = self.state.lock();
-        if let Some(Entry { task: Some(task), .. }) = state.entries.get_mut(&register) {
-            task.pending_bytes = task.pending_bytes.saturating_sub(size);
-        }
+        let entry =
+            state.entries.get_mut(&upload.register).filter(|entry| entry.upload_id == upload.id);
+        let Some(Entry { task: Some(task), .. }) = entry else { return };
+        task.pending_bytes = task.pending_bytes.saturating_sub(size);
+        metrics::counter!("barrow_repair_written_bytes_total").increment(size);
         let sample = (Instant::now(), state.repaired_bytes);
         state.repaired_bytes += size;
         state.rate_samples = Some(match state.rate_samples {

@@ -6,6 +6,7 @@
 //! `rounds` orders them by the holders that remain, and `object` rebuilds them.
 
 mod audit;
+mod claims;
 mod ledger;
 mod object;
 mod rounds;
@@ -88,5 +89,6 @@ impl State {
 
 pub(crate) fn add_routes(router: &mut Router) {
     router.add_node_call::<StartRepair>();
+    router.add_disk_call::<claims::ClaimShard>();
     router.add_disk_call::<survey::ListDeficits>();
 }

@@ -9,6 +9,7 @@ use barrow_types::{
 };
 use futures::{StreamExt, stream};
 
+use super::claims::{Claim, ClaimShard, claim_shard};
 use super::rounds::Round;
 use crate::StoreError;
 
@@ -30,7 +31,7 @@ pub(super) enum RepairError {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Outcome {
     Finished,
-    /// The round has ended, or a gateway is still writing a shard.
+    /// The round has ended, or another node is still writing a shard.
     Unfinished,
 }
 
@@ -91,41 +92,44 @@ impl<'a> ObjectRepair<'a> {
     }
 
     async fn rebuild_shard(&self, part: PartInfo) -> Result<Outcome, RepairError> {
-        let (Round { store, disk, survey, .. }, upload, number) =
-            (self.round, self.upload, part.number);
+        let (Round { store, disk, survey, .. }, upload) = (self.round, self.upload);
         if !self.round.may_continue(upload.register) {
             return Ok(Outcome::Unfinished);
         }
-        if disk.get_report().is_full {
-            return Err(DiskError::Full.into());
+        match claim_shard(disk, upload, &part).await? {
+            Claim::Committed => return Ok(Outcome::Finished),
+            Claim::Busy => return Ok(Outcome::Unfinished),
+            Claim::Granted => {}
         }
-        let inventory = disk.get_part_inventory(upload, number).await?;
-        if inventory.committed.contains(&part) {
-            return Ok(Outcome::Finished);
-        }
-        if inventory.in_progress.contains(&(number, part.version)) {
-            return Ok(Outcome::Unfinished);
-        }
+        let own = MemberSet::from_iter([disk.member]);
+        let holders = survey.get_sources(upload.register) - own;
+        let targets = own | self.claim_peer_shards(&part, survey.live - holders - own).await;
 
-        let target = MemberSet::from_iter([disk.member]);
-        let holders = survey.get_sources(upload.register) - target;
-        let rebuild = |sources| store.rebuild_part(upload, &part, sources, target, IoClass::Repair);
-        let mut rebuilt = None;
-        if holders.len() >= READ_QUORUM && holders != !target {
-            rebuilt = rebuild(holders).await.ok();
+        let rebuild =
+            |sources| store.rebuild_part(upload, &part, sources, targets, IoClass::Repair);
+        // A member that lacks some of the object may still have this part.
+        let sources = if holders.len() >= READ_QUORUM { holders } else { !targets };
+        let mut result = rebuild(sources).await;
+        if result.is_err() && sources != !targets {
+            result = rebuild(!targets).await;
         }
-        let committed = match rebuilt {
-            Some(committed) => committed,
-            // A member that lacks some of the object may still have this part.
-            None => rebuild(!target)
-                .await
-                .map_err(|source| RepairError::Unreadable { number, source })?,
-        };
-        if committed != target {
-            return Err(RepairError::Unwritable { number });
+        disk.ledger.claims.release_claim(upload, part.number);
+        match result {
+            Ok(committed) if committed.contains(disk.member) => Ok(Outcome::Finished),
+            Ok(_) => Err(RepairError::Unwritable { number: part.number }),
+            Err(source) => Err(RepairError::Unreadable { number: part.number, source }),
         }
-        disk.ledger.record_rebuilt_shard(upload.register, get_shard_length(&part));
-        Ok(Outcome::Finished)
+    }
+
+    /// Returns those of `peers` that let this member rebuild their shard of `part`.
+    async fn claim_peer_shards(&self, part: &PartInfo, peers: MemberSet) -> MemberSet {
+        let Round { store, disk, .. } = self.round;
+        let call = ClaimShard { upload: self.upload, part: part.clone() };
+        let replies: Vec<_> = store.call_members(disk.set, peers, &call).collect().await;
+        replies
+            .into_iter()
+            .filter_map(|(member, reply)| reply.ok()?.value.then_some(member))
+            .collect()
     }
 }
 
