@@ -53,7 +53,7 @@ struct Exchange {
 
 impl Service {
     pub async fn handle_request(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         request: http::Request<Incoming>,
         connection: Arc<ConnectionState>,
     ) -> Response {

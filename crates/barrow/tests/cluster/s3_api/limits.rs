@@ -80,6 +80,23 @@ async fn continue_is_sent_on_request_and_to_the_crt_client_only() -> Result<()> 
 }
 
 #[tokio::test]
+async fn request_that_is_pipelined_behind_a_large_body_is_served() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    let put = sign_head(&cluster, "PUT /masters/object", &[("content-length", "300000")])?
+        + &"abc".repeat(100_000);
+    let get = sign_head(&cluster, "GET /masters/object", &[("range", "bytes=1-4")])?;
+    let mut connection = RawConnection::open(&cluster, "").await?;
+    for split_index in [0, 20, get.len()] {
+        let (early, late) = get.split_at(split_index);
+        connection.send_bytes((put.clone() + early).as_bytes()).await?;
+        connection.expect_response("200 OK").await?;
+        connection.send_bytes(late.as_bytes()).await?;
+        connection.expect_response("\r\n\r\nbcab").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn oversized_and_idle_requests_end_their_connections() -> Result<()> {
     let (cluster, _) = start_small_cluster(&[("s3.idle_timeout", "3s")]).await?;
     for headers in [format!("a: {}\r\n", "b".repeat(4 << 20)), "a: b\r\n".repeat(101)] {
