@@ -58,14 +58,16 @@ pub fn prepare_volume(
     is_labelled: bool,
 ) -> DiskResult<()> {
     let names = file_system.list_directory("")?;
+    let remove_by_prefix = |prefix| {
+        let mut selected = names.iter().filter(|name| name.starts_with(prefix));
+        selected.try_for_each(|name| remove_if_present(file_system, name))
+    };
     if !is_labelled || !names.iter().any(|name| name == UPLOADS_DIRECTORY) {
         // Registers of unknown origin, or without the part versions beside them, must not vote.
-        remove_if_present(file_system, DATABASE_PATH)?;
+        remove_by_prefix(DATABASE_PATH)?;
         file_system.sync_directory("")?;
     }
-    for name in names.iter().filter(|name| name.starts_with(TOKEN_PREFIX)) {
-        remove_if_present(file_system, name)?;
-    }
+    remove_by_prefix(TOKEN_PREFIX)?;
     file_system.open_file(token, OpenMode::Create)?;
     create_if_missing(file_system, UPLOADS_DIRECTORY)?;
     create_if_missing(file_system, TEMPORARY_DIRECTORY)?;
