@@ -81,10 +81,8 @@ impl MemoryTable {
         self.cached.insert(key, state);
     }
 
+    /// Drops the cached registers too, because a checkpoint also writes some that were never logged.
     pub fn finish_checkpoint(&mut self) {
-        for key in std::mem::take(&mut self.logged).keys() {
-            self.cached.remove(key);
-        }
-        self.checkpoint_count += 1;
+        *self = Self { checkpoint_count: self.checkpoint_count + 1, ..Self::default() };
     }
 }

@@ -109,6 +109,17 @@ async fn reads_and_replay_give_the_latest_state_across_checkpoints() {
 }
 
 #[tokio::test]
+async fn change_in_the_batch_of_a_checkpoint_replaces_the_cached_register() {
+    let (_directory, registers) = create_voting_registers(0, 0).await;
+    let (id, proposal) = (create_id(0), create_proposal(1, "key", 10));
+    registers.read_vote(id).await.unwrap();
+    let fill_log = Request::Accept(create_proposal(1, "large", 1 << 20));
+    registers.handle_request(create_id(1), fill_log).await.unwrap();
+    registers.handle_request(id, Request::Accept(proposal.clone())).await.unwrap();
+    assert_eq!(registers.read_vote(id).await.unwrap().0, Vote::Accepted(proposal));
+}
+
+#[tokio::test]
 async fn corrupt_log_frame_rolls_the_disk_back_to_the_frame_before() {
     let (directory, registers) = create_voting_registers(1, 100).await;
     let accept = Request::Accept(create_proposal(2, "00000", 100));
