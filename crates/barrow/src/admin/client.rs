@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use barrow_client::{Client, ClientOptions, Error, Method, Request};
+use barrow_client::{Client, ClientOptions, Error, Request};
 use barrow_s3::admin::calls::{AdminCall, GetNodeReport, PATH_PREFIX};
 use barrow_topology::{ClusterMap, Config};
 use barrow_types::NodeId;
@@ -58,7 +58,7 @@ impl AdminClient {
     }
 
     async fn send_call<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
-        let request = Request::new(Method::POST, format!("{PATH_PREFIX}{}", C::NAME))
+        let request = Request::new(C::METHOD, format!("{PATH_PREFIX}{}", C::NAME))
             .with_body(Bytes::from(serde_json::to_vec(call)?));
         match timeout(C::TIMEOUT, self.node_clients[node.0 as usize].send(&request)).await {
             Ok(Ok(response)) => serde_json::from_slice(&response.body).context("invalid reply"),

@@ -83,7 +83,11 @@ fn describe_disks(status: &ClusterStatus) -> String {
     let serving_count = disks.clone().filter(|disk| disk.state == DiskState::Serving).count();
     let available = format_bytes(disks.clone().map(|disk| disk.available_bytes).sum());
     let total = format_bytes(disks.clone().map(|disk| disk.total_bytes).sum());
-    format!("{serving_count} of {} serving, {available} free of {total}", disks.count())
+    let faults = match disks.clone().filter(|disk| disk.has_injected_faults).count() {
+        0 => String::new(),
+        disk_count => format!(", {disk_count} with injected faults"),
+    };
+    format!("{serving_count} of {} serving, {available} free of {total}{faults}", disks.count())
 }
 
 fn describe_objects(status: &ClusterStatus) -> String {
@@ -160,7 +164,6 @@ fn describe_disk_problem(disk: &DiskStatus) -> Option<String> {
         disk.is_stalled.then_some("stalled"),
         disk.is_slow.then_some("slow"),
         disk.is_full.then_some("full"),
-        disk.has_injected_faults.then_some("has injected faults"),
     ];
     let conditions: Vec<_> = conditions.into_iter().flatten().collect();
     (!conditions.is_empty())

@@ -1,4 +1,4 @@
-//! The admin calls. Each is a signed `POST /_barrow/admin/NAME` with a JSON request and reply.
+//! The admin calls. Each is a signed request for `/_barrow/admin/NAME`, with JSON both ways.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use barrow_disk::FaultChange;
 use barrow_store::local_disks::{FormatReport, ResetReport};
 use barrow_store::status::{ClusterStatus, DiskStatus, Inspection, Verification};
 use barrow_types::{ObjectKey, SetId};
+use http::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ pub const PATH_PREFIX: &str = "/_barrow/admin/";
 
 pub trait AdminCall: Serialize + DeserializeOwned {
     const NAME: &str;
+    /// The calls that a dashboard repeats use GET, which a node does not log by default.
+    const METHOD: Method = Method::POST;
     /// How long a client waits for the reply.
     const TIMEOUT: Duration = Duration::from_mins(2);
     type Reply: Serialize + DeserializeOwned;
@@ -42,6 +45,7 @@ pub struct GatewayStatus {
 
 impl AdminCall for GetNodeReport {
     const NAME: &str = "node";
+    const METHOD: Method = Method::GET;
     const TIMEOUT: Duration = Duration::from_secs(5);
     type Reply = NodeReport;
 }
@@ -51,6 +55,7 @@ pub struct GetClusterStatus;
 
 impl AdminCall for GetClusterStatus {
     const NAME: &str = "status";
+    const METHOD: Method = Method::GET;
     type Reply = ClusterStatus;
 }
 
@@ -98,12 +103,13 @@ pub struct UploadProgress {
     pub initiated_unix_ms: u64,
     pub part_count: usize,
     pub size: u64,
-    /// Disks that hold every part. `None` if the upload's set did not answer.
+    /// Disks that hold or are writing every part. `None` if the set did not answer.
     pub common_holder_count: Option<usize>,
 }
 
 impl AdminCall for ListUploads {
     const NAME: &str = "uploads";
+    const METHOD: Method = Method::GET;
     type Reply = UploadList;
 }
 

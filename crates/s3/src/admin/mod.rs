@@ -10,7 +10,6 @@ use barrow_store::{CallError, Store};
 use barrow_topology::FaultsConfig;
 use barrow_types::NodeId;
 use bytes::Bytes;
-use http::Method;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use metrics_exporter_prometheus::PrometheusHandle;
@@ -37,10 +36,8 @@ impl AdminApi {
             }
             path => match path.strip_prefix(PATH_PREFIX) {
                 // Boxed, so that the future of every S3 request does not have the size of this one.
-                Some(name) if head.method == Method::POST => {
-                    Box::pin(self.route_call(name, body)).await
-                }
-                _ => Err(S3Error::from_unsupported(format!("{} {path}", head.method))),
+                Some(name) => Box::pin(self.route_call(name, body)).await,
+                _ => Err(S3Error::from_unsupported(path)),
             },
         }
     }

@@ -1,6 +1,7 @@
 //! The multipart uploads in progress, over all buckets.
 
 use barrow_store::listing::{ListEntry, ListRequest, UploadSummary};
+use barrow_store::status::Inspection;
 use barrow_store::{Store, StoreError};
 use barrow_types::ObjectKey;
 use futures::{StreamExt, stream};
@@ -52,6 +53,17 @@ async fn get_progress(
         initiated_unix_ms: upload.initiated.0,
         part_count: inspection.as_ref().map_or(0, |inspection| inspection.parts.len()),
         size: inspection.as_ref().map_or(0, |inspection| inspection.size),
-        common_holder_count: inspection.map(|inspection| inspection.holders.len()),
+        common_holder_count: inspection.as_ref().map(count_common_holders),
     })
+}
+
+/// A part is acknowledged at 9 shards, so the newest parts always have shards in flight.
+fn count_common_holders(inspection: &Inspection) -> usize {
+    let has_every_part = |disk: &&String| {
+        inspection
+            .parts
+            .iter()
+            .all(|part| part.holders.contains(disk) || part.writers.contains(disk))
+    };
+    inspection.disks.iter().filter(has_every_part).count()
 }

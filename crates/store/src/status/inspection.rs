@@ -45,6 +45,7 @@ impl Store {
             size: part.info.size,
             etag: hex::encode(part.info.md5),
             holders: self.list_member_names(set, part.holders),
+            writers: self.list_member_names(set, part.pending),
         });
         Ok(Inspection {
             size: parts.values().map(|part| part.info.size).sum(),

@@ -200,6 +200,8 @@ pub struct PartInspection {
     pub size: u64,
     pub etag: String,
     pub holders: Vec<String>,
+    /// The disks that are still writing their shard.
+    pub writers: Vec<String>,
 }
 
 /// The result of reading every shard of one object.

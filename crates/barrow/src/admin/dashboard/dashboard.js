@@ -2,7 +2,7 @@
 
 const STATUS_INTERVAL_MS = 2000;
 const UPLOADS_INTERVAL_MS = 5000;
-const HISTORY_LENGTH = 60;
+const HISTORY_LENGTH = 30;
 const SET_SIZE = 12;
 const WRITE_QUORUM = 9;
 // Each condition has a symbol, so that the grid is readable without colour.
@@ -96,7 +96,9 @@ function renderTotals(status) {
 function renderRate(id, field, gateways, previousGateways, elapsedSeconds) {
   const previousCounts = new Map(previousGateways.map((gateway) => [gateway.node, gateway[field]]));
   const getIncrease = (gateway) => Math.max(gateway[field] - (previousCounts.get(gateway.node) ?? Infinity), 0);
-  const rate = gateways.reduce((sum, gateway) => sum + getIncrease(gateway), 0) / elapsedSeconds;
+  const increase = gateways.reduce((sum, gateway) => sum + getIncrease(gateway), 0);
+  // Rounding to kB/s hides the page's own calls.
+  const rate = 1000 * Math.round(increase / elapsedSeconds / 1000);
   setText(id, `${formatBytes(rate)}/s`);
 
   const history = rateHistories[id];
