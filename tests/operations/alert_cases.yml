@@ -1,0 +1,54 @@
+# Input of `promtool test rules`.
+rule_files: [../../deploy/prometheus/alerts.yml]
+
+tests:
+  - name: a healthy cluster raises no alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="barrow"}', values: 1x90 }
+      - { series: 'barrow_objects{live_holders="12"}', values: 500x90 }
+      - { series: 'barrow_objects{live_holders="8"}', values: 0x90 }
+      - { series: 'barrow_disk_live{set="0"}', values: 12x90 }
+      - { series: barrow_disk_available_bytes, values: 50x90 }
+      - { series: barrow_disk_total_bytes, values: 100x90 }
+      - { series: barrow_disk_corrupt_shards_total, values: 3x90 }
+      - { series: 'barrow_s3_requests_total{status="200"}', values: 0+100x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m, exp_samples: [] }
+
+  - name: objects with 9 to 11 holders are degraded but not at risk
+    interval: 1m
+    input_series:
+      - { series: 'barrow_objects{live_holders="9"}', values: 1x90 }
+      - { series: 'barrow_objects{live_holders="10"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="BarrowObjectsDegraded"}', value: 1 }]
+
+  - name: missing metrics raise an alert
+    interval: 1m
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="BarrowNotMonitored"}', value: 1 }]
+
+  - name: each of the other 13 rules fires on its fault
+    interval: 1m
+    input_series:
+      - { series: 'up{job="barrow"}', values: 0x90 }
+      - { series: 'barrow_objects{live_holders="8"}', values: 2x90 }
+      - { series: 'barrow_disk_live{set="0"}', values: 0x90 }
+      - { series: barrow_disk_slow, values: 1x90 }
+      - { series: barrow_disk_full, values: 1x90 }
+      - { series: barrow_disk_available_bytes, values: 5x90 }
+      - { series: barrow_disk_total_bytes, values: 100x90 }
+      - { series: barrow_disk_corrupt_shards_total, values: _x70 1x20 }
+      - { series: barrow_repair_failures_total, values: 0+1x90 }
+      - { series: barrow_admission_refused_total, values: 0+1x90 }
+      - { series: 'barrow_s3_requests_total{status="503"}', values: 0+1x90 }
+      - { series: barrow_config_reload_failed, values: 1x90 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: "{}", value: 13 }]
