@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use barrow_types::UploadRef;
+use barrow_types::{MemberSet, UploadRef};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use super::messages::{ListOpenUploads, ReadInventory};
 use super::{CatchUpError, Peers};
@@ -39,17 +40,24 @@ impl Store {
         peers: Peers,
         uploads: BTreeSet<UploadRef>,
     ) -> Result<(), CatchUpError> {
-        let copies =
-            stream::iter(uploads).map(|upload| self.copy_upload_markers(disk, peers, upload));
+        // A peer that was too slow for one upload is not waited for again.
+        let responsive = &Mutex::new(peers.members);
+        let copies = stream::iter(uploads).map(|upload| async move {
+            let peers = Peers { members: *responsive.lock(), ..peers };
+            let respondents = self.copy_upload_markers(disk, peers, upload).await?;
+            *responsive.lock() = respondents;
+            Ok(())
+        });
         copies.buffer_unordered(UPLOAD_CONCURRENCY).try_collect().await
     }
 
+    /// Returns the peers that answered.
     async fn copy_upload_markers(
         &self,
         disk: &LocalDisk,
         peers: Peers,
         upload: UploadRef,
-    ) -> Result<(), CatchUpError> {
+    ) -> Result<MemberSet, CatchUpError> {
         let peer_inventories = self.call_peers(disk, peers, ReadInventory(upload)).await?;
         let own = disk.get_inventory_for_catch_up(upload).await?;
         let mut inventories: Vec<_> =
@@ -67,6 +75,6 @@ impl Store {
             true => backlog.undecided_uploads.remove(&upload),
             false => backlog.undecided_uploads.insert(upload),
         });
-        Ok(())
+        Ok(peer_inventories.iter().map(|&(peer, _)| peer).collect())
     }
 }
