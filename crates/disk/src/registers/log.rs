@@ -1,6 +1,6 @@
 //! The write-ahead log, and the memory that serves its contents until the next checkpoint.
 //!
-//! A redb commit writes about 13 scattered pages. A batch therefore costs only one append to the
+//! A redb commit writes many scattered pages. A batch therefore costs only one append to the
 //! log, and a checkpoint moves many registers into redb at once. The log is then truncated. A crash
 //! in between is harmless, since replay only moves a register forward. A corrupt frame ends the
 //! replay, which is a rollback like any other.

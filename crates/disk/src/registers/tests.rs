@@ -90,13 +90,13 @@ async fn reopened_disk_keeps_its_promise_but_does_not_vote_before_catch_up() {
 #[tokio::test]
 async fn reads_and_replay_give_the_latest_state_across_checkpoints() {
     let (directory, mut registers) = create_voting_registers(0, 0).await;
-    let (mut random, mut expected) = (fastrand::Rng::with_seed(1), vec![Proposal::default(); 3]);
+    let (mut random, mut expected) = (fastrand::Rng::with_seed(1), vec![Proposal::default(); 20]);
     for counter in 1..120 {
         let index = random.usize(..expected.len());
         expected[index] = create_proposal(counter, &index.to_string(), 20_000);
         let accept = Request::Accept(expected[index].clone());
         registers.handle_request(create_id(index), accept).await.unwrap();
-        if random.usize(..20) == 0 {
+        if random.usize(..30) == 0 {
             registers.close().await;
             registers = open_registers(&directory).await;
             registers.start_voting().await.unwrap();
