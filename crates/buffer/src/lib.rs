@@ -4,7 +4,10 @@
 //! checksumming that page. An [`AlignedBuffer`] therefore returns to a process-wide pool when it,
 //! or the last [`Bytes`] that refers to it, is dropped. The pool acts as an allocator: it never
 //! blocks, and it bounds only idle memory. Callers bound the memory that they hold.
+//!
+//! [`FileBytes`] needs no buffer at all: it carries pages from the page cache to a socket.
 
+mod file_bytes;
 mod pool;
 
 use std::fmt;
@@ -13,6 +16,7 @@ use std::ops::{Deref, DerefMut};
 use bytes::Bytes;
 use memmap2::MmapMut;
 
+pub use crate::file_bytes::{FileBytes, PipedPages};
 use crate::pool::Pool;
 
 /// Alignment of every buffer's address. It satisfies `O_DIRECT`.

@@ -1,6 +1,7 @@
 //! The network seam, which TCP implements in production and a model in the simulation.
 
 use async_trait::async_trait;
+use barrow_buffer::FileBytes;
 use barrow_types::NodeId;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -66,6 +67,15 @@ pub trait FrameSender: Send + Sync {
     /// Sends a frame whose payload is the concatenation of `payload`, waiting while the peer is
     /// not reading. Cancelling this future resets the stream.
     async fn send_frame(&mut self, header: Bytes, payload: &[Bytes]) -> Result<(), RpcError>;
+
+    /// Like [`Self::send_frame`]. An unencrypted connection sends `payload` without copying it.
+    async fn send_file_frame(&mut self, header: Bytes, payload: FileBytes) -> Result<(), RpcError> {
+        self.send_frame(header, &[copy_payload(payload)?]).await
+    }
+}
+
+pub(crate) fn copy_payload(payload: FileBytes) -> Result<Bytes, RpcError> {
+    payload.into_bytes().map_err(|_| RpcError::Disconnected)
 }
 
 #[async_trait]

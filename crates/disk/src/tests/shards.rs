@@ -27,7 +27,10 @@ async fn shards_read_back_for_any_size_and_chunking() {
         writer.stage(part.clone()).await.unwrap().commit().await.unwrap();
 
         let read = fixture.disk.read_shard(UPLOAD, &part, 0..shard.len() as u64, IoClass::Client);
-        assert!(read.await.unwrap() == shard, "size {size}, chunk_size {chunk_size}");
+        assert!(
+            read.await.unwrap().into_bytes().unwrap() == shard,
+            "size {size}, chunk_size {chunk_size}"
+        );
         assert_eq!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(true));
         let footer = ShardFooter::from_file_tail(&fs::read(fixture.get_shard_path(&part)).unwrap());
         assert_eq!(footer.unwrap().part, part);
@@ -145,6 +148,6 @@ async fn damaged_shard_stops_counting_until_it_is_rewritten() {
         assert_eq!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(false));
         assert_eq!(fixture.disk.get_part_inventory(UPLOAD, 1).await.unwrap().committed, []);
         let first_block = fixture.disk.read_shard(UPLOAD, &part, 0..65_536, IoClass::Client).await;
-        assert!(first_block.unwrap() == bytes[..65_536]);
+        assert!(first_block.unwrap().into_bytes().unwrap() == bytes[..65_536]);
     }
 }

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use barrow_buffer::AlignedBuffer;
+use barrow_buffer::{AlignedBuffer, FileBytes};
 use barrow_erasure::{PartIdentity, PartLayout, STORED_BLOCK_SIZE};
 use barrow_types::encoding::Versioned;
 use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
@@ -29,7 +29,7 @@ impl Disk {
         part: &PartInfo,
         range: Range<u64>,
         class: IoClass,
-    ) -> DiskResult<Bytes> {
+    ) -> DiskResult<FileBytes> {
         let length = PartLayout::new(part.size).get_shard_length();
         let size = range.end.checked_sub(range.start);
         let Some(size) = size.filter(|&size| size <= MAX_READ_SIZE && range.end <= length) else {
@@ -43,9 +43,7 @@ impl Disk {
                 |file: UploadFile| file_system.open_file(&file.get_path(upload), OpenMode::Read);
             let file = ignore_error(ErrorKind::NotFound, open(UploadFile::Shard(part.clone())))?;
             let file = file.map_or_else(|| open(UploadFile::Corrupt(part)), Ok)?;
-            let mut buffer = AlignedBuffer::allocate(size as usize);
-            file.read_exact_at(&mut buffer, range.start)?;
-            Ok(buffer.freeze())
+            Ok(file.read_for_sending(range.start, size as usize)?)
         })
         .await
     }

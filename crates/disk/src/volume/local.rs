@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Once;
 
+use barrow_buffer::FileBytes;
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
 use tokio::runtime::{Builder, Runtime};
 
@@ -98,6 +99,10 @@ struct LocalFile {
 impl File for LocalFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset)
+    }
+
+    fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
+        FileBytes::read_file(&self.file, offset, length)
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {

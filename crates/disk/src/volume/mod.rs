@@ -10,6 +10,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use barrow_buffer::FileBytes;
 use serde::{Deserialize, Serialize};
 
 pub use faults::{FaultChange, Faults};
@@ -63,6 +64,13 @@ pub trait File: Send + Sync + 'static {
     fn get_size(&self) -> io::Result<u64>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
+
+    /// Reads `length` bytes that are to be sent to another node.
+    fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
+        let mut buffer = vec![0; length];
+        self.read_exact_at(&mut buffer, offset)?;
+        Ok(FileBytes::Copied(buffer.into()))
+    }
 
     /// Writes the concatenation of `chunks`, bypassing the page cache. `offset` and the address
     /// and length of each chunk are page-aligned, and the file gets no other kind of write.

@@ -45,9 +45,20 @@ impl ConnectionKind {
     }
 }
 
-pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {
+    /// Returns the TCP socket unless the connection is encrypted.
+    fn as_plain(&self) -> Option<&TcpStream> {
+        None
+    }
+}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+impl Socket for tokio_rustls::TlsStream<TcpStream> {}
+
+impl Socket for TcpStream {
+    fn as_plain(&self) -> Option<&TcpStream> {
+        Some(self)
+    }
+}
 
 pub(super) type BufferedSocket = BufReader<Box<dyn Socket>>;
 

@@ -27,7 +27,7 @@ impl FramePrefix {
         Self::new(header.len(), payload.iter().map(Bytes::len).sum())
     }
 
-    fn new(header_size: usize, payload_size: usize) -> Result<Self, RpcError> {
+    pub(super) fn new(header_size: usize, payload_size: usize) -> Result<Self, RpcError> {
         check_size(header_size, MAX_MESSAGE_SIZE)?;
         check_size(payload_size, MAX_PAYLOAD_SIZE)?;
         Ok(Self { header_size, payload_size })

@@ -4,13 +4,15 @@
 //! closes it, because its position in the byte stream is unknown. Cancellation therefore needs no
 //! other handling.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 
+use barrow_buffer::PipedPages;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 
 use super::connection::{BufferedSocket, Connection};
 
@@ -56,6 +58,30 @@ impl Half {
             active.release_connection = None;
         }
         self.finish_direction();
+    }
+
+    pub(super) fn is_plain(&self) -> bool {
+        let shared = self.shared.lock();
+        shared
+            .as_ref()
+            .is_some_and(|active| active.connection.socket.get_ref().as_plain().is_some())
+    }
+
+    /// Writes all of `pages` to a plain connection.
+    pub(super) async fn splice_pages(&mut self, mut pages: PipedPages) -> io::Result<()> {
+        let mut poll_splice = |socket: Pin<&mut BufferedSocket>, context: &mut Context<'_>| {
+            let socket =
+                BufferedSocket::get_ref(&socket).as_plain().ok_or(io::ErrorKind::Unsupported)?;
+            while !pages.is_empty() {
+                ready!(socket.poll_write_ready(context))?;
+                match socket.try_io(Interest::WRITABLE, || pages.splice_into(socket)) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                    result => result?,
+                }
+            }
+            Poll::Ready(Ok(()))
+        };
+        poll_fn(|context| self.poll_socket(context, &mut poll_splice)).await
     }
 
     fn poll_socket<T>(

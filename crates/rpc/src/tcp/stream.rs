@@ -3,10 +3,12 @@
 //! The caller's task reads and writes the socket itself, so a payload passes through no queue and
 //! is not copied in user space.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use barrow_buffer::FileBytes;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::runtime::Handle;
@@ -16,6 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::connection::Connection;
 use super::frame::{FramePrefix, FrameReader, write_end_marker, write_frame};
 use super::half::{Half, split_connection};
+use crate::transport::copy_payload;
 use crate::{Frame, FrameReceiver, FrameSender, RpcError, Stream};
 
 /// How long the end markers may take once the sender and the receiver are both dropped.
@@ -77,9 +80,31 @@ struct TcpSender {
 impl FrameSender for TcpSender {
     async fn send_frame(&mut self, header: Bytes, payload: &[Bytes]) -> Result<(), RpcError> {
         let prefix = FramePrefix::for_frame(&header, payload)?;
+        self.run_write(async |half| write_frame(half, prefix, &header, payload).await).await
+    }
+
+    async fn send_file_frame(&mut self, header: Bytes, payload: FileBytes) -> Result<(), RpcError> {
+        let pages = match payload {
+            FileBytes::Piped(pages) if self.half.as_ref().is_some_and(Half::is_plain) => pages,
+            payload => return self.send_frame(header, &[copy_payload(payload)?]).await,
+        };
+        let prefix = FramePrefix::new(header.len(), pages.len())?;
+        self.run_write(async |half| {
+            write_frame(half, prefix, &header, &[]).await?;
+            half.splice_pages(pages).await
+        })
+        .await
+    }
+}
+
+impl TcpSender {
+    async fn run_write(
+        &mut self,
+        write: impl AsyncFnOnce(&mut Half) -> io::Result<()>,
+    ) -> Result<(), RpcError> {
         // This future owns the half, so that cancelling it mid-frame closes the connection.
         let mut half = self.half.take().ok_or(RpcError::Disconnected)?;
-        if write_frame(&mut half, prefix, &header, payload).await.is_err() {
+        if write(&mut half).await.is_err() {
             half.fail_direction();
             return Err(RpcError::Disconnected);
         }

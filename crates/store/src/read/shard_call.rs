@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use barrow_buffer::FileBytes;
 use barrow_disk::{DiskError, IoClass};
 use barrow_rpc::{MAX_PAYLOAD_SIZE, Stream};
 use barrow_types::encoding::{decode_value, encode_value};
@@ -29,7 +30,7 @@ pub(super) struct ReadShard {
 }
 
 impl ReadShard {
-    async fn read_range(self, disk: &LocalDisk) -> Result<Bytes, DiskError> {
+    async fn read_range(self, disk: &LocalDisk) -> Result<FileBytes, DiskError> {
         let Self { upload, part, range, class } = self;
         if range.is_empty() || range.end - range.start > MAX_PAYLOAD_SIZE as u64 {
             return Err(DiskError::InvalidArgument(format!("shard range {range:?}")));
@@ -47,10 +48,11 @@ impl StreamCall for ReadShard {
             result = self.read_range(disk) => result,
             _ = stream.receiver.receive_frame() => return,
         };
-        let payload = result.clone().unwrap_or_default();
-        let outcome: DiskOutcome<()> = (disk.get_report(), result.map(drop));
+        let status = result.as_ref().map(drop).map_err(DiskError::clone);
+        let outcome: DiskOutcome<()> = (disk.get_report(), status);
+        let payload = result.unwrap_or(FileBytes::Copied(Bytes::new()));
         // A failure means that the reader no longer needs the reply.
-        let _ = stream.sender.send_frame(encode_value(&outcome), &[payload]).await;
+        let _ = stream.sender.send_file_frame(encode_value(&outcome), payload).await;
     }
 }
 

@@ -3,6 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
+use barrow_buffer::FileBytes;
+
 use super::{FaultInjector, Operation};
 use crate::{File, FileSystem, OpenMode, Space};
 
@@ -96,6 +98,11 @@ impl File for FaultyFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let operation = Operation::Transfer { size: buffer.len() as u64, starts_shard: false };
         self.begin_operation(operation)?.read_exact_at(buffer, offset)
+    }
+
+    fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
+        let operation = Operation::Transfer { size: length as u64, starts_shard: false };
+        self.begin_operation(operation)?.read_for_sending(offset, length)
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
