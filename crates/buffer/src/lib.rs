@@ -9,20 +9,21 @@
 
 mod file_bytes;
 mod pool;
+mod slab;
 
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
-use memmap2::MmapMut;
 
 pub use crate::file_bytes::{FileBytes, PipedPages};
 use crate::pool::Pool;
+use crate::slab::Slot;
 
 /// Alignment of every buffer's address. It satisfies `O_DIRECT`.
 pub const ALIGNMENT: usize = 4096;
 
-/// The most memory that the process keeps in idle buffers.
+/// The most memory that the process keeps in slabs that no buffer uses.
 pub const MAX_IDLE_BYTES: usize = 128 << 20;
 
 static POOL: Pool = Pool::new(MAX_IDLE_BYTES);
@@ -30,7 +31,7 @@ static POOL: Pool = Pool::new(MAX_IDLE_BYTES);
 /// A mutable byte slice whose address is a multiple of [`ALIGNMENT`].
 pub struct AlignedBuffer {
     /// `None` only during `drop`.
-    memory: Option<MmapMut>,
+    slot: Option<Slot>,
     length: usize,
 }
 
@@ -38,7 +39,7 @@ impl AlignedBuffer {
     /// Returns a buffer of `length` bytes. It holds data from its previous use, so the caller must
     /// overwrite or truncate every byte.
     pub fn allocate(length: usize) -> Self {
-        Self { memory: Some(POOL.acquire_memory(length)), length }
+        Self { slot: Some(POOL.acquire_slot(length)), length }
     }
 
     /// Returns a buffer that holds the concatenation of `chunks`.
@@ -67,13 +68,13 @@ impl Deref for AlignedBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.memory.as_deref().unwrap_or_default()[..self.length]
+        &self.slot.as_deref().unwrap_or_default()[..self.length]
     }
 }
 
 impl DerefMut for AlignedBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.memory.as_deref_mut().unwrap_or_default()[..self.length]
+        &mut self.slot.as_deref_mut().unwrap_or_default()[..self.length]
     }
 }
 
@@ -85,8 +86,8 @@ impl AsRef<[u8]> for AlignedBuffer {
 
 impl Drop for AlignedBuffer {
     fn drop(&mut self) {
-        if let Some(memory) = self.memory.take() {
-            POOL.release_memory(memory);
+        if let Some(slot) = self.slot.take() {
+            POOL.release_slot(slot);
         }
     }
 }

@@ -1,11 +1,11 @@
-//! Free lists of anonymous memory mappings, one per power-of-two capacity.
+//! Free lists of slots, one per power-of-two capacity.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use memmap2::MmapMut;
 use parking_lot::Mutex;
 
 use crate::ALIGNMENT;
+use crate::slab::{Slot, allocate_slab, count_slots};
 
 pub(crate) struct Pool {
     max_idle_bytes: usize,
@@ -13,9 +13,17 @@ pub(crate) struct Pool {
 }
 
 struct FreeLists {
-    /// The back of each list was released last, so it is the most likely to be in the CPU cache.
-    by_capacity: BTreeMap<usize, VecDeque<MmapMut>>,
+    by_capacity: BTreeMap<usize, FreeList>,
+    /// The size of all idle slabs.
     idle_bytes: usize,
+}
+
+#[derive(Default)]
+struct FreeList {
+    /// The free slots of slabs that are in use, by slab address. Taking from the lowest address
+    /// lets the other slabs become idle.
+    partial_slabs: BTreeMap<usize, Vec<Slot>>,
+    idle_slabs: Vec<Vec<Slot>>,
 }
 
 impl Pool {
@@ -24,42 +32,58 @@ impl Pool {
         Self { max_idle_bytes, free_lists: Mutex::new(free_lists) }
     }
 
-    /// Returns a mapping of at least `length` bytes.
-    pub(crate) fn acquire_memory(&self, length: usize) -> MmapMut {
+    /// Returns a slot of at least `length` bytes.
+    pub(crate) fn acquire_slot(&self, length: usize) -> Slot {
         let capacity = length.max(ALIGNMENT).next_power_of_two();
-        let reused = self.free_lists.lock().pop_newest(capacity);
-        reused.unwrap_or_else(|| {
-            MmapMut::map_anon(capacity)
-                .unwrap_or_else(|error| panic!("cannot allocate {capacity} bytes: {error}"))
-        })
+        let FreeLists { by_capacity, idle_bytes } = &mut *self.free_lists.lock();
+        let list = by_capacity.entry(capacity).or_default();
+        let mut slots = if let Some((_, slots)) = list.partial_slabs.pop_first() {
+            slots
+        } else if let Some(slots) = list.idle_slabs.pop() {
+            *idle_bytes -= capacity * slots.len();
+            slots
+        } else {
+            allocate_slab(capacity)
+        };
+        let slot = slots.pop().expect("a listed slab has a free slot");
+        if !slots.is_empty() {
+            list.partial_slabs.insert(slot.get_slab_address(), slots);
+        }
+        slot
     }
 
-    pub(crate) fn release_memory(&self, memory: MmapMut) {
-        // Declared first, so that the mappings are unmapped after the lock is released.
+    pub(crate) fn release_slot(&self, slot: Slot) {
+        // Declared first, so that the slabs are unmapped after the lock is released.
         let mut evicted = Vec::new();
         let mut free_lists = self.free_lists.lock();
-        free_lists.idle_bytes += memory.len();
-        free_lists.by_capacity.entry(memory.len()).or_default().push_back(memory);
+        free_lists.push_slot(slot);
         while free_lists.idle_bytes > self.max_idle_bytes {
-            evicted.push(free_lists.evict_memory());
+            evicted.push(free_lists.evict_slab());
         }
     }
 }
 
 impl FreeLists {
-    fn pop_newest(&mut self, capacity: usize) -> Option<MmapMut> {
-        let memory = self.by_capacity.get_mut(&capacity)?.pop_back()?;
-        self.idle_bytes -= capacity;
-        Some(memory)
+    fn push_slot(&mut self, slot: Slot) {
+        let (capacity, address) = (slot.len(), slot.get_slab_address());
+        let list = self.by_capacity.entry(capacity).or_default();
+        let slots = list.partial_slabs.entry(address).or_default();
+        slots.push(slot);
+        if slots.len() == count_slots(capacity) {
+            self.idle_bytes += capacity * slots.len();
+            list.idle_slabs.extend(list.partial_slabs.remove(&address));
+        }
     }
 
-    /// Takes from the list with the most bytes, so that a capacity that is no longer in demand
+    /// Takes from the list with the most idle bytes, so that a capacity that is no longer in demand
     /// cannot occupy the whole pool.
-    fn evict_memory(&mut self) -> Option<MmapMut> {
-        let (capacity, list) =
-            self.by_capacity.iter_mut().max_by_key(|(capacity, list)| *capacity * list.len())?;
-        self.idle_bytes -= capacity;
-        list.pop_front()
+    fn evict_slab(&mut self) -> Option<Vec<Slot>> {
+        let (capacity, list) = (self.by_capacity.iter_mut()).max_by_key(|(capacity, list)| {
+            **capacity * count_slots(**capacity) * list.idle_slabs.len()
+        })?;
+        let slots = list.idle_slabs.pop()?;
+        self.idle_bytes -= capacity * slots.len();
+        Some(slots)
     }
 }
 
@@ -68,23 +92,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn released_memory_is_reused_without_zeroing() {
+    fn a_released_slot_is_reused_without_zeroing() {
         let pool = Pool::new(1 << 20);
-        let mut memory = pool.acquire_memory(5000);
-        memory[4999] = 7;
-        pool.release_memory(memory);
-        assert_eq!(pool.acquire_memory(8192)[4999], 7);
+        let mut slot = pool.acquire_slot(5000);
+        slot[4999] = 7;
+        pool.release_slot(slot);
+        assert_eq!(pool.acquire_slot(8192)[4999], 7);
     }
 
     #[test]
     fn a_full_pool_stays_bounded_and_admits_another_capacity() {
-        let pool = Pool::new(16 * ALIGNMENT);
-        let mappings: Vec<_> = (0..100).map(|_| pool.acquire_memory(ALIGNMENT)).collect();
-        mappings.into_iter().for_each(|memory| pool.release_memory(memory));
-        pool.release_memory(pool.acquire_memory(4 * ALIGNMENT));
+        let pool = Pool::new(1 << 20);
+        let slots: Vec<_> = (0..1000).map(|_| pool.acquire_slot(ALIGNMENT)).collect();
+        slots.into_iter().for_each(|slot| pool.release_slot(slot));
+        pool.release_slot(pool.acquire_slot(4 * ALIGNMENT));
 
-        let mut free_lists = pool.free_lists.lock();
-        assert_eq!(free_lists.idle_bytes, 16 * ALIGNMENT);
-        assert!(free_lists.pop_newest(4 * ALIGNMENT).is_some());
+        let free_lists = pool.free_lists.lock();
+        assert_eq!(free_lists.idle_bytes, 1 << 20);
+        assert_eq!(free_lists.by_capacity[&(4 * ALIGNMENT)].idle_slabs.len(), 1);
+        assert!(free_lists.by_capacity.values().all(|list| list.partial_slabs.is_empty()));
     }
 }
