@@ -8,7 +8,6 @@ use barrow_buffer::{AlignedBuffer, FileBytes};
 use barrow_erasure::{PartIdentity, PartLayout, STORED_BLOCK_SIZE};
 use barrow_types::encoding::Versioned;
 use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
-use bytes::Bytes;
 
 use super::records::read_manifest;
 use crate::files::ignore_error;

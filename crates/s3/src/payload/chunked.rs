@@ -10,9 +10,11 @@
 //! Data is returned before its chunk's signature is verified, because one chunk can be a whole
 //! part. Nothing may be committed until [`ChunkDecoder::finish`] succeeds.
 
+use std::collections::VecDeque;
+
+use barrow_hashing::Sha256Sequence;
 use barrow_signature::{ChunkSigner, Signature};
 use bytes::{Buf, Bytes};
-use sha2::{Digest, Sha256};
 
 /// S3's minimum for every chunk but the last with data. It bounds the framing per byte of data.
 pub const MIN_CHUNK_SIZE: u64 = 8192;
@@ -61,8 +63,9 @@ pub struct ChunkDecoder {
 
 struct Verifier {
     signer: ChunkSigner,
-    chunk_hasher: Sha256,
-    chunk_signature: Option<Signature>,
+    chunk_hasher: Sha256Sequence,
+    /// The signatures of the chunks that `chunk_hasher` has not yet returned a digest for.
+    chunk_signatures: VecDeque<Option<Signature>>,
     trailer_signature: Option<Signature>,
 }
 
@@ -71,8 +74,8 @@ impl ChunkDecoder {
     pub fn new(signer: Option<ChunkSigner>) -> Self {
         let verifier = signer.map(|signer| Verifier {
             signer,
-            chunk_hasher: Sha256::new(),
-            chunk_signature: None,
+            chunk_hasher: Sha256Sequence::default(),
+            chunk_signatures: VecDeque::new(),
             trailer_signature: None,
         });
         let state = State::ChunkHeader;
@@ -119,7 +122,7 @@ impl ChunkDecoder {
     fn take_data(&mut self, input: &mut Bytes, remaining_length: u64) -> Bytes {
         let data = input.split_to(remaining_length.min(input.len() as u64) as usize);
         if let Some(verifier) = &mut self.verifier {
-            verifier.chunk_hasher.update(&data);
+            verifier.chunk_hasher.update(data.clone());
         }
         self.state = match remaining_length - data.len() as u64 {
             0 => State::DataTerminator,
@@ -133,7 +136,7 @@ impl ChunkDecoder {
         let line = str::from_utf8(line).map_err(|_| ChunkError::MalformedChunk)?;
         match (self.state, line.strip_suffix("\r\n")) {
             (State::ChunkHeader, Some(header)) => self.parse_chunk_header(header),
-            (State::DataTerminator, Some("")) => self.verify_chunk().map(|()| State::ChunkHeader),
+            (State::DataTerminator, Some("")) => self.end_chunk(false).map(|()| State::ChunkHeader),
             (State::Trailer { line_count: MAX_TRAILER_LINE_COUNT, .. }, _) => {
                 Err(ChunkError::MalformedTrailer)
             }
@@ -153,10 +156,10 @@ impl ChunkDecoder {
         let size = u64::from_str_radix(size, 16).map_err(|_| ChunkError::MalformedChunk)?;
         if let Some(verifier) = &mut self.verifier {
             let signature = extension.strip_prefix("chunk-signature=");
-            verifier.chunk_signature = signature.and_then(Signature::from_hex);
+            verifier.chunk_signatures.push_back(signature.and_then(Signature::from_hex));
         }
         if size == 0 {
-            self.verify_chunk()?;
+            self.end_chunk(true)?;
             return Ok(State::Trailer { line_count: 0, is_terminated: false });
         }
         if self.has_short_chunk {
@@ -166,11 +169,18 @@ impl ChunkDecoder {
         Ok(State::Data { remaining_length: size })
     }
 
-    fn verify_chunk(&mut self) -> Result<(), ChunkError> {
+    /// Verifies every chunk whose digest is available. Chunks are hashed in groups.
+    fn end_chunk(&mut self, is_last: bool) -> Result<(), ChunkError> {
         let Some(verifier) = &mut self.verifier else { return Ok(()) };
-        let expected = verifier.signer.sign_chunk(&verifier.chunk_hasher.finalize_reset().into());
-        if verifier.chunk_signature != Some(expected) {
-            return Err(ChunkError::SignatureMismatch);
+        verifier.chunk_hasher.end_message();
+        if is_last {
+            verifier.chunk_hasher.flush();
+        }
+        while let Some(digest) = verifier.chunk_hasher.pop_digest() {
+            let expected = verifier.signer.sign_chunk(&digest);
+            if verifier.chunk_signatures.pop_front().flatten() != Some(expected) {
+                return Err(ChunkError::SignatureMismatch);
+            }
         }
         Ok(())
     }
