@@ -74,11 +74,3 @@ impl Store {
 pub(crate) fn add_routes(router: &mut Router) {
     router.add_stream_call::<WriteRebuiltShard>();
 }
-
-pub(crate) struct State;
-
-impl State {
-    pub(crate) fn new(_options: &crate::StoreOptions) -> Self {
-        Self
-    }
-}
