@@ -42,6 +42,8 @@ pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpLi
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
+    // The pacing timers of BBR slow a GET down. A host that does not allow CUBIC keeps its default.
+    let _ = socket.set_tcp_congestion(b"cubic");
     socket.set_recv_buffer_size(config.receive_buffer_size.as_u64() as usize)?;
     // Ends a response whose client has stopped reading or is unreachable.
     socket.set_tcp_user_timeout(Some(config.idle_timeout))?;

@@ -6,11 +6,17 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-/// The size requested for each kernel buffer of a stream; Linux doubles it. Autotuning would grow
-/// them to megabytes, which escape every memory budget and hide a slow disk from the sender.
-const STREAM_SOCKET_BUFFER_SIZE: usize = 256 << 10;
+use super::handshake::Role;
+
+/// The size requested for the kernel buffers from the opener of a stream to its server; Linux
+/// doubles it. Autotuning would grow them to megabytes, which escape every memory budget and hide a
+/// slow disk from the sender.
+const REQUEST_BUFFER_SIZE: usize = 256 << 10;
+/// The same for the other direction. It holds the whole reply to a shard read, which then needs
+/// one wake-up. The opener has asked for those bytes and reads them at once.
+const REPLY_BUFFER_SIZE: usize = 1 << 20;
 /// Holds a frame's prefix and header, or a whole small frame. Larger reads bypass it.
 const READ_BUFFER_SIZE: usize = 2 << 10;
 /// A control connection ends when sent bytes stay unacknowledged this long. Reconnecting recovers
@@ -31,15 +37,19 @@ pub(super) enum ConnectionKind {
 }
 
 impl ConnectionKind {
-    pub(super) fn configure_socket(self, stream: &TcpStream) -> io::Result<()> {
+    pub(super) fn configure_socket(self, stream: &TcpStream, role: Role) -> io::Result<()> {
         let socket = SockRef::from(stream);
         socket.set_tcp_keepalive(&KEEPALIVE)?;
         match self {
             // The timeout also covers a closed receive window, which is normal for a stream.
             Self::Control => socket.set_tcp_user_timeout(Some(CONTROL_ACKNOWLEDGEMENT_TIMEOUT)),
             Self::Stream => {
-                socket.set_send_buffer_size(STREAM_SOCKET_BUFFER_SIZE)?;
-                socket.set_recv_buffer_size(STREAM_SOCKET_BUFFER_SIZE)
+                let (send_size, receive_size) = match role {
+                    Role::Client => (REQUEST_BUFFER_SIZE, REPLY_BUFFER_SIZE),
+                    Role::Server => (REPLY_BUFFER_SIZE, REQUEST_BUFFER_SIZE),
+                };
+                socket.set_send_buffer_size(send_size)?;
+                socket.set_recv_buffer_size(receive_size)
             }
         }
     }
@@ -86,9 +96,32 @@ impl Drop for Connection {
     }
 }
 
+/// Returns a socket for bulk transfers in a local network.
+///
+/// It asks for CUBIC, because BBR arms a timer for every segment unless the interface has the `fq`
+/// queue. That must precede the connection, or the timer stays in use. See `journal/cpu.md`.
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // A host whose `net.ipv4.tcp_allowed_congestion_control` omits CUBIC keeps its default.
+    let _ = SockRef::from(&socket).set_tcp_congestion(b"cubic");
+    Ok(socket)
+}
+
+/// Connects to the first address of `host` that accepts.
+pub(super) async fn connect_socket(host: &str, port: u16) -> io::Result<TcpStream> {
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in lookup_host((host, port)).await? {
+        result = async { create_socket(address)?.connect(address).await }.await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
 /// Listens on `address`, also if connections of a previous process remain on it.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)

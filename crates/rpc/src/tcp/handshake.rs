@@ -25,7 +25,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use super::TcpOptions;
-use super::connection::{Connection, ConnectionKind};
+use super::connection::{Connection, ConnectionKind, connect_socket};
 
 const MAGIC: [u8; 6] = *b"barrow";
 /// Covers the handshake, the framing and the messages of `barrow-store`.
@@ -103,7 +103,7 @@ impl Hello {
 }
 
 #[derive(Clone, Copy)]
-enum Role {
+pub(super) enum Role {
     Client = 0,
     Server = 1,
 }
@@ -158,7 +158,7 @@ impl Authenticator {
         kind: ConnectionKind,
     ) -> Result<(Connection, Hello), HandshakeError> {
         let address = &self.options.addresses[node.0 as usize];
-        let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+        let stream = connect_socket(&address.host, address.port).await?;
         stream.set_nodelay(true)?;
         let mut socket = match &self.options.tls {
             None => Either::Left(stream),
@@ -178,7 +178,7 @@ impl Authenticator {
         let transcript = self.build_transcript(&socket, client_hello, server_hello)?;
         transcript.verify_proof(Role::Server, read_array(&mut socket).await?)?;
         write_message(&mut socket, &transcript.compute_proof(Role::Client)).await?;
-        Ok((finish_connection(socket, kind)?, server_hello))
+        Ok((finish_connection(socket, kind, Role::Client)?, server_hello))
     }
 
     async fn run_server(&self, stream: TcpStream) -> Result<(Connection, Hello), HandshakeError> {
@@ -199,7 +199,7 @@ impl Authenticator {
         write_message(&mut socket, &reply).await?;
         self.check_hello(&client_hello)?;
         transcript.verify_proof(Role::Client, read_array(&mut socket).await?)?;
-        Ok((finish_connection(socket, client_hello.kind)?, client_hello))
+        Ok((finish_connection(socket, client_hello.kind, Role::Server)?, client_hello))
     }
 
     fn create_hello(&self, kind: ConnectionKind) -> Hello {
@@ -249,14 +249,18 @@ impl Authenticator {
     }
 }
 
-fn finish_connection(socket: PendingSocket, kind: ConnectionKind) -> io::Result<Connection> {
+fn finish_connection(
+    socket: PendingSocket,
+    kind: ConnectionKind,
+    role: Role,
+) -> io::Result<Connection> {
     match socket {
         Either::Left(stream) => {
-            kind.configure_socket(&stream)?;
+            kind.configure_socket(&stream, role)?;
             Ok(Connection::new(Box::new(stream), kind))
         }
         Either::Right(stream) => {
-            kind.configure_socket(stream.get_ref().0)?;
+            kind.configure_socket(stream.get_ref().0, role)?;
             Ok(Connection::new(stream, kind))
         }
     }
