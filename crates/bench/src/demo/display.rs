@@ -83,7 +83,7 @@ impl Screen {
     }
 
     pub fn add_transfer_bar(&self, key: &'static str, size: u64) -> ProgressBar {
-        self.add_bar(key, size, "{bar:24.cyan/black.bright} {decimal_bytes:>10} {msg:.dim}", "━╸━")
+        self.add_bar(key, size, "{bar:24.cyan/black.bright} {decimal_bytes:>10} {msg:.dim}", "━╸─")
     }
 
     pub fn add_holder_bar(&self, key: &'static str) -> ProgressBar {

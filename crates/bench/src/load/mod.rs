@@ -24,6 +24,7 @@ use crate::workload::Workload;
 
 /// Masters that are verified or deleted at a time.
 const OBJECTS_IN_FLIGHT: usize = 32;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Dropping a load ends its tasks.
 pub(crate) struct Load {
@@ -117,6 +118,13 @@ impl Load {
         let start = self.state.get_second() + 1;
         sleep_until(self.state.start + Duration::from_secs((start + seconds).into())).await;
         start..start + seconds
+    }
+
+    /// Waits until `byte_count` bytes are acknowledged, or the uploads have ended.
+    pub async fn wait_for_bytes(&self, byte_count: u64) {
+        while self.state.get_acknowledged_bytes() < byte_count && !self.uploaders.is_empty() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Waits until every client has ended its last master.

@@ -1,7 +1,5 @@
 //! Quorum drift: every part of a long master reaches 9 disks, but not the same 9.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use barrow_testkit::{Disk, wait_until};
 use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
@@ -17,7 +15,6 @@ use crate::workload::Workload;
 const MASTER_COUNT: usize = 8;
 const PART_COUNT: u64 = 3000;
 const STRAGGLE_DELAY_SECONDS: f64 = 2.0;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) async fn run_stragglers(
     arguments: &ScenarioArguments,
@@ -79,12 +76,7 @@ async fn start_masters(harness: &Harness) -> Result<Load> {
 /// Waits until `numerator / denominator` of all parts are acknowledged, or the uploads have ended.
 async fn wait_for_progress(load: &Load, numerator: usize, denominator: usize) {
     let total_bytes = MASTER_COUNT as u64 * PART_COUNT * load.state.workload.part_size;
-    while load.state.get_acknowledged_bytes() < total_bytes * numerator as u64 / denominator as u64
-    {
-        if tokio::time::timeout(POLL_INTERVAL, load.wait_for_uploads()).await.is_ok() {
-            return;
-        }
-    }
+    load.wait_for_bytes(total_bytes * numerator as u64 / denominator as u64).await;
 }
 
 /// Reads each master from 8 of the holders recorded when the uploads end, and then from all nodes.

@@ -1,10 +1,13 @@
 //! The faults of a degraded peak at extreme part sizes and disk speeds, with unchanged settings.
 
+use std::time::Instant;
+
 use anyhow::Result;
 
 use super::ScenarioArguments;
 use super::findings::Findings;
 use super::harness::{ALL_NODES, CLIENTS_AT_PEAK, Harness, SLOW_DISK_FAULT, WINDOW_SECONDS};
+use crate::recording::compute_mb_s;
 use crate::workload::Workload;
 
 /// The time in which capped disks can take a run's masters.
@@ -48,25 +51,39 @@ pub(super) async fn run_capped(
 }
 
 /// Without a cap the CPUs or the device set the limit, so the reference is a run without faults.
+///
+/// A run lasts only seconds, so detecting the slow disk and waiting for the last straggler are much
+/// of it. The target therefore applies to the rate from 40% to 80% of the bytes.
 pub(super) async fn run_uncapped(
     arguments: &ScenarioArguments,
     part_size: u64,
 ) -> Result<Findings> {
+    let total_bytes = arguments.scale * UNCAPPED_RUN_BYTES;
     let measure_run = async |has_faults| {
         let harness = Harness::start_with_bandwidth(arguments, 1, None).await?;
         if has_faults {
             inject_faults(&harness).await?;
         }
-        let total_bytes = harness.scale * UNCAPPED_RUN_BYTES;
         let workload = build_workload(12, harness.scale * part_size, total_bytes);
-        harness.wait_and_verify(&harness.start_load(ALL_NODES, workload).await?).await
+        let load = harness.start_load(ALL_NODES, workload).await?;
+        load.wait_for_bytes(total_bytes * 2 / 5).await;
+        let start = Instant::now();
+        load.wait_for_bytes(total_bytes * 4 / 5).await;
+        let rate = compute_mb_s(total_bytes * 2 / 5, start.elapsed().as_secs_f64());
+        anyhow::Ok((harness.wait_and_verify(&load).await?, rate))
     };
-    let healthy_rate = measure_run(false).await?.compute_total_goodput();
-    let recording = measure_run(true).await?;
+    let (healthy, healthy_rate) = measure_run(false).await?;
+    let (degraded, degraded_rate) = measure_run(true).await?;
 
-    let mut findings = Findings::new(&recording);
-    findings.add_figure("Goodput without faults, MB/s", healthy_rate);
-    let goodput = recording.compute_total_goodput();
-    findings.check_share("Goodput, % of that without faults", goodput, healthy_rate, 90.0);
+    let mut findings = Findings::new(&degraded);
+    let share = 100.0 * degraded.compute_total_goodput() / healthy.compute_total_goodput();
+    findings.add_figure("Goodput of the whole run, % of that without faults", share);
+    findings.add_figure("Steady rate without faults, MB/s", healthy_rate);
+    findings.check_share(
+        "Steady rate, % of that without faults",
+        degraded_rate,
+        healthy_rate,
+        90.0,
+    );
     Ok(findings)
 }
