@@ -6,15 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use barrow_client::{Client, ClientOptions, Error, Request};
 use barrow_s3::admin::calls::{AdminCall, GetNodeReport, PATH_PREFIX};
+use barrow_s3::admin::race_probes;
 use barrow_topology::{ClusterMap, Config};
 use barrow_types::NodeId;
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::select_ok;
-use tokio::time::{sleep, timeout};
-
-/// After each such delay without an answer, the number of nodes that have been asked doubles.
-const PROBE_DELAY: Duration = Duration::from_millis(100);
+use futures::TryFutureExt;
+use tokio::time::timeout;
 
 pub struct AdminClient {
     pub map: Arc<ClusterMap>,
@@ -47,14 +44,10 @@ impl AdminClient {
     }
 
     async fn find_live_node(&self) -> Result<NodeId> {
-        let probes = self.map.list_nodes().map(|node| {
-            async move {
-                sleep(PROBE_DELAY * (node.0 + 1).ilog2()).await;
-                self.call_node(node, &GetNodeReport).await.map(|_| node)
-            }
-            .boxed()
-        });
-        Ok(select_ok(probes).await.context("no node accepts admin calls")?.0)
+        let probe_node = |node| self.call_node(node, &GetNodeReport).map_ok(move |_| node);
+        race_probes(self.map.list_nodes().map(probe_node))
+            .await
+            .context("no node accepts admin calls")
     }
 
     async fn send_call<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {

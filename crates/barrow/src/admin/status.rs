@@ -9,7 +9,7 @@ use anyhow::Result;
 use barrow_admission::AdmissionStatus;
 use barrow_disk::DiskState;
 use barrow_s3::admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
-use barrow_store::status::{ClusterStatus, DiskStatus, Health, RepairStatus};
+use barrow_store::status::{ClusterStatus, DiskStatus, Health, NodeStatus, RepairStatus};
 use barrow_types::SET_SIZE;
 use futures::future::{TryFutureExt, join_all};
 use serde::Serialize;
@@ -145,15 +145,17 @@ pub fn describe_scrub(status: &ClusterStatus) -> String {
     format!("{progress}, {verified} verified, {corrupt_count} corrupt shards found")
 }
 
+/// The most severe come first, because a long list is cut off.
 fn list_hardware_problems(status: &ClusterStatus) -> Vec<String> {
-    let mut lines = Vec::new();
-    for node in &status.nodes {
-        match &node.error {
-            Some(error) => lines.push(format!("{}: down: {error}", node.name)),
-            None => lines.extend(node.disks.iter().filter_map(describe_disk_problem)),
-        }
-    }
-    lines
+    let describe_node =
+        |node: &NodeStatus| Some(format!("{}: down: {}", node.name, node.error.as_ref()?));
+    let up_nodes = status.nodes.iter().filter(|node| node.error.is_none());
+    let mut disks: Vec<_> = up_nodes.flat_map(|node| &node.disks).collect();
+    disks.sort_by_key(|disk| {
+        (disk.state == DiskState::Serving, disk.error.is_none(), !disk.is_stalled)
+    });
+    let disk_lines = disks.into_iter().filter_map(describe_disk_problem);
+    status.nodes.iter().filter_map(describe_node).chain(disk_lines).collect()
 }
 
 fn describe_disk_problem(disk: &DiskStatus) -> Option<String> {

@@ -66,7 +66,8 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
 
     // Binding comes first, so that a second process for the same node never opens its disks.
     let (s3_listener, rpc_listener) = bind_listeners(&config, node)?;
-    let store = start_store(&config, node, rpc_listener, config.get_rpc_tls().and(tls.clone()))?;
+    let transport = create_transport(&config, node, config.get_rpc_tls().and(tls.clone()))?;
+    let store = start_store(&config, node, &transport, rpc_listener);
     let AdmissionConfig { permits, queue_limit, queue_timeout, order } = config.admission;
     let admission = Admission::new(Limits { permits, queue_limit, queue_timeout }, order);
     let options = ServerOptions {
@@ -74,6 +75,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
             store: store.clone(),
             admission: admission.clone(),
             faults: config.faults.clone(),
+            transport,
             metrics,
         },
         config: config.s3.clone(),
@@ -127,23 +129,30 @@ fn bind_listeners(config: &Config, node: NodeId) -> Result<(TcpListener, TcpList
     Ok((s3_listener, rpc_listener))
 }
 
-fn start_store(
+fn create_transport(
     config: &Config,
     node: NodeId,
-    listener: TcpListener,
     tls: Option<TlsIdentity>,
-) -> Result<Store> {
+) -> Result<Arc<TcpTransport>> {
     let addresses = config
         .nodes
         .iter()
         .map(|node| NodeAddress { host: node.host.clone(), port: node.rpc_port });
-    let transport = TcpTransport::new(TcpOptions {
+    Ok(TcpTransport::new(TcpOptions {
         local_node: node,
         map: config.map.clone(),
         addresses: addresses.collect(),
         secret: config.load_cluster_secret()?,
         tls,
-    });
+    }))
+}
+
+fn start_store(
+    config: &Config,
+    node: NodeId,
+    transport: &Arc<TcpTransport>,
+    listener: TcpListener,
+) -> Store {
     let store = Store::new(StoreOptions {
         node,
         map: config.map.clone(),
@@ -154,7 +163,7 @@ fn start_store(
     });
     transport.start_server(listener, Arc::new(store.clone()));
     store.start_background_tasks();
-    Ok(store)
+    store
 }
 
 /// Loads the access keys, and again at each SIGHUP.

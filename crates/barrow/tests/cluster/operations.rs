@@ -68,7 +68,12 @@ async fn admin_commands_report_each_level_of_health_over_tls() -> Result<()> {
     wait_for_output(&cluster, "admin status --json", 1, r#""degraded_objects": 1"#).await?;
     cluster.kill_node(1).await?;
     wait_for_output(&cluster, "admin status", 2, r"masters/reel\u{1b}1: 6 live holders").await?;
-    cluster.kill_nodes([2, 3]).await?;
+    let health_request = Request::new(Method::GET, "/_barrow/health");
+    cluster.create_node_client(3).send(&health_request).await?;
+    cluster.kill_node(2).await?;
+    let error = cluster.create_node_client(3).send(&health_request).await.unwrap_err();
+    assert_eq!(error.get_code(), "ServiceUnavailable");
+    cluster.kill_node(3).await?;
     wait_for_output(&cluster, "admin status --json", 2, r#""health": "unknown""#).await
 }
 
