@@ -114,3 +114,23 @@ fn keys_load_their_secrets_and_grant_only_their_rights() {
     assert!(!key.has_any_right("masters-2") && !key.has_any_right("scratch"));
     assert!(config.load_admin_key().unwrap_err().to_string().contains("admin = true"));
 }
+
+#[test]
+fn the_reference_documents_every_key() {
+    let reference = include_str!("../../../docs/configuration.md");
+    // The error for an unknown key lists the valid ones in backticks.
+    let list_keys = |header: &str| -> Vec<String> {
+        let message = parse_config(&format!("{header}\nunknown = 0")).unwrap_err();
+        let keys: Vec<_> = message.split('`').skip(3).step_by(2).map(str::to_owned).collect();
+        assert!(!keys.is_empty(), "{message}");
+        keys
+    };
+    for section in list_keys("") {
+        let is_list = ["nodes", "access_keys"].contains(&section.as_str());
+        let header = if is_list { format!("[[{section}]]") } else { format!("[{section}]") };
+        for key in list_keys(&header) {
+            let row = format!("| `{section}.{key}` |");
+            assert!(reference.contains(&row), "docs/configuration.md lacks the row {row}");
+        }
+    }
+}
