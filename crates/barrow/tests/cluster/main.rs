@@ -13,6 +13,7 @@ mod operations;
 mod reads;
 mod repair;
 mod s3_api;
+mod setup;
 mod stragglers;
 
 use anyhow::Result;
