@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use barrow_types::{MemberIndex, NodeId, SET_SIZE};
-use futures::future::join_all;
+use barrow_types::{MemberIndex, MemberSet, NodeId, SET_SIZE};
+use futures::future::{OptionFuture, join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::world::{DriveFaults, NetworkFaults, Snapshot, World};
 
 /// The promises cover state loss on this many members at a time.
 const MAX_STATE_LOSS_COUNT: usize = 4;
+const ROLLING_STATE_LOSS_RATE: f64 = 0.15;
 const MAX_FAULT_COUNT: usize = 24;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(40);
 const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(24);
@@ -35,7 +36,7 @@ enum Fault {
     Rollback,
 }
 
-const FAULTS: [Fault; 16] = [
+const FAULTS: [Fault; 14] = [
     Fault::Crash,
     Fault::PowerLoss,
     Fault::ClusterPowerLoss,
@@ -50,22 +51,23 @@ const FAULTS: [Fault; 16] = [
     Fault::StalledDrive,
     Fault::FailingDrive,
     Fault::SyncErrors,
-    Fault::Wipe,
-    Fault::Rollback,
 ];
+const STATE_LOSSES: [Fault; 2] = [Fault::Wipe, Fault::Rollback];
 
 /// Starts overlapping faults within `window`, and returns their count once all have ended.
 ///
 /// Each round uses only some kinds of fault, because a mix of all kinds seldom leaves a quorum.
 pub async fn inject_faults(world: &World, window: Duration) -> usize {
     let random = &world.random;
-    let kinds = random.choose_indexes(random.generate_in(1..=7), FAULTS.len());
+    // Rolling state loss uses the whole allowance of lost members, so it excludes the other kinds.
+    let is_rolling = random.generate_bool(ROLLING_STATE_LOSS_RATE);
+    let choices = if is_rolling { FAULTS.to_vec() } else { [&FAULTS[..], &STATE_LOSSES].concat() };
+    let kinds = random.choose_indexes(random.generate_in(1..=7), choices.len());
     let loss_members =
         random.choose_indexes(random.generate_in(1..=MAX_STATE_LOSS_COUNT), SET_SIZE);
     let faults = (0..random.generate_in(1..=MAX_FAULT_COUNT)).map(|_| async {
-        sleep(Duration::from_millis(random.generate_in(..window.as_millis() as usize) as u64))
-            .await;
-        let fault = FAULTS[random.choose_item(&kinds)];
+        sleep(random.generate_offset(window)).await;
+        let fault = choices[random.choose_item(&kinds)];
         let member = match fault {
             Fault::Wipe | Fault::Rollback => random.choose_item(&loss_members),
             _ => random.generate_in(..SET_SIZE),
@@ -75,7 +77,41 @@ pub async fn inject_faults(world: &World, window: Duration) -> usize {
         inject_fault(world, fault, member, duration).await;
         tracing::info!(?fault, member, "fault ends");
     });
-    join_all(faults).await.len()
+    let rolling_loss = OptionFuture::from(is_rolling.then(|| lose_state_in_turn(world, window)));
+    futures::future::join(join_all(faults), rolling_loss).await.0.len() + usize::from(is_rolling)
+}
+
+/// Wipes or rolls back one group of members after another, each as soon as the previous group
+/// serves again. Quorums alone cannot mask that; only catch-up can.
+async fn lose_state_in_turn(world: &World, window: Duration) {
+    let random = &world.random;
+    sleep(random.generate_offset(window / 2)).await;
+    let take_snapshot = |member: MemberIndex| match random.generate_bool(0.8) {
+        true => (member, world.drives[member].take_snapshot(1.0)),
+        false => (member, Snapshot::new_empty()),
+    };
+    let count = random.generate_in(MAX_STATE_LOSS_COUNT + 1..=SET_SIZE);
+    let mut pending: Vec<_> =
+        random.choose_indexes(count, SET_SIZE).into_iter().map(take_snapshot).collect();
+    sleep(random.generate_offset(window / 2)).await;
+    while !pending.is_empty() {
+        let group_size = random.generate_in(1..=MAX_STATE_LOSS_COUNT).min(pending.len());
+        let mut group = MemberSet::EMPTY;
+        for (member, snapshot) in pending.drain(..group_size) {
+            restart_with_files(world, member, snapshot);
+            group.insert(member);
+        }
+        tracing::info!(?group, "members lose state");
+        while !group.iter().all(|member| world.is_serving(member)) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+fn restart_with_files(world: &World, member: MemberIndex, snapshot: Snapshot) {
+    world.replace_files(member, snapshot);
+    world.kill_node(world.get_node(member));
+    world.start_node(world.get_node(member));
 }
 
 async fn inject_fault(world: &World, fault: Fault, member: MemberIndex, duration: Duration) {
@@ -137,9 +173,7 @@ async fn inject_fault(world: &World, fault: Fault, member: MemberIndex, duration
         Fault::Rollback => {
             let snapshot = drive.take_snapshot(1.0);
             sleep(duration).await;
-            world.replace_files(member, snapshot);
-            world.kill_node(node);
-            world.start_node(node);
+            restart_with_files(world, member, snapshot);
         }
     }
 }

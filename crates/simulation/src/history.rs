@@ -1,9 +1,8 @@
 //! The record of what clients did and saw, and its check for linearizability.
 
-use std::collections::BTreeMap;
-use std::fmt::Write;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use barrow_types::ObjectKey;
 use porcupine_rs::{Model, Operation, check_operations};
 
@@ -62,22 +61,68 @@ struct Entry {
     reply: Tick,
 }
 
+/// A step of the search for a linearization.
+///
+/// Requests of unknown outcome could make that search exponential. So one is applied only where it
+/// changes the state, equal ones only in the order of their calls, and the others after `End`.
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Known(Effect),
+    Unknown { effect: Effect, call: Tick, previous_call: Option<Tick> },
+    End,
+}
+
 #[derive(Clone)]
 struct KeyModel;
 
 impl Model for KeyModel {
-    type State = KeyState;
-    type Op = Entry;
+    /// The key's state and the calls of the unknown steps applied so far; `None` after the end.
+    type State = Option<(KeyState, BTreeSet<Tick>)>;
+    type Op = Step;
     type Metadata = ();
 
-    fn init() -> KeyState {
-        KeyState::NoObject
+    fn init() -> Self::State {
+        Some((KeyState::NoObject, BTreeSet::new()))
     }
 
-    fn step(state: &KeyState, entry: &Entry) -> (bool, KeyState) {
-        let next = entry.effect.apply_to(*state);
-        (next.is_some() || entry.reply == UNKNOWN_OUTCOME, next.unwrap_or(*state))
+    fn step(state: &Self::State, step: &Step) -> (bool, Self::State) {
+        let Some((current, mut applied)) = state.clone() else { return (true, None) };
+        let next = match *step {
+            Step::End => return (true, None),
+            Step::Known(effect) => effect.apply_to(current),
+            Step::Unknown { effect, call, previous_call } => {
+                let is_next = previous_call.is_none_or(|previous| applied.contains(&previous));
+                applied.insert(call);
+                effect.apply_to(current).filter(|&next| is_next && next != current)
+            }
+        };
+        (next.is_some(), next.map(|next| (next, applied)))
     }
+}
+
+fn is_linearizable(entries: &[Entry]) -> bool {
+    let mut steps = vec![(Step::End, UNKNOWN_OUTCOME - 2, UNKNOWN_OUTCOME - 1)];
+    for &Entry { effect, call, reply } in entries {
+        let is_read = |content| entries.iter().any(|it| it.effect == Effect::Read(Some(content)));
+        let step = match effect {
+            _ if reply != UNKNOWN_OUTCOME => Step::Known(effect),
+            Effect::Write { content, .. } if !is_read(content) => continue,
+            _ => {
+                let equals = entries.iter().filter(|it| (it.effect, it.reply) == (effect, reply));
+                let previous_call = equals.map(|it| it.call).filter(|&other| other < call).max();
+                Step::Unknown { effect, call, previous_call }
+            }
+        };
+        steps.push((step, call, reply));
+    }
+    let to_operation = |(op, call_time, return_time)| Operation::<KeyModel> {
+        client_id: None,
+        call_time,
+        return_time,
+        op,
+        metadata: None,
+    };
+    check_operations(&steps.into_iter().map(to_operation).collect::<Vec<_>>())
 }
 
 /// A request that failed definitely is not recorded, so that any trace of it is a violation.
@@ -107,29 +152,12 @@ impl History {
 
     pub fn check_linearizability(&self) -> Result<()> {
         for (key, entries) in &self.entries {
-            // A write of unknown outcome that nobody saw can be ordered last. Leaving it out keeps
-            // the search small.
-            let is_relevant = |entry: &&Entry| match entry.effect {
-                Effect::Write { content, .. } if entry.reply == UNKNOWN_OUTCOME => {
-                    entries.iter().any(|other| other.effect == Effect::Read(Some(content)))
-                }
-                _ => true,
-            };
-            let to_operation = |&entry: &Entry| Operation::<KeyModel> {
-                client_id: None,
-                call_time: entry.call,
-                return_time: entry.reply,
-                op: entry,
-                metadata: None,
-            };
-            let operations: Vec<_> = entries.iter().filter(is_relevant).map(to_operation).collect();
-            if !check_operations(&operations) {
-                let mut listing = String::new();
-                for operation in &operations {
-                    write!(listing, "\n  {:?}", operation.op)?;
-                }
-                bail!("the history of {key} is not linearizable:{listing}");
-            }
+            let listing = entries.iter().map(|entry| format!("\n  {entry:?}"));
+            ensure!(
+                is_linearizable(entries),
+                "the history of {key} is not linearizable:{}",
+                listing.collect::<String>()
+            );
         }
         Ok(())
     }
@@ -141,7 +169,7 @@ mod tests {
 
     const WRITE: Effect = Effect::Write { content: 1, required: None };
 
-    fn is_linearizable(entries: &[(Effect, Tick, Tick)]) -> bool {
+    fn is_accepted(entries: &[(Effect, Tick, Tick)]) -> bool {
         let mut history = History::default();
         for &(effect, call, reply) in entries {
             history.record_effect(&ObjectKey::default(), effect, call, reply);
@@ -151,20 +179,34 @@ mod tests {
 
     #[test]
     fn lost_write_is_a_violation() {
-        assert!(!is_linearizable(&[(WRITE, 1, 2), (Effect::Read(None), 3, 4)]));
-        assert!(is_linearizable(&[(WRITE, 1, 4), (Effect::Read(None), 2, 3)]));
+        assert!(!is_accepted(&[(WRITE, 1, 2), (Effect::Read(None), 3, 4)]));
+        assert!(is_accepted(&[(WRITE, 1, 4), (Effect::Read(None), 2, 3)]));
     }
 
     #[test]
     fn write_of_unknown_outcome_may_appear_late_but_not_vanish() {
         let (write, absent, present) =
             ((WRITE, 1, UNKNOWN_OUTCOME), Effect::Read(None), Effect::Read(Some(1)));
-        assert!(is_linearizable(&[write, (absent, 2, 3), (present, 4, 5)]));
-        assert!(!is_linearizable(&[write, (present, 2, 3), (absent, 4, 5)]));
+        assert!(is_accepted(&[write, (absent, 2, 3), (present, 4, 5)]));
+        assert!(!is_accepted(&[write, (present, 2, 3), (absent, 4, 5)]));
+    }
+
+    #[test]
+    fn delete_of_unknown_outcome_takes_effect_at_most_once() {
+        let second_write = Effect::Write { content: 2, required: None };
+        let mut entries = vec![(Effect::Delete, 1, UNKNOWN_OUTCOME), (WRITE, 3, 4)];
+        entries.extend([
+            (Effect::Read(None), 5, 6),
+            (second_write, 7, 8),
+            (Effect::Read(None), 9, 10),
+        ]);
+        assert!(!is_accepted(&entries));
+        entries.push((Effect::Delete, 2, UNKNOWN_OUTCOME));
+        assert!(is_accepted(&entries));
     }
 
     #[test]
     fn write_and_bucket_deletion_cannot_both_succeed() {
-        assert!(!is_linearizable(&[(WRITE, 1, 4), (Effect::DeleteBucket, 2, 3)]));
+        assert!(!is_accepted(&[(WRITE, 1, 4), (Effect::DeleteBucket, 2, 3)]));
     }
 }

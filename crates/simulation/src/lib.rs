@@ -15,13 +15,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use tokio::time::timeout;
 
 use convergence::{check_convergence, check_eight_survivors, wait_until};
 use workload::Workload;
 use world::World;
 
 const MAX_ROUND_WINDOW: Duration = Duration::from_secs(30);
+const FAULT_PHASE_TIMEOUT: Duration = Duration::from_mins(20);
 
 /// How often each kind of event occurred.
 pub type Statistics = BTreeMap<&'static str, u64>;
@@ -53,7 +56,8 @@ async fn run_rounds(world: &World) -> Result<Report> {
 
     for round in 1..=world.random.generate_in(1..=2) {
         let window = MAX_ROUND_WINDOW / world.random.choose_item(&[1, 4, 15]);
-        let faults = async { Ok(faults::inject_faults(world, window).await) };
+        let faults = timeout(FAULT_PHASE_TIMEOUT, faults::inject_faults(world, window))
+            .map(|result| result.context("a member that lost state never served again"));
         let ((), fault_count) = futures::try_join!(workload.run_clients(window), faults)?;
         workload.count_event("faults", fault_count);
         tracing::info!(round, "faults have ended");

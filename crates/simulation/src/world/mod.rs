@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use barrow_disk::DiskState;
 use barrow_runtime::Environment;
 use barrow_store::{Store, StoreOptions};
 use barrow_topology::{ClusterMap, StoreConfig};
@@ -75,6 +76,13 @@ impl World {
 
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.network.endpoints.lock().get(&node).is_some_and(|peer| peer.process.is_alive())
+    }
+
+    /// Returns whether the store itself says that `member` has caught up.
+    pub fn is_serving(&self, member: MemberIndex) -> bool {
+        let disk = self.map.get_members(SetId(0))[member];
+        let statuses = self.get_endpoint(disk.node).store.list_disk_statuses();
+        self.is_alive(disk.node) && statuses[usize::from(disk.index)].state == DiskState::Serving
     }
 
     /// Does nothing if `node` is running.

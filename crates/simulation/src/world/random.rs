@@ -32,6 +32,11 @@ impl Random {
         Duration::from_millis((maximum.as_millis() as f64).powf(self.0.lock().f64()) as u64)
     }
 
+    /// Returns a uniform duration below `maximum`.
+    pub fn generate_offset(&self, maximum: Duration) -> Duration {
+        maximum.mul_f64(self.0.lock().f64())
+    }
+
     pub fn generate_bytes(&self, length: usize) -> Vec<u8> {
         let mut bytes = vec![0; length];
         self.0.lock().fork().fill(&mut bytes);
