@@ -48,6 +48,7 @@ impl Store {
         let summary = self.summarize_body(content.len() as u64, body.finish().await?);
         let mut put = Put::new(self, request.key, request.conditions);
         let (id, epoch) = put.begin_upload().await?;
+        self.confirm_bucket(&put.key.bucket).await?;
         let data = ObjectData::Inline(content.freeze());
         put.publish_object(epoch, summary.into_info(id, request.attributes, data)).await
     }
@@ -67,6 +68,8 @@ impl Store {
 
         let manifest = Manifest { key, upload_id, parts: vec![part.info] };
         let mut manifest = self.send_manifest(&manifest, part.holders | part.pending);
+        // The disks store the manifest meanwhile.
+        self.confirm_bucket(&put.key.bucket).await?;
         manifest.wait_for_quorum().await?;
         manifest.wait_for_stragglers(started.elapsed()).await;
         let object = summary.into_info(upload_id, attributes, manifest.get_data());
@@ -101,7 +104,7 @@ impl Put {
         Self { store: store.clone(), key, conditions, nonce, unpublished_upload: None }
     }
 
-    /// Returns an upload and its running epoch, in which the bucket has been confirmed.
+    /// Returns an upload and its running epoch. The caller must then confirm the bucket.
     async fn begin_upload(&mut self) -> Result<(UploadId, CompletionEpoch), StoreError> {
         let Self { store, key, conditions, nonce, .. } = &*self;
         let initiated = store.get_timestamp();
@@ -115,7 +118,6 @@ impl Put {
             result => result.map_err(convert_error)?,
         };
         self.unpublished_upload = Some(id);
-        self.store.confirm_bucket(&self.key.bucket).await?;
         Ok((id, epoch))
     }
 
