@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use barrow_types::ObjectKey;
+use barrow_types::{ObjectKey, RegisterId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -57,7 +57,9 @@ impl Store {
         owner: &str,
     ) -> Result<BucketCreation, StoreError> {
         // Some clients send CreateBucket before every upload, so that case must not write.
-        if let Some(bucket) = self.read_bucket(name).await?.get_bucket() {
+        // It may also be the retry that acknowledges the creation, so 9 disks must have it.
+        let record: BucketRecord = self.read_durable_register(RegisterId::for_bucket(name)).await?;
+        if let Some(bucket) = record.get_bucket() {
             return Ok(BucketCreation { bucket: bucket.clone(), is_new: false });
         }
         let created = self.get_timestamp();

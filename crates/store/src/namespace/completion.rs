@@ -5,7 +5,9 @@
 //! request on another gateway may share the epoch, so a failure is reported only after the epoch
 //! has ended unpublished.
 
-use barrow_types::{Manifest, ObjectAttributes, ObjectData, ObjectInfo, UploadId, UploadRef};
+use barrow_types::{
+    Manifest, ObjectAttributes, ObjectData, ObjectInfo, RegisterId, UploadId, UploadRef,
+};
 
 use super::holders::HolderSearch;
 use super::manifests::StoredManifest;
@@ -56,7 +58,8 @@ impl Completion {
     async fn run_request(&self) -> Result<PublishedObject, StoreError> {
         let CompleteRequest { key, upload_id, .. } = &self.request;
         // Reading first answers a repeated request, or one for an unknown key, without a write.
-        let record = self.store.read_key(key).await?;
+        // That answer acknowledges the publication, so 9 disks must have it.
+        let record: KeyRecord = self.store.read_durable_register(RegisterId::for_key(key)).await?;
         let object = if record.find_upload(*upload_id).and_then(Upload::get_settings).is_some() {
             self.run_epochs().await?
         } else if let Ok(object) = record.get_outcome(*upload_id, self.digest) {
