@@ -120,14 +120,23 @@ impl ShardReceiver<'_> {
             return Err(describe_unexpected(&command));
         };
         writer.append_chunk(payload).await?;
-        let staged = writer.stage_shard(part).await?;
-        if let Command::Stage(_) = command {
+        let staging = writer.stage_shard(part);
+        let staged = if let Command::Stage(_) = command {
+            let staged = staging.await?;
             self.send_reply(Ok(Progress::Staged)).await?;
             match self.receive_command().await?.0 {
-                Command::Commit => {}
+                Command::Commit => staged,
                 other => return Err(describe_unexpected(&other)),
             }
-        }
+        } else {
+            // A gateway that ends the stream has given up, and writing the shards of abandoned
+            // attempts would delay their retries. One that vanishes may have acknowledged the part.
+            tokio::select! {
+                biased;
+                staged = staging => staged?,
+                Ok(None) = self.stream.receiver.receive_frame() => return Ok(()),
+            }
+        };
         self.commit_shard(staged, part).await
     }
 
