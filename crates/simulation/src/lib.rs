@@ -7,7 +7,6 @@
 mod convergence;
 mod faults;
 mod files;
-mod history;
 mod workload;
 mod world;
 

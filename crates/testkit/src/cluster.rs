@@ -28,7 +28,8 @@ pub struct Node {
     pub endpoint: String,
     pub disks: Vec<Disk>,
     pub log_path: PathBuf,
-    command: Vec<String>,
+    /// The program and arguments that [`Cluster::start_node`] runs.
+    pub command: Vec<String>,
 }
 
 impl Node {

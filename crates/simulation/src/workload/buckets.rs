@@ -1,12 +1,12 @@
 //! Bucket operations.
 
 use anyhow::Result;
+use barrow_linearizability::Effect;
 use barrow_store::StoreError;
 use barrow_types::ObjectKey;
 
 use super::Workload;
 use super::client::{retry_request, send_request};
-use crate::history::Effect;
 
 impl Workload<'_> {
     pub async fn create_bucket(&self, key: &ObjectKey) -> Result<(), StoreError> {

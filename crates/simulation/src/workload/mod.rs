@@ -9,6 +9,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use barrow_linearizability::{ContentId, Effect, History, Tick, UNKNOWN_OUTCOME};
 use barrow_store::StoreError;
 use barrow_types::{ETag, ObjectKey};
 use bytes::Bytes;
@@ -16,7 +17,6 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::Statistics;
-use crate::history::{ContentId, Effect, History, Tick, UNKNOWN_OUTCOME};
 use crate::world::World;
 use client::is_retryable;
 

@@ -1,6 +1,7 @@
 //! One multipart upload, with replaced parts and races at its end (P1, P2, P3, P6).
 
 use anyhow::{Result, ensure};
+use barrow_linearizability::Effect;
 use barrow_store::StoreError;
 use barrow_store::namespace::{CompleteRequest, ListedPart};
 use barrow_types::{
@@ -13,7 +14,6 @@ use tokio::time::Instant;
 use super::client::{Payload, retry_request, send_request};
 use super::{Content, Workload};
 use crate::files::find_durable_holders;
-use crate::history::Effect;
 
 struct Upload<'a> {
     workload: &'a Workload<'a>,

@@ -1,6 +1,7 @@
 //! PutObject, GetObject, DeleteObject and listing.
 
 use anyhow::{Result, ensure};
+use barrow_linearizability::{Effect, KeyState};
 use barrow_store::StoreError;
 use barrow_store::listing::{ListEntry, ListRequest};
 use barrow_store::namespace::{ETagPattern, PutRequest, WriteConditions};
@@ -10,7 +11,6 @@ use tokio::time::Instant;
 
 use super::client::{Payload, send_request};
 use super::{Content, Workload};
-use crate::history::{Effect, KeyState};
 
 pub enum ReadOutcome {
     Unavailable,

@@ -1,4 +1,7 @@
 //! The record of what clients did and saw, and its check for linearizability.
+//!
+//! The simulation and the audit of real clusters share this model. Each key is checked by itself,
+//! together with the existence of its bucket, and starts as [`KeyState::NoObject`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +12,7 @@ use porcupine_rs::{Model, Operation, check_operations};
 /// Identifies one distinct content that a client tried to publish.
 pub type ContentId = usize;
 
-/// A position in the order of all calls and replies of a run.
+/// A position in the order of all calls and replies of a run. No two calls on a key share one.
 pub type Tick = i64;
 
 /// The reply tick of a request that may take effect at any later time, or never.
@@ -31,6 +34,10 @@ pub enum Effect {
         content: ContentId,
         required: Option<KeyState>,
     },
+    /// A refusal, such as `NoSuchBucket`, that is right only in this state.
+    Confirm(KeyState),
+    /// A refusal, such as a failed precondition, that is wrong in this state.
+    Exclude(KeyState),
     Delete,
     CreateBucket,
     DeleteBucket,
@@ -43,6 +50,8 @@ impl Effect {
         match (self, state) {
             (Self::Read(content), Object(current)) => (content == Some(current)).then_some(state),
             (Self::Read(content), _) => content.is_none().then_some(state),
+            (Self::Confirm(expected), _) => (state == expected).then_some(state),
+            (Self::Exclude(excluded), _) => (state != excluded).then_some(state),
             (Self::Write { .. }, NoBucket) | (Self::DeleteBucket, Object(_)) => None,
             (Self::Write { content, required }, _) => {
                 required.is_none_or(|required| required == state).then_some(Object(content))
@@ -100,13 +109,38 @@ impl Model for KeyModel {
     }
 }
 
+/// Simplifies the writes of unknown outcome whose content no reply names. Such a write matters only
+/// as the cause of a later refusal, and for that all contents are equal.
+fn merge_unseen_writes(entries: &[Entry]) -> Vec<Entry> {
+    let is_seen = |content| {
+        entries.iter().any(|entry| match entry.effect {
+            Effect::Read(seen) => seen == Some(content),
+            Effect::Confirm(state) | Effect::Write { required: Some(state), .. } => {
+                state == KeyState::Object(content)
+            }
+            _ => false,
+        })
+    };
+    let refusals = entries.iter().filter(|entry| matches!(entry.effect, Effect::Exclude(_)));
+    let last_refusal = refusals.map(|entry| entry.reply).max();
+    let simplify_entry = |&entry: &Entry| match entry.effect {
+        Effect::Write { content, required }
+            if entry.reply == UNKNOWN_OUTCOME && !is_seen(content) =>
+        {
+            let effect = Effect::Write { content: ContentId::MAX, required };
+            (last_refusal > Some(entry.call)).then_some(Entry { effect, ..entry })
+        }
+        _ => Some(entry),
+    };
+    entries.iter().filter_map(simplify_entry).collect()
+}
+
 fn is_linearizable(entries: &[Entry]) -> bool {
+    let entries = &merge_unseen_writes(entries);
     let mut steps = vec![(Step::End, UNKNOWN_OUTCOME - 2, UNKNOWN_OUTCOME - 1)];
     for &Entry { effect, call, reply } in entries {
-        let is_read = |content| entries.iter().any(|it| it.effect == Effect::Read(Some(content)));
         let step = match effect {
             _ if reply != UNKNOWN_OUTCOME => Step::Known(effect),
-            Effect::Write { content, .. } if !is_read(content) => continue,
             _ => {
                 let equals = entries.iter().filter(|it| (it.effect, it.reply) == (effect, reply));
                 let previous_call = equals.map(|it| it.call).filter(|&other| other < call).max();
@@ -203,6 +237,14 @@ mod tests {
         assert!(!is_accepted(&entries));
         entries.push((Effect::Delete, 2, UNKNOWN_OUTCOME));
         assert!(is_accepted(&entries));
+    }
+
+    #[test]
+    fn refusal_needs_a_state_that_explains_it() {
+        let refusal = (Effect::Exclude(KeyState::NoObject), 2, 3);
+        assert!(!is_accepted(&[refusal]));
+        assert!(is_accepted(&[(WRITE, 1, UNKNOWN_OUTCOME), refusal]));
+        assert!(!is_accepted(&[(Effect::Confirm(KeyState::NoBucket), 1, 2)]));
     }
 
     #[test]
