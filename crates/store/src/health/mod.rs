@@ -5,6 +5,7 @@
 //! the verdict travels in every [`DiskReport`](barrow_disk::DiskReport). A gateway's `observations`
 //! add only what a disk cannot report: that it does not answer.
 
+mod backlog;
 mod monitor;
 mod observations;
 mod outlier;

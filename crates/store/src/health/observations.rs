@@ -11,7 +11,8 @@ use barrow_types::{DiskId, MemberSet, SET_SIZE, SetId};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use super::{SetHealth, compute_median};
+use super::SetHealth;
+use super::backlog::BacklogLimit;
 use crate::shard_calls::Ping;
 use crate::{CallError, Store};
 
@@ -21,10 +22,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// An observation is disregarded after this long, and an unhealthy disk is polled for this long
 /// after its set was last used.
 const RETENTION: Duration = Duration::from_secs(5);
-/// A disk's backlog may exceed the median of its set by this much of its own work, within
-/// `MAX_EXCESS_BACKLOG_BYTES`. This bounds the wait of a Complete for its last holders.
-const MAX_EXCESS_BACKLOG_TIME: Duration = Duration::from_millis(500);
-const MAX_EXCESS_BACKLOG_BYTES: (u64, u64) = (8 << 20, 128 << 20);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Condition {
@@ -100,14 +97,8 @@ impl Store {
         let observations = self.lock_observations(set);
         let healthy = observations.find_members(Condition::Healthy, Instant::now());
         let get_load = |member: usize| observations.members[member].load;
-        let median = compute_median(healthy.iter().map(|member| get_load(member).backlog_bytes));
-        let is_backlogged = |load: DiskLoad| {
-            let (minimum, maximum) = MAX_EXCESS_BACKLOG_BYTES;
-            let rate = load.write_rate.map_or(f64::INFINITY, |rate| rate.bytes_per_second as f64);
-            let allowed_excess = (rate * MAX_EXCESS_BACKLOG_TIME.as_secs_f64()) as u64;
-            load.backlog_bytes > median.unwrap_or(0) + allowed_excess.clamp(minimum, maximum)
-        };
-        healthy.iter().filter(|&member| is_backlogged(get_load(member))).collect()
+        let limit = BacklogLimit::new(healthy.iter().map(get_load));
+        healthy.iter().filter(|&member| limit.is_exceeded(&get_load(member))).collect()
     }
 
     /// Asks, in the background, those of `members` that have not been heard from lately.
