@@ -28,7 +28,9 @@ impl DiskCall for IsUploadIdle {
     type Reply = bool;
 
     async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<bool, DiskError> {
-        let is_old = |time| store.get_timestamp().duration_since(time) >= self.duration;
+        // A time far in the future is no recent activity either: it came from a wrong clock.
+        let now = store.get_timestamp();
+        let is_old = |time| now.duration_since(time).max(time.duration_since(now)) >= self.duration;
         if !is_old(self.initiated) {
             return Ok(false);
         }
