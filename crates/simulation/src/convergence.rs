@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use barrow_disk::UploadFile;
+use barrow_store::StoreError;
 use barrow_store::listing::ListEntry;
 use barrow_store::status::{ClusterStatus, Health};
 use barrow_types::{
@@ -24,13 +25,19 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(20);
 /// Polls `check` until its inner result is a success. An outer error is a violation at once.
 pub async fn wait_until<T>(goal: &str, check: impl AsyncFn() -> Result<Result<T>>) -> Result<T> {
     let start = Instant::now();
-    loop {
+    let mut obstacle = None;
+    while start.elapsed() < CONVERGENCE_TIMEOUT {
         match check().await? {
-            Err(_) if start.elapsed() < CONVERGENCE_TIMEOUT => {}
-            result => return result.with_context(|| format!("timeout while waiting until {goal}")),
+            Ok(value) => return Ok(value),
+            // One failed request says less about the cause than an earlier finding does.
+            Err(error) if obstacle.is_some() && error.is::<StoreError>() => {}
+            Err(error) => obstacle = Some(error),
         }
         sleep((start.elapsed() / 2).clamp(Duration::from_millis(500), MAX_POLL_INTERVAL)).await;
     }
+    Err(obstacle
+        .expect("the check has failed")
+        .context(format!("timeout while waiting until {goal}")))
 }
 
 /// Requires 12 holders of every object, no other file on any drive, and a healthy status.

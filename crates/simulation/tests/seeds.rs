@@ -1,12 +1,16 @@
 //! The fixed seeds that every test run simulates.
 
-use barrow_simulation::run_seed;
+use barrow_simulation::{Report, run_seed};
 use rayon::prelude::*;
+
+fn check_seeds(seeds: impl IntoParallelIterator<Item = u64>) -> Vec<Report> {
+    let check_seed = |seed| run_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    seeds.into_par_iter().map(check_seed).collect()
+}
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let check_seed = |seed| run_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    let reports: Vec<_> = (0..300).into_par_iter().map(check_seed).collect();
+    let reports = check_seeds(0..300);
     for event in ["uploads completed", "races won by Abort", "buckets deleted", "objects put"] {
         let count: u64 = reports.iter().filter_map(|report| report.statistics.get(event)).sum();
         assert!(count > 0, "no seed reached the event {event:?}");
@@ -15,7 +19,25 @@ fn fixed_seeds_keep_every_promise() {
 
 #[test]
 fn a_seed_repeats_exactly() {
-    (1000..1024).into_par_iter().for_each(|seed| {
-        assert_eq!(run_seed(seed).unwrap(), run_seed(seed).unwrap(), "seed {seed}");
-    });
+    assert_eq!(check_seeds(1000..1024), check_seeds(1000..1024));
+}
+
+#[test]
+fn markers_of_a_published_put_are_deleted() {
+    check_seeds([88, 182, 299]);
+}
+
+#[test]
+fn temporary_files_are_deleted_after_drive_errors() {
+    check_seeds([398, 2185, 2947, 3413, 3818]);
+}
+
+#[test]
+fn reads_after_a_checkpoint_are_current() {
+    check_seeds([43, 48, 56]);
+}
+
+#[test]
+fn upload_with_future_timestamps_in_a_deleted_bucket_is_aborted() {
+    check_seeds([1701, 2359]);
 }
