@@ -117,7 +117,7 @@ impl<J> Queue<J> {
 
     /// Returns the next job to run, if one may start now.
     pub fn start_job(&mut self, now: Instant) -> Option<(JobId, J)> {
-        let index = self.select_lane()?;
+        let index = self.select_lane(now)?;
         let lane = &mut self.lanes[index];
         let (id, (transfer, job)) = lane.jobs.pop_first()?;
         if index != METADATA_LANE {
@@ -128,7 +128,15 @@ impl<J> Queue<J> {
         Some((id, job))
     }
 
-    fn select_lane(&self) -> Option<usize> {
+    /// Returns 2 if no transfer has finished in the time that a whole window takes, and otherwise
+    /// one. If every job in the window straggles, only a job beyond the window can overtake them.
+    fn get_window_factor(&self, now: Instant) -> usize {
+        let rate = self.write_rate.get_rate(now).map_or(0, |rate| rate.bytes_per_second);
+        let idle_bytes = (now - self.transfer_finished_at).as_secs_f64() * rate as f64;
+        if idle_bytes > WINDOW_BYTES as f64 { 2 } else { 1 }
+    }
+
+    fn select_lane(&self, now: Instant) -> Option<usize> {
         let data_jobs = self.running.iter().filter(|job| job.id.lane != METADATA_LANE);
         let data_job_count = data_jobs.clone().count();
         if !self.lanes[METADATA_LANE].jobs.is_empty()
@@ -137,8 +145,9 @@ impl<J> Queue<J> {
             return Some(METADATA_LANE);
         }
         let window = data_jobs.filter(|job| job.overtaking_cost < 2 * get_cost(job.transfer));
-        let is_window_full = window.clone().count() >= WINDOW_JOB_COUNT
-            && window.map(|job| get_cost(job.transfer)).sum::<u64>() >= WINDOW_BYTES;
+        let factor = self.get_window_factor(now);
+        let is_window_full = window.clone().count() >= factor * WINDOW_JOB_COUNT
+            && window.map(|job| get_cost(job.transfer)).sum::<u64>() >= factor as u64 * WINDOW_BYTES;
         if is_window_full || data_job_count >= MAX_RUNNING_DATA_JOBS {
             return None;
         }

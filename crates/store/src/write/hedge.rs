@@ -90,7 +90,7 @@ impl<'a> HedgedWriter<'a> {
                 *self.hedge.hedging.last_staged.lock() = Some(times);
                 result
             }
-            Some(staged) = self.hedge.stage_copy(part) => Ok(staged),
+            Some(staged) = self.hedge.run_hedges(part) => Ok(staged),
         }
     }
 }
@@ -103,10 +103,22 @@ impl Hedge<'_> {
         Ok(writer.with_creation_time(self.created_at))
     }
 
-    /// Once a hedge is due, stages the shard in a second file.
-    async fn stage_copy(&self, part: &PartInfo) -> Option<StagedShard> {
+    /// Once a hedge is due, stages the shard in a second file, and in a third if that straggles too.
+    async fn run_hedges(&self, part: &PartInfo) -> Option<StagedShard> {
         let chunks = self.chunks.as_ref()?;
         let _permit = self.wait_until_due().await;
+        let second_hedge = async {
+            let _permit = self.wait_until_due().await;
+            self.stage_copy(chunks, part).await
+        };
+        tokio::select! {
+            biased;
+            staged = self.stage_copy(chunks, part) => staged,
+            Some(staged) = second_hedge => Some(staged),
+        }
+    }
+
+    async fn stage_copy(&self, chunks: &[Bytes], part: &PartInfo) -> Option<StagedShard> {
         metrics::counter!("barrow_write_hedged_shards_total").increment(1);
         let mut writer = self.create_writer().ok()?;
         for chunk in chunks {
