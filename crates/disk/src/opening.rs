@@ -15,6 +15,8 @@ use crate::format::{
 use crate::registers::DATABASE_PATH;
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
 
+const ORPHAN_SUFFIX: &str = ".orphaned";
+
 /// What is on a volume.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VolumeContents {
@@ -58,16 +60,14 @@ pub fn prepare_volume(
     is_labelled: bool,
 ) -> DiskResult<()> {
     let names = file_system.list_directory("")?;
-    let remove_by_prefix = |prefix| {
-        let mut selected = names.iter().filter(|name| name.starts_with(prefix));
-        selected.try_for_each(|name| remove_if_present(file_system, name))
-    };
     if !is_labelled || !names.iter().any(|name| name == UPLOADS_DIRECTORY) {
         // Registers of unknown origin, or without the part versions beside them, must not vote.
-        remove_by_prefix(DATABASE_PATH)?;
+        set_registers_aside(file_system, &names)?;
         file_system.sync_directory("")?;
     }
-    remove_by_prefix(TOKEN_PREFIX)?;
+    for name in names.iter().filter(|name| name.starts_with(TOKEN_PREFIX)) {
+        remove_if_present(file_system, name)?;
+    }
     file_system.open_file(token, OpenMode::Create)?;
     create_if_missing(file_system, UPLOADS_DIRECTORY)?;
     create_if_missing(file_system, TEMPORARY_DIRECTORY)?;
@@ -75,4 +75,22 @@ pub fn prepare_volume(
         remove_if_present(file_system, &format!("{TEMPORARY_DIRECTORY}/{name}"))?;
     }
     Ok(file_system.sync_directory("")?)
+}
+
+/// Removes the register files among `names`. On a disk with shards the first such files are renamed
+/// instead: if the other disks have lost their labels too, nothing else names the objects.
+fn set_registers_aside(file_system: &dyn FileSystem, names: &[String]) -> DiskResult<()> {
+    let uploads = ignore_error(ErrorKind::NotFound, file_system.list_directory(UPLOADS_DIRECTORY))?;
+    let has_uploads = uploads.is_some_and(|prefixes| !prefixes.is_empty());
+    let is_current =
+        |name: &&String| name.starts_with(DATABASE_PATH) && !name.ends_with(ORPHAN_SUFFIX);
+    for name in names.iter().filter(is_current) {
+        let orphan_name = format!("{name}{ORPHAN_SUFFIX}");
+        if has_uploads && !names.contains(&orphan_name) {
+            file_system.rename_file(name, &orphan_name)?;
+        } else {
+            remove_if_present(file_system, name)?;
+        }
+    }
+    Ok(())
 }

@@ -56,5 +56,6 @@ async fn disk_with_a_corrupt_label_is_blank_and_keeps_its_shards() {
 
     let disk = open_disk(&fixture.io).await;
     assert!(disk.get_registers().is_blank());
+    assert!(fixture.root.path().join("registers.redb.orphaned").exists());
     assert_eq!(disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(true));
 }
