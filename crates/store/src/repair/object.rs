@@ -102,8 +102,9 @@ impl<'a> ObjectRepair<'a> {
             Claim::Granted => {}
         }
         let own = MemberSet::from_iter([disk.member]);
-        let holders = survey.get_sources(upload.register) - own;
-        let targets = own | self.claim_peer_shards(&part, survey.live - holders - own).await;
+        let holders = survey.lock().get_sources(upload.register) - own;
+        let lacking_peers = survey.lock().live - holders - own;
+        let targets = own | self.claim_peer_shards(&part, lacking_peers).await;
 
         let rebuild =
             |sources| store.rebuild_part(upload, &part, sources, targets, IoClass::Repair);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use barrow_types::{RegisterId, WRITE_QUORUM};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -17,8 +18,8 @@ use crate::local_disks::LocalDisk;
 const ROUND_DURATION: Duration = Duration::from_secs(20);
 /// The least time from the start of one round to the next, since each begins with 12 calls.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// A round that does nothing is followed by a pause of this multiple of its duration.
-const IDLE_PAUSE_FACTOR: u32 = 50;
+/// A survey, which grows with the backlog, is followed by a pause of this multiple of its duration.
+const SURVEY_PAUSE_FACTOR: u32 = 50;
 const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
 /// An object takes one permit for each `BYTES_PER_PERMIT` of shards, and at most half of them. So
 /// many small objects share their register commits, and large ones are finished two at a time.
@@ -29,17 +30,25 @@ pub(super) async fn run_rounds(store: &Store, disk: &LocalDisk) {
     loop {
         let tasks = wait_for_due_tasks(disk).await;
         let started_at = Instant::now();
-        // Calls to failed members would only time out.
-        let members = !store.get_set_health(disk.set).failed;
-        let survey = store.survey_deficits(disk.set, members).await;
+        let survey = Mutex::new(survey_set(store, disk).await);
         let round = Round { store, disk, survey, deadline: started_at + ROUND_DURATION };
-        let pause = match round.run_tasks(tasks).await {
-            0 => (started_at.elapsed() * IDLE_PAUSE_FACTOR).min(MAX_IDLE_PAUSE),
+        let task_count = tokio::select! {
+            biased;
+            task_count = round.run_tasks(tasks) => task_count,
+            never = round.refresh_survey() => never,
+        };
+        let pause = match task_count {
+            0 => (started_at.elapsed() * SURVEY_PAUSE_FACTOR).min(MAX_IDLE_PAUSE),
             _ => Duration::ZERO,
         };
         drop(round);
         sleep(pause.max(MIN_ROUND_INTERVAL.saturating_sub(started_at.elapsed()))).await;
     }
+}
+
+async fn survey_set(store: &Store, disk: &LocalDisk) -> SetSurvey {
+    // Calls to failed members would only time out.
+    store.survey_deficits(disk.set, !store.get_set_health(disk.set).failed).await
 }
 
 async fn wait_for_due_tasks(disk: &LocalDisk) -> Vec<(RegisterId, Task)> {
@@ -63,7 +72,7 @@ async fn wait_for_due_tasks(disk: &LocalDisk) -> Vec<(RegisterId, Task)> {
 pub(super) struct Round<'a> {
     pub store: &'a Store,
     pub disk: &'a LocalDisk,
-    pub survey: SetSurvey,
+    pub survey: Mutex<SetSurvey>,
     deadline: Instant,
 }
 
@@ -73,11 +82,23 @@ impl Round<'_> {
     /// Each shard takes 8 reads from the disks that clients are using. While they are, a slow disk
     /// is worth that only for an object that is down to a write quorum of holders.
     pub fn may_continue(&self, register: RegisterId) -> bool {
-        let report = self.disk.get_report();
+        let (report, survey) = (self.disk.get_report(), self.survey.lock());
         let is_deferred = report.is_slow
-            && self.survey.is_serving_clients
-            && self.survey.get_sources(register).len() > WRITE_QUORUM;
+            && survey.is_serving_clients
+            && survey.get_sources(register).len() > WRITE_QUORUM;
         Instant::now() < self.deadline && !is_deferred && self.disk.check_serving().is_ok()
+    }
+
+    /// Follows peers that fail or join during the round, and clients that come and go.
+    async fn refresh_survey(&self) -> ! {
+        let mut pause = MIN_ROUND_INTERVAL;
+        loop {
+            sleep(pause).await;
+            let started_at = Instant::now();
+            let survey = survey_set(self.store, self.disk).await;
+            *self.survey.lock() = survey;
+            pause = MIN_ROUND_INTERVAL.max(started_at.elapsed() * SURVEY_PAUSE_FACTOR);
+        }
     }
 
     /// Returns the number of tasks that were eligible.
@@ -86,7 +107,7 @@ impl Round<'_> {
         // Members break ties differently, so that two of them rarely change one register at once.
         tasks.sort_by_cached_key(|&(register, _)| {
             (
-                self.survey.get_sources(register).len(),
+                self.survey.lock().get_sources(register).len(),
                 register.0[register.0.len() - 1 - self.disk.member],
             )
         });
