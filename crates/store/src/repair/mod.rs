@@ -18,7 +18,7 @@ use barrow_types::{DiskId, NodeId, PartInfo, PartNumber, UploadRef};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use ledger::Ledger;
+pub(crate) use ledger::{Deficit, Ledger};
 pub(crate) use survey::SetSurvey;
 
 use crate::local_disks::LocalDisk;

@@ -122,7 +122,7 @@ impl NodeCall for ListDiskStatuses {
 
 #[derive(Default)]
 pub(crate) struct State {
-    summaries: sets::SummaryCache,
+    object_counts: sets::ObjectCounts,
 }
 
 impl State {

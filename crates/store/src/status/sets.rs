@@ -13,17 +13,17 @@ use super::{DegradedObject, Health, SetStatus};
 use crate::Store;
 use crate::listing::ALL_OBJECTS_SCOPE;
 use crate::local_disks::LocalDisk;
-use crate::repair::SetSurvey;
+use crate::repair::{Deficit, SetSurvey};
 use crate::routing::DiskCall;
 
 const MAX_NAMED_OBJECTS: usize = 100;
-/// The summary of a set with at least this many objects is reused for `REUSE_FACTOR` times as long
-/// as its index scan took, so that polling cannot occupy a core.
+/// An object count of at least this size is reused for `REUSE_FACTOR` times as long as its index
+/// scan took, so that polling cannot occupy a core. Health never depends on that count.
 const MIN_OBJECT_COUNT_FOR_REUSE: u64 = 50_000;
-const REUSE_FACTOR: u32 = 20;
+const REUSE_FACTOR: u32 = 200;
 
-/// Summaries, and when they expire.
-pub(super) type SummaryCache = Mutex<BTreeMap<SetId, (SetStatus, Instant)>>;
+/// The number of objects in each large set, and when it expires.
+pub(super) type ObjectCounts = Mutex<BTreeMap<SetId, (u64, Instant)>>;
 
 impl Store {
     /// Asks `candidates` in turn to summarize `set`.
@@ -41,13 +41,16 @@ impl Store {
     }
 
     pub(super) async fn summarize_set(&self, disk: &LocalDisk) -> DiskResult<SetStatus> {
-        if let Some((status, expires_at)) = self.status.summaries.lock().get(&disk.set)
-            && Instant::now() < *expires_at
-        {
-            return Ok(status.clone());
-        }
         let survey = self.survey_deficits(disk.set, MemberSet::ALL).await;
-        let tally = Tally { status: self.create_set_status(disk.set), survey };
+        let mut tally = Tally { status: self.create_set_status(disk.set), survey };
+        let cached_count = self.status.object_counts.lock().get(&disk.set).copied();
+        if let Some((object_count, expires_at)) = cached_count
+            && Instant::now() < expires_at
+            && !tally.needs_names()
+        {
+            tally.count_unlisted_objects(object_count);
+            return Ok(tally.into_status());
+        }
         let started_at = Instant::now();
         let status = disk
             .scan_objects(ALL_OBJECTS_SCOPE.into(), tally, Tally::count_object)
@@ -55,7 +58,7 @@ impl Store {
             .into_status();
         if status.object_count >= MIN_OBJECT_COUNT_FOR_REUSE {
             let expires_at = Instant::now() + started_at.elapsed() * REUSE_FACTOR;
-            self.status.summaries.lock().insert(disk.set, (status.clone(), expires_at));
+            self.status.object_counts.lock().insert(disk.set, (status.object_count, expires_at));
         }
         Ok(status)
     }
@@ -80,11 +83,30 @@ struct Tally {
 }
 
 impl Tally {
+    fn is_named(&self, deficit: &Deficit) -> bool {
+        (self.survey.audited - deficit.lacking).len() < WRITE_QUORUM
+            || deficit.repair_error.is_some()
+    }
+
+    fn needs_names(&self) -> bool {
+        self.survey
+            .deficits
+            .values()
+            .chain([&Deficit::default()])
+            .any(|deficit| self.is_named(deficit))
+    }
+
+    /// Counts those of the set's `object_count` objects that have no deficit, instead of a scan.
+    fn count_unlisted_objects(&mut self, object_count: u64) {
+        self.status.objects_by_live_holders[self.survey.audited.len()] +=
+            object_count.saturating_sub(self.survey.deficits.len() as u64);
+    }
+
     fn count_object(&mut self, row: IndexRow) -> bool {
         let deficit = self.survey.deficits.remove(&row.register).unwrap_or_default();
         let live_holders = (self.survey.audited - deficit.lacking).len();
         self.status.objects_by_live_holders[live_holders] += 1;
-        if live_holders < WRITE_QUORUM || deficit.repair_error.is_some() {
+        if self.is_named(&deficit) {
             let named = &mut self.status.named_objects;
             let index = named.partition_point(|object| object.live_holders <= live_holders);
             if index < MAX_NAMED_OBJECTS {
