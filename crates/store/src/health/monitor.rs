@@ -26,6 +26,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough writes for the disk's rate estimate to follow a recovery.
 const PROBE_COUNT: usize = 3;
+/// At least the busy time that the disk's rate estimate covers.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_PROBE_LENGTH: u64 = 1 << 20;
 /// A few stragglers on an otherwise idle disk look like a stall. A probe tells them apart.
 const STALL_PROBE_AGE: Duration = Duration::from_secs(1);
@@ -91,6 +93,11 @@ impl Check<'_> {
         {
             return Verdict::Normal;
         }
+        // Stragglers distort the rate of a lightly loaded disk, but they delay no other write. If the
+        // probes do wait, the disk was busy long enough for its rate to be measured anew.
+        if matches!(previous, Verdict::Suspect { .. }) && self.is_write_prompt().await {
+            return Verdict::Normal;
+        }
         let peer_loads = self.read_peer_loads().await;
         let Some(comparison) = Comparison::new(&self.disk.get_report().load, &peer_loads) else {
             return previous;
@@ -98,10 +105,6 @@ impl Check<'_> {
         let verdict = previous.apply_comparison(comparison, Instant::now());
         if verdict.is_slow() == previous.is_slow() {
             return verdict;
-        }
-        // Stragglers distort the rate of a lightly loaded disk, but they delay no other write.
-        if verdict.is_slow() && self.is_write_prompt().await {
-            return Verdict::Normal;
         }
         let disk = self.store.map.get_disk_name(self.disk.id);
         let Comparison { bytes_per_second, rate_ratio, .. } = comparison;
@@ -125,7 +128,7 @@ impl Check<'_> {
     async fn is_write_prompt(&self) -> bool {
         let mut probes: FuturesUnordered<_> =
             (0..PROBE_COUNT).map(|_| self.write_probe()).collect();
-        matches!(timeout(MIN_DRAIN_TIME, probes.next()).await, Ok(Some(Ok(()))))
+        matches!(timeout(PROBE_TIMEOUT, probes.next()).await, Ok(Some(Ok(()))))
     }
 
     /// Gives the disk's rate estimator new samples.

@@ -37,11 +37,13 @@ impl Comparison {
     pub fn new(load: &DiskLoad, peer_loads: &[DiskLoad]) -> Option<Self> {
         let peer_rates = peer_loads.iter().filter_map(get_rate);
         let peer_drain_time = compute_median(peer_loads.iter().map(compute_drain_time))?;
+        let peer_backlog_bytes = compute_median(peer_loads.iter().map(|peer| peer.backlog_bytes))?;
         let bytes_per_second = get_rate(load)? as f64;
         Some(Self {
             bytes_per_second,
             rate_ratio: bytes_per_second / compute_median(peer_rates)? as f64,
-            is_behind: compute_drain_time(load) > MIN_DRAIN_TIME.max(2 * peer_drain_time),
+            is_behind: load.backlog_bytes >= peer_backlog_bytes
+                && compute_drain_time(load) > MIN_DRAIN_TIME.max(2 * peer_drain_time),
         })
     }
 
