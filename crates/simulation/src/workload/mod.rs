@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use barrow_linearizability::{ContentId, Effect, History, Tick, UNKNOWN_OUTCOME};
+use barrow_linearizability::{ContentId, Effect, History, KeyState, Tick, UNKNOWN_OUTCOME};
 use barrow_store::StoreError;
 use barrow_types::{ETag, ObjectKey};
 use bytes::Bytes;
@@ -119,10 +119,17 @@ impl<'a> Workload<'a> {
     ) {
         let reply = self.advance_tick();
         tracing::info!(%key, ?effect, call, reply, ?error, "reply");
-        if error.is_none_or(is_retryable) {
-            let reply = if error.is_none() { reply } else { UNKNOWN_OUTCOME };
-            self.history.borrow_mut().record_effect(key, effect, call, reply);
-        }
+        let (effect, reply) = match (error, effect) {
+            (None, _) => (effect, reply),
+            (Some(error), _) if is_retryable(error) => (effect, UNKNOWN_OUTCOME),
+            (Some(StoreError::NoSuchBucket), _) => (Effect::Confirm(KeyState::NoBucket), reply),
+            (Some(StoreError::BucketNotEmpty), _) => (Effect::Exclude(KeyState::NoObject), reply),
+            (Some(_), Effect::Write { required: Some(state), .. }) => {
+                (Effect::Exclude(state), reply)
+            }
+            (Some(_), _) => return,
+        };
+        self.history.borrow_mut().record_effect(key, effect, call, reply);
     }
 
     /// Returns `None` for an error that any request on `key` may get, and fails on any other.

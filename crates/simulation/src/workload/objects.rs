@@ -91,6 +91,9 @@ impl Workload<'_> {
             self.record_reply(key, Effect::Read(None), call, None);
             return Ok(ReadOutcome::NotFound);
         }
+        if result == Err(StoreError::NoSuchBucket) {
+            self.record_reply(key, Effect::Confirm(KeyState::NoBucket), call, None);
+        }
         let Some(object) = self.accept_result(key, result)? else {
             return Ok(ReadOutcome::Unavailable);
         };
