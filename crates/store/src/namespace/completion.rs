@@ -77,7 +77,7 @@ impl Completion {
         let begin =
             |record: &mut KeyRecord| record.begin_completion(*upload_id, self.digest, conditions);
         for _ in 0..MAX_EPOCH_ATTEMPTS {
-            match self.store.change_key(key, begin).await? {
+            match self.store.change_key_idempotently(key, begin).await? {
                 Ok(CompletionStart::Published(object)) => return Ok(object),
                 Ok(CompletionStart::Running(upload)) => match self.run_epoch(&upload).await {
                     Err(StoreError::Contended) => {}
@@ -107,7 +107,7 @@ impl Completion {
                 None => Ok(record.get_outcome(upload.id, self.digest)?),
             }
         };
-        let outcome = self.store.change_key(&self.request.key, reopen).await;
+        let outcome = self.store.change_key_idempotently(&self.request.key, reopen).await;
         outcome.unwrap_or(Err(StoreError::OutcomeUnknown))
     }
 

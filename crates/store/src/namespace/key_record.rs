@@ -149,7 +149,8 @@ pub struct KeyRecord {
     uploads: Vec<Upload>,
     /// Oldest first.
     completions: VecDeque<LoggedCompletion>,
-    /// The highest upload number that has left `completions`.
+    /// The highest number of an upload that has left `completions` or of an aborted PutObject.
+    /// The record shows how every later upload ended.
     last_forgotten_number: u64,
 }
 
@@ -179,6 +180,10 @@ impl KeyRecord {
 
     pub fn find_upload(&self, id: UploadId) -> Option<&Upload> {
         self.uploads.iter().find(|upload| upload.id == id)
+    }
+
+    pub fn find_upload_by_nonce(&self, nonce: u64) -> Option<&Upload> {
+        self.uploads.iter().find(|upload| upload.id.nonce == nonce)
     }
 
     /// The deletion rule. It is valid only on a committed record, however old: a number is issued
@@ -299,9 +304,18 @@ impl KeyRecord {
         }
     }
 
+    /// Returns true if the PutObject `id` was published, and false if it was not or that is unknown.
+    pub fn was_put_published(&self, id: UploadId) -> bool {
+        self.object.as_ref().is_some_and(|object| object.upload_id == id)
+            || (self.find_upload(id).is_none()
+                && (self.last_forgotten_number + 1..=self.last_upload_number).contains(&id.number))
+    }
+
     /// Ends an open or completing upload unpublished.
     pub fn abort_upload(&mut self, id: UploadId) -> Result<(), KeyError> {
-        self.uploads.remove(self.find_upload_index(id)?);
+        if self.uploads.remove(self.find_upload_index(id)?).get_settings().is_none() {
+            self.last_forgotten_number = self.last_forgotten_number.max(id.number);
+        }
         Ok(())
     }
 

@@ -108,10 +108,11 @@ impl Put {
     async fn begin_upload(&mut self) -> Result<(UploadId, CompletionEpoch), StoreError> {
         let Self { store, key, conditions, nonce, .. } = &*self;
         let initiated = store.get_timestamp();
-        let begin = |record: &mut KeyRecord| {
-            record.begin_put(key, *nonce, initiated, store.node, conditions)
+        let begin = |record: &mut KeyRecord| match record.find_upload_by_nonce(*nonce) {
+            Some(upload) => Ok((upload.id, upload.epoch)),
+            None => record.begin_put(key, *nonce, initiated, store.node, conditions),
         };
-        let (id, epoch) = match store.change_key(key, begin).await? {
+        let (id, epoch) = match store.change_key_idempotently(key, begin).await? {
             Err(KeyError::NoSuchKey) => {
                 return Err(store.explain_absence(&key.bucket, StoreError::NoSuchKey).await);
             }
@@ -140,15 +141,18 @@ impl Put {
         let Self { store, key, conditions, .. } = self;
         let (id, digest) = (object.upload_id, PartListDigest::default());
         for _ in 0..MAX_EPOCH_ATTEMPTS {
-            let publication = store.change_key(key, |record| {
+            let publish = |record: &mut KeyRecord| {
+                if record.was_put_published(id) {
+                    return Ok(object.into());
+                }
                 record.publish_object(epoch, digest, object.clone(), conditions)
-            });
-            match publication.await? {
+            };
+            match store.change_key_idempotently(key, publish).await? {
                 Err(KeyError::EpochEnded) => {}
                 result => return result.map_err(convert_error),
             }
             let begin = |record: &mut KeyRecord| record.begin_completion(id, digest, conditions);
-            match store.change_key(key, begin).await?.map_err(convert_error)? {
+            match store.change_key_idempotently(key, begin).await?.map_err(convert_error)? {
                 CompletionStart::Running(upload) => epoch = upload.epoch,
                 CompletionStart::Published(published) => return Ok(published),
             }
@@ -173,9 +177,7 @@ impl Drop for Put {
 /// The client knows of no upload, so errors about one become retryable.
 fn convert_error(error: KeyError) -> StoreError {
     match error {
-        KeyError::NoSuchUpload | KeyError::TooManyUploads | KeyError::OutcomeForgotten => {
-            StoreError::Contended
-        }
+        KeyError::NoSuchUpload | KeyError::TooManyUploads => StoreError::Contended,
         error => error.into(),
     }
 }

@@ -1,10 +1,16 @@
 //! Typed access to the registers of keys and buckets.
 
+use std::time::Duration;
+
 use barrow_types::{ObjectKey, RegisterId};
+use tokio::time::Instant;
 
 use super::{BucketRecord, KeyError, KeyRecord, MAX_UPLOADS_PER_KEY};
 use crate::garbage::{list_file_owners, list_releases};
 use crate::{Store, StoreError};
+
+/// No repetition of a change starts after this long.
+const REPETITION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl From<KeyError> for StoreError {
     fn from(error: KeyError) -> Self {
@@ -39,6 +45,24 @@ impl Store {
         let (result, releases) = self.change_register(register, change_and_list_releases).await?;
         self.announce_releases(register, releases);
         Ok(result)
+    }
+
+    /// Like [`change_key`](Self::change_key), for a `change` that recognizes its own effect. On a
+    /// busy key an outcome can leave the register's log, and repeating the change then finds it.
+    pub(super) async fn change_key_idempotently<T: Send>(
+        &self,
+        key: &ObjectKey,
+        change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
+    ) -> Result<T, StoreError> {
+        let deadline = Instant::now() + REPETITION_TIMEOUT;
+        let mut result = self.change_key(key, &change).await;
+        while matches!(result, Err(StoreError::OutcomeUnknown)) && Instant::now() < deadline {
+            match self.change_key(key, &change).await {
+                repeated @ (Ok(_) | Err(StoreError::OutcomeUnknown)) => result = repeated,
+                Err(_) => break,
+            }
+        }
+        result
     }
 
     pub(super) async fn read_bucket(&self, name: &str) -> Result<BucketRecord, StoreError> {

@@ -105,6 +105,20 @@ fn forgotten_completion_is_not_reported_as_a_failure() -> Result<(), KeyError> {
 }
 
 #[test]
+fn replaced_put_counts_as_published_but_an_aborted_one_does_not() -> Result<(), KeyError> {
+    let (mut record, key) = (KeyRecord::default(), ObjectKey::new("bucket", "key"));
+    let (aborted, _) = record.begin_put(&key, 1, Timestamp(0), NodeId(0), ALWAYS)?;
+    let (published, epoch) = record.begin_put(&key, 2, Timestamp(0), NodeId(0), ALWAYS)?;
+    assert!(!record.was_put_published(published));
+
+    record.abort_upload(aborted)?;
+    record.publish_object(epoch, DIGEST, create_object(published, 1), ALWAYS)?;
+    complete_new_upload(&mut record)?;
+    assert_eq!([aborted, published].map(|id| record.was_put_published(id)), [false, true]);
+    Ok(())
+}
+
+#[test]
 fn multipart_uploads_are_limited_without_blocking_puts() -> Result<(), KeyError> {
     let mut record = KeyRecord::default();
     for _ in 0..MAX_UPLOADS_PER_KEY {

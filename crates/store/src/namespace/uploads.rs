@@ -27,7 +27,10 @@ impl Store {
         let settings = MultipartSettings { bucket_generation, attributes, checksum };
         let initiated = self.get_timestamp();
         let nonce = UploadId::build_nonce(initiated, self.environment.generate_u64());
-        let creation = self.change_key(key, |record| {
+        let creation = self.change_key_idempotently(key, |record| {
+            if let Some(upload) = record.find_upload_by_nonce(nonce) {
+                return Ok(upload.id);
+            }
             record.create_upload(key, nonce, initiated, UploadKind::Multipart(settings.clone()))
         });
         Ok(creation.await??)
