@@ -5,7 +5,7 @@ use std::time::Duration;
 use barrow_disk::DiskError;
 use barrow_disk::registers::{IndexRow, Registers, ScanStep};
 use barrow_types::UploadRef;
-use barrow_types::encoding::decode_value;
+use barrow_types::encoding::{decode_value, encode_value};
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -41,15 +41,16 @@ pub(super) struct DiskScan {
 
 impl NodeCall for ScanIndexes {
     const METHOD: &str = "listing.scan";
-    /// In the order of `scans`, with `None` for a disk that cannot answer.
-    type Reply = Vec<Option<DiskScan>>;
+    /// In the order of `scans`, with `None` for a disk that cannot answer. Each [`DiskScan`] is
+    /// encoded, because members usually agree and the gateway then decodes only one.
+    type Reply = Vec<Option<Bytes>>;
 
     async fn execute(self, store: &Store) -> Self::Reply {
         let (selection, disk_timeout) = (&self.selection, self.disk_timeout);
         let scan_disk = |request: DiskScanRequest| async move {
             let disk = store.get_ready_disk(request.disk_index)?;
             let scan = scan_names(disk.get_registers(), selection, request.start, request.limit);
-            tokio::time::timeout(disk_timeout, scan).await.ok()?.ok()
+            Some(encode_value(&tokio::time::timeout(disk_timeout, scan).await.ok()?.ok()?))
         };
         join_all(self.scans.into_iter().map(scan_disk)).await
     }

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
-use super::disk_scan::{DiskScan, DiskScanRequest, ScanIndexes};
+use super::disk_scan::{DiskScanRequest, ScanIndexes};
 use super::selection::Selection;
 use crate::{Store, StoreError};
 
@@ -26,7 +26,8 @@ pub(super) struct SetScanRequest {
     pub limit: usize,
 }
 
-pub(super) type SetScans = BTreeMap<SetId, Vec<DiskScan>>;
+/// The encoded scans of the members of each set.
+pub(super) type SetScans = BTreeMap<SetId, Vec<Bytes>>;
 
 impl Store {
     /// Returns the scans of at least 8 members of each requested set.

@@ -101,7 +101,7 @@ impl<'a> Merge<'a> {
             return Ok(false);
         }
         for (set, scans) in self.store.scan_sets(&self.selection, requests).await? {
-            let (position, sightings) = tally_scans(&self.selection, scans);
+            let (position, sightings) = tally_scans(&self.selection, scans)?;
             self.positions.insert(set, position);
             for sighting in sightings {
                 self.sightings.entry(sighting.name.clone()).or_default().push((set, sighting));

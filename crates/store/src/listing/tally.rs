@@ -2,6 +2,7 @@
 
 use barrow_disk::registers::IndexRow;
 use barrow_types::READ_QUORUM;
+use barrow_types::encoding::{DecodeError, decode_value};
 use bytes::Bytes;
 
 use super::disk_scan::DiskScan;
@@ -16,32 +17,83 @@ pub(super) struct Sighting {
     pub is_committed: bool,
 }
 
-/// Returns the position that 8 of `scans` have reached, and the names before it in ascending
-/// order. A name that 8 members lack is omitted: an acknowledged change reached 9 of the 12.
+/// A row with its name, and how many members reported it.
+struct CountedRow {
+    name: Bytes,
+    row: IndexRow,
+    member_count: usize,
+}
+
+/// Returns the position that 8 of `encoded_scans` have reached, and the names before it in
+/// ascending order. A name that 8 members lack is omitted: an acknowledged change reached 9 of 12.
 ///
 /// Panics if there are fewer than 8 scans.
 pub(super) fn tally_scans(
     selection: &Selection,
-    scans: Vec<DiskScan>,
-) -> (Position, Vec<Sighting>) {
-    let mut ends: Vec<_> = scans.iter().map(|scan| scan.end.clone()).collect();
+    mut encoded_scans: Vec<Bytes>,
+) -> Result<(Position, Vec<Sighting>), DecodeError> {
+    let (mut ends, mut rows) = (Vec::new(), Vec::new());
+    encoded_scans.sort();
+    for equal_scans in encoded_scans.chunk_by(Bytes::eq) {
+        let scan: DiskScan = decode_value("index scan", &equal_scans[0])?;
+        let member_count = equal_scans.len();
+        ends.extend(std::iter::repeat_n(scan.end, member_count));
+        for row in scan.rows {
+            rows.push(CountedRow { name: selection.get_name(&row.key), row, member_count });
+        }
+    }
     ends.sort();
     let end = ends[ends.len() - READ_QUORUM].clone();
+    rows.retain(|row| end.is_after(&row.name));
+    // The stable sort merges the ascending runs.
+    rows.sort_by(|a, b| (&a.row.key, a.row.vote).cmp(&(&b.row.key, b.row.vote)));
 
-    let rows = scans.into_iter().flat_map(|scan| scan.rows);
-    let named_rows = rows.map(|row| (selection.get_name(&row.key), row));
-    let mut named_rows: Vec<_> = named_rows.filter(|(name, _)| end.is_after(name)).collect();
-    // The stable sort merges the members' ascending runs.
-    named_rows.sort_by(|(_, a), (_, b)| (&a.key, a.vote).cmp(&(&b.key, b.vote)));
-
-    let tally_name = |rows: &[(Bytes, IndexRow)]| {
-        let votes = rows.chunk_by(|(_, a), (_, b)| a.vote == b.vote && a.key == b.key);
-        let majority = votes.max_by_key(|rows| rows.len())?;
-        let (name, row) = majority[0].clone();
-        let lacking_count = ends.iter().filter(|end| end.is_after(&name)).count() - rows.len();
-        let is_committed = row.vote.is_some() && majority.len() >= READ_QUORUM;
-        (lacking_count < READ_QUORUM).then_some(Sighting { name, row, is_committed })
+    let count_members =
+        |rows: &[CountedRow]| rows.iter().map(|row| row.member_count).sum::<usize>();
+    let tally_name = |rows: &[CountedRow]| {
+        let majority =
+            rows.chunk_by(|a, b| a.row == b.row).max_by_key(|rows| count_members(rows))?;
+        let CountedRow { name, row, .. } = &majority[0];
+        let lacking_count =
+            ends.iter().filter(|end| end.is_after(name)).count() - count_members(rows);
+        let is_committed = row.vote.is_some() && count_members(majority) >= READ_QUORUM;
+        (lacking_count < READ_QUORUM).then(|| Sighting {
+            name: name.clone(),
+            row: row.clone(),
+            is_committed,
+        })
     };
-    let sightings = named_rows.chunk_by(|(a, _), (b, _)| a == b).filter_map(tally_name).collect();
-    (end, sightings)
+    Ok((end, rows.chunk_by(|a, b| a.name == b.name).filter_map(tally_name).collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_consensus::Ballot;
+    use barrow_types::RegisterId;
+    use barrow_types::encoding::encode_value;
+
+    use super::*;
+
+    /// Tallies one key, which each group of members lacks or has with a vote. Returns whether the
+    /// key counts as committed, or `None` if it counts as absent.
+    fn tally_key(lacking_count: usize, groups: &[(usize, Option<u64>)]) -> Option<bool> {
+        let encode_scan = |rows| encode_value(&DiskScan { rows, end: Position::End });
+        let mut scans = vec![encode_scan(Vec::new()); lacking_count];
+        for &(member_count, counter) in groups {
+            let (register, vote) = (RegisterId([0; 32]), counter.map(|it| Ballot::new(it, 0)));
+            let row = IndexRow { key: "key".into(), summary: Bytes::new(), register, vote };
+            scans.extend(vec![encode_scan(vec![row]); member_count]);
+        }
+        let (_, sightings) = tally_scans(&Selection::new("", ""), scans).unwrap();
+        sightings.first().map(|sighting| sighting.is_committed)
+    }
+
+    #[test]
+    fn only_eight_equal_reports_settle_a_key() {
+        assert_eq!(tally_key(4, &[(8, Some(1))]), Some(true));
+        assert_eq!(tally_key(8, &[(4, Some(1))]), None);
+        assert_eq!(tally_key(7, &[(1, Some(1))]), Some(false));
+        assert_eq!(tally_key(0, &[(7, Some(1)), (5, Some(2))]), Some(false));
+        assert_eq!(tally_key(0, &[(3, Some(1)), (9, None)]), Some(false));
+    }
 }
