@@ -77,6 +77,10 @@ fn run_program(command: Command) -> Result<ExitCode> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the limit on open files")?;
 
+    if let Command::Server(_) = command {
+        server::select_batch_scheduling();
+    }
+
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let Command::Server(server::ServerArguments { worker_threads: Some(count), .. }) = command {
         builder.worker_threads(count.into());

@@ -1,5 +1,6 @@
 //! `barrow server`: assembles one node from the other crates.
 
+mod scheduling;
 mod telemetry;
 
 use std::net::SocketAddr;
@@ -24,6 +25,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+pub use self::scheduling::select_batch_scheduling;
 use self::telemetry::LogFormat;
 use crate::ConfigArgument;
 use crate::signals::StopSignals;
