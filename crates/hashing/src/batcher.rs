@@ -2,33 +2,22 @@
 //!
 //! A body queues its blocks instead of hashing them. When its queue is full, or the body ends, its
 //! task claims the longest queues of other bodies too, and hashes all of them in one batch. There
-//! is no hashing thread.
-//!
-//! When disks are the bottleneck, bodies arrive in bursts, one after another, and few queues have
-//! blocks at any moment. A body then waits briefly for others, but only for a fraction of the time
-//! that it has already taken. A fast body is therefore never delayed by much.
+//! is no hashing thread and no timer, and a body that finds no company is hashed alone.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
 
 use crate::kernel::{HashState, Kernel};
 use crate::lanes::{Lane, MAX_QUEUED_BYTES, MIN_RUN_COST, hash_lanes, select_kernel};
 
 /// Bytes per body in one batch. It bounds how long a batch occupies its thread, to about 1 ms.
 const BATCH_BYTES: usize = 256 << 10;
-/// The share of its lifetime that a body may spend waiting for a fuller batch.
-const MAX_DELAY_PERCENT: u32 = 25;
-/// The longest single wait for a fuller batch.
-const MAX_DELAY: Duration = Duration::from_millis(100);
-const DELAY_STEP: Duration = Duration::from_millis(4);
 
 pub(crate) struct Batcher {
     kernel: Option<Kernel>,
@@ -41,8 +30,6 @@ struct Queue {
     /// Each run is one or more whole blocks.
     runs: VecDeque<Bytes>,
     byte_count: usize,
-    /// Whether any block has arrived. A request that waits for admission has none.
-    has_started: bool,
     /// Whether the body was dropped while claimed. The batch then removes the queue.
     is_abandoned: bool,
     released: Arc<Notify>,
@@ -56,15 +43,12 @@ pub(crate) struct BlockQueue<'a> {
     batcher: &'a Batcher,
     key: usize,
     released: Arc<Notify>,
-    first_run_at: Option<Instant>,
-    total_delay: Duration,
 }
 
 enum Progress {
     Done,
     Claimed(Batch),
     ClaimedByOther,
-    TooFewLanes,
 }
 
 impl Batcher {
@@ -78,21 +62,14 @@ impl Batcher {
             state: Some(state),
             runs: VecDeque::new(),
             byte_count: 0,
-            has_started: false,
             is_abandoned: false,
             released: released.clone(),
         };
-        BlockQueue {
-            batcher: self,
-            key: self.queues.lock().insert(queue),
-            released,
-            first_run_at: None,
-            total_delay: Duration::ZERO,
-        }
+        BlockQueue { batcher: self, key: self.queues.lock().insert(queue), released }
     }
 
     /// Claims the queue `key` and the longest others, unless `is_done` holds for it.
-    fn claim_lanes(&self, key: usize, is_done: fn(&Queue) -> bool, may_wait: bool) -> Progress {
+    fn claim_lanes(&self, key: usize, is_done: fn(&Queue) -> bool) -> Progress {
         let mut queues = self.queues.lock();
         if is_done(&queues[key]) {
             return Progress::Done;
@@ -100,18 +77,10 @@ impl Batcher {
         if queues[key].state.is_none() {
             return Progress::ClaimedByOther;
         }
-        let started_count = queues.iter().filter(|(_, queue)| queue.has_started).count();
-        let expected_count = started_count.div_ceil(2);
         let mut ready: Vec<_> = queues
             .iter_mut()
             .filter(|(_, queue)| queue.state.is_some() && queue.byte_count > 0)
             .collect();
-        if let Some(kernel) = select_kernel(self.kernel, expected_count)
-            && may_wait
-            && ready.len() < expected_count.min(kernel.lane_count)
-        {
-            return Progress::TooFewLanes;
-        }
         ready.sort_unstable_by_key(|(other, queue)| (*other != key, Reverse(queue.byte_count)));
         ready.truncate(
             select_kernel(self.kernel, ready.len()).map_or(1, |kernel| kernel.lane_count),
@@ -162,9 +131,7 @@ impl Queue {
 impl BlockQueue<'_> {
     /// Appends `run`, which is one or more whole blocks.
     pub fn push_run(&mut self, run: Bytes) {
-        self.first_run_at.get_or_insert_with(Instant::now);
         let queue = &mut self.batcher.queues.lock()[self.key];
-        queue.has_started = true;
         queue.byte_count += run.len();
         queue.runs.push_back(run);
     }
@@ -182,19 +149,10 @@ impl BlockQueue<'_> {
 
     /// A batch contains no await point, so cancellation never leaves a queue claimed.
     async fn hash_until(&mut self, is_done: fn(&Queue) -> bool) {
-        let age = self.first_run_at.map_or(Duration::ZERO, |instant| instant.elapsed());
-        let delay_limit = (age * MAX_DELAY_PERCENT / 100).min(self.total_delay + MAX_DELAY);
         loop {
-            let may_wait = self.total_delay + DELAY_STEP <= delay_limit;
-            match self.batcher.claim_lanes(self.key, is_done, may_wait) {
+            match self.batcher.claim_lanes(self.key, is_done) {
                 Progress::Done => return,
                 Progress::ClaimedByOther => self.released.notified().await,
-                Progress::TooFewLanes => {
-                    let started_at = Instant::now();
-                    // A queue that receives blocks notifies nobody, so the timeout is normal.
-                    let _ = timeout(DELAY_STEP, self.released.notified()).await;
-                    self.total_delay += started_at.elapsed();
-                }
                 Progress::Claimed(batch) => self.batcher.run_batch(batch),
             }
         }
@@ -222,8 +180,7 @@ mod tests {
         let batcher = Batcher::new(list_kernels().first().copied());
         let mut abandoned = batcher.create_queue(HashState::MD5);
         abandoned.push_run(vec![1; BLOCK_SIZE].into());
-        let Progress::Claimed(batch) = batcher.claim_lanes(abandoned.key, Queue::is_drained, false)
-        else {
+        let Progress::Claimed(batch) = batcher.claim_lanes(abandoned.key, Queue::is_drained) else {
             panic!("the queue was not claimed");
         };
         drop(abandoned);
