@@ -14,6 +14,7 @@ mod reads;
 mod repair;
 mod s3_api;
 mod setup;
+mod stored_formats;
 mod stragglers;
 
 use anyhow::Result;
