@@ -125,6 +125,7 @@ class AwsCliCrt(AwsCli):
         config_path = home_directory / "aws-config"
         config_path.write_text("[default]\ns3 =\n  preferred_transfer_client = crt\n")
         self.environment["AWS_CONFIG_FILE"] = str(config_path)
+        assert self.run_command("--version").startswith("aws-cli/2"), "CRT needs AWS CLI 2"
 
 
 class Rclone(CommandLineTool):

@@ -15,7 +15,9 @@ SETTINGS = (
     "s3.max_body_lag=1h",
 )
 TRANSPORT_ERROR = re.compile(
-    "connection reset|broken pipe|connection was closed|SSLError|SSL validation|socket is closed",
+    "connection reset|broken pipe|connection was closed|SSLError|SSL validation|"
+    # The CRT client reports SlowDown as error 14342.
+    "Request failed from error (?!14342)",
     re.IGNORECASE,
 )
 
