@@ -147,7 +147,8 @@ impl<J> Queue<J> {
         let window = data_jobs.filter(|job| job.overtaking_cost < 2 * get_cost(job.transfer));
         let factor = self.get_window_factor(now);
         let is_window_full = window.clone().count() >= factor * WINDOW_JOB_COUNT
-            && window.map(|job| get_cost(job.transfer)).sum::<u64>() >= factor as u64 * WINDOW_BYTES;
+            && window.map(|job| get_cost(job.transfer)).sum::<u64>()
+                >= factor as u64 * WINDOW_BYTES;
         if is_window_full || data_job_count >= MAX_RUNNING_DATA_JOBS {
             return None;
         }

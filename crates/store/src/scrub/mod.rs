@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::{DiskResult, IoClass, ScrubProgress};
+use barrow_disk::{DiskError, DiskResult, IoClass, ScrubProgress};
 use barrow_erasure::PartLayout;
 use barrow_types::{NodeId, UploadRef};
 use futures::FutureExt;
@@ -142,8 +142,14 @@ impl Scrub {
                 return Ok(self.disk.scrubber.finish_pass());
             }
             for upload in uploads {
-                if self.scrub_upload(upload).await? {
-                    return Ok(true);
+                match self.scrub_upload(upload).await {
+                    Ok(false) => {}
+                    // One damaged directory on a working disk must not stop the pass.
+                    Err(DiskError::Io(_)) => {
+                        self.disk.check_volume().await?;
+                        self.disk.ledger.add_suspect(upload.register);
+                    }
+                    result => return result,
                 }
                 after = Some(upload);
                 verified_count += 1;
