@@ -6,12 +6,15 @@ use anyhow::{Context, Result};
 use barrow_types::ClusterId;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm,
 };
 
 /// Longer than the life of the hardware, because an expired certificate stops the cluster.
 const VALIDITY: Duration = Duration::from_hours(10 * 365 * 24);
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_hours(7 * 24);
+
+/// Every S3 client supports it, and handshakes cost much less than with the default, P-384.
+static KEY_ALGORITHM: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 
 /// PEM text.
 pub struct CertificateFiles {
@@ -27,7 +30,7 @@ impl Authority {
         let mut parameters = create_parameters(&common_name, &[])?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let certificate = parameters.self_signed(&key)?.pem();
         let files = CertificateFiles { certificate, private_key: key.serialize_pem() };
         Ok((Self(Issuer::new(parameters, key)), files))
@@ -40,7 +43,7 @@ impl Authority {
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         // Python 3.13 and later refuse a certificate without this extension.
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let certificate = parameters.signed_by(&key, &self.0)?.pem();
         Ok(CertificateFiles { certificate, private_key: key.serialize_pem() })
     }
