@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use barrow_s3::admin::calls::{GetClusterStatus, ResetSet, StartRepair, StartScrub};
-use barrow_store::status::ClusterStatus;
-use barrow_types::SetId;
+use barrow_store::status::{ClusterStatus, Health};
+use barrow_types::{READ_QUORUM, SetId};
 use clap::Args;
 use indicatif::ProgressBar;
 use tokio::time::sleep;
@@ -15,9 +15,12 @@ use super::output::{escape_name, summarize_lines};
 use super::status::{describe_repair, describe_scrub, list_disks, print_status};
 use super::{AdminClient, warn_of_failures};
 use crate::ConfigArgument;
+use crate::cluster::has_settled;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A node opens a disk that was just replaced within this time.
+const DISK_DETECTION_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct MaintenanceArguments {
@@ -73,8 +76,15 @@ async fn wait_for_work(
 ) -> Result<()> {
     let spinner = ProgressBar::new_spinner();
     spinner.enable_steady_tick(MIN_POLL_INTERVAL);
-    while let Some(progress) = get_progress(&client.call_cluster(&GetClusterStatus).await?) {
-        spinner.set_message(progress);
+    loop {
+        let status = client.call_cluster(&GetClusterStatus).await?;
+        match get_progress(&status) {
+            Some(progress) => spinner.set_message(progress),
+            None if status.health == Health::Healthy || spinner.elapsed() > DISK_DETECTION_TIME => {
+                break;
+            }
+            None => {}
+        }
         sleep((spinner.elapsed() / 10).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
     }
     spinner.finish_and_clear();
@@ -82,6 +92,14 @@ async fn wait_for_work(
 }
 
 fn get_repair_progress(status: &ClusterStatus) -> Option<String> {
+    let joining_disk = list_disks(status).find(|disk| {
+        !has_settled(disk.state)
+            && !disk.is_stalled
+            && status.sets[disk.set as usize].live_disk_count >= READ_QUORUM
+    });
+    if let Some(disk) = joining_disk {
+        return Some(format!("Repair: {} is catching up", disk.id));
+    }
     // Repairs that keep failing stay pending, so waiting for them would never end.
     let named_objects = status
         .sets

@@ -11,6 +11,7 @@ mod up;
 use anyhow::Result;
 use clap::Subcommand;
 
+pub use self::format::has_settled;
 use crate::ConfigArgument;
 
 #[derive(Subcommand)]

@@ -78,6 +78,18 @@ async fn admin_commands_report_each_level_of_health_over_tls() -> Result<()> {
 }
 
 #[tokio::test]
+async fn repair_waits_for_a_disk_that_was_just_replaced() -> Result<()> {
+    let (cluster, client) = start_cluster_with(configure_small_cluster()).await?;
+    client.put_object(BUCKET, "reel", Content::new(1, MIB)).await?;
+    cluster.kill_node(1).await?;
+    cluster.nodes[1].disks[0].wipe_files()?;
+    cluster.start_node(1).await?;
+    let output = cluster.run_command(&["admin", "repair", "--wait"]).await?;
+    assert!(output.contains("1 with 12 live holders"), "{output}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn sigterm_lets_a_request_in_progress_finish() -> Result<()> {
     let (cluster, _) = start_cluster_with(configure_small_cluster()).await?;
     let (content, resume) = (Content::new(1, 4 * MIB), CancellationToken::new());
