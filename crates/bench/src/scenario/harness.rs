@@ -124,9 +124,12 @@ impl Harness {
     /// Starts a node that has exited, caps its disk again, and waits until it reports ready.
     pub async fn start_node(&self, index: usize) -> Result<()> {
         self.cluster.start_node(index).await?;
-        self.reset_bandwidth(self.get_disk_id(index)).await?;
         let client = self.cluster.create_node_client(index);
-        let is_ready = || async { Ok(client.send(&build_health_request()).await.map(|_| true)?) };
+        // The fault command travels through another node, which may not have reconnected yet.
+        let is_ready = || async {
+            self.reset_bandwidth(self.get_disk_id(index)).await?;
+            Ok(client.send(&build_health_request()).await.map(|_| true)?)
+        };
         wait_until(&format!("node {index} is ready"), is_ready).await
     }
 
