@@ -1,0 +1,65 @@
+# Deciding that a disk is slow
+
+## The problem
+
+A lagging disk is either saturated like its peers or much slower than they are. The first needs
+backpressure, and the second must be skipped. Each mistake is expensive: dropping shards under
+saturation halves goodput ([stragglers.md](stragglers.md)), and waiting for a slow disk gives this
+on the rig's `degraded-peak` (68108bb, 8 cores, alternating runs, roofline 400 MB/s):
+
+| Option | Goodput, MB/s | Acknowledged, MB/s | Masters finished in 60 s | Attempts per part |
+|---|---|---|---|---|
+| Wait for all, no exclusion | 0, 0, 0 | 7.8, 7.8, 7.8 | 0 of 96 | 1.67-1.68 |
+| Finish in the background, `write.exclude_slow_disks=false` | 0, 0, 0 | 12.4, 12.0, 12.8 | 0 of 96 | 1.65-1.66 |
+| **Defaults** | 377, 376, 377 | the same | 96 of 96 | 1.00 |
+
+Exclusion is the largest gain of any mechanism. It costs redundancy: each master lacks the slow disk
+until repair has written its shards, at 8 reads each. About 450 streams were open on the slow disk
+when it was recognized, and were dropped.
+
+## Who decides
+
+| Option | Outcome |
+|---|---|
+| Each gateway times its own writes | Rejected on paper. Latency includes queueing, and at 480 nodes a gateway writes to a set about once a minute. |
+| Each gateway compares the disks' reports, and probes | Rejected on paper. Once most gateways skip a disk its backlog is gone, so the others see no reason to. Probe traffic grows with gateways times slow disks. |
+| **The disk's own node compares it with its 11 peers** | All gateways get one verdict in the replies that they receive anyway. One prober per disk. No messages while the disk has no backlog. |
+
+A gateway keeps only what a disk cannot say about itself, which is that it does not answer.
+
+## What went wrong
+
+- **Stragglers looked like slowness.** Two of 12 `straggle` runs excluded a healthy disk, at a cost
+  of 163 and 242 rebuilt shards. Two stragglers on a lightly loaded disk pull its measured rate
+  down, and the confirming probe then only had to meet a burst. The probe now comes first and lasts
+  as long as the rate estimate's window, so either it finishes or the rate is fresh. The disk must
+  also have at least its peers' backlog. In the same change, the disk's window of 4 jobs doubles
+  when nothing finishes, since 4 stragglers could block it. The next 8 runs had no exclusion.
+- **A short hang cost hundreds of shards.** Streams to a disk that hung for 3 s were dropped at once.
+  One `overload` run on a noisy machine dropped 444 shards without any fault, and only 4 of 96
+  masters were published with 12 holders. Such streams now stay for 20 s if the budget allows.
+- **Backpressure stopped the set while a disk was being judged.** Judging a disk at 1 MB/s takes
+  about 3 s, most of it for the two writes that give a rate. On the rig, 4 s of queued work hides
+  that. With uncapped disks the slow one reached its backlog limit at once, all parts waited, and a
+  15 s run reached 79% of the rate without faults. A disk that has almost stopped may now fall
+  512 MiB behind.
+- **Too many pings.** Every waiting part asked all 12 disks for a report twice a second. With 48 sets
+  few parts share a disk, and a node made about 55 calls per part. A part now asks only the disks
+  that lag behind its quorum, and all 12 after 3 s without progress.
+
+## The thresholds
+
+Rates are compared only as ratios within a set, and backlogs as the time that they last. One run
+each of the scenarios with stragglers, a disk at 1 MB/s and a dead disk, with unchanged settings:
+
+| Parts | Disks | Share of the roofline |
+|---|---|---|
+| 64 KiB | 5 MB/s | 103% |
+| 64 MiB | 50 MB/s | 97.5% |
+
+The first exceeds 100% of 8 times the nominal bandwidth. We did not find out why; the injected cap
+may be inexact for writes of 8 KiB.
+
+A disk at 60% or more of its peers' rate is never excluded, and sets the pace of its set. Excluding
+it would trade up to 40% of one set's goodput for a holder of every master, and we did not measure
+where that trade is best.
