@@ -100,6 +100,7 @@ struct State {
     faults: Faults,
     /// When the operations that have reserved time on the disk end.
     busy_until: Option<Instant>,
+    small_transfers_end: Option<Instant>,
     /// The size of all files, if `faults.capacity` is set.
     used_bytes: u64,
 }
@@ -129,7 +130,7 @@ impl FaultInjector {
         };
         faults.validate_values()?;
         if faults != state.faults {
-            (state.faults, state.busy_until) = (faults, None);
+            (state.faults, state.busy_until, state.small_transfers_end) = (faults, None, None);
             self.is_active.store(faults != Faults::default(), Ordering::Relaxed);
             self.changed.notify_all();
         }
@@ -186,6 +187,15 @@ impl State {
         let now = Instant::now();
         let end = self.busy_until.map_or(now, |time| time.max(now)) + service_time;
         self.busy_until = Some(end);
-        latency + if is_queued { end - now } else { service_time }
+        if is_queued {
+            return latency + (end - now);
+        }
+        if service_time.is_zero() {
+            return latency;
+        }
+        // Small transfers pass large ones but not each other, or many at once would exceed the cap.
+        let end = self.small_transfers_end.map_or(now, |time| time.max(now)) + service_time;
+        self.small_transfers_end = Some(end);
+        latency + (end - now)
     }
 }
