@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use barrow_disk::DiskLoad;
+use barrow_types::MemberSet;
 
 use super::compute_median;
 
@@ -11,13 +12,21 @@ use super::compute_median;
 const MAX_EXCESS_TIME: Duration = Duration::from_millis(500);
 const MIN_EXCESS_BYTES: u64 = 8 << 20;
 const MAX_EXCESS_BYTES: u64 = 128 << 20;
-/// The excess of a disk that has almost stopped. Waiting for it would stop the whole set during the
-/// few seconds that it takes to judge the disk slow or failed.
+/// The excess of a disk that has almost stopped. Further stragglers are dropped, because waiting
+/// would stop the whole set for the few seconds that it takes to judge the disk slow or failed.
 const STOPPED_EXCESS_BYTES: u64 = 512 << 20;
 /// A disk has almost stopped if its peers are faster by this factor, or have each written
 /// `STOPPED_GAP_BYTES` since its last write.
 const STOPPED_SLOWDOWN: u64 = 8;
 const STOPPED_GAP_BYTES: u64 = 16 << 20;
+
+/// The members of a set that are too far behind their peers to take more stragglers.
+pub(crate) struct BackloggedMembers {
+    /// Members that are about as fast as their peers.
+    pub saturated: MemberSet,
+    /// Members that have almost stopped.
+    pub stopped: MemberSet,
+}
 
 pub(super) struct BacklogLimit {
     median_backlog_bytes: u64,
@@ -33,12 +42,15 @@ impl BacklogLimit {
         }
     }
 
-    pub fn is_exceeded(&self, load: &DiskLoad) -> bool {
-        let has_stopped = load.write_rate.is_none_or(|rate| {
+    pub fn has_stopped(&self, load: &DiskLoad) -> bool {
+        load.write_rate.is_none_or(|rate| {
             rate.bytes_per_second < self.median_bytes_per_second / STOPPED_SLOWDOWN
                 || self.convert_to_bytes(rate.age) > STOPPED_GAP_BYTES
-        });
-        let allowed_excess = if has_stopped {
+        })
+    }
+
+    pub fn is_exceeded(&self, load: &DiskLoad) -> bool {
+        let allowed_excess = if self.has_stopped(load) {
             STOPPED_EXCESS_BYTES
         } else {
             self.convert_to_bytes(MAX_EXCESS_TIME).clamp(MIN_EXCESS_BYTES, MAX_EXCESS_BYTES)

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 use super::SetHealth;
-use super::backlog::BacklogLimit;
+use super::backlog::{BacklogLimit, BackloggedMembers};
 use crate::shard_calls::Ping;
 use crate::{CallError, Store};
 
@@ -93,12 +93,15 @@ impl Store {
 
     /// Returns the healthy members that are too far behind their peers to take more stragglers.
     /// A report covers the shards of all gateways, so this bounds each disk's total backlog.
-    pub(crate) fn get_backlogged_members(&self, set: SetId) -> MemberSet {
+    pub(crate) fn get_backlogged_members(&self, set: SetId) -> BackloggedMembers {
         let observations = self.lock_observations(set);
         let healthy = observations.find_members(Condition::Healthy, Instant::now());
         let get_load = |member: usize| observations.members[member].load;
         let limit = BacklogLimit::new(healthy.iter().map(get_load));
-        healthy.iter().filter(|&member| limit.is_exceeded(&get_load(member))).collect()
+        let behind = healthy.iter().filter(|&member| limit.is_exceeded(&get_load(member)));
+        let stopped =
+            behind.clone().filter(|&member| limit.has_stopped(&get_load(member))).collect();
+        BackloggedMembers { saturated: behind.collect::<MemberSet>() - stopped, stopped }
     }
 
     /// Asks, in the background, those of `members` that have not been heard from lately.

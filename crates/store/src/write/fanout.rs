@@ -133,11 +133,8 @@ impl Fanout {
     pub async fn release_stragglers(mut self) -> (MemberSet, MemberSet) {
         let policy = self.store.config.write.straggler_policy;
         let is_releasable = |fanout: &mut Self| {
-            let unfinished = fanout.get_unfinished();
-            unfinished.is_empty()
-                || policy == StragglerPolicy::Finish
-                    && (unfinished & fanout.store.get_backlogged_members(fanout.set)).is_empty()
-                    && fanout.reserve_budget(ShardSender::reserve_stream)
+            fanout.get_unfinished().is_empty()
+                || policy == StragglerPolicy::Finish && fanout.admit_stragglers()
         };
         if policy == StragglerPolicy::Drop || self.wait_until(is_releasable).await.is_err() {
             self.drop_streams(MemberSet::ALL);
@@ -153,6 +150,16 @@ impl Fanout {
             });
         }
         (committed, unfinished)
+    }
+
+    /// Returns whether the budget and their disks' backlogs have room for the unfinished streams.
+    fn admit_stragglers(&mut self) -> bool {
+        let backlogged = self.store.get_backlogged_members(self.set);
+        if self.store.config.write.exclude_slow_disks {
+            self.drop_streams(backlogged.stopped);
+        }
+        (self.get_unfinished() & (backlogged.saturated | backlogged.stopped)).is_empty()
+            && self.reserve_budget(ShardSender::reserve_stream)
     }
 
     fn reserve_budget(&mut self, reserve: fn(&mut ShardSender, &StragglerBudget) -> bool) -> bool {

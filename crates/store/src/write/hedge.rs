@@ -1,7 +1,7 @@
 //! Writes a shard to a second file when its first write straggles.
 //!
 //! A straggler costs nothing until something waits for it, and a hedge costs one more write. So a
-//! write is hedged only if the disk is otherwise idle, or if Complete is waiting for the shard. Only
+//! write is hedged only if the disk has spare capacity, or if Complete is waiting for the shard. Only
 //! shards that are still in memory are hedged, so a hedge reads nothing.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -21,6 +21,8 @@ use crate::local_disks::LocalDisk;
 /// A stalled disk looks idle too, so its hedges need a bound.
 const MAX_HEDGES_PER_DISK: usize = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A write that is this quick shows that its disk has capacity to spare.
+const UNQUEUED_LATENCY: Duration = Duration::from_millis(20);
 /// A disk is idle when it has finished no transfer in the time that this many shards take.
 const IDLE_SHARD_COUNT: f64 = 3.0;
 
@@ -37,6 +39,7 @@ struct WriteTimes {
     created_at: Instant,
     /// When its last write was submitted.
     started_at: Instant,
+    latency: Duration,
 }
 
 impl DiskHedging {
@@ -83,10 +86,11 @@ impl<'a> HedgedWriter<'a> {
     }
 
     pub async fn stage_shard(self, part: &PartInfo) -> DiskResult<StagedShard> {
-        let times = WriteTimes { created_at: self.hedge.created_at, started_at: Instant::now() };
+        let (created_at, started_at) = (self.hedge.created_at, Instant::now());
         tokio::select! {
             biased;
             result = self.writer.stage(part.clone()) => {
+                let times = WriteTimes { created_at, started_at, latency: started_at.elapsed() };
                 *self.hedge.hedging.last_staged.lock() = Some(times);
                 result
             }
@@ -128,19 +132,23 @@ impl Hedge<'_> {
     }
 
     async fn wait_until_due(&self) -> SemaphorePermit<'_> {
-        let (started_at, mut was_overtaken) = (Instant::now(), false);
+        let (started_at, mut overtaker) = (Instant::now(), None::<WriteTimes>);
         loop {
             // The checks thin out, because on a saturated disk every writer makes them.
             sleep((started_at.elapsed() / 4).clamp(CHECK_INTERVAL, 4 * CHECK_INTERVAL)).await;
-            let is_due = was_overtaken && self.is_awaited.load(Relaxed)
-                || self.is_disk_idle(started_at.elapsed());
+            let is_due = self.is_disk_idle(started_at.elapsed())
+                || overtaker.is_some_and(|other| {
+                    other.latency < UNQUEUED_LATENCY || self.is_awaited.load(Relaxed)
+                });
             if is_due && let Ok(permit) = self.hedging.permits.try_acquire() {
                 return permit;
             }
-            // The disk writes its oldest shard first, so a write that was overtaken is not just queued.
-            was_overtaken |= self.hedging.last_staged.lock().is_some_and(|other| {
+            // The disk writes its oldest shard first, so an overtaken write is not just queued.
+            let last_staged = *self.hedging.last_staged.lock();
+            let is_later = |other: &WriteTimes| {
                 other.created_at > self.created_at && other.started_at > started_at
-            });
+            };
+            overtaker = last_staged.filter(is_later).or(overtaker);
         }
     }
 

@@ -13,7 +13,7 @@ pub struct WriteConfig {
     pub straggler_policy: StragglerPolicy,
     /// Whether writes skip a disk that is much slower than the rest of its set.
     pub exclude_slow_disks: bool,
-    /// Whether an otherwise idle disk writes a straggling shard to a second file.
+    /// Whether a disk may write a straggling shard to a second file.
     pub hedge_writes: bool,
 }
 
