@@ -41,8 +41,9 @@ A gateway keeps only what a disk cannot say about itself, which is that it does 
 - **Backpressure stopped the set while a disk was being judged.** Judging a disk at 1 MB/s takes
   about 3 s, most of it for the two writes that give a rate. On the rig, 4 s of queued work hides
   that. With uncapped disks the slow one reached its backlog limit at once, all parts waited, and a
-  15 s run reached 79% of the rate without faults. A disk that has almost stopped may now fall
-  512 MiB behind.
+  15 s run reached 79% of the rate without faults. Letting a disk that has almost stopped fall
+  512 MiB behind was not enough: at 3 GB/s, 2 s of the run still had almost no goodput. Stragglers
+  beyond that limit are now dropped, and the gap is gone.
 - **Too many pings.** Every waiting part asked all 12 disks for a report twice a second. With 48 sets
   few parts share a disk, and a node made about 55 calls per part. A part now asks only the disks
   that lag behind its quorum, and all 12 after 3 s without progress.

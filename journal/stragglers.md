@@ -64,6 +64,11 @@ The first idle rule only asked whether the disk had finished nothing lately. Wit
 of CPU, that started 1,194 hedges in a run without any straggler, because a paused device looks
 idle. A hedge now also requires that few writes are waiting.
 
+On uncapped disks the idle rule failed the other way. Each disk had dozens of stragglers, which
+finished so often that it never looked idle, and the `fast-disks` scenario ended with 2 s of almost
+no goodput. A write is now also hedged when a later one took under 20 ms. Together with the backlog
+change in [disk-health.md](disk-health.md), that cut the slowest part from 5.9 to 2.6 s.
+
 A hedge helps only if the delay belongs to one request or file, as it does on the rig. A hard disk
 that retries a sector delays everything behind it, and then the rows without hedging apply. Shards
 over 2 MiB are not hedged, since they are no longer in memory. Neither matters much for a real
