@@ -1,0 +1,188 @@
+//! One round of faults: every kind once, in random order, most of them on top of a second fault.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use barrow_testkit::DiskSnapshot;
+use fastrand::Rng;
+use tokio::time::{sleep, timeout};
+
+use super::recovery::get_status;
+use super::session::Session;
+use crate::history::{Event, Nodes, Status};
+use crate::{SHARD_COUNT, TOLERATED_LOSSES};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Kill,
+    KillAll,
+    Pause,
+    Partition,
+    OneWayPartition,
+    /// Each link fails independently, so that nodes disagree on who is reachable.
+    BrokenLinks,
+    DiskFaults,
+    Wipe,
+    RollBack,
+}
+
+use Fault::*;
+
+const FAULTS: [Fault; 9] =
+    [Kill, KillAll, Pause, Partition, OneWayPartition, BrokenLinks, DiskFaults, Wipe, RollBack];
+const DISK_FAULTS: [&str; 7] = [
+    "--stall",
+    "--error-rate 0.05",
+    "--error-rate 1",
+    "--latency 40ms",
+    "--bandwidth 200KB",
+    "--straggle-rate 0.3 --straggle-delay 2s",
+    "--capacity 1MB",
+];
+
+pub struct FaultRound<'a> {
+    session: &'a Session,
+    random: Rng,
+    max_duration: Duration,
+    /// The only nodes that may lose state until the cluster has repaired itself.
+    state_loss_nodes: Nodes,
+}
+
+pub fn choose_nodes(random: &mut Rng, count: usize) -> Nodes {
+    random.choose_multiple(0..SHARD_COUNT, count).into_iter().collect()
+}
+
+impl<'a> FaultRound<'a> {
+    pub fn new(session: &'a Session, mut random: Rng, max_duration: Duration) -> Self {
+        let state_loss_nodes = choose_nodes(&mut random, TOLERATED_LOSSES);
+        Self { session, random, max_duration, state_loss_nodes }
+    }
+
+    /// Returns with all nodes running and connected.
+    pub async fn inject_faults(&mut self) -> Result<()> {
+        let Session { cluster, network, recorder, .. } = self.session;
+        sleep(self.draw_duration() / 2).await;
+        let snapshots = self.take_snapshots().await?;
+        let mut faults = FAULTS;
+        self.random.shuffle(&mut faults);
+        for fault in faults {
+            sleep(self.draw_duration() / 2).await;
+            match self.random.u8(..3) {
+                0 => self.break_links(0.05),
+                1 => self.set_disk_faults(2).await,
+                _ => {}
+            }
+            self.inject_fault(fault, &snapshots).await?;
+            network.set_blocked_links([]);
+            // The command only warns of a node that it cannot reach.
+            barrow_testkit::wait_until("the disk faults are cleared", || async {
+                let output = cluster.try_command(&["fault", "clear", "--disk", "all"]).await?;
+                Ok(output.status.success() && output.stderr.is_empty())
+            })
+            .await?;
+            recorder.record_fault("none".to_owned());
+        }
+        Ok(())
+    }
+
+    async fn inject_fault(&mut self, fault: Fault, snapshots: &[DiskSnapshot]) -> Result<()> {
+        let Session { cluster, network, recorder, .. } = self.session;
+        // With up to 3 nodes missing writes go on, with 4 only reads, and with 5 nothing.
+        let node_count = [1, 2, 3, 3, 4, 5][self.random.usize(..6)];
+        let nodes = match fault {
+            KillAll | BrokenLinks | DiskFaults => (0..SHARD_COUNT).collect(),
+            Wipe | RollBack => self.state_loss_nodes.clone(),
+            _ => choose_nodes(&mut self.random, node_count),
+        };
+        recorder.record_fault(format!("{fault:?} {nodes:?}"));
+        let duration = self.draw_duration();
+        match fault {
+            Kill => {
+                self.session.kill_nodes(&nodes).await?;
+                self.sample_status(nodes.len(), duration).await;
+                return cluster.start_nodes(nodes).await;
+            }
+            KillAll | Wipe | RollBack => {
+                self.session.kill_nodes(&nodes).await?;
+                self.lose_state(fault, snapshots)?;
+                return cluster.start_nodes(nodes).await;
+            }
+            Pause => {
+                nodes.iter().for_each(|&node| cluster.pause_node(node));
+                // Outlasts the clients' timeout, so that paused requests resume after their retries.
+                self.sample_status(nodes.len(), self.max_duration).await;
+                nodes.iter().for_each(|&node| cluster.resume_node(node));
+                return Ok(());
+            }
+            Partition | OneWayPartition => {
+                let is_outbound = self.random.bool();
+                network.set_blocked_links(list_links().filter(|(source, target)| {
+                    nodes.contains(source) != nodes.contains(target)
+                        && (fault == Partition || nodes.contains(source) == is_outbound)
+                }));
+            }
+            BrokenLinks => self.break_links(0.12),
+            DiskFaults => self.set_disk_faults(2 * node_count).await,
+        }
+        sleep(duration).await;
+        Ok(())
+    }
+
+    fn draw_duration(&mut self) -> Duration {
+        self.max_duration.mul_f64(0.1 + 0.9 * self.random.f64())
+    }
+
+    /// Copies disks as a crash under load leaves them.
+    async fn take_snapshots(&self) -> Result<Vec<DiskSnapshot>> {
+        let (cluster, nodes) = (&self.session.cluster, &self.state_loss_nodes);
+        self.session.recorder.record_fault(format!("Kill and snapshot {nodes:?}"));
+        self.session.kill_nodes(nodes).await?;
+        let disks = nodes.iter().flat_map(|&node| &cluster.nodes[node].disks);
+        let snapshots = disks.map(|disk| cluster.snapshot_disk(disk)).collect();
+        cluster.start_nodes(nodes.clone()).await?;
+        snapshots
+    }
+
+    fn lose_state(&self, fault: Fault, snapshots: &[DiskSnapshot]) -> Result<()> {
+        let Session { cluster, recorder, .. } = self.session;
+        let (start, nodes) = (recorder.get_time(), self.state_loss_nodes.clone());
+        let mut disks = nodes.iter().flat_map(|&node| &cluster.nodes[node].disks);
+        match fault {
+            Wipe => disks.try_for_each(|disk| disk.wipe_files())?,
+            RollBack => snapshots.iter().try_for_each(DiskSnapshot::roll_back_disk)?,
+            _ => return Ok(()),
+        }
+        recorder.record_event(&Event::StateLoss { period: start..recorder.get_time(), nodes });
+        Ok(())
+    }
+
+    fn break_links(&mut self, probability: f64) {
+        let links: Vec<_> = list_links().filter(|_| self.random.f64() < probability).collect();
+        self.session.recorder.record_fault(format!("links {links:?}"));
+        self.session.network.set_blocked_links(links);
+    }
+
+    async fn set_disk_faults(&mut self, disk_count: usize) {
+        let Session { cluster, recorder, .. } = self.session;
+        for disk in self.random.choose_multiple(cluster.list_disks(), disk_count) {
+            let options = DISK_FAULTS[self.random.usize(..DISK_FAULTS.len())];
+            // A broken link may keep the command from the disk's node.
+            let result = timeout(self.max_duration, cluster.set_fault(&disk.id, options)).await;
+            recorder.record_fault(format!("{} {options}: {result:?}", disk.id));
+        }
+    }
+
+    /// Waits for `duration`, and records the status if the command answers in that time.
+    async fn sample_status(&self, stopped_node_count: usize, duration: Duration) {
+        let (status, ()) =
+            tokio::join!(timeout(duration, get_status(self.session)), sleep(duration));
+        if let Ok(Ok(status)) = status {
+            let status = Status { stopped_node_count, ..status };
+            self.session.recorder.record_event(&Event::Status(status));
+        }
+    }
+}
+
+fn list_links() -> impl Iterator<Item = (usize, usize)> {
+    (0..SHARD_COUNT).flat_map(|source| (0..SHARD_COUNT).map(move |target| (source, target)))
+}

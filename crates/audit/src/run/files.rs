@@ -1,0 +1,102 @@
+//! Reads the disks' directories directly, as `docs/disk-format.md` describes them.
+
+use std::fs::{self, DirEntry};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use barrow_testkit::{Cluster, Disk};
+use barrow_types::{ObjectKey, RegisterId};
+
+use super::recorder::Recorder;
+use crate::READ_QUORUM;
+use crate::history::{Body, Files, Nodes, Request};
+
+/// A PutObject of up to this size has no files.
+const MAX_INLINE_SIZE: u64 = 12 << 10;
+
+#[derive(Clone)]
+pub struct DiskReader {
+    disks: Arc<[Disk]>,
+    recorder: Arc<Recorder>,
+}
+
+pub struct ShardFile {
+    pub path: PathBuf,
+    pub attempt_id: u64,
+    md5: String,
+}
+
+impl ShardFile {
+    pub fn from_entry(entry: &DirEntry) -> Option<Self> {
+        let name = entry.file_name().into_string().ok()?;
+        let fields: Vec<_> = name.strip_suffix(".shard")?.split('-').collect();
+        let attempt_id = u64::from_str_radix(fields.get(2)?, 16).ok()?;
+        Some(Self { path: entry.path(), attempt_id, md5: fields.get(5)?.to_string() })
+    }
+
+    fn is_shard_of(&self, part: &Body) -> bool {
+        let min_length = part.size.div_ceil(READ_QUORUM as u64);
+        self.md5 == part.md5 && self.path.metadata().is_ok_and(|file| file.len() > min_length)
+    }
+}
+
+impl DiskReader {
+    pub fn new(cluster: &Cluster, recorder: Arc<Recorder>) -> Self {
+        Self { disks: cluster.list_disks().into_iter().cloned().collect(), recorder }
+    }
+
+    /// Returns the node and the files of each upload directory that `key` has on any disk.
+    pub fn list_directories(
+        &self,
+        key: &ObjectKey,
+        upload_id: Option<&str>,
+    ) -> Vec<(usize, Vec<DirEntry>)> {
+        let register = hex::encode(RegisterId::for_key(key).0);
+        let prefix = format!("{register}-{}", upload_id.unwrap_or_default());
+        let mut directories = Vec::new();
+        for disk in &*self.disks {
+            for entry in list_entries(&disk.path.join("uploads").join(&register[..2])) {
+                if entry.file_name().to_string_lossy().starts_with(&prefix) {
+                    directories.push((disk.node_index, list_entries(&entry.path())));
+                }
+            }
+        }
+        directories
+    }
+
+    /// Returns `None` if `request` stores no files.
+    pub async fn find_files(&self, key: &ObjectKey, request: &Request) -> Option<Files> {
+        let is_inline =
+            matches!(request, Request::Put { body, .. } if body.size <= MAX_INLINE_SIZE);
+        if is_inline || request.get_parts().is_empty() {
+            return None;
+        }
+        let (reader, key, request) = (self.clone(), key.clone(), request.clone());
+        let scan = tokio::task::spawn_blocking(move || reader.scan_disks(&key, &request));
+        Some(scan.await.expect("the scan does not panic"))
+    }
+
+    fn scan_disks(&self, key: &ObjectKey, request: &Request) -> Files {
+        let parts = request.get_parts();
+        let mut part_holders = vec![Nodes::new(); parts.len()];
+        let mut object_holders = Nodes::new();
+        for (node, entries) in self.list_directories(key, request.get_upload_id()) {
+            let shards: Vec<_> = entries.iter().filter_map(ShardFile::from_entry).collect();
+            let has_part = |part| shards.iter().any(|shard| shard.is_shard_of(part));
+            for (part, holders) in parts.iter().zip(&mut part_holders) {
+                holders.extend(has_part(part).then_some(node));
+            }
+            let is_manifest =
+                |it: &DirEntry| it.file_name().to_string_lossy().ends_with(".manifest");
+            if entries.iter().any(is_manifest) && parts.iter().all(has_part) {
+                object_holders.insert(node);
+            }
+        }
+        Files { end: self.recorder.get_time(), part_holders, object_holders }
+    }
+}
+
+/// A directory that does not exist, or vanishes meanwhile, is empty.
+fn list_entries(directory: &Path) -> Vec<DirEntry> {
+    fs::read_dir(directory).into_iter().flatten().flatten().collect()
+}

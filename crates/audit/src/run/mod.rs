@@ -1,0 +1,83 @@
+//! Runs the clusters, the load and the faults, and records the history.
+
+mod faults;
+mod files;
+mod network;
+mod overload;
+mod races;
+mod recorder;
+mod recovery;
+mod requests;
+mod session;
+mod shard_loss;
+mod stale_parts;
+mod workload;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use barrow_testkit::ClusterBuilder;
+use clap::Args;
+use fastrand::Rng;
+
+use self::faults::FaultRound;
+use self::recorder::Recorder;
+use self::session::Session;
+use self::workload::Workload;
+
+#[derive(Args)]
+pub struct RunOptions {
+    /// The `barrow` executable to check
+    #[arg(long, value_name = "FILE", default_value = "target/release/barrow")]
+    pub binary: PathBuf,
+    /// Where to write the history
+    #[arg(long, value_name = "FILE", default_value = "target/history.jsonl")]
+    pub history: PathBuf,
+    /// Selects the faults and requests. Their timing differs from run to run
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Rounds of load under faults, each followed by recovery
+    #[arg(long = "rounds", default_value_t = 10)]
+    pub round_count: usize,
+    /// The longest time for which one fault lasts. Clients time out after half of it
+    #[arg(long, value_name = "T", default_value = "6s", value_parser = humantime::parse_duration)]
+    pub max_fault_duration: Duration,
+    /// Concurrent clients
+    #[arg(long = "clients", default_value_t = 24)]
+    pub client_count: usize,
+    /// Races of Complete against each kind of rival
+    #[arg(long = "races", default_value_t = 1000)]
+    pub race_count: usize,
+}
+
+/// Writes `options.history`. An error means that the run could not go on, not that a promise broke.
+pub async fn record_history(options: &RunOptions) -> Result<()> {
+    let recorder = Arc::new(Recorder::new(&options.history)?);
+    let mut random = Rng::with_seed(options.seed);
+    let builder = ClusterBuilder::new(&options.binary).with_setting("s3.min_part_size", "1B");
+    recorder.log_progress("overload");
+    overload::run_overload(builder.clone(), &recorder).await?;
+
+    let session = Session::start(builder, recorder.clone()).await?;
+    stale_parts::abandon_parts(&session, &mut random).await?;
+    let workload = Workload::new(&session, options.max_fault_duration / 2);
+    for round in 1..=options.round_count {
+        recorder.log_progress(&format!("round {round}: faults"));
+        let mut faults = FaultRound::new(&session, random.fork(), options.max_fault_duration);
+        workload.run_during(options.client_count, random.fork(), faults.inject_faults()).await??;
+        recorder.log_progress(&format!("round {round}: recovery"));
+        recovery::wait_for_repair(&session).await?;
+        recovery::read_from_survivors(&session, &mut random).await?;
+    }
+    recorder.log_progress("shard losses");
+    shard_loss::lose_shard_combinations(&session, &mut random).await?;
+    recovery::wait_for_repair(&session).await?;
+    recorder.log_progress("races");
+    races::run_races(&session, options, &mut random).await;
+    recovery::wait_for_repair(&session).await?;
+    recovery::read_from_survivors(&session, &mut random).await?;
+    recorder.log_progress("finished");
+    session.record_panics()
+}

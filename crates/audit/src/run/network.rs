@@ -1,0 +1,104 @@
+//! Partitions: a loopback relay for each ordered pair of nodes.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use barrow_testkit::Cluster;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use toml_edit::DocumentMut;
+
+/// The sending and the receiving node.
+pub type Link = (usize, usize);
+type BlockedLinks = watch::Receiver<BTreeSet<Link>>;
+
+pub struct Network {
+    blocked_links: watch::Sender<BTreeSet<Link>>,
+    _relays: JoinSet<()>,
+}
+
+impl Network {
+    /// Gives each node a configuration file in which its peers' ports are those of its relays. It
+    /// takes effect when the node restarts.
+    pub async fn install_relays(cluster: &mut Cluster) -> Result<Self> {
+        // The relays need two descriptors for each connection between nodes.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        let blocked_links = watch::Sender::default();
+        let mut relays = JoinSet::new();
+        let original: DocumentMut = fs::read_to_string(&cluster.config_path)?.parse()?;
+        let node_count = cluster.nodes.len();
+        for (source, node) in cluster.nodes.iter_mut().enumerate() {
+            let mut document = original.clone();
+            for target in (0..node_count).filter(|&target| target != source) {
+                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+                let item = &mut document["nodes"][target]["rpc_port"];
+                let port = item.as_integer().context("rpc_port is missing")?.try_into()?;
+                *item = i64::from(listener.local_addr()?.port()).into();
+                relays.spawn(run_relay(
+                    listener,
+                    port,
+                    (source, target),
+                    blocked_links.subscribe(),
+                ));
+            }
+            let path = cluster.config_path.with_file_name(format!("{}.toml", node.name));
+            fs::write(&path, document.to_string())?;
+            let argument = node.command.iter_mut().find(|it| it.starts_with("--config="));
+            *argument.context("the node's command has no --config")? =
+                format!("--config={}", path.display());
+        }
+        Ok(Self { blocked_links, _relays: relays })
+    }
+
+    /// Blocks exactly `links`. As with TCP, what was sent on a link arrives once it is unblocked.
+    pub fn set_blocked_links(&self, links: impl IntoIterator<Item = Link>) {
+        self.blocked_links.send_replace(links.into_iter().collect());
+    }
+}
+
+async fn run_relay(listener: TcpListener, port: u16, link: Link, blocked: BlockedLinks) {
+    loop {
+        let (socket, _) = listener.accept().await.expect("the relay can accept connections");
+        tokio::spawn(relay_connection(socket, port, link, blocked.clone()));
+    }
+}
+
+async fn relay_connection(
+    mut source: TcpStream,
+    port: u16,
+    link: Link,
+    blocked: BlockedLinks,
+) -> io::Result<()> {
+    let mut target = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
+    source.set_nodelay(true)?;
+    target.set_nodelay(true)?;
+    let (source, target) = (source.split(), target.split());
+    let requests = forward_bytes(source.0, target.1, link, blocked.clone());
+    let replies = forward_bytes(target.0, source.1, (link.1, link.0), blocked);
+    tokio::try_join!(requests, replies).map(drop)
+}
+
+async fn forward_bytes(
+    mut reader: ReadHalf<'_>,
+    mut writer: WriteHalf<'_>,
+    link: Link,
+    mut blocked: BlockedLinks,
+) -> io::Result<()> {
+    let mut buffer = Vec::with_capacity(64 << 10);
+    loop {
+        buffer.clear();
+        reader.read_buf(&mut buffer).await?;
+        blocked.wait_for(|links| !links.contains(&link)).await.map_err(io::Error::other)?;
+        if buffer.is_empty() {
+            return writer.shutdown().await;
+        }
+        writer.write_all(&buffer).await?;
+    }
+}
