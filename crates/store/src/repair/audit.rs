@@ -102,6 +102,11 @@ pub(super) async fn maintain_ledger(store: &Store, disk: &LocalDisk) {
 }
 
 async fn run_pass(disk: &LocalDisk) -> DiskResult<()> {
+    // The index no longer names a deleted object, and a commit that reported an error can have
+    // deleted one without a notification.
+    for (register, _) in disk.ledger.list_deficits(None, usize::MAX) {
+        disk.ledger.add_suspect(register);
+    }
     let mut next_key = Some(Bytes::from(ALL_OBJECTS_SCOPE));
     while let Some(start) = next_key {
         disk.check_serving()?;
