@@ -82,7 +82,7 @@ pub async fn inject_faults(world: &World, window: Duration) -> usize {
 }
 
 /// Wipes or rolls back one group of members after another, each as soon as the previous group
-/// serves again. Quorums alone cannot mask that; only catch-up can.
+/// reports that it has caught up. Quorums alone cannot mask that; only catch-up can.
 async fn lose_state_in_turn(world: &World, window: Duration) {
     let random = &world.random;
     sleep(random.generate_offset(window / 2)).await;
@@ -102,7 +102,7 @@ async fn lose_state_in_turn(world: &World, window: Duration) {
             group.insert(member);
         }
         tracing::info!(?group, "members lose state");
-        while !group.iter().all(|member| world.is_serving(member)) {
+        while !group.iter().all(|member| world.is_caught_up(member)) {
             sleep(Duration::from_millis(20)).await;
         }
     }

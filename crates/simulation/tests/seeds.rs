@@ -41,3 +41,13 @@ fn reads_after_a_checkpoint_are_current() {
 fn upload_with_future_timestamps_in_a_deleted_bucket_is_aborted() {
     check_seeds([1701, 2359]);
 }
+
+#[test]
+fn status_forgets_an_object_that_a_failed_commit_deleted() {
+    check_seeds([4643, 4903]);
+}
+
+#[test]
+fn disk_with_undecided_markers_does_not_report_that_it_has_caught_up() {
+    check_seeds([4129]);
+}

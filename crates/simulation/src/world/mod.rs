@@ -79,10 +79,13 @@ impl World {
     }
 
     /// Returns whether the store itself says that `member` has caught up.
-    pub fn is_serving(&self, member: MemberIndex) -> bool {
+    pub fn is_caught_up(&self, member: MemberIndex) -> bool {
         let disk = self.map.get_members(SetId(0))[member];
         let statuses = self.get_endpoint(disk.node).store.list_disk_statuses();
-        self.is_alive(disk.node) && statuses[usize::from(disk.index)].state == DiskState::Serving
+        let status = &statuses[usize::from(disk.index)];
+        self.is_alive(disk.node)
+            && status.state == DiskState::Serving
+            && status.lagging_registers == 0
     }
 
     /// Does nothing if `node` is running.

@@ -38,10 +38,14 @@ pub(crate) fn start_tasks(store: &Store) {
 }
 
 impl Store {
-    /// Returns how many registers the local disk at `disk_index` is known to be behind in.
+    /// Returns how many registers the local disk at `disk_index` is known to be behind in. A key
+    /// counts while the disk lacks the markers of one of its uploads, because the set cannot
+    /// tolerate 4 further state losses until it has them.
     pub fn get_lagging_register_count(&self, disk_index: u16) -> usize {
         let backlogs = self.catch_up.backlogs.lock();
-        backlogs.get(&disk_index).map_or(0, |backlog| backlog.lagging_counts.values().sum())
+        backlogs.get(&disk_index).map_or(0, |backlog| {
+            backlog.lagging_counts.values().sum::<usize>() + backlog.undecided_uploads.len()
+        })
     }
 
     pub(super) fn update_backlog<T>(
@@ -58,9 +62,10 @@ impl Store {
         for peer in (0..SET_SIZE).cycle().skip(member + 1) {
             sleep(COMPARISON_INTERVAL).await;
             let Some(disk) = self.get_ready_disk(id.index) else { continue };
-            if peer == member {
-                self.retry_undecided_markers(&disk).await;
-            } else if let Err(error) = self.compare_with_peer(&disk, peer).await {
+            self.retry_undecided_markers(&disk).await;
+            if peer != member
+                && let Err(error) = self.compare_with_peer(&disk, peer).await
+            {
                 tracing::debug!(set = set.0, member, peer, %error, "anti-entropy failed");
             }
         }
