@@ -1,0 +1,76 @@
+# Disk I/O
+
+Each variant below changed one constant or condition in the code. Variants ran alternately.
+
+## How many transfers a disk runs at once
+
+A straggler blocks its thread for seconds without using bandwidth, so a few threads leave the disk
+idle. Many threads move the queue into the device, where we cannot order it.
+
+`tools/rig/run.py --profile straggle --disk-mb-s 20`, two masters per client, on an 8-core virtual
+machine; the roofline is 160 MB/s. Three runs each:
+
+| Policy | Goodput, MB/s | Masters of 24 published with 12 holders | Complete p99, s |
+|---|---|---|---|
+| A fixed window of 4 transfers | 147.1-150.8 | 22-24 | 0.8-1.3 |
+| No window, 48 threads | 152.0-153.9 | 10-11 | 2.5-4.0 |
+| **The window, which overtaken transfers leave** | 154.8-155.5 | 23-24 | 1.1-1.8 |
+
+A transfer is overtaken once later ones of twice its size have finished. That needs no timer and no
+constant in seconds, so it is the same at any disk speed.
+
+Our first runs used the rig's default 50 MB/s and gave 148 to 239 MB/s, with the chosen policy at
+both ends. That machine could not drive the rig so fast, and we discarded them.
+
+## Measuring a disk's speed
+
+Latency cannot tell a slow disk from a saturated one, and throughput cannot tell it from an idle
+one. We charge each transfer the time since it started or the previous one finished, whichever is
+later. On a lightly loaded disk one straggler still dominates that, so the longest sample is left
+out. Under the queue model in `crates/disk/src/io/tests.rs` the estimate follows a drop from 50 to
+1 MB/s after two writes and the recovery after three, and stays between 30 and 80 MB/s while 10% of
+writes straggle for 4 s.
+
+## `O_DIRECT` against the page cache
+
+We expected `O_DIRECT` to win, and at first it lost. These are three runs each of
+`tools/rig/run.py --profile disk --load-arguments='--clients 6'` on ext4 on a virtio disk. Other work
+ran on the machine, and other changes lie between the columns, so compare only within a column.
+
+| Writes | Goodput with buffers on 4 KiB pages, MB/s | With buffers on huge pages |
+|---|---|---|
+| Page cache, then fdatasync | 968-1,221 | 914-1,248 |
+| `O_DIRECT`, extents of 256 KiB | 718-785 | 1,326-1,442 |
+| **`O_DIRECT`, extents of up to 4 MiB** | 721-830 | 1,333-1,501 |
+
+The device takes 254 scatter segments per request, and a buffer of scattered 4 KiB pages uses one
+per page. A test without Barrow (48 threads, 8 MiB files in two writes, fdatasync) isolated it:
+
+| Writes | MB/s | CPU s/GB |
+|---|---|---|
+| Page cache | 1,696-2,143 | 2.0-3.4 |
+| `O_DIRECT` | 1,029-1,135 | 0.22-0.29 |
+| `O_DIRECT` after `fallocate` | 1,184-1,617 | 0.23-0.30 |
+| `O_DIRECT` from huge pages | 2,239-2,814 | 0.09-0.15 |
+
+So the buffer pool now uses huge pages. We did not try `fallocate` together with them, nor io_uring.
+
+`O_DIRECT` has a cost: a master that is read right after its upload comes from the device, at 2.1 to
+2.5 GB/s here against 8.6 to 9.3 from the page cache. Masters are far larger than a node's memory,
+so we accept that.
+
+## A file system that someone else fills
+
+Refusing shards below a reserve protects metadata only from our own writes. We filled 12 small tmpfs
+mounts from outside: the next register commit failed with `ENOSPC`, the disks could not catch up
+again, and reads and deletes answered 503. A ballast file that is released when space runs out would
+be taken by the same writer. The database instead keeps 512 KiB allocated beyond its own end with
+`FALLOC_FL_KEEP_SIZE`. With 0 bytes free, the same cluster then read, restarted and deleted.
+
+## Mistakes
+
+- The simulation found that a manifest's temporary file leaked if the disk also failed its removal.
+  All temporary files now share one list of removals to retry.
+- A failed fsync of the register database was remembered only until the disk was reopened, after
+  which recovery could read pages from the cache that the device never got. Opening the database now
+  drops its cached pages.
