@@ -220,7 +220,8 @@ impl Scheduler {
     }
 
     /// A client that loses its permit for sending too slowly returns with a retry, which goes
-    /// first. So all slow uploads together get a quarter of the permits, or half of the unused ones.
+    /// first. So all slow uploads together get a quarter of the permits, or half of the unused
+    /// ones.
     fn admits_slow_upload(&self) -> bool {
         let uploads = self.sets.values().flat_map(|set| &set.uploads);
         let slow_uploads = uploads.filter(|(id, _)| self.is_slow(**id));
@@ -261,9 +262,9 @@ impl Scheduler {
         }
     }
 
-    /// Selects the request that leaves an overfull queue: one with the most attempts left, of the set
-    /// and upload that occupy most of the queue. Once retries fill the queue, spreading refusals like
-    /// this would fail every upload, so they all go to the newest one.
+    /// Selects the request that leaves an overfull queue: one with the most attempts left, of the
+    /// set and upload that occupy most of the queue. Once retries fill the queue, spreading
+    /// refusals like this would fail every upload, so they all go to the newest one.
     fn select_victim(&self) -> Ticket {
         let is_shedding = self.is_filled_with_retries();
         let candidates = self.iterate_waiters().map(|(set, upload, waiter)| {

@@ -93,8 +93,8 @@ impl Check<'_> {
         {
             return Verdict::Normal;
         }
-        // Stragglers distort the rate of a lightly loaded disk, but they delay no other write. If the
-        // probes do wait, the disk was busy long enough for its rate to be measured anew.
+        // Stragglers distort the rate of a lightly loaded disk, but they delay no other write. If
+        // the probes do wait, the disk was busy long enough for its rate to be measured anew.
         if matches!(previous, Verdict::Suspect { .. }) && self.is_write_prompt().await {
             return Verdict::Normal;
         }

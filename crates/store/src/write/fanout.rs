@@ -243,7 +243,8 @@ impl Fanout {
         let health = self.store.get_set_health(self.set).restrict_to(droppable);
         let usable = unfinished | self.committed;
         let mut dropped = usable - health.select_write_members(usable, self.target.upload.id);
-        // Most hangs end within seconds, so their streams stay while the budget can spare the memory.
+        // Most hangs end within seconds, so their streams stay while the budget can spare the
+        // memory.
         if !self.lacks_budget
             && !self.store.write.budget.is_half_used()
             && self.time_without_progress < OUTAGE_TIMEOUT

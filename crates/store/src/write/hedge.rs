@@ -1,8 +1,8 @@
 //! Writes a shard to a second file when its first write straggles.
 //!
 //! A straggler costs nothing until something waits for it, and a hedge costs one more write. So a
-//! write is hedged only if the disk has spare capacity, or if Complete is waiting for the shard. Only
-//! shards that are still in memory are hedged, so a hedge reads nothing.
+//! write is hedged only if the disk has spare capacity, or if Complete is waiting for the shard.
+//! Only shards that are still in memory are hedged, so a hedge reads nothing.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -107,7 +107,8 @@ impl Hedge<'_> {
         Ok(writer.with_creation_time(self.created_at))
     }
 
-    /// Once a hedge is due, stages the shard in a second file, and in a third if that straggles too.
+    /// Once a hedge is due, stages the shard in a second file, and in a third if that straggles
+    /// too.
     async fn run_hedges(&self, part: &PartInfo) -> Option<StagedShard> {
         let chunks = self.chunks.as_ref()?;
         let _permit = self.wait_until_due().await;
