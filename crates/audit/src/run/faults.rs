@@ -7,7 +7,7 @@ use barrow_testkit::DiskSnapshot;
 use fastrand::Rng;
 use tokio::time::{sleep, timeout};
 
-use super::recovery::get_status;
+use super::recovery::{get_status, read_shared_keys};
 use super::session::Session;
 use crate::history::{Event, Nodes, Status};
 use crate::{SHARD_COUNT, TOLERATED_LOSSES};
@@ -16,6 +16,8 @@ use crate::{SHARD_COUNT, TOLERATED_LOSSES};
 enum Fault {
     Kill,
     KillAll,
+    /// All nodes are killed, and 8 must serve alone before anything is repaired.
+    EightSurvivors,
     Pause,
     Partition,
     OneWayPartition,
@@ -28,8 +30,18 @@ enum Fault {
 
 use Fault::*;
 
-const FAULTS: [Fault; 9] =
-    [Kill, KillAll, Pause, Partition, OneWayPartition, BrokenLinks, DiskFaults, Wipe, RollBack];
+const FAULTS: [Fault; 10] = [
+    Kill,
+    KillAll,
+    EightSurvivors,
+    Pause,
+    Partition,
+    OneWayPartition,
+    BrokenLinks,
+    DiskFaults,
+    Wipe,
+    RollBack,
+];
 const DISK_FAULTS: [&str; 7] = [
     "--stall",
     "--error-rate 0.05",
@@ -68,6 +80,7 @@ impl<'a> FaultRound<'a> {
         for fault in faults {
             sleep(self.draw_duration() / 2).await;
             match self.random.u8(..3) {
+                _ if fault == EightSurvivors => {}
                 0 => self.break_links(0.05),
                 1 => self.set_disk_faults(2).await,
                 _ => {}
@@ -90,7 +103,7 @@ impl<'a> FaultRound<'a> {
         // With up to 3 nodes missing writes go on, with 4 only reads, and with 5 nothing.
         let node_count = [1, 2, 3, 3, 4, 5][self.random.usize(..6)];
         let nodes = match fault {
-            KillAll | BrokenLinks | DiskFaults => (0..SHARD_COUNT).collect(),
+            KillAll | EightSurvivors | BrokenLinks | DiskFaults => (0..SHARD_COUNT).collect(),
             Wipe | RollBack => self.state_loss_nodes.clone(),
             _ => choose_nodes(&mut self.random, node_count),
         };
@@ -106,6 +119,13 @@ impl<'a> FaultRound<'a> {
                 self.session.kill_nodes(&nodes).await?;
                 self.lose_state(fault, snapshots)?;
                 return cluster.start_nodes(nodes).await;
+            }
+            EightSurvivors => {
+                let survivors = &nodes - &self.state_loss_nodes;
+                self.session.kill_nodes(&nodes).await?;
+                cluster.start_nodes(survivors.clone()).await?;
+                read_shared_keys(self.session, &survivors).await;
+                return cluster.start_nodes(self.state_loss_nodes.clone()).await;
             }
             Pause => {
                 nodes.iter().for_each(|&node| cluster.pause_node(node));

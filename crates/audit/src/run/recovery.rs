@@ -13,14 +13,14 @@ use tokio::time::sleep;
 
 use super::faults::choose_nodes;
 use super::session::Session;
-use crate::history::{Event, ObjectFiles, Request, Status};
+use super::workload::SHARED_PREFIX;
+use crate::history::{Event, Nodes, ObjectFiles, Request, Status};
 use crate::{READ_QUORUM, SHARD_COUNT};
 
 const REPAIR_TIMEOUT: Duration = Duration::from_mins(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 const CONCURRENCY: usize = 16;
-/// Keys that are read while too few nodes run to answer.
-const UNANSWERABLE_READ_COUNT: usize = 32;
+const SAMPLE_KEY_COUNT: usize = 32;
 const UNANSWERABLE_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn get_status(session: &Session) -> Result<Status> {
@@ -103,6 +103,23 @@ async fn find_incomplete_objects(
     results.filter_map(std::future::ready).collect().await
 }
 
+/// Reads the newest shared keys while only the 8 `survivors` run. They must know every key, and
+/// serve every object that they all hold.
+pub async fn read_shared_keys(session: &Session, survivors: &Nodes) {
+    let keys = session.written_keys.lock().clone();
+    let newest_keys = keys.iter().rev().filter(|it| it.key.starts_with(SHARED_PREFIX));
+    let read_key = async |(key, &node): (&ObjectKey, &usize)| {
+        let etag = session.require_answer(node, key, Request::Head).await.reply.etag?;
+        let write = session.writes.lock().get(&etag)?.clone();
+        let files = session.disks.find_files(key, &write).await;
+        if files.is_none_or(|files| files.object_holders.is_superset(survivors)) {
+            session.require_answer(node, key, Request::GET_WHOLE).await;
+        }
+        Some(())
+    };
+    join_all(newest_keys.take(SAMPLE_KEY_COUNT).zip(survivors.iter().cycle()).map(read_key)).await;
+}
+
 /// Kills every node, and reads some keys from 7 restarted nodes and then every key from 8.
 pub async fn read_from_survivors(session: &Session, random: &mut Rng) -> Result<()> {
     let Session { cluster, recorder, .. } = session;
@@ -114,7 +131,7 @@ pub async fn read_from_survivors(session: &Session, random: &mut Rng) -> Result<
     cluster.start_nodes(survivors[1..].to_vec()).await?;
     let read_key =
         |key| session.send_call(survivors[1], key, Request::GET_WHOLE, UNANSWERABLE_READ_TIMEOUT);
-    let sample = random.fork().choose_multiple(&keys, UNANSWERABLE_READ_COUNT);
+    let sample = random.fork().choose_multiple(&keys, SAMPLE_KEY_COUNT);
     join_all(sample.into_iter().map(read_key)).await;
 
     cluster.start_node(survivors[0]).await?;

@@ -15,6 +15,8 @@ use super::session::Session;
 use crate::SHARD_COUNT;
 use crate::history::{BUCKET, Body, Call, Condition, Request, Rival};
 
+/// Starts the keys that all clients read and write.
+pub const SHARED_PREFIX: &str = "shared/";
 /// The shared keys change after this many operations. That keeps each key's history short enough
 /// to check, and leaves their last objects to be verified after all later faults.
 const OPERATIONS_PER_GENERATION: u64 = 300;
@@ -137,7 +139,7 @@ impl LoadClient {
 
     async fn run_operation(&mut self, index: u64) {
         let generation = index / OPERATIONS_PER_GENERATION;
-        let prefix = format!("shared/{generation:06}/");
+        let prefix = format!("{SHARED_PREFIX}{generation:06}/");
         // The first key gets half of the traffic.
         let rank = (self.random.f64().powi(3) * SHARED_KEY_COUNT) as u8;
         let key = ObjectKey::new(BUCKET, format!("{prefix}{rank}"));
