@@ -7,6 +7,7 @@
 //! it stays prompt while the queue of bodies is full.
 
 mod admission;
+mod hold_times;
 mod pool;
 mod refusals;
 mod scheduler;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use barrow_types::{PartNumber, SetId, UploadId};
 use tokio::time::Instant;
 
+use crate::hold_times::HoldTimes;
 use crate::refusals::RefusalHistory;
 use crate::{AdmissionStatus, Limits, QueueOrder, Refusal, Request};
 
@@ -86,6 +87,8 @@ pub(crate) struct Scheduler {
     refusals: RefusalHistory,
     /// When each slow upload stops counting as slow.
     slow_uploads: BTreeMap<UploadId, Instant>,
+    grant_times: BTreeMap<Ticket, Instant>,
+    hold_times: HoldTimes,
     next_sequence: u64,
     decisions: Vec<Decision>,
 }
@@ -100,6 +103,8 @@ impl Scheduler {
             sets: BTreeMap::new(),
             refusals: RefusalHistory::default(),
             slow_uploads: BTreeMap::new(),
+            grant_times: BTreeMap::new(),
+            hold_times: HoldTimes::default(),
             next_sequence: 0,
             decisions: Vec::new(),
         }
@@ -156,8 +161,11 @@ impl Scheduler {
 
     /// Withdraws a waiting request, or releases the permit of a granted one.
     pub(crate) fn remove_request(&mut self, ticket: Ticket, now: Instant) {
-        if self.take_waiter(ticket).is_none() {
+        if let Some(grant_time) = self.grant_times.remove(&ticket) {
+            self.hold_times.record_release(ticket.set, now - grant_time);
             self.add_permits(ticket, -1);
+        } else {
+            self.take_waiter(ticket);
         }
         self.remove_idle_upload(ticket, now);
         self.grant_permits(now);
@@ -199,6 +207,7 @@ impl Scheduler {
             let Some(ticket) = self.select_next(now) else { return };
             self.take_waiter(ticket);
             self.add_permits(ticket, 1);
+            self.grant_times.insert(ticket, now);
             self.status.granted_count += 1;
             self.decisions.push((ticket, Ok(())));
         }
@@ -232,9 +241,9 @@ impl Scheduler {
 
     /// Returns `None` if the waiter's set may not take another permit.
     ///
-    /// A slow set is one that accumulates permits, so no speed is measured. A set may always have
-    /// an equal share, and more while it leaves as many free as it holds. Urgent requests leave
-    /// only a quarter of the permits to the other sets, because refusing them fails uploads.
+    /// A slow set is one that accumulates permits. A set may always have an equal share, and more
+    /// while it leaves as many free as it holds. Urgent requests leave only a quarter of the
+    /// permits to the other sets, because refusing them fails uploads.
     fn compute_priority(
         &self,
         set: &SetState,
@@ -253,6 +262,11 @@ impl Scheduler {
             let (retry_count, creation_order) =
                 (Reverse(waiter.retry_count), waiter.get_creation_order());
             is_within_urgent_share.then_some(Priority::Retry { retry_count, creation_order })
+        } else if set_permits == 0 && self.hold_times.is_underloaded(waiter.ticket.set) {
+            // The set's disks are idle while its parts wait, so it yields only to requests that are
+            // about to time out. journal/site.md has the gain.
+            let deadline = waiter.deadline.min(now + self.limits.queue_timeout / 5);
+            Some(Priority::Urgent { deadline })
         } else if now >= waiter.urgent_from {
             is_within_urgent_share.then_some(Priority::Urgent { deadline: waiter.deadline })
         } else {

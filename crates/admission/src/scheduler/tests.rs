@@ -70,6 +70,23 @@ fn upload_with_fewer_permits_goes_first_until_another_request_is_urgent() {
 }
 
 #[test]
+fn underloaded_set_goes_first_unless_another_request_is_about_to_time_out() {
+    for (wait, is_underloaded_set_first) in [(TIMEOUT / 2, true), (TIMEOUT * 9 / 10, false)] {
+        let mut fixture = Fixture::new(1, 8);
+        for (set, hold_time) in [(0, Duration::from_secs(20)), (1, Duration::from_millis(10))] {
+            let [ticket] = fixture.submit_parts(set, set.into());
+            fixture.now += hold_time;
+            fixture.remove_request(ticket);
+        }
+        let [[holder], _, [underloaded]] =
+            [2, 0, 1].map(|set| fixture.submit_parts(set, set.into()));
+        fixture.now += wait;
+        fixture.remove_request(holder);
+        assert_eq!(fixture.get_decision(underloaded).is_some(), is_underloaded_set_first);
+    }
+}
+
+#[test]
 fn slow_set_leaves_permits_to_a_recently_active_set() {
     let mut fixture = Fixture::new(8, 64);
     let [fast] = fixture.submit_parts(0, 1);
