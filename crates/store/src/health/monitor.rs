@@ -20,6 +20,10 @@ use crate::local_disks::LocalDisk;
 use crate::shard_calls::Ping;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A disk that matches its peers' latest rate asks them again only after this long. At peak every
+/// disk has a backlog, and asking at each check would be most of a node's calls.
+const PEER_RATE_RETENTION: Duration = Duration::from_secs(5);
+const MATCHING_RATE_RATIO: f64 = 0.75;
 /// The monitor keeps checking for this long after it last saw a backlog.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// An excluded disk is probed after this long without a write.
@@ -60,15 +64,31 @@ pub(super) async fn monitor_disk(store: Store, disk_index: u16) {
     loop {
         activity.shard_started.notified().await;
         let (mut verdict, mut busy_at) = (Verdict::Normal, Instant::now());
+        let mut peer_rate = None;
         while verdict.is_slow() || busy_at.elapsed() < IDLE_TIMEOUT {
             sleep(if verdict.is_slow() { PROBE_INTERVAL } else { CHECK_INTERVAL }).await;
             let Some(disk) = store.get_ready_disk(disk_index) else { continue };
             if disk.get_report().load.backlog_bytes > 0 {
                 busy_at = Instant::now();
             }
-            verdict = Check { store: &store, disk: &disk, activity }.update_verdict(verdict).await;
+            let check = Check { store: &store, disk: &disk, activity };
+            verdict = check.update_verdict(verdict, &mut peer_rate).await;
             disk.set_slow(verdict.is_slow());
         }
+    }
+}
+
+/// The median write rate of a disk's peers at the latest comparison.
+struct PeerRate {
+    bytes_per_second: f64,
+    measured_at: Instant,
+}
+
+impl PeerRate {
+    fn is_matched_by(&self, load: &DiskLoad) -> bool {
+        let minimum = MATCHING_RATE_RATIO * self.bytes_per_second;
+        self.measured_at.elapsed() < PEER_RATE_RETENTION
+            && load.write_rate.is_some_and(|rate| rate.bytes_per_second as f64 >= minimum)
     }
 }
 
@@ -79,7 +99,7 @@ struct Check<'a> {
 }
 
 impl Check<'_> {
-    async fn update_verdict(&self, previous: Verdict) -> Verdict {
+    async fn update_verdict(&self, previous: Verdict, peer_rate: &mut Option<PeerRate>) -> Verdict {
         let load = self.disk.get_report().load;
         if load.stall_age >= STALL_PROBE_AGE {
             self.is_write_prompt().await;
@@ -90,6 +110,7 @@ impl Check<'_> {
             }
         } else if !self.store.config.write.exclude_slow_disks
             || compute_drain_time(&load) <= MIN_DRAIN_TIME
+            || peer_rate.as_ref().is_some_and(|rate| rate.is_matched_by(&load))
         {
             return Verdict::Normal;
         }
@@ -102,12 +123,16 @@ impl Check<'_> {
         let Some(comparison) = Comparison::new(&self.disk.get_report().load, &peer_loads) else {
             return previous;
         };
+        let Comparison { bytes_per_second, rate_ratio, .. } = comparison;
+        *peer_rate = Some(PeerRate {
+            bytes_per_second: bytes_per_second / rate_ratio,
+            measured_at: Instant::now(),
+        });
         let verdict = previous.apply_comparison(comparison, Instant::now());
         if verdict.is_slow() == previous.is_slow() {
             return verdict;
         }
         let disk = self.store.map.get_disk_name(self.disk.id);
-        let Comparison { bytes_per_second, rate_ratio, .. } = comparison;
         if verdict.is_slow() {
             metrics::counter!("barrow_disk_exclusions_total").increment(1);
             tracing::warn!(disk, bytes_per_second, rate_ratio, "writes now skip a slow disk");
