@@ -38,7 +38,7 @@ PROFILES = {
     # Clients change sets often, so the imbalance between sets has time to develop.
     "short-masters": Profile(1024 * KIB, "16-48", 2_000_000),
     # Light enough for ten nodes on one machine.
-    "scaling": Profile(128 * KIB, "16-96", 120_000),
+    "scaling": Profile(128 * KIB, "16-96", 100_000),
 }
 
 

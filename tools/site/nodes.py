@@ -3,6 +3,7 @@
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -17,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 DEFAULT_S3_PORT = 9000
-SAMPLE_INTERVAL_S = 5
+SAMPLE_INTERVAL_S = 10
 SCRAPE_TIMEOUT_S = 2
 # Indexes into /proc/PID/stat, counted from the field after the command name.
 USER_TIME, SYSTEM_TIME, THREAD_COUNT, RESIDENT_PAGES = 11, 12, 17, 21
@@ -94,7 +95,9 @@ def summarize_node(samples: list[Sample]) -> Sample:
     summary = {}
     for name in last.keys() - {"time"}:
         if name.endswith(("_total", "_sum", "_count")):
-            increase = last[name] - first.get(name, 0)
+            # A counter that falls was reset by a restart.
+            steps = itertools.pairwise(sample.get(name, 0) for sample in samples)
+            increase = sum(new - old if new >= old else new for old, new in steps)
             summary[f"{name}/s"] = increase / (last["time"] - first["time"])
         else:
             summary[name] = max(sample.get(name, 0) for sample in samples)
