@@ -36,8 +36,6 @@ const MAX_HEADER_COUNT: usize = 100;
 const MAX_BUFFER_SIZE: usize = 512 << 10;
 /// After a larger body, the read buffer is freed.
 const MAX_RETAINED_SIZE: u64 = 128 << 10;
-/// By itself, rustls reads 4 KiB per system call.
-const TLS_READ_SIZE: usize = 32 << 10;
 
 const MAX_DISCARD_SIZE: u64 = 1 << 30;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -85,8 +83,7 @@ impl Connection {
         let result = match tls {
             None => self.serve_requests(&mut socket).await,
             Some(acceptor) => {
-                let handshake =
-                    acceptor.accept(BufReader::with_capacity(TLS_READ_SIZE, &mut socket));
+                let handshake = acceptor.accept(&mut socket);
                 let handshake = timeout(self.service.config.idle_timeout, handshake);
                 match self.shutdown.run_until_cancelled(async { handshake.await? }).await {
                     Some(Ok(stream)) => self.serve_requests(stream).await,
