@@ -72,6 +72,7 @@ pub(super) async fn collect_changes(disk: &LocalDisk) {
 pub(super) async fn maintain_ledger(store: &Store, disk: &LocalDisk) {
     let interval = store.config.repair.inventory_interval;
     let mut next_pass_at = Instant::now() + interval;
+    let mut last_duration = Duration::ZERO;
     loop {
         let batch_is_due = async {
             disk.ledger.check_added.notified().await;
@@ -89,7 +90,12 @@ pub(super) async fn maintain_ledger(store: &Store, disk: &LocalDisk) {
             let pause = match run_pass(disk).await {
                 Ok(()) => {
                     disk.ledger.finish_pass(pass);
-                    (started_at.elapsed() * PAUSE_FACTOR).min(MAX_PAUSE).max(interval)
+                    // One pass that met a stall must not postpone the next for hours.
+                    let earlier_duration =
+                        std::mem::replace(&mut last_duration, started_at.elapsed());
+                    (last_duration.min(earlier_duration) * PAUSE_FACTOR)
+                        .min(MAX_PAUSE)
+                        .max(interval)
                 }
                 Err(_) => BATCH_DELAY,
             };
