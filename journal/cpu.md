@@ -1,0 +1,64 @@
+# CPU cost of the data path
+
+## Problem
+
+With fast disks, CPU time sets the cost of a site. The goals were 3 times MinIO's ingest and twice its reads on
+the same 12 cores. The first working version only matched MinIO, at 6.8 CPU s/GB ingested and 2.4 s/GB read.
+Current figures are in [docs/performance/cpu.md](../docs/performance/cpu.md).
+
+Unless noted, figures are single runs of the rig's `cpu` profile with 10 or 12 parts per master, on otherwise
+idle Zen 3 virtual machines. Equal runs differ by about 5%. Each row compares runs on one machine.
+
+## What worked
+
+| Change | Evidence | Gain by itself |
+|---|---|---|
+| [Hashing in SIMD lanes](hashing.md) | MD5 cost 2 s/GB | Ingest 1,706 to 2,122 MB/s (busy Zen 5) |
+| `splice` from the page cache to the socket | Copies in `pread` and `writev` were 38% of a read | Read 5,628 to 7,618 MB/s |
+| Socket buffers that hold a whole 1 MiB reply | Several wake-ups per reply | Read 7,769 to 9,093 MB/s |
+| CUBIC between nodes, on a host that defaults to BBR | Timer calls under `tcp_write_xmit` | Read 7,769 to 8,359 MB/s |
+| CUBIC toward clients | The same | Read 7,769 to 9,162 MB/s; 9,601 with the previous two |
+| Shard buffers from huge pages | Direct writes were limited by scatter segments | In a direct-write microbenchmark, 1,029-1,135 to 2,239-2,814 MB/s; none expected on tmpfs |
+| mimalloc, without huge pages | `malloc` in the profile of small requests | 12% less CPU time per 4 KiB PUT; none on large parts |
+
+- `sendfile` waits for the disk and the socket in one call, so either a stalled disk would block a network thread,
+  or a slow peer a disk thread. Two `splice` calls through a pipe avoid both. With TLS the bytes are copied out of
+  the pipe, and nothing is gained.
+- Changing the congestion control after `connect` left the pacing timers in the profile. It must be set before.
+- Only the reply direction has large socket buffers. Replies are bounded by what the reader asked for.
+
+## What did not
+
+| Attempt | Ingest, CPU s/GB | Other effect |
+|---|---|---|
+| Frames of 1 MiB instead of 256 KiB | 3.49 to 3.47 | RSS +77 MB |
+| Frames of 64 KiB, extents of 256 KiB and short hash queues, to stay in cache | 3.73 to 3.73 | |
+| Extents of 256 KiB alone | 3.76 to 3.61 | Hard disks need large extents |
+| Write sockets of 1 MiB | 3.76 to 3.41; repeated, 3.50-3.70 to 3.60-3.70 | 4 times the socket memory |
+| Waiting 50 ms before copying a lagging shard | 3.32-3.58 to 3.50-3.70 | |
+| One waker per shard stream | 3.32-3.58 to 3.32-3.50 | |
+| jemalloc with huge pages for all memory | 3.63 to 3.76 | RSS 194 to 415 MB |
+| mimalloc with huge pages | 3.32-3.58 to 3.49-3.51 | RSS 200 to 340 MB; 17% less per 4 KiB PUT |
+| One worker thread per node | 3.44 to 3.37 | Goodput -3%, because cores idle |
+| `SCHED_BATCH` | 3.76 to 3.73 | |
+| Thin LTO | 3.44 to 3.86 | Longer builds |
+
+The main wrong guess was that a part could stay in the CPU cache from socket to disk. A node interleaves 16 parts
+and 192 shard streams, and each hop waits in a socket buffer. No size of frame or extent changed the total.
+
+## Considered and not built
+
+- **`splice` from the socket into the file.** A microbenchmark gave 0.82 s/GB against 0.84 for `recv` and `write`.
+  On a real disk, direct I/O already has no second copy.
+- **`vmsplice` for shard writes** could save most of the 8% that the send copy takes. But the kernel would still
+  refer to a buffer after a cancelled request has freed it, so a disk could commit wrong bytes. `MSG_ZEROCOPY`
+  reports completion, but copies on loopback, so its gain could not be measured here. Neither works with TLS.
+- **io_uring.** The hand-off to disk threads (`futex`) is 2.5% of the profile, which bounds the gain.
+- **`mmap` for reads** would avoid the LRU lock that the first read of a tmpfs page takes (9% of a read). It would
+  help only tmpfs, and a page fault on a stalled disk would block a network thread.
+
+## Measuring on virtual machines
+
+The first touch of a guest page faults in the host. The first run on a new machine cost 7.8 to 8.9 s/GB, and the
+second 3.4 to 3.7. A guest that returns free pages to its host pays this in every run: there it was 18% to 37% of
+the servers' CPU time. It is a cost per byte stored, so it lowers every ratio between two systems.
