@@ -1,10 +1,11 @@
 //! The outgoing connections to one node.
 //!
-//! After a failed attempt to connect, the peer is in an outage: callers fail at once, and one
-//! background probe reconnects. The outage ends when the probe succeeds, when the peer connects to
-//! this node, or when nobody has asked for the peer during a probe. So an idle cluster sends
-//! nothing, and no caller is refused because of an old failure.
+//! After an attempt to connect fails other than by a refusal, the peer is in an outage: callers fail
+//! at once, and one background probe reconnects. The outage ends when the probe succeeds, when the
+//! peer connects to this node, or when nobody has asked for the peer during a probe. So an idle
+//! cluster sends nothing, and no caller fails because of an old failure.
 
+use std::io::ErrorKind::ConnectionRefused;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,14 +21,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::{Connection, ConnectionKind};
 use super::control::{CallDriver, CallQueue, PendingReply};
-use super::handshake::Authenticator;
+use super::handshake::{Authenticator, HandshakeError};
 use super::stream::create_stream;
 use crate::{RpcError, Stream};
 
 /// A connection that was unused for this long is closed.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
-const MIN_PROBE_DELAY: Duration = Duration::from_millis(20);
-const MAX_PROBE_DELAY: Duration = Duration::from_millis(250);
+const PROBE_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Peer {
     node: NodeId,
@@ -198,18 +198,24 @@ impl Peer {
         kind: ConnectionKind,
     ) -> Result<Connection, RpcError> {
         let result = self.authenticator.open_connection(self.node, kind).await;
-        let (connection, hello) = result.map_err(|error| self.record_failure(error.to_string()))?;
+        let (connection, hello) = result.map_err(|error| self.record_failure(&error))?;
         self.record_handshake(hello.instance_id);
         Ok(connection)
     }
 
-    fn record_failure(self: &Arc<Self>, reason: String) -> RpcError {
+    fn record_failure(self: &Arc<Self>, failure: &HandshakeError) -> RpcError {
+        let reason = failure.to_string();
         metrics::counter!("barrow_rpc_connect_failures_total").increment(1);
         let mut state = self.state.lock();
         if state.logged_failure.replace(reason.clone()).as_ref() != Some(&reason) {
             tracing::warn!(peer = self.get_name(), reason, "cannot connect to the peer");
         }
         let error = RpcError::Unreachable { reason };
+        // A refusal is immediate, so an outage would save no time and would hide a restart.
+        if matches!(failure, HandshakeError::Io(cause) if cause.kind() == ConnectionRefused) {
+            state.outage = None;
+            return error;
+        }
         state.outage.get_or_insert_with(|| Outage {
             error: error.clone(),
             has_refused_caller: false,
@@ -219,9 +225,8 @@ impl Peer {
     }
 
     async fn run_probes(self: Arc<Self>) {
-        let mut delay = MIN_PROBE_DELAY;
         loop {
-            sleep(delay).await;
+            sleep(PROBE_DELAY).await;
             if let Ok(connection) = self.open_connection(ConnectionKind::Stream).await {
                 return self.release_connection(connection);
             }
@@ -229,7 +234,6 @@ impl Peer {
             if self.state.lock().outage.take_if(is_unused).is_some() {
                 return;
             }
-            delay = MAX_PROBE_DELAY.min(2 * delay);
         }
     }
 }

@@ -38,18 +38,16 @@ async fn requests_to_a_paused_peer_are_bounded() {
 }
 
 #[tokio::test]
-async fn calls_to_a_dead_peer_fail_without_waiting_until_it_restarts() {
+async fn calls_to_a_dead_peer_fail_and_the_first_call_after_its_restart_succeeds() {
     for (server, client) in start_remote_pairs() {
         let stalled = client.call(SERVER, "stall".into());
         client.call(SERVER, "connect".into()).await.unwrap();
         let options = server.kill_runtime();
         assert_eq!(stalled.await, Err(RpcError::Disconnected));
         assert!(matches!(client.call(SERVER, "".into()).await, Err(RpcError::Unreachable { .. })));
-        let immediate_result = client.call(SERVER, "".into()).now_or_never();
-        assert!(matches!(immediate_result, Some(Err(RpcError::Unreachable { .. }))));
 
         let _server = TestServer::start(options);
-        wait_until(async || client.call(SERVER, "".into()).await.is_ok()).await;
+        client.call(SERVER, "".into()).await.unwrap();
     }
 }
 
