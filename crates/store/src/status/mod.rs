@@ -49,10 +49,10 @@ impl Store {
             sets.iter().map(|set| set.objects_by_live_holders[count]).sum()
         });
         let disks = nodes.iter().flat_map(|node| &node.disks);
-        let is_lagging = disks.clone().any(|disk| disk.lagging_registers > 0);
-        let register_health = if is_lagging { Health::Degraded } else { Health::Healthy };
+        let is_degraded = disks.clone().any(|disk| disk.lagging_registers > 0 || disk.is_full);
+        let disk_health = if is_degraded { Health::Degraded } else { Health::Healthy };
         ClusterStatus {
-            health: sets.iter().map(|set| set.health).fold(register_health, Health::max),
+            health: sets.iter().map(|set| set.health).fold(disk_health, Health::max),
             object_count: histogram.iter().sum(),
             degraded_objects: histogram[..SET_SIZE].iter().sum(),
             at_risk_objects: histogram[..WRITE_QUORUM].iter().sum(),

@@ -17,7 +17,7 @@ pub type HolderHistogram = [u64; SET_SIZE + 1];
 pub enum Health {
     /// Every disk serves, and every object has 12 live holders.
     Healthy,
-    /// A disk is out of service or an object lacks holders, but any one more disk may be lost.
+    /// A disk is out of service or full, or an object lacks holders, but one more may be lost.
     Degraded,
     /// Too many disks are still checking their files to tell.
     Unknown,
