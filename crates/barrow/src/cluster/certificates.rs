@@ -13,7 +13,7 @@ use rcgen::{
 const VALIDITY: Duration = Duration::from_hours(10 * 365 * 24);
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_hours(7 * 24);
 
-/// Every S3 client supports it, and handshakes cost much less than with the default, P-384.
+/// Every S3 client supports it, and handshakes cost less than with the default, P-384.
 static KEY_ALGORITHM: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 
 /// PEM text.
