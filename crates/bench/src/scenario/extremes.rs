@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use anyhow::Result;
+use barrow_types::READ_QUORUM;
 
 use super::ScenarioArguments;
 use super::findings::Findings;
@@ -12,6 +13,8 @@ use crate::workload::Workload;
 
 /// The time in which capped disks can take a run's masters.
 const RUN_SECONDS: f64 = 50.0;
+/// The checksums and the footer of a shard file occupy one more page.
+const SHARD_OVERHEAD_BYTES: f64 = 4096.0;
 /// The size of all masters of one run on uncapped disks.
 const UNCAPPED_RUN_BYTES: u64 = 15 << 30;
 
@@ -46,7 +49,15 @@ pub(super) async fn run_capped(
 
     let mut findings = Findings::new(&recording);
     let goodput = recording.compute_total_goodput();
-    findings.check_share("Goodput, % of the disk roofline", goodput, roofline, 90.0);
+    findings.add_figure("Goodput, % of the disk roofline", 100.0 * goodput / roofline);
+    let shard_size = part_size as f64 / READ_QUORUM as f64;
+    let format_roofline = roofline * shard_size / (shard_size + SHARD_OVERHEAD_BYTES);
+    findings.check_share(
+        "The same, counting 4 KiB of overhead per shard",
+        goodput,
+        format_roofline,
+        90.0,
+    );
     Ok(findings)
 }
 

@@ -26,7 +26,7 @@ use crate::local_cluster::LocalClusterArguments;
 #[derive(Args, Debug)]
 #[command(arg_required_else_help = true)]
 pub(crate) struct ScenarioArguments {
-    /// Scenarios to run, one after another. Each takes 1 to 4 minutes and up to 30 GB
+    /// Scenarios to run, one after another. Each takes 1 to 7 minutes and up to 30 GB
     #[arg(value_name = "NAME", required_unless_present = "all")]
     scenarios: Vec<Scenario>,
     /// Run every scenario
