@@ -61,6 +61,14 @@ struct IdleConnection {
     _pool_permit: OwnedSemaphorePermit,
 }
 
+impl IdleConnection {
+    /// An idle connection becomes readable only by closing. Tokio tracks readiness, so this check
+    /// normally makes no system call.
+    fn is_open(&mut self) -> bool {
+        unconstrained(self.connection.socket.fill_buf()).now_or_never().is_none()
+    }
+}
+
 struct Outage {
     error: RpcError,
     has_refused_caller: bool,
@@ -125,7 +133,7 @@ impl Peer {
     pub(super) fn close_idle_connections(&self, now: Instant) {
         let is_expired = |used_at| now - used_at >= IDLE_TIMEOUT;
         let mut state = self.state.lock();
-        state.idle_connections.retain(|idle| !is_expired(idle.released_at));
+        state.idle_connections.retain_mut(|idle| !is_expired(idle.released_at) && idle.is_open());
         state
             .control
             .take_if(|control| is_expired(control.used_at) && !control.queue.has_pending_calls());
@@ -175,14 +183,9 @@ impl Peer {
 
     /// Takes the newest usable connection, so that surplus connections expire.
     fn take_idle_connection(&self) -> Option<Connection> {
-        loop {
-            let mut connection = self.state.lock().idle_connections.pop()?.connection;
-            // An idle connection becomes readable only by closing. Tokio tracks readiness, so this
-            // check normally makes no system call.
-            if unconstrained(connection.socket.fill_buf()).now_or_never().is_none() {
-                return Some(connection);
-            }
-        }
+        let mut state = self.state.lock();
+        std::iter::from_fn(|| state.idle_connections.pop())
+            .find_map(|mut idle| idle.is_open().then_some(idle.connection))
     }
 
     fn release_connection(&self, connection: Connection) {

@@ -108,8 +108,12 @@ async fn a_connection_to_a_killed_process_is_not_reused() {
         wait_for_pool_size(&client, 1).await;
 
         let server = TestServer::start(server.kill_runtime());
-        // The client's runtime learns of the close when it next polls its sockets.
-        sleep(Duration::from_millis(50)).await;
+        let restart_time = Instant::now();
+        wait_until(async || {
+            client.close_idle_connections(restart_time);
+            client.get_peer(SERVER).count_connections() == 0
+        })
+        .await;
         open_stream(&server, &client).await;
     }
 }
