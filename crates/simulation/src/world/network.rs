@@ -99,16 +99,14 @@ impl Link {
         let (sender, mut sent_frames) = mpsc::channel(STREAM_WINDOW_FRAMES);
         let (delivery, receiver) = mpsc::channel(STREAM_WINDOW_FRAMES);
         tokio::spawn(async move {
-            loop {
-                let frame = sent_frames.recv().await;
-                let is_end = frame.is_none();
-                if (is_end && !source_process.is_alive())
-                    || self.carry_message().await.is_err()
-                    || delivery.send(frame).await.is_err()
-                    || is_end
+            while let Some(frame) = sent_frames.recv().await {
+                if self.carry_message().await.is_err() || delivery.send(Some(frame)).await.is_err()
                 {
                     return;
                 }
+            }
+            if source_process.is_alive() && self.carry_message().await.is_ok() {
+                _ = delivery.send(None).await;
             }
         });
         (Box::new(ChannelSender(sender)), Box::new(ChannelReceiver(receiver)))
