@@ -55,11 +55,17 @@ each of the scenarios with stragglers, a disk at 1 MB/s and a dead disk, with un
 
 | Parts | Disks | Share of the roofline |
 |---|---|---|
-| 64 KiB | 5 MB/s | 103% |
+| 64 KiB | 5 MB/s | 65% |
+| 8 MiB | 5 MB/s | 98% |
 | 64 MiB | 50 MB/s | 97.5% |
 
-The first exceeds 100% of 8 times the nominal bandwidth. We did not find out why; the injected cap
-may be inexact for writes of 8 KiB.
+The first is a cost of the format, not of the policy. A shard of 8,200 bytes and its footer occupy
+three pages, so the ceiling is 67%. That scenario first reported 103%, which exposed a defect in
+fault injection: concurrent small writes escaped the bandwidth cap.
+
+A verdict needs two finished shard writes. One warm-up run of `degraded-peak` dropped 1,157 shards
+before its verdict instead of about 500, and a node reached 1 GB of RSS; goodput was unchanged. We
+suspect that metadata writes, which go first, kept the slow disk from finishing any shard.
 
 A disk at 60% or more of its peers' rate is never excluded, and sets the pace of its set. Excluding
 it would trade up to 40% of one set's goodput for a holder of every master, and we did not measure
