@@ -157,7 +157,7 @@ mod tests {
     #[test]
     fn slow_and_then_failed_members_are_the_last_resort() {
         let health = SetHealth { failed: (0..3).collect(), slow: (3..4).collect() };
-        let mut plan = create_plan(3..4, health);
+        let mut plan = create_plan(0..1, health);
         assert_eq!(plan.start_reads(), (4..12).collect());
         plan.record_unusable(4);
         assert_eq!(plan.start_reads(), (3..4).collect());
