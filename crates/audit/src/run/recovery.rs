@@ -137,7 +137,11 @@ pub async fn read_from_survivors(session: &Session, random: &mut Rng) -> Result<
     cluster.start_node(survivors[0]).await?;
     let reads = keys.iter().zip(survivors.iter().cycle());
     let reads = reads.map(|(key, &node)| session.require_answer(node, key, Request::GET_WHOLE));
-    stream::iter(reads).buffer_unordered(CONCURRENCY).count().await;
+    let mut calls = stream::iter(reads).buffer_unordered(CONCURRENCY);
+    while let Some(call) = calls.next().await {
+        // Every further unreadable key would take a whole timeout.
+        ensure!(!call.is_retryable(), "nodes {survivors:?} cannot serve {}", call.key);
+    }
     let stopped_node_count = SHARD_COUNT - READ_QUORUM;
     recorder
         .record_event(&Event::Status(Status { stopped_node_count, ..get_status(session).await? }));

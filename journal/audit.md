@@ -1,0 +1,97 @@
+# The audit
+
+The simulation leaves out HTTP, admission, TCP, real files and a second set, and it was written
+together with the store. The audit was written separately, from the promises and the documented
+formats. [docs/promises.md](../docs/promises.md) describes it and has the commands.
+
+## Design
+
+| Question | Choice | Reason |
+|---|---|---|
+| When to judge | Afterwards, from a file | A reply can be explained by a request that is still running. Checks of unfinished histories gave 5 false violations |
+| Partitions | 132 loopback relays, and one configuration file per node | Packet filters need root, and a hook in the transport would trust the code under test |
+| 503 | Counts as "never takes effect" | Treating it as unknown would excuse almost any read |
+| Size of the linearizability search | The shared keys change every 300 operations | It is exponential in the requests of unknown outcome |
+| Garbage collection | A grace period of 1 s, and a sweep every 5 s | With the defaults, hardly any deletion meets a fault |
+
+The simulation's linearizability model checked no refusals: a wrong `PreconditionFailed`,
+`NoSuchBucket` or `BucketNotEmpty` passed. It now does, and both checks share it.
+
+## Runs
+
+Each ran on a virtual machine with 6 cores, at times beside a second audit.
+
+| Commit and build | Runs | Rounds | Requests | Violations |
+|---|---|---|---|---|
+| `9fcac29`, debug | 10 | 15 | 162,135 | 0 |
+| `e95f5f2`, debug, seeds 1 to 10, default options | 10 | 100 | 1,295,722 | 0 |
+| `7242186`, release, seeds 11 to 20, `--rounds 2 --races 100` | 10 | 20 | 217,795 | 0 |
+
+Only the last row has the restart of 8 nodes before repair. The short test passed 9 of 9 finished
+runs on 2 cores, in 103 to 157 s. The long runs took 14 to 18 minutes each, and contained:
+
+| Case | Count |
+|---|---|
+| Parts, and objects, whose files were counted after the reply | 182,915 and 66,670 |
+| GET responses compared with the written bytes | 168,488 |
+| Keys checked for linearizability | 90,912 |
+| Replies of 503; of 500; timeouts and broken connections | 231,227; 2,356; 17,487 |
+| Wipes and rollbacks, each of 4 nodes | 200 |
+| Losses of 4 shards | 10 times all 495 |
+| Status answers compared with the facts; returns to 12 holders | 747; 240 |
+| Complete against Abort: won, lost | 1,792, 8,399 |
+| Complete against another part list | 5,146, 5,094 |
+| Complete against a re-uploaded part | 3,115, 7,077 |
+| Complete against the same Complete | 10,238 |
+
+## Can it fail?
+
+Unit tests give every rule a doctored history. We also put one defect at a time into a copy of the
+store, and ran the short test once on each.
+
+| Defect | Violations |
+|---|---|
+| UploadPart does not read the register after its commits | 14 of P2 |
+| Abort succeeds although it lost the race | 12 of P6 |
+| Conditions are not evaluated at publication | 5 keys not linearizable |
+| A failed register read counts as an absent key | 409 keys not linearizable |
+| DeleteBucket skips the scan after its mark | 3 keys not linearizable |
+| Complete counts disks that lack a shard | 3 of P3 |
+| The inventory pass ignores missing files | 17 of status and 66 of P4, in an unfinished run |
+
+The last run spent 90 s on each unreadable key. A run now ends at the first one.
+
+## Findings
+
+**The first run failed, and the test was wrong.** It required every object to return to 12 holders,
+but had wiped 3 holders of an object that was acknowledged 2 s earlier with 10. P4 does not cover
+that. Wiping only a healthy cluster would have removed the most interesting cases, so the rule became
+exact instead: an object may be lost only if fewer than 8 of its holders at the acknowledgement
+survived, no recovery has finished since, and status exits with 2. The store's author reviewed that
+change. The long runs lost 798 objects in this way, about 4 for each loss of 4 nodes. In a sample,
+most had had under 3 s without faults, which is the delay before repair starts. "Any 4 disks" is
+true only of a healthy cluster.
+
+**An earlier attempt can outrank an acknowledged one.** We gave a paused gateway whole bodies, had
+other bodies acknowledged elsewhere, and resumed it. If the client had closed its connections, 0 of
+228 stale parts and objects took effect, from 100 bytes to 2 MiB, over HTTP and TLS. If no close
+reached the gateway, 24 of 24 did. A server cannot tell such a request from a new one, so this is a
+documented limit of P2.
+
+**P9 has a gap for parts that are already lost.** In simulation seed 4129, 4 disks lost their state
+and served again with undecided markers, 3 more lost theirs, and an acknowledged part looked absent.
+Commit `4733695` reports such a disk as behind, and makes the simulation wait for that to end. Our
+review found that test less strict than P9, since the disk answers before it has fully caught up. We
+proposed counting it as silent for those parts. That was rejected: a stray commit on one disk,
+followed by plain restarts, leaves the same files, and would then get 503 forever. The store says
+"absent" only of a part with fewer than 5 shards, so `InvalidPart` is right. What remains is that
+ListParts omits that part or shows its previous body. We found no flaw in this argument, and
+documented the limit.
+
+**Code review** of deletion, Complete, reads, repair, scrub, status, listing, the register log, body
+verification and access rights gave no reproducible defect. Two suspicions did not hold:
+
+- The XML parser might trim keys in DeleteObjects and so delete a neighbour. All 13 keys with spaces
+  and line breaks deleted only themselves.
+- A set of over 50,000 objects cached its whole status, so it could report health after a disk had
+  died. This had been fixed meanwhile: only the object count is cached.
