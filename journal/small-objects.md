@@ -19,7 +19,7 @@ were thread wake-ups, socket writes, the C allocator and redb commits.
 ## What was tried
 
 On a machine of 8 vCPUs whose speed varies by about 15%, in alternating runs. Each row is one change
-against the build before it, as the median (range) of PUTs per second.
+against its reference, as the median (range) of PUTs per second.
 
 | Change | Runs | 4 KiB | 1 MiB | Kept |
 |---|---|---|---|---|
@@ -30,6 +30,13 @@ against the build before it, as the median (range) of PUTs per second.
 | Without overlapping the bucket read and the manifest | 5 | same code | 367 (345-434) | overlap kept |
 | `SCHED_BATCH` for disk threads | 5 | 1,548 (1,336-1,861) | 404 (371-501) | |
 | `SCHED_BATCH` for all threads | 5 | 1,576 (1,512-1,878) | 442 (386-496) | yes |
+| Reference for the next 4 rows, which also replaces the C allocator | 4 | 1,191 (1,131-1,282) | 332 (318-351) | |
+| Repair does not re-read each changed register (upper bound: no checks at all) | 4 | 1,328 (1,277-1,352) | | as a check in memory |
+| Yield before each socket write, to batch messages | 4 | 1,251 (1,199-1,414) | 362 (348-367) | no |
+| redb cache of 16 MiB instead of 2 | 4 | 1,228 (1,148-1,416) | | no |
+| Checkpoints 4 times as large | 4 | 1,354 (1,183-1,428) | | no |
+
+The machine was slower during the last series, so rows compare only within a series.
 
 - **Sharing bucket reads gained nothing.** A shared read must start after each sharer has arrived, and
   with 8 requests per gateway, few wait at the same step.
@@ -38,6 +45,8 @@ against the build before it, as the median (range) of PUTs per second.
   it, so busy CPUs switch threads for every message and every disk job. GETs gained 14 and 21% too.
   The `cpu` profile did not change (1,208 to 1,254 MB/s against 1,196 and 1,287), since large
   transfers wake few threads per byte.
+- **Yielding** lowered GETs of 1 MiB in all 4 pairs of runs, by 2 to 16%, and the gain for PUTs did not
+  show on the larger machine. **Larger checkpoints** would stall a hard disk's writes 4 times as long.
 - **The baseline depends on the machine.** On the 8-vCPU machine MinIO managed only 131 to 175 PUTs of
   1 MiB a second, and even `baseline` was 2.6 times as fast. The documented ratios are from the
   machine where MinIO does best.

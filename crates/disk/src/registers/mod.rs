@@ -207,6 +207,11 @@ impl Registers {
         self.run_read(move |database| database.read_register(id)).await
     }
 
+    /// Returns the register if that takes no I/O, as is usual right after a change.
+    pub fn find_local_in_memory(&self, id: RegisterId) -> Option<AcceptorState> {
+        self.get_database().find_in_memory(id)
+    }
+
     /// Shows `visit` the index rows from key `start` on, in one snapshot, and returns `state`. The
     /// rows count toward a listing only if the disk is voting.
     pub async fn scan_index<S: Send + 'static>(

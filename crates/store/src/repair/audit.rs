@@ -62,10 +62,27 @@ pub(super) async fn collect_changes(disk: &LocalDisk) {
     let mut changes = disk.get_registers().subscribe_to_changes();
     loop {
         match changes.recv().await {
+            Ok(register) if disk.ledger.is_clear(register) && is_known_healthy(disk, register) => {}
             Ok(register) => disk.ledger.add_check(register, Check::Record),
             Err(RecvError::Lagged(_)) => disk.ledger.invalidate_entries(),
             Err(RecvError::Closed) => return,
         }
+    }
+}
+
+/// Decides from memory, while the change is still there. A later check would read the database,
+/// which costs small PUTs a tenth of their rate.
+fn is_known_healthy(disk: &LocalDisk, register: RegisterId) -> bool {
+    let Some(state) = disk.get_registers().find_local_in_memory(register) else { return false };
+    let Ok(record) = KeyRecord::from_bytes(&state.accepted.value.payload.body) else {
+        return false;
+    };
+    match record.get_object().map(|object| &object.data) {
+        Some(ObjectData::Sharded { holders, .. }) => {
+            holders.get_members() == MemberSet::ALL
+                && holders.0[disk.member] == Some(disk.get_incarnation())
+        }
+        Some(ObjectData::Inline(_)) | None => true,
     }
 }
 
@@ -138,6 +155,7 @@ async fn run_pending_checks(disk: &LocalDisk) {
     };
     let registers = std::mem::take(&mut checks.registers);
     stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, run_check).await;
+    disk.ledger.finish_checks();
 }
 
 async fn check_register(

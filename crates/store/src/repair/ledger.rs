@@ -71,6 +71,7 @@ pub(super) struct PendingChecks {
 struct LedgerState {
     entries: BTreeMap<RegisterId, Entry>,
     checks: PendingChecks,
+    has_running_checks: bool,
     /// Inventory passes are numbered by the request that they answer.
     requested_pass: u64,
     finished_pass: u64,
@@ -138,7 +139,19 @@ impl Ledger {
     }
 
     pub(super) fn take_checks(&self) -> PendingChecks {
-        std::mem::take(&mut self.state.lock().checks)
+        let mut state = self.state.lock();
+        state.has_running_checks = true;
+        std::mem::take(&mut state.checks)
+    }
+
+    pub(super) fn finish_checks(&self) {
+        self.state.lock().has_running_checks = false;
+    }
+
+    /// Returns whether `register` has no entry, and no running check can add one for an older value.
+    pub(super) fn is_clear(&self, register: RegisterId) -> bool {
+        let state = self.state.lock();
+        !state.has_running_checks && !state.entries.contains_key(&register)
     }
 
     /// Waits until the checks that are pending now have been made.
