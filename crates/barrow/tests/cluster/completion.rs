@@ -20,14 +20,21 @@ async fn upload_damaged_part(
     content: Content,
     disks: &[&Disk],
 ) -> Result<Part> {
-    let old_files = list_upload_files(disks);
     let part = client.upload_part(upload, number, content).await?;
-    let list_new_files = || &list_upload_files(disks) - &old_files;
+    // Stragglers and backfill may add the files of other parts meanwhile.
+    let prefix = format!("{number:05}-");
+    let list_part_files = || {
+        let mut paths = list_upload_files(disks);
+        paths.retain(|path| {
+            path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&prefix))
+        });
+        paths
+    };
     barrow_testkit::wait_until("the disks have committed the part", || async {
-        Ok(list_new_files().len() == disks.len())
+        Ok(list_part_files().len() == disks.len())
     })
     .await?;
-    list_new_files().iter().try_for_each(fs::remove_file)?;
+    list_part_files().iter().try_for_each(fs::remove_file)?;
     Ok(part)
 }
 
