@@ -16,13 +16,14 @@ use crate::format::{
     UPLOADS_DIRECTORY, decode_sealed, encode_sealed,
 };
 use crate::io::{Request, Transfer};
-use crate::opening::prepare_volume;
+use crate::opening::{lock_volume, prepare_volume};
 use crate::registers::{DATABASE_PATH, Registers};
 use crate::space::SpaceAccount;
 use crate::temporary::TemporaryFiles;
 use crate::uploads::Uploads;
 use crate::{
-    DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, VolumeContents,
+    DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, RootLock,
+    VolumeContents,
 };
 
 /// After this long without progress, new work is refused instead of queued.
@@ -44,12 +45,15 @@ pub(crate) struct OpenDisk {
     is_labelled: AtomicBool,
     is_slow: AtomicBool,
     closed: CancellationToken,
+    /// Outlives [`Disk::close`], because jobs that have started may still write.
+    _root_lock: RootLock,
 }
 
 impl Disk {
     /// Opens a volume that either has `label`, or is blank and gets it from [`Self::write_label`].
     /// Any earlier opening must have been closed.
     pub async fn open(io: DiskIo, environment: Environment, label: Label) -> DiskResult<Self> {
+        let root_lock = io.run_job(IoClass::Metadata, lock_volume).await?;
         let is_labelled = match io.inspect_volume().await? {
             VolumeContents::Labelled(stored) if stored == label => true,
             VolumeContents::Blank { .. } => false,
@@ -73,6 +77,7 @@ impl Disk {
             is_labelled: AtomicBool::new(is_labelled),
             is_slow: AtomicBool::new(false),
             closed: CancellationToken::new(),
+            _root_lock: root_lock,
         })))
     }
 

@@ -32,6 +32,8 @@ pub enum DiskError {
     /// The text is the operating system's message.
     #[error("I/O error: {0}")]
     Io(String),
+    #[error("the directory is locked by another process or by another disk of this node")]
+    Locked,
 }
 
 impl From<io::Error> for DiskError {

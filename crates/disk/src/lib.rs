@@ -28,4 +28,6 @@ pub use io::{DiskIo, IoClass};
 pub use opening::VolumeContents;
 pub use report::{DiskLoad, DiskReport, DiskState, ServiceRate};
 pub use uploads::{Deletion, ShardWriter, StagedShard};
-pub use volume::{Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, Space, Volume};
+pub use volume::{
+    Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, Space, Volume,
+};

@@ -13,7 +13,7 @@ use crate::format::{
     LABEL_FILE, Label, TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
 };
 use crate::registers::DATABASE_PATH;
-use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
+use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock};
 
 const ORPHAN_SUFFIX: &str = ".orphaned";
 
@@ -51,6 +51,12 @@ fn inspect_volume(file_system: &dyn FileSystem) -> DiskResult<VolumeContents> {
         Some(name) => VolumeContents::Unknown(format!("it has no label but contains {name:?}")),
         None => VolumeContents::Blank { is_mount_point: file_system.is_mount_point()? },
     })
+}
+
+/// Must precede any write: a second opener would delete the temporary files of the first and
+/// corrupt its register database.
+pub fn lock_volume(file_system: &dyn FileSystem) -> DiskResult<RootLock> {
+    ignore_error(ErrorKind::WouldBlock, file_system.lock_root())?.ok_or(DiskError::Locked)
 }
 
 /// Removes what earlier openings left, and creates the file `token`.

@@ -16,7 +16,7 @@ pub enum DiskState {
     Blank,
     /// Empty, and its directory is not a mount point.
     Unmounted,
-    /// Labelled for another position, layout or cluster.
+    /// Labelled for another position, layout or cluster, or locked by another opener.
     Foreign,
     /// Open, but it must not vote or say what it lacks.
     CatchingUp,

@@ -1,4 +1,4 @@
-//! Disks that are replaced, swapped, foreign, unmounted or full.
+//! Disks that are replaced, swapped, foreign, locked, unmounted or full.
 
 use std::fs;
 
@@ -30,6 +30,9 @@ async fn disk_replaced_under_a_running_node_is_refilled() -> Result<()> {
     let path = &cluster.list_disks()[0].path;
     fs::rename(path, cluster.get_directory().join("removed"))?;
     wait_for_disk_state(&cluster, 0, "failed", "does not exist").await?;
+    // An open descriptor would also prevent unmounting the failed disk.
+    let removed = fs::File::open(cluster.get_directory().join("removed"))?;
+    wait_until("the node releases its lock", || async { Ok(removed.try_lock().is_ok()) }).await?;
 
     fs::create_dir(path)?;
     cluster.wait_until_healthy().await?;
@@ -69,6 +72,26 @@ async fn swapped_and_foreign_disks_are_named_and_left_unchanged() -> Result<()> 
         cluster.wait_until_healthy().await?;
     }
     other_cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn disk_locked_by_another_process_is_left_unchanged_until_it_is_released() -> Result<()> {
+    let (cluster, _) =
+        start_cluster_with(configure_cluster().with_nodes(3).with_disks_per_node(4)).await?;
+    cluster.wait_until_healthy().await?;
+    let disk = cluster.list_disks()[0];
+    let directory = fs::File::open(&disk.path)?;
+    assert!(matches!(directory.try_lock(), Err(fs::TryLockError::WouldBlock)));
+
+    cluster.kill_node(0).await?;
+    wait_until("SIGKILL releases the lock", || async { Ok(directory.try_lock().is_ok()) }).await?;
+    let expected_files = disk.list_files();
+    cluster.start_node(0).await?;
+    wait_for_disk_state(&cluster, 0, "foreign", "locked by another process").await?;
+    assert_eq!(disk.list_files(), expected_files);
+
+    directory.unlock()?;
+    cluster.wait_until_healthy().await
 }
 
 #[tokio::test]

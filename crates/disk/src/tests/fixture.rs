@@ -62,6 +62,9 @@ impl FileSystem for Interceptor {
     fn is_mount_point(&self) -> io::Result<bool> {
         self.inner.is_mount_point()
     }
+    fn lock_root(&self) -> io::Result<RootLock> {
+        self.inner.lock_root()
+    }
 }
 
 pub struct Fixture {

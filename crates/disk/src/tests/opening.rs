@@ -1,4 +1,8 @@
 use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use barrow_runtime::Environment;
 
 use super::fixture::*;
 use crate::*;
@@ -58,4 +62,51 @@ async fn disk_with_a_corrupt_label_is_blank_and_keeps_its_shards() {
     assert!(disk.get_registers().is_blank());
     assert!(fixture.root.path().join("registers.redb.orphaned").exists());
     assert_eq!(disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(true));
+}
+
+async fn open_as_second_volume(path: &Path) -> DiskResult<Disk> {
+    let io = DiskIo::new(Volume::from_directory(path));
+    Disk::open(io, Environment::from_system(), create_label()).await
+}
+
+fn list_modification_times(directory: &Path) -> Vec<(PathBuf, SystemTime)> {
+    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    entries.map(|entry| (entry.path(), entry.metadata().unwrap().modified().unwrap())).collect()
+}
+
+#[tokio::test]
+async fn second_opener_is_refused_and_changes_nothing() {
+    let mut fixture = Fixture::new().await;
+    fixture.reopen_disk().await;
+    let (part, shard) = encode_part(1, 1, 100);
+    let staged = fixture.stage_shard(&part, &shard).await.unwrap();
+    let links = tempfile::tempdir().unwrap();
+    let link = links.path().join("disk");
+    std::os::unix::fs::symlink(fixture.root.path(), &link).unwrap();
+
+    let expected_times = list_modification_times(fixture.root.path());
+    for path in [fixture.root.path(), &link] {
+        assert_eq!(open_as_second_volume(path).await.err(), Some(DiskError::Locked));
+    }
+    assert_eq!(list_modification_times(fixture.root.path()), expected_times);
+    staged.commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn lock_is_released_with_the_last_handle() {
+    let Fixture { root, disk, io: _io, .. } = Fixture::new().await;
+    disk.close().await;
+    assert_eq!(open_as_second_volume(root.path()).await.err(), Some(DiskError::Locked));
+    drop(disk);
+    let second_volume = Volume::from_directory(root.path());
+    wait_until(|| second_volume.file_system.lock_root().is_ok()).await;
+}
+
+#[tokio::test]
+async fn reopening_locks_a_replaced_directory() {
+    let mut fixture = Fixture::new().await;
+    fs::remove_dir_all(fixture.root.path()).unwrap();
+    fs::create_dir(fixture.root.path()).unwrap();
+    fixture.reopen_disk().await;
+    assert_eq!(open_as_second_volume(fixture.root.path()).await.err(), Some(DiskError::Locked));
 }

@@ -2,25 +2,33 @@
 
 use std::fs;
 use std::io::{self, IoSlice};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::Once;
+use std::sync::{Arc, Once, Weak};
 
 use barrow_buffer::FileBytes;
+use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
 use tokio::runtime::{Builder, Runtime};
 
-use super::{Executor, File, FileSystem, Job, OpenMode, Space};
+use super::{Executor, File, FileSystem, Job, OpenMode, RootLock, Space};
 
 const GROWTH_RESERVE_BYTES: u64 = 512 << 10;
 
 pub struct LocalFileSystem {
     root: PathBuf,
+    root_lock: Mutex<Weak<DirectoryLock>>,
+}
+
+struct DirectoryLock {
+    _directory: fs::File,
+    /// The device and inode numbers, which differ once the disk has been replaced.
+    file_id: (u64, u64),
 }
 
 impl LocalFileSystem {
     pub fn new(root: PathBuf) -> Self {
-        Self { root }
+        Self { root, root_lock: Mutex::default() }
     }
 }
 
@@ -82,6 +90,20 @@ impl FileSystem for LocalFileSystem {
     fn is_mount_point(&self) -> io::Result<bool> {
         let status = rustix::fs::statx(CWD, &self.root, AtFlags::empty(), StatxFlags::empty())?;
         Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    }
+
+    /// The `flock` is on the directory, because wiping the disk would unlink a lock file.
+    fn lock_root(&self) -> io::Result<RootLock> {
+        let directory = fs::File::open(&self.root)?;
+        let metadata = directory.metadata()?;
+        let file_id = (metadata.dev(), metadata.ino());
+        if let Some(lock) = self.root_lock.lock().upgrade().filter(|lock| lock.file_id == file_id) {
+            return Ok(lock);
+        }
+        directory.try_lock()?;
+        let lock = Arc::new(DirectoryLock { _directory: directory, file_id });
+        *self.root_lock.lock() = Arc::downgrade(&lock);
+        Ok(lock)
     }
 }
 

@@ -55,7 +55,13 @@ pub trait FileSystem: Send + Sync + 'static {
     fn get_space(&self) -> io::Result<Space>;
     /// Returns whether a file system is mounted at the root.
     fn is_mount_point(&self) -> io::Result<bool>;
+    /// Locks the root against every other volume, in any process, and writes nothing. Fails with
+    /// [`io::ErrorKind::WouldBlock`] if another volume has the lock.
+    fn lock_root(&self) -> io::Result<RootLock>;
 }
+
+/// A volume keeps its root locked until all of these guards are dropped or its process ends.
+pub type RootLock = Arc<dyn Send + Sync>;
 
 /// An open file. Its contents and size survive power loss only after `sync_data`.
 pub trait File: Send + Sync + 'static {

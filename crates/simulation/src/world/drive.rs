@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::{Executor, File, FileSystem, Job, OpenMode, Space, Volume};
+use barrow_disk::{Executor, File, FileSystem, Job, OpenMode, RootLock, Space, Volume};
 use barrow_runtime::Host;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -221,6 +221,11 @@ impl FileSystem for Mount {
 
     fn is_mount_point(&self) -> io::Result<bool> {
         self.begin_operation().map(|_| true)
+    }
+
+    /// A drive has one live mount at a time, so there is no other volume to exclude.
+    fn lock_root(&self) -> io::Result<RootLock> {
+        Ok(Arc::new(()))
     }
 }
 

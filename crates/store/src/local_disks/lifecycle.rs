@@ -27,14 +27,20 @@ impl ClosedDisk {
 
 impl From<DiskError> for ClosedDisk {
     fn from(error: DiskError) -> Self {
-        Self::new(DiskState::Failed, error)
+        match error {
+            DiskError::Locked => Self::new(DiskState::Foreign, error),
+            _ => Self::new(DiskState::Failed, error),
+        }
     }
 }
 
 pub(super) async fn run_slot(store: Store, id: DiskId) {
     let slot = store.local_disks.get_slot(id);
+    // Retains the directory's lock while the disk is reopened, so that no other opener gets it.
+    let mut previous_opening = None;
     loop {
         let opened = open_disk(&store, id).await;
+        drop(previous_opening.take());
         publish_contents(&store, id, opened.clone());
         let Ok(disk) = opened else {
             sleep(MAX_RETRY_DELAY).await;
@@ -44,6 +50,7 @@ pub(super) async fn run_slot(store: Store, id: DiskId) {
         publish_contents(&store, id, Err(closed));
         let _transition = slot.transition.lock().await;
         disk.close().await;
+        previous_opening = Some(disk);
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use barrow_buffer::FileBytes;
 
 use super::{FaultInjector, Operation};
-use crate::{File, FileSystem, OpenMode, Space};
+use crate::{File, FileSystem, OpenMode, RootLock, Space};
 
 pub struct FaultyFileSystem {
     pub inner: Arc<dyn FileSystem>,
@@ -73,6 +73,10 @@ impl FileSystem for FaultyFileSystem {
 
     fn is_mount_point(&self) -> io::Result<bool> {
         self.begin_operation(Operation::Lookup)?.is_mount_point()
+    }
+
+    fn lock_root(&self) -> io::Result<RootLock> {
+        self.begin_operation(Operation::Lookup)?.lock_root()
     }
 }
 
