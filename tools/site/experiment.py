@@ -37,7 +37,7 @@ PROFILES = {
     "large-parts": Profile(4096 * KIB, "16-96", 3_000_000),
     # Clients change sets often, so the imbalance between sets has time to develop.
     "short-masters": Profile(1024 * KIB, "16-48", 2_000_000),
-    # Light enough for ten nodes on one machine.
+    # Light enough for four nodes on one machine.
     "scaling": Profile(128 * KIB, "16-96", 100_000),
 }
 
