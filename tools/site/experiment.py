@@ -87,8 +87,11 @@ def run_load(options: argparse.Namespace, profile: Profile) -> None:
         arguments["readers"] = round(share * SITE_READER_COUNT)
         arguments["range-size"] = profile.part_size
         arguments["read-interval"] = f"{interval_s * 1000:.0f}ms"
-    command = [options.binary, "bench", *(f"--{name}={value}" for name, value in arguments.items())]
-    os.execvp(options.binary, command + options.bench_arguments)
+    overrides = options.bench_arguments
+    defaults = [
+        f"--{key}={value}" for key, value in arguments.items() if f"--{key}" not in overrides
+    ]
+    os.execvp(options.binary, [options.binary, "bench", *defaults, *overrides])
 
 
 def main() -> None:

@@ -117,6 +117,8 @@ pub(super) async fn run_killed_node(arguments: &ScenarioArguments) -> Result<Fin
     let load = harness.start_load(OTHER_NODES, build_workload(OTHER_NODES.len())).await?;
     let failed_node_load =
         harness.start_load(FAILED_NODE..FAILED_NODE + 1, build_workload(1)).await?;
+    // The slowest parts of the initial burst would raise the reference p99.
+    load.run_window(WINDOW_SECONDS).await;
     let before = measure_steady_state(&load).await;
     harness.cluster.kill_node(FAILED_NODE).await?;
     drop(failed_node_load);
