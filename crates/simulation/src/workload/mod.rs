@@ -21,6 +21,7 @@ use crate::world::World;
 use client::is_retryable;
 
 const MAX_OPERATIONS_PER_CLIENT: usize = 10;
+const OBSERVATION_COUNT: usize = 100;
 
 /// An object that a client tried to publish.
 #[derive(Clone)]
@@ -64,12 +65,21 @@ impl<'a> Workload<'a> {
             }
             Ok(())
         });
-        try_join_all(clients).await.map(drop)
+        // The clients above wait while a fault lasts. These reads do not, and so see its middle.
+        let observers = (0..OBSERVATION_COUNT).map(async |_| {
+            sleep(random.generate_offset(window)).await;
+            self.head_object(self.choose_key()).await
+        });
+        futures::try_join!(try_join_all(clients), try_join_all(observers)).map(drop)
+    }
+
+    fn choose_key(&self) -> &ObjectKey {
+        &self.keys[self.world.random.choose_item(&[0, 0, 0, 1, 2, 2])]
     }
 
     async fn run_operation(&self) -> Result<()> {
         let random = &self.world.random;
-        let key = &self.keys[random.choose_item(&[0, 0, 0, 1, 2, 2])];
+        let key = self.choose_key();
         match random.generate_in(..20) {
             0..5 => self.run_upload(key).await,
             5..8 => self.put_object(key).await,
