@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_types::{RegisterId, WRITE_QUORUM};
+use barrow_types::{MemberIndex, RegisterId, WRITE_QUORUM};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -69,6 +69,14 @@ async fn wait_for_due_tasks(disk: &LocalDisk) -> Vec<(RegisterId, Task)> {
     }
 }
 
+/// Puts the objects with the fewest live holders first. Members break ties differently, so that
+/// two of them rarely change one register at once.
+fn sort_by_urgency<T>(tasks: &mut [(RegisterId, T)], survey: &SetSurvey, member: MemberIndex) {
+    tasks.sort_by_cached_key(|&(register, _)| {
+        (survey.get_sources(register).len(), register.0[register.0.len() - 1 - member])
+    });
+}
+
 pub(super) struct Round<'a> {
     pub store: &'a Store,
     pub disk: &'a LocalDisk,
@@ -104,13 +112,7 @@ impl Round<'_> {
     /// Returns the number of tasks that were eligible.
     async fn run_tasks(&self, mut tasks: Vec<(RegisterId, Task)>) -> usize {
         tasks.retain(|&(register, _)| self.may_continue(register));
-        // Members break ties differently, so that two of them rarely change one register at once.
-        tasks.sort_by_cached_key(|&(register, _)| {
-            (
-                self.survey.lock().get_sources(register).len(),
-                register.0[register.0.len() - 1 - self.disk.member],
-            )
-        });
+        sort_by_urgency(&mut tasks, &self.survey.lock(), self.disk.member);
         let task_count = tasks.len();
         let permits = &Semaphore::new(PERMIT_COUNT);
         let run_task = |(register, task): (RegisterId, Task)| async move {
@@ -135,6 +137,34 @@ impl Round<'_> {
                 tracing::debug!(?register, error, "a repair failed");
                 self.disk.ledger.record_attempt(register, Some(error));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_types::SET_SIZE;
+
+    use super::*;
+    use crate::repair::Deficit;
+
+    #[test]
+    fn objects_with_the_fewest_live_holders_are_repaired_first() {
+        // Member 11 is dead, so whether it lacks an object makes no difference.
+        let mut survey = SetSurvey { live: (0..11).collect(), ..SetSurvey::default() };
+        let objects = [(vec![0, 1], 9), (vec![0, 11], 10), (vec![0, 1, 2], 8), (vec![0, 3], 9)];
+        let mut tasks = Vec::new();
+        for (index, (lacking, holder_count)) in objects.into_iter().enumerate() {
+            let register = RegisterId([index as u8; 32]);
+            let deficit = Deficit { lacking: lacking.into_iter().collect(), repair_error: None };
+            survey.deficits.insert(register, deficit);
+            tasks.push((register, holder_count));
+        }
+        for member in 0..SET_SIZE {
+            let mut tasks = tasks.clone();
+            sort_by_urgency(&mut tasks, &survey, member);
+            let holder_counts: Vec<_> = tasks.iter().map(|&(_, count)| count).collect();
+            assert_eq!(holder_counts, [8, 9, 9, 10], "member {member}");
         }
     }
 }

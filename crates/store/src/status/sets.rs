@@ -158,3 +158,56 @@ impl DiskCall for SummarizeSet {
         store.summarize_set(disk).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use barrow_types::RegisterId;
+
+    use super::*;
+
+    const CACHED_COUNT: u64 = MIN_OBJECT_COUNT_FOR_REUSE;
+
+    /// Describes a set with `live_count` live disks, `lacking_count` of which lack one object.
+    fn create_tally(live_count: usize, lacking_count: usize) -> Tally {
+        let live = (0..live_count).collect();
+        let mut survey = SetSurvey { live, audited: live, ..SetSurvey::default() };
+        if lacking_count > 0 {
+            let deficit = Deficit { lacking: (0..lacking_count).collect(), repair_error: None };
+            survey.deficits.insert(RegisterId([1; 32]), deficit);
+        }
+        let status = SetStatus {
+            set: 0,
+            health: Health::Unknown,
+            disks: Vec::new(),
+            live_disk_count: 0,
+            object_count: 0,
+            objects_by_live_holders: Default::default(),
+            named_objects: Vec::new(),
+        };
+        Tally { status, survey }
+    }
+
+    #[test]
+    fn health_follows_the_current_survey_when_the_object_count_is_cached() {
+        for (live_count, lacking_count, expected_health, expected_intact_count) in [
+            (12, 0, Health::Healthy, CACHED_COUNT),
+            (11, 0, Health::Degraded, 0),
+            (12, 1, Health::Degraded, CACHED_COUNT - 1),
+        ] {
+            let mut tally = create_tally(live_count, lacking_count);
+            assert!(!tally.needs_names());
+            tally.count_unlisted_objects(CACHED_COUNT);
+            let status = tally.into_status();
+            assert_eq!(status.health, expected_health);
+            assert_eq!(status.live_disk_count, live_count);
+            assert_eq!(status.object_count, CACHED_COUNT);
+            assert_eq!(status.objects_by_live_holders[SET_SIZE], expected_intact_count);
+        }
+    }
+
+    #[test]
+    fn cached_object_count_is_not_used_while_an_object_is_at_risk() {
+        assert!(create_tally(8, 0).needs_names());
+        assert!(create_tally(10, 2).needs_names());
+    }
+}
