@@ -53,11 +53,34 @@ per page. A test without Barrow (48 threads, 8 MiB files in two writes, fdatasyn
 | `O_DIRECT` after `fallocate` | 1,184-1,617 | 0.23-0.30 |
 | `O_DIRECT` from huge pages | 2,239-2,814 | 0.09-0.15 |
 
-So the buffer pool now uses huge pages. We did not try `fallocate` together with them, nor io_uring.
+So the buffer pool now uses huge pages. We did not try `fallocate` together with them.
 
 `O_DIRECT` has a cost: a master that is read right after its upload comes from the device, at 2.1 to
 2.5 GB/s here against 8.6 to 9.3 from the page cache. Masters are far larger than a node's memory,
 so we accept that.
+
+## io_uring against per-disk threads
+
+A program without Barrow wrote 2.1 GB as 16 concurrent streams of 8 MiB files: create, write from
+huge pages, fdatasync, close, rename. One thread submitted each operation and received its result,
+either through a channel to a thread per stream or through one ring (`SINGLE_ISSUER`,
+`DEFER_TASKRUN`). It had 16 cores of an AMD EPYC virtual machine with Linux 7.3 and a virtio disk,
+which other work was using. CPU s/GB, with the ring's kernel workers, and (GB/s); three runs each:
+
+| Target, write size | **Threads** | io_uring | io_uring with registered buffers |
+|---|---|---|---|
+| tmpfs, 1 MiB | 0.76-1.05 (8.6-12.0) | 0.58-0.93 (6.8-7.6) | 0.61-0.93 (5.9-7.5) |
+| tmpfs, 4 MiB | 0.69-0.94 (9.2-14.1) | 0.67-0.84 (7.6-11.0) | 0.84-0.94 (8.7-9.8) |
+| ext4, `O_DIRECT`, 1 MiB | 0.27-0.28 (2.3-2.7) | 0.26-0.36 (2.5-3.2) | 0.21-0.49 (2.0-2.8) |
+| ext4, `O_DIRECT`, 4 MiB | 0.27-0.43 (2.5-3.0) | 0.16-0.42 (2.3-2.9) | 0.19-0.39 (2.4-2.8) |
+
+On tmpfs the ring without registered buffers saved 0.02 to 0.17 s/GB against the run just before
+it, and had 15 to 46% less throughput. With `O_DIRECT`, which real disks use, the runs vary more
+than the variants. There is little to save: a GB takes only 700 to 1,400 operations, and the ring
+passes those that block to kernel threads, of which it started about one per stream.
+
+We kept the threads. They also let the simulation and the fault injector replace one synchronous
+`FileSystem` trait. We did not try linked operations, `SQPOLL` or reads.
 
 ## A file system that someone else fills
 
