@@ -67,11 +67,6 @@ impl Cluster {
         self.find_disks(&self.inspect_object(bucket, key).await?["holders"])
     }
 
-    /// Returns the 12 disks of an object's set.
-    pub async fn get_set_disks(&self, bucket: &str, key: &str) -> Result<Vec<&Disk>> {
-        self.find_disks(&self.inspect_object(bucket, key).await?["disks"])
-    }
-
     fn find_disks(&self, ids: &Value) -> Result<Vec<&Disk>> {
         Vec::<&str>::deserialize(ids)?.into_iter().map(|id| self.find_disk(id)).collect()
     }

@@ -166,12 +166,6 @@ impl Cluster {
         try_join_all(indexes.into_iter().map(|index| self.start_node(index))).await.map(drop)
     }
 
-    /// Kills a node and starts it again.
-    pub async fn restart_node(&self, index: usize) -> Result<()> {
-        self.kill_node(index).await?;
-        self.start_node(index).await
-    }
-
     async fn end_node(&self, index: usize, signal: Signal) -> Result<()> {
         self.send_signal(index, signal);
         let description = format!("{} exits", self.nodes[index].name);

@@ -28,7 +28,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::local_disks::LocalDisk;
 use crate::register::QUORUMS;
 use crate::routing::{DiskCall, Router};
-use crate::{Store, StoreError, StoreOptions};
+use crate::{Store, StoreError};
 pub(crate) use anti_entropy::start_tasks;
 use messages::ExchangeStarts;
 
@@ -172,12 +172,6 @@ pub(crate) enum CatchUpError {
 pub(crate) struct State {
     /// By disk index.
     backlogs: Mutex<BTreeMap<u16, anti_entropy::Backlog>>,
-}
-
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self::default()
-    }
 }
 
 pub(crate) fn add_routes(router: &mut Router) {

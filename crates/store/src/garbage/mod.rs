@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 pub(crate) use release::{list_file_owners, list_releases};
 
 use crate::routing::Router;
-use crate::{Store, StoreError, StoreOptions};
+use crate::{Store, StoreError};
 
 /// Why a sweep left something for the next one.
 #[derive(Debug, thiserror::Error)]
@@ -35,12 +35,6 @@ enum SweepError {
 pub(crate) struct State {
     /// Deletions that are waiting for a grace period or for leases.
     pending_deletions: Mutex<BTreeSet<(DiskId, UploadRef)>>,
-}
-
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self::default()
-    }
 }
 
 pub(crate) fn add_routes(router: &mut Router) {

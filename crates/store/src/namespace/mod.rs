@@ -33,7 +33,6 @@ pub use requests::{CompleteRequest, ListedPart, PutRequest, UploadParts};
 
 pub(crate) use put::IsPutRunning;
 
-use crate::StoreOptions;
 use crate::routing::Router;
 
 #[derive(Default)]
@@ -41,12 +40,6 @@ pub(crate) struct State {
     known_buckets: buckets::KnownBuckets,
     running_puts: put::RunningPuts,
     rebuild_locks: holders::RebuildLocks,
-}
-
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self::default()
-    }
 }
 
 pub(crate) fn add_routes(router: &mut Router) {

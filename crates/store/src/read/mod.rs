@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::routing::Router;
-use crate::{Store, StoreError, StoreOptions};
+use crate::{Store, StoreError};
 pub(crate) use fetch::FetchRequest;
 use reader::ObjectReader;
 pub(crate) use window::Window;
@@ -74,8 +74,8 @@ pub(crate) struct State {
     typical_latency: Mutex<Duration>,
 }
 
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
+impl Default for State {
+    fn default() -> Self {
         Self {
             manifests: Mutex::default(),
             read_ahead_bytes: Arc::new(Semaphore::new(NODE_READ_AHEAD_BYTES)),

@@ -17,7 +17,7 @@ use barrow_types::{READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 use tokio::time::{Instant, sleep};
 
 use crate::routing::Router;
-use crate::{Store, StoreError, StoreOptions};
+use crate::{Store, StoreError};
 use contention::Contention;
 use phases::PhaseError;
 use turns::Turns;
@@ -168,14 +168,9 @@ fn apply_change<R: RegisterRecord, T>(
     Ok(((record != current).then(encode), outcome))
 }
 
+#[derive(Default)]
 pub(crate) struct State {
     turns: Turns,
-}
-
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self { turns: Turns::default() }
-    }
 }
 
 pub(crate) fn add_routes(router: &mut Router) {

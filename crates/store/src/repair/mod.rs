@@ -24,7 +24,7 @@ pub(crate) use survey::SetSurvey;
 use crate::local_disks::LocalDisk;
 use crate::routing::{NodeCall, Router};
 use crate::shard_calls::VerifyShard;
-use crate::{CallError, Store, StoreOptions};
+use crate::{CallError, Store};
 
 /// Further reports are dropped. The next read or scrub finds the same damage.
 const MAX_PENDING_REPORTS: usize = 64;
@@ -79,12 +79,6 @@ pub(crate) async fn run_repair(store: Store, disk: LocalDisk) {
 #[derive(Default)]
 pub(crate) struct State {
     pending_reports: Mutex<BTreeSet<(DiskId, UploadRef, PartNumber)>>,
-}
-
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self::default()
-    }
 }
 
 pub(crate) fn add_routes(router: &mut Router) {

@@ -18,7 +18,7 @@ pub use report::{
 };
 
 use crate::routing::{NodeCall, Router};
-use crate::{CallError, Store, StoreOptions};
+use crate::{CallError, Store};
 
 /// A disk or node that answers nothing for this long is not live.
 pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(3);
@@ -123,12 +123,6 @@ impl NodeCall for ListDiskStatuses {
 #[derive(Default)]
 pub(crate) struct State {
     object_counts: sets::ObjectCounts,
-}
-
-impl State {
-    pub(crate) fn new(_options: &StoreOptions) -> Self {
-        Self::default()
-    }
 }
 
 pub(crate) fn add_routes(router: &mut Router) {
