@@ -67,8 +67,8 @@ The last run spent 90 s on each unreadable key. A run now ends at the first one.
 but had wiped 3 holders of an object that was acknowledged 2 s earlier with 10. P4 does not cover
 that. Wiping only a healthy cluster would have removed the most interesting cases, so the rule became
 exact instead: an object may be lost only if fewer than 8 of its holders at the acknowledgement
-survived, no recovery has finished since, and status exits with 2. The store's author reviewed that
-change. The long runs lost 798 objects in this way, about 4 for each loss of 4 nodes. In a sample,
+survived, no recovery has finished since, and status exits with 2. A model that had not written that
+change reviewed it. The long runs lost 798 objects in this way, about 4 for each loss of 4 nodes. In a sample,
 most had had under 3 s without faults, which is the delay before repair starts. "Any 4 disks" is
 true only of a healthy cluster.
 

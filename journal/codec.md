@@ -7,7 +7,7 @@ allow direct I/O, let a 4 KiB range be verified without reading a megabyte, and 
 
 ## Library
 
-These figures were measured on an AMD EPYC with GFNI before the project began, and were not repeated.
+These figures were measured on an AMD EPYC with GFNI before this code was written, and were not repeated.
 
 | Option | Figure | Outcome |
 |---|---|---|

@@ -54,6 +54,7 @@ and 192 shard streams, and each hop waits in a socket buffer. No size of frame o
   refer to a buffer after a cancelled request has freed it, so a disk could commit wrong bytes. `MSG_ZEROCOPY`
   reports completion, but copies on loopback, so its gain could not be measured here. Neither works with TLS.
 - **io_uring.** The hand-off to disk threads (`futex`) is 2.5% of the profile, which bounds the gain.
+  [disk-io.md](disk-io.md#io_uring-against-per-disk-threads) has a microbenchmark.
 - **`mmap` for reads** would avoid the LRU lock that the first read of a tmpfs page takes (9% of a read). It would
   help only tmpfs, and a page fault on a stalled disk would block a network thread.
 

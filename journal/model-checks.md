@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design listed 11 interleavings that break simpler protocols, and had only been partly
+We knew of 11 interleavings that break simpler protocols, and our first protocol had only been partly
 checked. A model in another language would drift from the code, so the proposer, the acceptor, the
 key and bucket records and the version rules have no I/O, and `stateright` drives those same types.
 The order of steps within a request is restated in the models; the simulation covers the real one.
@@ -31,7 +31,7 @@ harness, so the product has no switch that weakens it.
 Writers can pre-empt each other forever in any Paxos model, so that half of 7 is a matter of backoff.
 A cluster test covers it, and [metadata.md](metadata.md) has the figures.
 
-## What was wrong in the starting design
+## What was wrong in the first protocol
 
 **The margin of 9 over 8 does not cover successive losses.** A disk accepts, is wiped, and catches up
 from peers that the request has not reached yet. The proposer still counts its reply. Only one disk
