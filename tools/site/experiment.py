@@ -68,7 +68,10 @@ def degrade_disks(options: argparse.Namespace, profile: Profile) -> None:
     faults += ["--error-rate 1"] * round(scale * SITE_DEAD_DISK_COUNT)
     faulty_disks = random.Random(options.seed).sample(disks, len(faults))
     with ThreadPoolExecutor() as executor:
-        list(executor.map(set_fault, [options] * len(faults), faulty_disks, faults))
+        pairs = zip(faulty_disks, faults, strict=True)
+        calls = [executor.submit(set_fault, options, disk, fault) for disk, fault in pairs]
+    if failure_count := sum(call.exception() is not None for call in calls):
+        raise SystemExit(f"{failure_count} of {len(calls)} disk faults were not applied")
 
 
 def run_load(options: argparse.Namespace, profile: Profile) -> None:
