@@ -140,6 +140,15 @@ fn is_linearizable(entries: &[Entry]) -> bool {
     let mut steps = vec![(Step::End, UNKNOWN_OUTCOME - 2, UNKNOWN_OUTCOME - 1)];
     for &Entry { effect, call, reply } in entries {
         let step = match effect {
+            // Many concurrent observations would make the search exponential too. One that spans an
+            // equal observation can take that one's position.
+            Effect::Read(_) | Effect::Confirm(_) | Effect::Exclude(_)
+                if entries
+                    .iter()
+                    .any(|it| it.effect == effect && it.call > call && it.reply <= reply) =>
+            {
+                continue;
+            }
             _ if reply != UNKNOWN_OUTCOME => Step::Known(effect),
             _ => {
                 let equals = entries.iter().filter(|it| (it.effect, it.reply) == (effect, reply));
