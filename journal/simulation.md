@@ -66,7 +66,7 @@ Two edits passed at first, and each showed a hole in the simulation:
   saw its middle. A hundred reads per round now start at random times, whatever the others do.
 
 A change quorum of 6 still intersects a read quorum of 8, and the 300 seeds of a test run would miss
-it. The model checks test the quorum sizes exhaustively.
+it. That is why a protocol change needs thousands of seeds.
 
 ## Wrong guesses about the checker
 
