@@ -13,7 +13,7 @@ use barrow_types::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::files::check_files;
+use crate::files::{check_files, count_copies};
 use crate::workload::Workload;
 use crate::workload::client::{retry_request, send_request};
 use crate::workload::objects::{ReadOutcome, build_list_request};
@@ -47,10 +47,13 @@ pub async fn check_convergence(workload: &Workload<'_>) -> Result<()> {
         let create_bucket = async || Ok(workload.create_bucket(key).await.map_err(Into::into));
         wait_until("the bucket exists", create_bucket).await?;
     }
+    let start = Instant::now();
     wait_until("the cluster has converged", async || {
+        let is_overdue = start.elapsed() > CONVERGENCE_TIMEOUT / 2;
         let mut objects = Vec::new();
         for key in &workload.keys {
-            objects.extend(read_object(workload, key).await?.map(|object| (key, object)));
+            objects
+                .extend(read_object(workload, key, is_overdue).await?.map(|object| (key, object)));
         }
         Ok(check_steady_state(workload, &objects).await)
     })
@@ -70,20 +73,29 @@ pub async fn check_eight_survivors(workload: &Workload<'_>) -> Result<()> {
         workload.world.start_node(nodes[index]);
     }
     for key in &workload.keys {
-        read_object(workload, key).await.context("P4: only 8 members are running")?;
+        read_object(workload, key, false).await.context("P4: only 8 members are running")?;
     }
     Ok(())
 }
 
 /// Verifies the object of `key`. An object that has lost more shards than the code tolerates must
 /// be reported by the status, and is then deleted.
-async fn read_object(workload: &Workload<'_>, key: &ObjectKey) -> Result<Option<ObjectInfo>> {
+async fn read_object(
+    workload: &Workload<'_>,
+    key: &ObjectKey,
+    needs_redundancy: bool,
+) -> Result<Option<ObjectInfo>> {
     let start = Instant::now();
     wait_until(&format!("{key} is readable"), async || {
         match workload.get_object(key, true).await? {
-            ReadOutcome::Found(object) => return Ok(Ok(Some(*object))),
+            // The bytes of a tiny part fit in fewer than 8 shards, so it can outlive its redundancy.
+            ReadOutcome::Found(object)
+                if !needs_redundancy || is_repairable(workload.world, key, &object).await =>
+            {
+                return Ok(Ok(Some(*object)));
+            }
             ReadOutcome::NotFound => return Ok(Ok(None)),
-            ReadOutcome::Unavailable => {}
+            ReadOutcome::Found(_) | ReadOutcome::Unavailable => {}
         }
         if start.elapsed() > MAX_POLL_INTERVAL && is_beyond_tolerance(workload, key).await? {
             if get_status(workload.world).await?.at_risk_objects == 0 {
@@ -92,7 +104,7 @@ async fn read_object(workload: &Workload<'_>, key: &ObjectKey) -> Result<Option<
             workload.count_event("objects beyond 4 lost shards", 1);
             workload.delete_object(key).await?;
         }
-        Ok(Err(anyhow::anyhow!("GET is answered with a retryable error")))
+        Ok(Err(anyhow::anyhow!("GET fails, or a part has fewer than 8 shards")))
     })
     .await
 }
@@ -105,6 +117,29 @@ async fn is_beyond_tolerance(workload: &Workload<'_>, key: &ObjectKey) -> Result
     Ok(survivor_count < READ_QUORUM && survivor_count + losses.len() >= WRITE_QUORUM)
 }
 
+/// Returns whether 8 drives have each shard of `object`.
+async fn is_repairable(world: &World, key: &ObjectKey, object: &ObjectInfo) -> bool {
+    list_object_paths(world, key, object).await.is_ok_and(|paths| {
+        paths.iter().skip(1).all(|shard_path| count_copies(world, shard_path) >= READ_QUORUM)
+    })
+}
+
+/// Returns the path of the manifest of `object`, and then those of its shards.
+async fn list_object_paths(
+    world: &World,
+    key: &ObjectKey,
+    object: &ObjectInfo,
+) -> Result<Vec<String>> {
+    let ObjectData::Sharded { manifest: hash, .. } = object.data else { return Ok(Vec::new()) };
+    let upload = UploadRef::new(key, object.upload_id);
+    let manifest =
+        send_request(world, async move |gateway| gateway.store.load_manifest(upload, hash).await)
+            .await?;
+    let shards = manifest.parts.iter().cloned().map(UploadFile::Shard);
+    let files = std::iter::once(UploadFile::Manifest(hash)).chain(shards);
+    Ok(files.map(|file| file.get_path(upload)).collect())
+}
+
 async fn check_steady_state(
     workload: &Workload<'_>,
     objects: &[(&ObjectKey, ObjectInfo)],
@@ -115,17 +150,10 @@ async fn check_steady_state(
     }
     let mut expected_paths = BTreeSet::new();
     for (key, object) in objects {
-        let ObjectData::Sharded { manifest: hash, ref holders, .. } = object.data else { continue };
+        let ObjectData::Sharded { holders, .. } = &object.data else { continue };
         let members = holders.get_members();
         ensure!(members == MemberSet::ALL, "{key} records only the holders {members:?}");
-        let upload = UploadRef::new(key, object.upload_id);
-        let manifest = send_request(world, async move |gateway| {
-            gateway.store.load_manifest(upload, hash).await
-        })
-        .await?;
-        let shards = manifest.parts.iter().cloned().map(UploadFile::Shard);
-        let files = shards.chain([UploadFile::Manifest(hash)]);
-        expected_paths.extend(files.map(|file| file.get_path(upload)));
+        expected_paths.extend(list_object_paths(world, key, object).await?);
     }
     check_files(world, &expected_paths)?;
     let status = get_status(world).await?;

@@ -7,7 +7,7 @@ use barrow_disk::{UploadFile, parse_upload_name};
 use barrow_store::namespace::ListedPart;
 use barrow_types::{MemberSet, UploadRef};
 
-use crate::world::World;
+use crate::world::{Drive, World};
 
 /// Returns the members that have, at some time, held a durable shard of each of `parts`.
 pub fn find_durable_holders(world: &World, upload: UploadRef, parts: &[ListedPart]) -> MemberSet {
@@ -27,14 +27,23 @@ pub fn find_durable_holders(world: &World, upload: UploadRef, parts: &[ListedPar
 /// Checks that the directories of every drive contain exactly the `expected` paths.
 pub fn check_files(world: &World, expected: &BTreeSet<String>) -> Result<()> {
     for (member, drive) in world.drives.iter().enumerate() {
-        let paths = drive.take_snapshot(1.0).list_files();
-        let paths = paths.iter().map(|path| path.trim_start_matches('/'));
-        let actual: BTreeSet<_> =
-            paths.filter(|path| path.contains('/')).map(String::from).collect();
+        let actual = list_nested_files(drive);
         let missing: Vec<_> = expected.difference(&actual).collect();
         ensure!(missing.is_empty(), "member {member} lacks {missing:#?}");
         let leaked: Vec<_> = actual.difference(expected).collect();
         ensure!(leaked.is_empty(), "member {member} has leaked {leaked:#?}");
     }
     Ok(())
+}
+
+/// Returns the number of drives that have the file at `path`.
+pub fn count_copies(world: &World, path: &str) -> usize {
+    world.drives.iter().filter(|drive| list_nested_files(drive).contains(path)).count()
+}
+
+/// Omits the label and the other files of the root directory.
+fn list_nested_files(drive: &Drive) -> BTreeSet<String> {
+    let paths = drive.take_snapshot(1.0).list_files();
+    let paths = paths.iter().map(|path| path.trim_start_matches('/'));
+    paths.filter(|path| path.contains('/')).map(String::from).collect()
 }

@@ -51,3 +51,8 @@ fn status_forgets_an_object_that_a_failed_commit_deleted() {
 fn disk_with_undecided_markers_does_not_report_that_it_has_caught_up() {
     check_seeds([4129]);
 }
+
+#[test]
+fn readable_object_with_seven_shards_is_reported() {
+    check_seeds([18_494, 52_717]);
+}
