@@ -30,7 +30,7 @@ parts that hold a permit, and a disk's monitor asks only its 11 peers. It was a 
 
 The first two rows are from the `large-parts` profile and the last from `scaling`; both have 4 to 5
 parts per node and second. On `long-masters`, with 28 parts per second and 12 register reads for
-each, the two changes together gave 920 to 736.
+each, the last change alone gave 920 to 736.
 
 A longer check interval would have been simpler, but it delays the detection of a slow disk. The
 remembered rate does not: a disk that slows down fails the comparison at its next check.
@@ -49,7 +49,7 @@ recovery is due to the code.
   its CPU use is no higher than at 48. Multiplexing all shards to a peer on one connection would cap
   the count, but one slow disk would then block its neighbours' streams.
 - **Admission knows less about each set.** A gateway meets a set about every 110 s, so its hold
-  times ([site.md](site.md)) are stale. A set with 3 or 4 masters ran at 0.41 MB/s at 480 nodes
-  against 0.55 at 48, and 0.7% of parts needed a second attempt. Total goodput did not suffer in a
+  times ([site.md](site.md)) are stale, which is the likely reason that a set with 3 or 4 masters ran at 0.41 MB/s at 480 nodes
+  against 0.55 at 48. Also, 0.7% of parts needed a second attempt. Total goodput did not suffer in a
   run of 100 s; a longer run is the next thing to measure.
 - **Listing** takes 149 ms at 480 nodes, because every page asks every set.

@@ -1,0 +1,65 @@
+# The 48-machine site
+
+The method and the current figures are in [docs/performance/site.md](../docs/performance/site.md).
+
+## The largest loss on the degraded peak was not a fault
+
+The first runs gave about 91% of the disk roofline when healthy, and 91% on the degraded peak. The
+faults cost nothing measurable, so we looked for the missing 9%. `tools/site/imbalance.py` showed
+that a set's goodput was proportional to its masters, up to about 6, although one master's 16 parts
+are enough to keep a set busy. The parts of a lightly loaded set waited 16 s for a permit like all
+others, while its disks were idle. Fair sharing of permits did not help: with 48 sets and 32
+permits, nearly every set holds 0 or 1, so the order was in effect FIFO.
+
+A run on 48 machines takes 4 minutes, and its result varies by about 2 points with the placement of
+the masters. So we compared policies in a throwaway queueing model: 48 gateways with the real
+permit rules, 48 FIFO sets, and 400 clients. For the existing policy it predicted 90.4%.
+
+| Policy | First 100 s | Long run, full-size timing | p99 time per GB, long run | Parts that time out |
+|---|---|---|---|---|
+| Fewest permits, then arrival | 90.4% | 85.0% | 1.00 | 0.03% |
+| Ties go to the shortest queue † | 91.4% | 87.1% | 0.96 | 0.02% |
+| Ties go to the shortest last hold time † | 89.2% | 87.9% | 0.93 | 0.02% |
+| Any set without a permit precedes urgent requests † | 93.5% | 89.7% | 1.12 | 0.93% |
+| An underloaded set precedes urgent requests | 95.0% | 88.9% | 1.20 | 0.10% |
+| **The same, except those in the last fifth of their timeout** | 95.0% | 87.9% | 1.12 | 0.04% |
+
+Rows are means of 20 seeds, with a standard deviation of 1 to 2 points; † is one seed. A set is
+underloaded if it holds no permit and released its last one in under half of the mean time.
+
+Breaking ties was the first guess. It does little in the first 100 s, where the parts of busy sets
+become urgent and overtake everything. The last row won because it keeps most of the gain without more
+timeouts, each of which costs a client an attempt. Its price is in the tail: masters leave light sets
+sooner and collect on busy ones. In the model it gains nothing with short masters of 1 MiB parts.
+
+On the machines, with only this change between two degraded runs (MB/s per set, roofline 24):
+
+| Masters in the set | 1 | 2 | 3-4 | 5-8 | 9-12 | Whole site |
+|---|---|---|---|---|---|---|
+| Before | 5.9 | 9.2 | 16.4 | 21.1 | 21.5 | about 1,035 |
+| After | 12.4 | 15.8 | 21.5 | 22.5 | 22.9 | 1,039 |
+
+One of the 16 client machines of the first run was stopped before it finished verifying. Its total is
+scaled from the other 15, and its rates per set omit that machine's masters.
+
+Light sets are 1.3 to 2 times faster. The total did not move by more than the variation between
+runs, because the second run had more light sets, which is partly an effect of the change. The gain
+in total goodput therefore rests on the model, not on this pair.
+
+## Other findings
+
+- **Queues collect on the slowest gateways.** The benchmark gives every node the same share of the
+  parts. On `long-masters` the slowest machines ran out of CPU; after 5 minutes five of them had
+  queues of 400 to 1,024 while the median node had none. This is why the HAProxy example balances
+  by least connections.
+- **A gateway that is cut off from its peers but not from its clients** holds their parts until
+  the partition ends or they time out. With masters of 16 to 48 parts, nearly every master soon had
+  a part on one of two such nodes, and goodput fell from 650 to 240 MB/s within 25 s. No master failed.
+- **Kernel TCP memory** distorted the first local overload scenario: 1,918 parts ended with
+  `RequestTimeout` although their clients were sending, during 42 s of memory pressure in the one
+  kernel of 12 nodes and all clients. The scenarios now use send buffers of 64 KiB.
+- **The injected bandwidth cap leaked** for concurrent transfers of up to 16 KiB. We noticed because
+  `small-parts` reached 102% of the roofline. With an exact cap it reaches 65%.
+- **`fast-disks` first compared whole runs**, and gave 57% on a busy machine. A run lasts a few
+  seconds, so the scenario now also reports the steady rate. On a busy machine that still ranged from
+  52% to 132%; on reserved CPUs it was 105% to 151%, since 10 shards cost less CPU than 12.
