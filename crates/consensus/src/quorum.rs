@@ -57,7 +57,7 @@ impl StartVector {
 
 /// The replies of one phase, without those that predate a known start of their sender.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Tally<T> {
+pub struct Tally<T> {
     known_starts: StartVector,
     /// Indexed by member.
     replies: Vec<Option<T>>,
@@ -75,6 +75,11 @@ impl<T: PartialEq> Tally<T> {
         if starts.get_start_number(member) == self.known_starts.get_start_number(member) {
             self.replies[member] = Some(reply);
         }
+    }
+
+    /// Returns the members whose reply counts.
+    pub fn list_members(&self) -> impl Iterator<Item = usize> {
+        (0..self.replies.len()).filter(|&member| self.replies[member].is_some())
     }
 
     pub fn count_replies(&self, expected: &T) -> usize {

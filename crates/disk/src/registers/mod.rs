@@ -184,6 +184,12 @@ impl Registers {
         reply.await
     }
 
+    pub fn get_starts(&self) -> DiskResult<StartVector> {
+        let database = self.get_database();
+        database.check_voting()?;
+        Ok(database.get_member_state().starts)
+    }
+
     pub async fn read_vote(&self, id: RegisterId) -> DiskResult<(Vote, StartVector)> {
         let database = self.get_database();
         database.check_voting()?;

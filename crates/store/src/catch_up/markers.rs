@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use barrow_consensus::StartVector;
 use barrow_types::{MemberSet, UploadRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -58,7 +59,9 @@ impl Store {
         peers: Peers,
         upload: UploadRef,
     ) -> Result<MemberSet, CatchUpError> {
-        let peer_inventories = self.call_peers(disk, peers, ReadInventory(upload)).await?;
+        let starts = disk.get_registers().merge_starts(StartVector::default()).await?;
+        let peer_inventories =
+            self.call_peers(disk, peers, ReadInventory { upload, starts }).await?;
         let own = disk.get_inventory_for_catch_up(upload).await?;
         let mut inventories: Vec<_> =
             peer_inventories.iter().map(|(peer, inventory)| (*peer, inventory)).collect();

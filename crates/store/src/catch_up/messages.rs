@@ -103,8 +103,12 @@ impl DiskCall for ListOpenUploads {
     }
 }
 
+/// Stores `starts` first, so that any commit that the inventory omits reveals them to its gateway.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ReadInventory(pub UploadRef);
+pub(super) struct ReadInventory {
+    pub upload: UploadRef,
+    pub starts: StartVector,
+}
 
 impl DiskCall for ReadInventory {
     const METHOD: &str = "catch_up.read_inventory";
@@ -112,6 +116,10 @@ impl DiskCall for ReadInventory {
     type Reply = Inventory;
 
     async fn execute(self, _store: &Store, disk: &LocalDisk) -> DiskResult<Inventory> {
-        read_unless_blank(disk, disk.get_inventory_for_catch_up(self.0)).await
+        let read = async {
+            disk.get_registers().merge_starts(self.starts).await?;
+            disk.get_inventory_for_catch_up(self.upload).await
+        };
+        read_unless_blank(disk, read).await
     }
 }

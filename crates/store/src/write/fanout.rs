@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{array, mem};
 
+use barrow_consensus::Tally;
 use barrow_disk::DiskError;
 use barrow_erasure::ShardSegments;
 use barrow_topology::StragglerPolicy;
@@ -41,6 +42,7 @@ pub(super) struct Fanout {
     opened: MemberSet,
     pub staged: MemberSet,
     pub committed: MemberSet,
+    commit_replies: Tally<()>,
     /// The highest other version that the members in `opened` have.
     pub highest_other: Option<PartVersion>,
     pub is_overtaken: bool,
@@ -65,6 +67,7 @@ impl Fanout {
             opened: MemberSet::EMPTY,
             staged: MemberSet::EMPTY,
             committed: MemberSet::EMPTY,
+            commit_replies: Tally::default(),
             highest_other: None,
             is_overtaken: false,
             is_version_final: false,
@@ -218,8 +221,15 @@ impl Fanout {
                 self.highest_other = self.highest_other.max(highest_other);
             }
             Progress::Staged => self.staged.insert(member),
-            Progress::Committed { is_overtaken } => {
-                self.committed.insert(member);
+            Progress::Committed { is_overtaken, starts } => {
+                if self.committed.len() < WRITE_QUORUM {
+                    // A member that has started again since its commit may have lost the shard, and
+                    // caught up too early to store a marker for it.
+                    self.commit_replies.add_reply(member, &starts, ());
+                    self.committed = self.commit_replies.list_members().collect();
+                } else {
+                    self.committed.insert(member);
+                }
                 self.is_overtaken |= is_overtaken;
                 self.senders[member] = None;
             }

@@ -1,5 +1,6 @@
 //! The messages of a shard stream.
 
+use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskReport};
 use barrow_types::{PartInfo, PartNumber, PartVersion, UploadRef};
 use serde::{Deserialize, Serialize};
@@ -34,16 +35,18 @@ pub(super) enum Command {
     StageAndCommit(PartInfo),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Progress {
     /// `highest_other` is the highest version of the part besides the stream's own.
     Opened {
         highest_other: Option<PartVersion>,
     },
     Staged,
-    /// `is_overtaken` tells whether the disk has a higher version with other content.
+    /// `is_overtaken` tells whether the disk has a higher version with other content. `starts` is
+    /// read after the commit, so a catch-up that it does not reveal has seen the commit.
     Committed {
         is_overtaken: bool,
+        starts: StartVector,
     },
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use barrow_disk::{DiskError, StagedShard};
 use barrow_rpc::{RpcError, Stream};
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{DiskId, PartInfo, PartVersion, UploadRef};
+use barrow_types::{DiskId, PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
 use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
@@ -72,6 +72,7 @@ impl StreamCall for WriteShard {
         store.record_shard_start(disk.id, self.target.length);
         let hedging = &store.write.hedging[usize::from(disk.id.index)];
         let mut receiver = ShardReceiver {
+            store,
             disk,
             target: self.target,
             stream,
@@ -89,6 +90,7 @@ impl StreamCall for WriteShard {
 }
 
 struct ShardReceiver<'a> {
+    store: &'a Store,
     disk: &'a LocalDisk,
     target: ShardTarget,
     stream: Stream,
@@ -148,7 +150,9 @@ impl ShardReceiver<'_> {
         staged.commit().await?;
         let inventory = self.disk.get_part_inventory(self.target.upload, part.number).await?;
         let is_overtaken = versions::is_overtaken(&inventory, part);
-        self.send_reply(Ok(Progress::Committed { is_overtaken })).await
+        self.store.extend_catch_up(self.disk, WRITE_QUORUM).await?;
+        let starts = self.disk.get_registers().get_starts()?;
+        self.send_reply(Ok(Progress::Committed { is_overtaken, starts })).await
     }
 
     async fn receive_command(&mut self) -> Result<(Command, Bytes), CallError> {

@@ -3,6 +3,7 @@
 //! The version rules have the real quorum sizes built in. To keep the state space small, the disks
 //! act in groups whose sizes can form each threshold (5, 8 and 9) and fall one short of it.
 
+use barrow_consensus::{StartVector, Tally};
 use barrow_disk::Inventory;
 use barrow_store::write::versions::{
     find_highest_other, get_next_counter, resolve_versions, select_markers,
@@ -18,6 +19,8 @@ use crate::{SAFETY, assert_caught, assert_safe, run_checker};
 const PART: PartNumber = 1;
 const GROUP_SIZES: [usize; 4] = [1, 3, 4, 4];
 const TOLERATED_LOSS_COUNT: usize = SET_SIZE - READ_QUORUM;
+/// Start vectors multiply the states with each loss before the last acknowledgement.
+const MAX_IN_FLIGHT_LOSS_COUNT: usize = 3;
 /// The earlier attempt has the higher id, so that it would win a tie.
 const ATTEMPT_IDS: [u64; 2] = [2, 1];
 
@@ -41,6 +44,7 @@ fn acknowledged_part_never_looks_absent_after_successive_rollbacks() {
     let run = |protocol| run_checker(Scenario { protocol, attempt_count: 1, loss_count: 5 });
     assert_safe(run(Protocol::Real));
     assert_caught(run(Protocol::NoMarkers));
+    assert_caught(run(Protocol::CommitsIgnoreStarts));
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,12 +54,19 @@ enum Protocol {
     AnyCommitWins,
     AnyCommitIsMarked,
     NoMarkers,
+    CommitsIgnoreStarts,
 }
 
 struct Scenario {
     protocol: Protocol,
     attempt_count: usize,
     loss_count: usize,
+}
+
+impl Scenario {
+    fn is_acknowledged(&self, state: &State) -> bool {
+        state.acknowledged_attempt == Some(self.attempt_count - 1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -70,6 +81,9 @@ enum Status {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Group {
     status: Status,
+    starts: StartVector,
+    /// Whether fewer than 9 members have stored the group's latest start.
+    is_read_only: bool,
     /// These three are indexed by attempt.
     in_progress: [Option<PartVersion>; 2],
     committed: [Option<PartVersion>; 2],
@@ -96,7 +110,10 @@ struct Attempt {
     opened: MemberSet,
     highest_other: Option<PartVersion>,
     may_commit: bool,
+    /// The members that have committed at some time.
     committed: MemberSet,
+    /// Indexed by group.
+    commit_replies: Tally<()>,
 }
 
 impl Attempt {
@@ -104,7 +121,8 @@ impl Attempt {
         let (counter, attempt_id) = (get_next_counter(highest), ATTEMPT_IDS[index]);
         let (opened, committed) = (MemberSet::EMPTY, MemberSet::EMPTY);
         let version = PartVersion { counter, attempt_id };
-        Self { version, opened, highest_other: None, may_commit: false, committed }
+        let commit_replies = Tally::default();
+        Self { version, opened, highest_other: None, may_commit: false, committed, commit_replies }
     }
 }
 
@@ -124,6 +142,10 @@ enum Action {
         group: usize,
     },
     CatchUp {
+        group: usize,
+        respondents: MemberSet,
+    },
+    ExtendCatchUp {
         group: usize,
         respondents: MemberSet,
     },
@@ -151,7 +173,7 @@ fn get_members(group: usize) -> MemberSet {
 }
 
 /// Lists the unions of groups that have at least 8 members.
-fn list_read_quorums() -> impl Iterator<Item = MemberSet> {
+fn list_read_quorums() -> impl Iterator<Item = MemberSet> + Clone {
     let unions = (0..1 << GROUP_SIZES.len()).map(|mask: u32| {
         let groups = (0..GROUP_SIZES.len()).filter(|group| mask & (1 << group) != 0);
         groups.fold(MemberSet::EMPTY, |members, group| members | get_members(group))
@@ -198,11 +220,18 @@ impl State {
         }
     }
 
-    fn commit_shard(&mut self, index: usize, group: usize) {
+    fn commit_shard(&mut self, protocol: Protocol, index: usize, group: usize) {
         self.groups[group].committed[index] = self.groups[group].in_progress[index].take();
-        let committed = &mut self.attempts[index].committed;
+        let Attempt { committed, commit_replies, .. } = &mut self.attempts[index];
         *committed = *committed | get_members(group);
-        if committed.len() >= WRITE_QUORUM && index + 1 == self.attempts.len() {
+        if !self.groups[group].is_read_only {
+            commit_replies.add_reply(group, &self.groups[group].starts, ());
+        }
+        let commit_count = match protocol {
+            Protocol::CommitsIgnoreStarts => committed.len(),
+            _ => commit_replies.list_members().map(|group| GROUP_SIZES[group]).sum(),
+        };
+        if commit_count >= WRITE_QUORUM && index + 1 == self.attempts.len() {
             self.acknowledged_attempt = Some(index);
         }
     }
@@ -219,13 +248,27 @@ impl State {
             self.groups[group].markers[get_attempt_index(&part)] = Some(part.version);
         }
         self.groups[group].status = if is_decided { Status::Recovered } else { Status::Undecided };
-        // Shard commits carry no start vector, so a gateway still counts one that the disk has lost.
-        if let Some(Attempt { committed, .. }) = self.attempts.last()
-            && committed.len() < WRITE_QUORUM
-            && !(*committed & get_members(group)).is_empty()
-        {
-            self.groups[group].status = Status::Undecided;
+    }
+
+    fn exchange_starts(&mut self, group: usize, respondents: MemberSet) {
+        let is_respondent = |&peer: &usize| !(get_members(peer) & respondents).is_empty();
+        let peers = (0..GROUP_SIZES.len()).filter(is_respondent);
+        let mut starts = StartVector::default();
+        peers.clone().for_each(|peer| starts.merge(&self.groups[peer].starts));
+        if self.groups[group].status == Status::CatchingUp {
+            starts.record_start(group);
+            self.groups[group].is_read_only = true;
         }
+        self.groups[group].is_read_only &= respondents.len() < WRITE_QUORUM;
+        peers.for_each(|peer| self.groups[peer].starts = starts.clone());
+    }
+
+    /// Reduces the state space once no gateway counts commits any more.
+    fn clear_starts(&mut self) {
+        for group in &mut self.groups {
+            (group.starts, group.is_read_only) = Default::default();
+        }
+        self.attempts.iter_mut().for_each(|attempt| attempt.commit_replies = Tally::default());
     }
 
     /// Any 8 serving disks must be undecided, or choose the acknowledged attempt, or choose a later
@@ -262,13 +305,19 @@ impl Model for Scenario {
         if state.attempts.len() < self.attempt_count {
             actions.push(Action::StartAttempt);
         }
+        let max_loss_count = match self.is_acknowledged(state) {
+            true => self.loss_count,
+            false => self.loss_count.min(MAX_IN_FLIGHT_LOSS_COUNT),
+        };
         let lost_members = !state.select_members(Status::Recovered);
         for (group, disks) in state.groups.iter().enumerate() {
             let members = get_members(group);
+            let quorums = list_read_quorums().filter(|&quorum| (members - quorum).is_empty());
             if disks.status != Status::Recovered {
-                let quorums = list_read_quorums().filter(|&quorum| (members - quorum).is_empty());
-                actions.extend(quorums.map(|respondents| Action::CatchUp { group, respondents }));
-            } else if state.loss_count < self.loss_count
+                actions.extend(
+                    quorums.clone().map(|respondents| Action::CatchUp { group, respondents }),
+                );
+            } else if state.loss_count < max_loss_count
                 && (lost_members | members).len() <= TOLERATED_LOSS_COUNT
                 && *disks != Group::default()
             {
@@ -276,6 +325,12 @@ impl Model for Scenario {
             }
             if disks.status == Status::CatchingUp {
                 continue;
+            }
+            if disks.is_read_only {
+                let quorums = quorums.filter(|quorum| quorum.len() >= WRITE_QUORUM);
+                actions.extend(
+                    quorums.map(|respondents| Action::ExtendCatchUp { group, respondents }),
+                );
             }
             for (attempt, gateway) in state.attempts.iter().enumerate() {
                 if (gateway.opened & members).is_empty() {
@@ -292,14 +347,21 @@ impl Model for Scenario {
         match action {
             Action::StartAttempt => state.attempts.push(Attempt::new(state.attempts.len(), None)),
             Action::Open { attempt, group } => state.open_shard(self.protocol, attempt, group),
-            Action::Commit { attempt, group } => state.commit_shard(attempt, group),
+            Action::Commit { attempt, group } => state.commit_shard(self.protocol, attempt, group),
             Action::LoseState { group } => {
                 state.groups[group] = Group { status: Status::CatchingUp, ..Group::default() };
                 state.loss_count += 1;
             }
             Action::CatchUp { group, respondents } => {
+                state.exchange_starts(group, respondents);
                 state.catch_up(self.protocol, group, respondents);
             }
+            Action::ExtendCatchUp { group, respondents } => {
+                state.exchange_starts(group, respondents);
+            }
+        }
+        if self.is_acknowledged(&state) {
+            state.clear_starts();
         }
         Some(state)
     }
@@ -310,8 +372,7 @@ impl Model for Scenario {
             Property::sometimes(
                 "the last attempt is acknowledged",
                 |model: &Self, state: &State| {
-                    state.acknowledged_attempt == Some(model.attempt_count - 1)
-                        && state.loss_count == model.loss_count
+                    model.is_acknowledged(state) && state.loss_count == model.loss_count
                 },
             ),
         ]
