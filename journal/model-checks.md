@@ -25,8 +25,8 @@ harness, so the product has no switch that weakens it.
 | 7 | Reads pre-empt a Complete | 6,062 | `ReadsAlwaysWriteBack` |
 | 8 | A write is acknowledged in a deleted bucket | 1,217 | `BucketCheckedOnlyBeforeCompleting`, `ObjectsScannedBeforeUploads` |
 | 9 | Deletion follows the wrong one of two manifests | 5,641 | `DeletionFollowsNewestManifest` |
-| 10 | An attempt on one disk hides the acknowledged one | 130,683 | `AnyCommitWins`, `AnyCommitIsMarked` |
-| 11 | Successive rollbacks make a part look absent | 3,711 | `NoMarkers` |
+| 10 | An attempt on one disk hides the acknowledged one | 686,915 | `AnyCommitWins`, `AnyCommitIsMarked` |
+| 11 | Successive rollbacks make a part look absent | 424,609 | `NoMarkers`, `CommitsIgnoreStarts` |
 
 Writers can pre-empt each other forever in any Paxos model, so that half of 7 is a matter of backoff.
 A cluster test covers it, and [metadata.md](metadata.md) has the figures.
@@ -64,15 +64,21 @@ spread until it hid the acknowledged attempt.
 request that arrived late, so it may vote. Otherwise, after 5 disk replacements, the first read of
 every key would have to write.
 
+**Shard commits need start numbers too.** At first they had none, and the part model excused that by
+counting a disk as lost until the attempt in flight had ended. Without the excuse it fails: 4 disks
+commit, roll back and catch up before anything has won, 5 more commit, and the part is acknowledged
+with 5 shards and no marker. Commit replies now use the register's `Tally`. The first model of that
+fix left out the rule that a disk needs 8 peers before it counts toward a write quorum. The checker
+then found a start number used twice, so commits follow that rule as well.
+
 ## What is not covered
 
-Shard commits carry no start numbers. The part model therefore counts a disk as lost until its markers
-are decided and the attempt in flight has ended. No model combines the register with the upload
-protocol.
+The part model counts a disk as lost until its markers are decided. No model combines the register
+with the upload protocol.
 
 ## Cost
 
 Skipping members that are in the same situation as a lower one halved one check (75,601 to 35,326
 states) but cut the largest by only a quarter (1,412,781 to 1,049,262). Two attempts with three
 losses on 12 disks did not finish in 3 minutes, so it is split into two attempts with one loss and
-one attempt with five.
+one attempt with five, of which at most three precede the acknowledgement.

@@ -29,12 +29,22 @@ deterministic. The runtime's own generator is seeded, which needs `--cfg tokio_u
 | 2 of 8,000 | A commit reported an error but deleted an object. Repair never heard of it, and status stayed degraded. | Each inventory pass rechecks the known deficits |
 | 1 of 8,000 | Four disks lost state, and served again while too few peers answered to decide their markers. Three more lost state, and an acknowledged part looked absent. | See below |
 
-The last fix is partial. Such a disk now reports that it is behind, which makes status degraded, and
-retries every 2 s instead of every 24 s. The simulation waits for that report before the next loss,
-which makes it less strict than before; the [audit](audit.md) objected to that. A complete fix would
-have to tell this history from a part that one disk committed before the same disks merely restarted,
-and the disks hold the same files in both. The part has fewer than 5 shards by then, so no readable
-data is at stake. [Promises](../docs/promises.md) states the limit.
+In the last row, 7 disks had lost state and not finished catching up, which is outside the fault model.
+The defect was that status did not say so. Such a disk now reports that it is behind, and retries every
+2 s instead of every 24 s. We looked for a way to answer correctly even then:
+
+| Option | Why not |
+|---|---|
+| The disk does not serve until its markers are decided | One stray commit of an open upload would keep 8 survivors from serving any object (P4) |
+| The disk durably records its doubt, and counts as silent for that attempt | A commit on one disk, a power failure and a staggered restart leave the same records. ListParts would get 503 until the part is sent again |
+| A doubted attempt wins | In that same history, an unreadable attempt would hide the acknowledged one |
+
+Each harms a history inside the fault model, for a part that has fewer than 5 shards either way.
+
+The first change to the simulation made it wait for the disks' report before the next loss. The
+[audit](audit.md) objected, rightly: every other check lost those schedules too. The original timing is
+back. ListParts may now differ for one part only if more than 4 disks were behind at once and that
+part has fewer than 5 shards on the drives, and the run counts each such case.
 
 The failing seeds are in `crates/simulation/tests/seeds.rs`. A seed reproduces its failure only on the
 commit where it was found, because any change to the code shifts the schedule.

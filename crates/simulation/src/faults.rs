@@ -82,7 +82,7 @@ pub async fn inject_faults(world: &World, window: Duration) -> usize {
 }
 
 /// Wipes or rolls back one group of members after another, each as soon as the previous group
-/// reports that it has caught up. Quorums alone cannot mask that; only catch-up can.
+/// serves again. Quorums alone cannot mask that; only catch-up can.
 async fn lose_state_in_turn(world: &World, window: Duration) {
     let random = &world.random;
     sleep(random.generate_offset(window / 2)).await;
@@ -94,6 +94,7 @@ async fn lose_state_in_turn(world: &World, window: Duration) {
     let mut pending: Vec<_> =
         random.choose_indexes(count, SET_SIZE).into_iter().map(take_snapshot).collect();
     sleep(random.generate_offset(window / 2)).await;
+    let mut recovering = MemberSet::EMPTY;
     while !pending.is_empty() {
         let group_size = random.generate_in(1..=MAX_STATE_LOSS_COUNT).min(pending.len());
         let mut group = MemberSet::EMPTY;
@@ -101,9 +102,14 @@ async fn lose_state_in_turn(world: &World, window: Duration) {
             restart_with_files(world, member, snapshot);
             group.insert(member);
         }
-        tracing::info!(?group, "members lose state");
-        while !group.iter().all(|member| world.is_caught_up(member)) {
+        recovering = recovering | group;
+        tracing::info!(?group, ?recovering, "members lose state");
+        if recovering.len() > MAX_STATE_LOSS_COUNT {
+            *world.last_excess_loss.lock() = Some(Instant::now());
+        }
+        while !group.iter().all(|member| world.is_serving(member)) {
             sleep(Duration::from_millis(20)).await;
+            recovering = recovering.iter().filter(|&member| !world.is_caught_up(member)).collect();
         }
     }
 }

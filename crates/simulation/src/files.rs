@@ -5,23 +5,35 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use barrow_disk::{UploadFile, parse_upload_name};
 use barrow_store::namespace::ListedPart;
-use barrow_types::{MemberSet, UploadRef};
+use barrow_types::{MemberSet, PartInfo, UploadRef};
 
 use crate::world::{Drive, World};
 
 /// Returns the members that have, at some time, held a durable shard of each of `parts`.
 pub fn find_durable_holders(world: &World, upload: UploadRef, parts: &[ListedPart]) -> MemberSet {
-    let parse_shard = |path: &String| {
-        let mut names = path.rsplit('/');
-        let UploadFile::Shard(part) = UploadFile::parse_name(names.next()?)? else { return None };
-        (parse_upload_name(names.next()?)? == upload).then_some((part.number, part.md5))
-    };
     let has_all_parts = |&member: &usize| {
         let paths = world.drives[member].list_synced_paths();
-        let shards: BTreeSet<_> = paths.iter().filter_map(parse_shard).collect();
+        let shards = paths.iter().filter_map(|path| parse_shard_path(upload, path));
+        let shards: BTreeSet<_> = shards.map(|part| (part.number, part.md5)).collect();
         parts.iter().all(|part| shards.contains(&(part.number, part.md5)))
     };
     MemberSet::ALL.iter().filter(has_all_parts).collect()
+}
+
+/// Returns the most drives that now have a shard of one and the same attempt of `part`.
+pub fn count_shards(world: &World, upload: UploadRef, part: &ListedPart) -> usize {
+    let mut paths: BTreeSet<_> = world.drives.iter().flat_map(list_nested_files).collect();
+    paths.retain(|path| {
+        parse_shard_path(upload, path)
+            .is_some_and(|shard| (shard.number, shard.md5) == (part.number, part.md5))
+    });
+    paths.iter().map(|path| count_copies(world, path)).max().unwrap_or(0)
+}
+
+fn parse_shard_path(upload: UploadRef, path: &str) -> Option<PartInfo> {
+    let mut names = path.rsplit('/');
+    let UploadFile::Shard(part) = UploadFile::parse_name(names.next()?)? else { return None };
+    (parse_upload_name(names.next()?)? == upload).then_some(part)
 }
 
 /// Checks that the directories of every drive contain exactly the `expected` paths.

@@ -5,7 +5,8 @@ use barrow_linearizability::Effect;
 use barrow_store::StoreError;
 use barrow_store::namespace::{CompleteRequest, ListedPart};
 use barrow_types::{
-    ETag, MemberSet, ObjectKey, PartNumber, READ_QUORUM, UploadId, UploadRef, WRITE_QUORUM,
+    ETag, MemberSet, ObjectKey, PartNumber, READ_QUORUM, SET_SIZE, UploadId, UploadRef,
+    WRITE_QUORUM,
 };
 use futures::future::try_join_all;
 use md5::{Digest, Md5};
@@ -13,7 +14,7 @@ use tokio::time::Instant;
 
 use super::client::{Payload, retry_request, send_request};
 use super::{Content, Workload};
-use crate::files::find_durable_holders;
+use crate::files::{count_shards, find_durable_holders};
 
 struct Upload<'a> {
     workload: &'a Workload<'a>,
@@ -148,12 +149,28 @@ impl Upload<'_> {
             gateway.store.list_parts(&key, id).await
         })
         .await;
-        if let Some(listed) = self.workload.accept_result(self.key, result)? {
-            let is_equal =
-                listed.parts.iter().map(|part| part.md5).eq(parts.iter().map(|part| part.md5));
-            ensure!(is_equal, "P2: upload {id} does not list its last acknowledged bodies");
+        let Some(listed) = self.workload.accept_result(self.key, result)? else { return Ok(()) };
+        let mut actual: Vec<_> = listed.parts.iter().map(|part| (part.number, part.md5)).collect();
+        let mut expected = Vec::new();
+        for part in build_part_list(parts) {
+            if actual.contains(&(part.number, part.md5)) || !self.is_lost_beyond_tolerance(&part) {
+                expected.push((part.number, part.md5));
+            } else {
+                self.workload.count_event("parts unlisted after over 4 losses at a time", 1);
+                actual.retain(|&(number, _)| number != part.number);
+            }
         }
+        ensure!(actual == expected, "P2: upload {id} does not list its last acknowledged bodies");
         Ok(())
+    }
+
+    /// Returns whether faults outside the fault model have left `part` with so few shards that its
+    /// files equal those of an attempt that was never acknowledged.
+    fn is_lost_beyond_tolerance(&self, part: &ListedPart) -> bool {
+        let world = self.workload.world;
+        *world.last_excess_loss.lock() >= Some(self.start)
+            && count_shards(world, UploadRef::new(self.key, self.id), part)
+                <= SET_SIZE - READ_QUORUM
     }
 
     /// Returns whether the upload was published. Only if it `has_rival` may it fail definitely.
@@ -164,9 +181,7 @@ impl Upload<'_> {
         let etag = ETag { md5, part_count: Some(parts.len() as u16) };
         let bytes = parts.iter().map(|part| &part.bytes[..]).collect::<Vec<_>>().concat().into();
         let content = workload.add_content(Content { etag, bytes, start });
-        let list_part =
-            |(number, part): (_, &Payload)| ListedPart { number, md5: part.md5, checksum: None };
-        let listed: Vec<_> = (1..).zip(parts).map(list_part).collect();
+        let listed = build_part_list(parts);
 
         let call = workload.advance_tick();
         let result = retry_request(async || {
@@ -215,4 +230,10 @@ impl Upload<'_> {
         );
         Ok(())
     }
+}
+
+fn build_part_list(parts: &[Payload]) -> Vec<ListedPart> {
+    let list_part =
+        |(number, part): (_, &Payload)| ListedPart { number, md5: part.md5, checksum: None };
+    (1..).zip(parts).map(list_part).collect()
 }

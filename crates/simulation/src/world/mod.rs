@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use barrow_disk::DiskState;
 use barrow_runtime::Environment;
+use barrow_store::status::DiskStatus;
 use barrow_store::{Store, StoreOptions};
 use barrow_topology::{ClusterMap, StoreConfig};
 use barrow_types::{ClusterId, MemberIndex, MemberSet, NodeId, SET_SIZE, SetId};
@@ -33,6 +34,8 @@ pub struct World {
     pub start: Instant,
     /// When each member lost state, since the cluster last converged.
     pub state_losses: Mutex<Vec<(Instant, MemberIndex)>>,
+    /// The latest state loss that left more than 4 members not caught up with theirs.
+    pub last_excess_loss: Mutex<Option<Instant>>,
     map: Arc<ClusterMap>,
     config: StoreConfig,
 }
@@ -53,6 +56,7 @@ impl World {
             drives: (0..SET_SIZE).map(|_| Drive::new(random.clone())).collect(),
             start: Instant::now(),
             state_losses: Mutex::default(),
+            last_excess_loss: Mutex::default(),
             map: Arc::new(map),
             config,
             random,
@@ -78,14 +82,20 @@ impl World {
         self.network.endpoints.lock().get(&node).is_some_and(|peer| peer.process.is_alive())
     }
 
-    /// Returns whether the store itself says that `member` has caught up.
+    pub fn is_serving(&self, member: MemberIndex) -> bool {
+        self.find_serving_status(member).is_some()
+    }
+
+    /// Returns whether `member` serves, and reports no missing register or undecided marker.
     pub fn is_caught_up(&self, member: MemberIndex) -> bool {
+        self.find_serving_status(member).is_some_and(|status| status.lagging_registers == 0)
+    }
+
+    fn find_serving_status(&self, member: MemberIndex) -> Option<DiskStatus> {
         let disk = self.map.get_members(SetId(0))[member];
-        let statuses = self.get_endpoint(disk.node).store.list_disk_statuses();
-        let status = &statuses[usize::from(disk.index)];
-        self.is_alive(disk.node)
-            && status.state == DiskState::Serving
-            && status.lagging_registers == 0
+        let mut statuses = self.get_endpoint(disk.node).store.list_disk_statuses();
+        let status = statuses.swap_remove(usize::from(disk.index));
+        (self.is_alive(disk.node) && status.state == DiskState::Serving).then_some(status)
     }
 
     /// Does nothing if `node` is running.
