@@ -15,6 +15,7 @@ from pathlib import Path
 from cluster import REGION, TIMEOUT_SECONDS, Cluster
 
 Location = Path | str
+SDK_DIRECTORY = Path(__file__).parent / "sdks"
 
 
 class Boto3:
@@ -203,6 +204,33 @@ class S3cmd(CommandLineTool):
         return re.findall(f"s3://{bucket}/(.*)", listing)
 
 
+class SdkUploader(CommandLineTool):
+    """A program in `sdks/`, which only uploads."""
+
+    ca_variable: str
+
+    def configure_endpoint(self, cluster: Cluster, home_directory: Path) -> None:
+        self.environment["AWS_ENDPOINT_URL"] = cluster.endpoint
+        if cluster.ca_certificate:
+            self.environment[self.ca_variable] = cluster.ca_certificate
+
+    def enable_debug_log(self) -> None:
+        self.environment["RUST_LOG"] = "aws_smithy_runtime::client::orchestrator=trace"
+
+    def copy_file(self, source: Location, destination: Location) -> None:
+        self.run_command(str(source), *str(destination).split("/", 1))
+
+
+class JavaScriptSdk(SdkUploader):
+    program = str(SDK_DIRECTORY / "javascript/upload.mjs")
+    ca_variable = "NODE_EXTRA_CA_CERTS"
+
+
+class RustSdk(SdkUploader):
+    program = str(SDK_DIRECTORY / "rust/target/debug/upload")
+    ca_variable = "SSL_CERT_FILE"
+
+
 TOOLS = {
     "boto3": Boto3,
     "aws": AwsCli,
@@ -211,4 +239,6 @@ TOOLS = {
     "s5cmd": S5cmd,
     "mc": MinioClient,
     "s3cmd": S3cmd,
+    "javascript": JavaScriptSdk,
+    "rust": RustSdk,
 }

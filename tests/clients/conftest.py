@@ -14,6 +14,12 @@ from cluster import run_cluster
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 os.environ["AWS_CONFIG_FILE"] = os.devnull
 
+REQUIRED_METHODS = {
+    "upload_tool_name": "copy_file",
+    "tool_name": "list_keys",
+    "sync_tool_name": "sync_directory",
+}
+
 
 def pytest_addoption(parser):
     choices = ", ".join(TOOLS)
@@ -24,11 +30,9 @@ def pytest_addoption(parser):
 def pytest_generate_tests(metafunc):
     selection = metafunc.config.getoption("clients")
     names = list(TOOLS) if selection == "all" else selection.split(",")
-    if "tool_name" in metafunc.fixturenames:
-        metafunc.parametrize("tool_name", names)
-    if "sync_tool_name" in metafunc.fixturenames:
-        sync_names = [name for name in names if hasattr(TOOLS[name], "sync_directory")]
-        metafunc.parametrize("sync_tool_name", sync_names)
+    for fixture, method in REQUIRED_METHODS.items():
+        if fixture in metafunc.fixturenames:
+            metafunc.parametrize(fixture, [name for name in names if hasattr(TOOLS[name], method)])
 
 
 @pytest.fixture(scope="session", params=["http", "https"])

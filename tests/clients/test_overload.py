@@ -16,6 +16,7 @@ SETTINGS = (
 )
 TRANSPORT_ERROR = re.compile(
     "connection reset|broken pipe|connection was closed|SSLError|SSL validation|"
+    "ECONNRESET|EPIPE|socket hang up|"
     # The CRT client reports SlowDown as error 14342.
     "Request failed from error (?!14342)",
     re.IGNORECASE,
@@ -31,12 +32,12 @@ def hold_permit(cluster, url):
     return connection
 
 
-def test_client_sees_slow_down_and_finishes(tool_name, scheme, master_path, tmp_path):
+def test_client_sees_slow_down_and_finishes(upload_tool_name, scheme, master_path, tmp_path):
     with run_cluster(scheme, *SETTINGS) as cluster, ThreadPoolExecutor() as executor:
         s3 = cluster.create_client()
         s3.create_bucket(Bucket="masters")
         url = s3.generate_presigned_url("put_object", {"Bucket": "masters", "Key": "idle"})
-        tool = TOOLS[tool_name](cluster, tmp_path)
+        tool = TOOLS[upload_tool_name](cluster, tmp_path)
         tool.enable_debug_log()
 
         with ExitStack() as permits:
