@@ -44,10 +44,23 @@ Each harms a history inside the fault model, for a part that has fewer than 5 sh
 The first change to the simulation made it wait for the disks' report before the next loss. The
 [audit](audit.md) objected, rightly: every other check lost those schedules too. The original timing is
 back. ListParts may now differ for one part only if more than 4 disks were behind at once and that
-part has fewer than 5 shards on the drives, and the run counts each such case.
+part has fewer than 5 shards on the drives, and the run counts each such case. With successive losses
+in every round instead of 15% of them, it applied in 1 of 8,000 seeds, and no seed failed.
 
 The failing seeds are in `crates/simulation/tests/seeds.rs`. A seed reproduces its failure only on the
 commit where it was found, because any change to the code shifts the schedule.
+
+## Runs of 100,000 seeds
+
+| Commit | Result |
+|---|---|
+| `288424d` | 99,998 passed. Seeds 18,494 and 52,717 failed |
+| `1f42e81` | Interrupted after 98,600 seeds, which all passed |
+
+In both failures the test was wrong. After 5 or more state losses, a tiny part had 7 shards left and
+was still readable, because its bytes fit in fewer than 8. The test took "readable" for "repairable".
+It now requires status to report such an object, and a model that had not written that change
+reviewed it.
 
 ## Can the checks fail?
 
