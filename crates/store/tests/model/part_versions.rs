@@ -45,6 +45,8 @@ fn acknowledged_part_never_looks_absent_after_successive_rollbacks() {
     assert_safe(run(Protocol::Real));
     assert_caught(run(Protocol::NoMarkers));
     assert_caught(run(Protocol::CommitsIgnoreStarts));
+    assert_caught(run(Protocol::CommitsAfterSevenPeers));
+    assert_caught(run(Protocol::MarkerRetrySendsNoStarts));
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +57,8 @@ enum Protocol {
     AnyCommitIsMarked,
     NoMarkers,
     CommitsIgnoreStarts,
+    CommitsAfterSevenPeers,
+    MarkerRetrySendsNoStarts,
 }
 
 struct Scenario {
@@ -172,6 +176,10 @@ fn get_members(group: usize) -> MemberSet {
     (GROUP_SIZES[..group].iter().sum()..).take(GROUP_SIZES[group]).collect()
 }
 
+fn list_groups(members: MemberSet) -> impl Iterator<Item = usize> {
+    (0..GROUP_SIZES.len()).filter(move |&group| !(get_members(group) & members).is_empty())
+}
+
 /// Lists the unions of groups that have at least 8 members.
 fn list_read_quorums() -> impl Iterator<Item = MemberSet> + Clone {
     let unions = (0..1 << GROUP_SIZES.len()).map(|mask: u32| {
@@ -237,6 +245,16 @@ impl State {
     }
 
     fn catch_up(&mut self, protocol: Protocol, group: usize, respondents: MemberSet) {
+        let is_starting = self.groups[group].status == Status::CatchingUp;
+        if is_starting {
+            self.read_starts(group, respondents);
+            self.groups[group].starts.record_start(group);
+            self.groups[group].is_read_only =
+                respondents.len() < WRITE_QUORUM && protocol != Protocol::CommitsAfterSevenPeers;
+        }
+        if is_starting || protocol != Protocol::MarkerRetrySendsNoStarts {
+            self.send_starts(group, respondents);
+        }
         let inventories = self.groups.each_ref().map(Group::get_inventory);
         let (markers, is_decided) = select_markers(&select_replies(&inventories, respondents));
         let markers = match protocol {
@@ -250,17 +268,16 @@ impl State {
         self.groups[group].status = if is_decided { Status::Recovered } else { Status::Undecided };
     }
 
-    fn exchange_starts(&mut self, group: usize, respondents: MemberSet) {
-        let is_respondent = |&peer: &usize| !(get_members(peer) & respondents).is_empty();
-        let peers = (0..GROUP_SIZES.len()).filter(is_respondent);
-        let mut starts = StartVector::default();
-        peers.clone().for_each(|peer| starts.merge(&self.groups[peer].starts));
-        if self.groups[group].status == Status::CatchingUp {
-            starts.record_start(group);
-            self.groups[group].is_read_only = true;
+    fn read_starts(&mut self, group: usize, respondents: MemberSet) {
+        for peer in list_groups(respondents) {
+            let starts = self.groups[peer].starts.clone();
+            self.groups[group].starts.merge(&starts);
         }
-        self.groups[group].is_read_only &= respondents.len() < WRITE_QUORUM;
-        peers.for_each(|peer| self.groups[peer].starts = starts.clone());
+    }
+
+    fn send_starts(&mut self, group: usize, respondents: MemberSet) {
+        let starts = self.groups[group].starts.clone();
+        list_groups(respondents).for_each(|peer| self.groups[peer].starts.merge(&starts));
     }
 
     /// Reduces the state space once no gateway counts commits any more.
@@ -353,11 +370,12 @@ impl Model for Scenario {
                 state.loss_count += 1;
             }
             Action::CatchUp { group, respondents } => {
-                state.exchange_starts(group, respondents);
                 state.catch_up(self.protocol, group, respondents);
             }
             Action::ExtendCatchUp { group, respondents } => {
-                state.exchange_starts(group, respondents);
+                state.send_starts(group, respondents);
+                state.read_starts(group, respondents);
+                state.groups[group].is_read_only = false;
             }
         }
         if self.is_acknowledged(&state) {
