@@ -7,13 +7,16 @@ const MAX_NAME_COUNT: usize = 4096;
 #[derive(Clone)]
 pub struct NameList(pub Vec<String>);
 
-/// Splits `text` at commas and expands each `{FIRST..LAST}`. Leading zeros in `FIRST` set the width.
+/// Splits `text` at commas and spaces, and expands each `{FIRST..LAST}`. Leading zeros in `FIRST`
+/// set the width.
 pub fn parse_name_list(text: &str) -> Result<NameList> {
     let mut names = Vec::new();
     for item in text.split(',').map(str::trim) {
         ensure!(!item.is_empty(), "the list has an empty item");
-        names.extend(expand_ranges(item)?);
-        ensure!(names.len() <= MAX_NAME_COUNT, "the list has more than {MAX_NAME_COUNT} names");
+        for pattern in item.split_whitespace() {
+            names.extend(expand_ranges(pattern)?);
+            ensure!(names.len() <= MAX_NAME_COUNT, "the list has more than {MAX_NAME_COUNT} names");
+        }
     }
     Ok(NameList(names))
 }
@@ -62,13 +65,13 @@ mod tests {
     #[test]
     fn ranges_expand_in_order() {
         for (text, expected) in [
-            ("a, b", "a b"),
+            ("a, b c\nd", "a b c d"),
             ("s{9..11}.lan,x", "s9.lan s10.lan s11.lan x"),
             ("s{08..10}", "s08 s09 s10"),
             ("r{1..2}n{1..2}", "r1n1 r1n2 r2n1 r2n2"),
             ("/mnt/{node}/{0..1}", "/mnt/{node}/0 /mnt/{node}/1"),
         ] {
-            assert_eq!(parse_name_list(text).unwrap().0.join(" "), expected);
+            assert_eq!(parse_name_list(text).unwrap().0, Vec::from_iter(expected.split(' ')));
         }
     }
 
