@@ -71,9 +71,12 @@ def test_every_legal_key_round_trips_and_lists_as_itself(s3, bucket):
     assert get_error_code(s3.put_object, Bucket=bucket, Key="k" * 1025) == "KeyTooLongError"
 
 
-def test_key_that_xml_cannot_carry_is_uploaded_in_parts(s3, bucket):
+def test_key_that_xml_cannot_carry_is_uploaded_in_parts_and_deleted(s3, bucket):
     s3.complete_multipart_upload(**upload_parts(s3, {"Bucket": bucket, "Key": "a\0\1b"}))
     assert list_pages(s3, "list_objects_v2", "Contents[].Key", Bucket=bucket) == ["a\0\1b"]
+    result = s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": "a\0\1b"}]})
+    assert result["Deleted"] == [{"Key": "a%00%01b"}]
+    assert list_pages(s3, "list_objects_v2", "Contents[].Key", Bucket=bucket) == []
 
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
@@ -129,6 +132,13 @@ def test_full_object_checksum_and_size_are_verified_before_publication(s3, targe
     assert s3.head_object(**target, ChecksumMode="ENABLED")["ChecksumCRC32"] == expected
 
 
+def test_part_with_another_checksum_algorithm_than_its_upload_is_refused(s3, target):
+    upload = {**target, "UploadId": upload_parts(s3, target, "SHA256")["UploadId"]}
+    part = {"PartNumber": 1, "Body": b"other", "ChecksumAlgorithm": "CRC32"}
+    assert get_error_code(s3.upload_part, **upload, **part) == "InvalidRequest"
+    assert s3.list_parts(**upload)["Parts"][0]["Size"] == len(PARTS[0])
+
+
 def test_copy_keeps_or_replaces_metadata_and_tags(s3, bucket, target):
     s3.put_object(**target, ContentType="video/mxf", Metadata={"shot": "1"}, Tagging="a%20b=%3C")
     copy = {"Bucket": bucket, "Key": "copy"}
@@ -166,7 +176,7 @@ def test_conditional_and_ranged_reads(s3, target):
 def test_failed_condition_leaves_the_object_and_the_upload(s3, target):
     etag = s3.put_object(**target, Body=b"first", IfNoneMatch="*")["ETag"]
     completion = upload_parts(s3, target)
-    for condition in [{"IfNoneMatch": "*"}, {"IfMatch": '"other"'}]:
+    for condition in [{"IfNoneMatch": "*"}, {"IfNoneMatch": f"W/{etag}"}, {"IfMatch": '"other"'}]:
         assert get_error_code(s3.put_object, **target, **condition) == "PreconditionFailed"
         code = get_error_code(s3.complete_multipart_upload, **completion, **condition)
         assert code == "PreconditionFailed"

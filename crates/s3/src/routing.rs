@@ -65,6 +65,17 @@ impl Operation {
             DeleteObject | DeleteObjects => Some(Right::Delete),
         }
     }
+
+    /// Returns the headers that restrict a related operation, and that this one would ignore.
+    fn list_unsupported_headers(self) -> &'static [&'static str] {
+        match self {
+            CreateMultipartUpload | PutObjectTagging | DeleteObjectTagging => {
+                &["if-match", "if-none-match"]
+            }
+            CopyObject => &["x-amz-copy-source-range"],
+            _ => &[],
+        }
+    }
 }
 
 /// Query parameters that never select an operation by themselves.
@@ -134,12 +145,17 @@ pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
     } else {
         select_object_operation(request, subresource)
     };
-    operation.ok_or_else(|| match subresource {
+    let operation = operation.ok_or_else(|| match subresource {
         Some(name) => S3Error::from_unsupported(format!("{method} of the sub-resource {name:?}")),
         None if method == Method::POST => S3Error::from_unsupported("Upload by form POST"),
         None => ErrorCode::MethodNotAllowed
             .with_message(format!("{method} is not allowed with this path and these parameters.")),
-    })
+    })?;
+    let headers = &request.head.headers;
+    match operation.list_unsupported_headers().iter().find(|&&name| headers.contains_key(name)) {
+        Some(name) => Err(S3Error::from_unsupported(format!("The header {name} on {operation:?}"))),
+        None => Ok(operation),
+    }
 }
 
 fn select_bucket_operation(request: &Request, subresource: Option<&str>) -> Option<Operation> {

@@ -5,8 +5,9 @@ use barrow_topology::Right;
 use http::StatusCode;
 use http::header::LOCATION;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
-use crate::error::{ErrorCode, Result};
+use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::query::parse_count;
 use crate::protocol::target::check_bucket_name;
@@ -20,6 +21,7 @@ use crate::response::{Response, ResponseExt, respond_with_status, respond_with_x
 struct CreateBucketConfiguration {
     #[serde(default)]
     location_constraint: String,
+    tags: Option<IgnoredAny>,
 }
 
 /// Lists the buckets in which the request's key has any right.
@@ -61,7 +63,10 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
     check_bucket_name(name)?;
     let document = payload.read_document(request).await?;
     if !document.is_empty() {
-        let CreateBucketConfiguration { location_constraint } = parse_document(&document)?;
+        let CreateBucketConfiguration { location_constraint, tags } = parse_document(&document)?;
+        if tags.is_some() {
+            return Err(S3Error::from_unsupported("Bucket tagging"));
+        }
         let region = &request.service.config.region;
         if !location_constraint.is_empty() && location_constraint != *region {
             let message = format!("The region is {region:?}, not {location_constraint:?}.");

@@ -68,20 +68,19 @@ async fn run_object_copy(request: Request) -> Result<XmlWriter> {
 }
 
 async fn run_part_copy(request: Request) -> Result<XmlWriter> {
-    let (store, key) = (request.get_store(), &request.target);
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
     let source_key = parse_source(&request)?;
 
     let _permit = request.acquire_body_permit(Some((upload_id, number))).await?;
-    let settings = store.get_upload_settings(key, upload_id).await?;
+    let upload = request.get_store().wait_until_open(&request.target, upload_id).await?;
     let source = find_source(&request, &source_key).await?;
     let range = match request.get_header("x-amz-copy-source-range")? {
         Some(header) => resolve_copy_range(header, source.size)?,
         None => 0..source.size,
     };
-    let algorithm = settings.checksum.map(|(_, algorithm)| algorithm);
-    let mut body = open_source(&request, &source_key, &source, range, algorithm).await?;
-    let part = store.upload_part(key, upload_id, number, &mut body).await;
+    let mut body =
+        open_source(&request, &source_key, &source, range, upload.checksum_algorithm).await?;
+    let part = upload.upload_part(number, &mut body).await;
     let part = part.map_err(|error| body.explain_error(error))?;
 
     let mut xml = XmlWriter::new("CopyPartResult");

@@ -62,7 +62,7 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
                 continue;
             }
             xml.add_parent(if result.is_ok() { "Deleted" } else { "Error" }, |xml| {
-                xml.add_element("Key", object.key);
+                xml.add_key(&object.key);
                 xml.add_optional("VersionId", object.version_id);
                 result.unwrap_or_else(|error| error.add_elements(xml));
             });

@@ -6,11 +6,12 @@ use http::StatusCode;
 use http::header::ETAG;
 
 use super::put::WriteGuard;
-use crate::error::Result;
+use crate::error::{ErrorCode, Result};
 use crate::payload::Payload;
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::{
-    ALGORITHM_HEADER, ChecksumFields, TYPE_HEADER, get_names, get_type_name, parse_upload_checksum,
+    ALGORITHM_HEADER, ChecksumFields, TYPE_HEADER, get_names, get_type_name, parse_body_checksum,
+    parse_upload_checksum,
 };
 use crate::protocol::conditions::format_part_etag;
 use crate::protocol::query::{parse_count, parse_page_size};
@@ -47,16 +48,33 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
 
 pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response> {
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
-    let upload = payload.prepare_upload(request)?;
+    let pending_body = payload.prepare_upload(request)?;
     let permit = request.acquire_body_permit(Some((upload_id, number))).await?;
-    let mut body = upload.open_body(&permit).await?;
-    let part = request.get_store().upload_part(&request.target, upload_id, number, &mut body).await;
+    let upload = request.get_store().wait_until_open(&request.target, upload_id).await?;
+    if let Some(algorithm) = upload.checksum_algorithm {
+        require_checksum(request, algorithm)?;
+    }
+    let mut body = pending_body.open_body(&permit).await?;
+    let part = upload.upload_part(number, &mut body).await;
     let part = part.map_err(|error| body.explain_error(error))?;
 
     let mut response = Response::default();
     response.set_header(ETAG, format_part_etag(&part));
     ChecksumFields::from_part(part.checksum.as_ref()).add_headers(&mut response);
     Ok(response)
+}
+
+/// Refuses a part that Complete would refuse, so that the client does not upload the others first.
+fn require_checksum(request: &Request, expected: ChecksumAlgorithm) -> Result<()> {
+    let actual = parse_body_checksum(&request.head.headers)?.map(|it| it.get_algorithm());
+    if actual == Some(expected) {
+        return Ok(());
+    }
+    Err(ErrorCode::InvalidRequest.with_message(format!(
+        "The upload's checksum algorithm is {}, but the part has {}.",
+        get_names(expected).value,
+        actual.map_or("no checksum", |algorithm| get_names(algorithm).value),
+    )))
 }
 
 pub async fn list_parts(request: &Request) -> Result<Response> {

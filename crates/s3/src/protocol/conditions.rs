@@ -30,13 +30,18 @@ pub fn parse_etag_pattern(text: &str) -> ETagPattern {
     }
 }
 
+/// Unlike If-Match, If-None-Match also matches weak entity tags.
+fn parse_weak_etag_pattern(text: &str) -> ETagPattern {
+    parse_etag_pattern(&text.replace("W/", ""))
+}
+
 pub fn parse_write_conditions(headers: &HeaderMap) -> Result<WriteConditions> {
     if headers.contains_key("if-unmodified-since") {
         return Err(S3Error::from_unsupported("If-Unmodified-Since on a write"));
     }
     Ok(WriteConditions {
         if_match: headers.get_text("if-match")?.map(parse_etag_pattern),
-        if_none_match: headers.get_text("if-none-match")?.map(parse_etag_pattern),
+        if_none_match: headers.get_text("if-none-match")?.map(parse_weak_etag_pattern),
     })
 }
 
@@ -53,11 +58,10 @@ pub fn evaluate_read_conditions(
     object: &ObjectInfo,
 ) -> Result<ReadDecision> {
     let get_header = |name: &str| headers.get_text(&format!("{prefix}{name}"));
-    let is_match = |text: &str| parse_etag_pattern(text).matches(&object.etag);
     let is_modified_since = |text| Some(get_modified_second(object) > parse_http_date(text)?);
 
     let is_violated = match get_header("if-match")? {
-        Some(pattern) => !is_match(pattern),
+        Some(pattern) => !parse_etag_pattern(pattern).matches(&object.etag),
         None => get_header("if-unmodified-since")?.and_then(is_modified_since) == Some(true),
     };
     if is_violated {
@@ -65,8 +69,7 @@ pub fn evaluate_read_conditions(
         return Err(ErrorCode::PreconditionFailed.with_message(message));
     }
     let is_unchanged = match get_header("if-none-match")? {
-        // Unlike If-Match, this header also matches weak entity tags.
-        Some(pattern) => is_match(&pattern.replace("W/", "")),
+        Some(pattern) => parse_weak_etag_pattern(pattern).matches(&object.etag),
         None => get_header("if-modified-since")?.and_then(is_modified_since) == Some(false),
     };
     Ok(if is_unchanged { ReadDecision::NotModified } else { ReadDecision::Proceed })

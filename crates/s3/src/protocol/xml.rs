@@ -59,10 +59,15 @@ impl XmlWriter {
         });
     }
 
-    /// Adds `Bucket` and `Key`. A key that would make the document unreadable is percent-encoded.
+    /// Adds `Bucket` and `Key`.
     pub fn add_object_key(&mut self, ObjectKey { bucket, key }: &ObjectKey) {
         self.add_element("Bucket", bucket);
-        self.add_element("Key", if is_representable(key) { key.clone() } else { encode_path(key) });
+        self.add_key(key);
+    }
+
+    /// A key that would make the document unreadable is percent-encoded.
+    pub fn add_key(&mut self, key: &str) {
+        self.add_element("Key", if is_representable(key) { key.into() } else { encode_path(key) });
     }
 
     pub fn add_storage_class(&mut self) {

@@ -30,6 +30,7 @@ pub use key_record::{
 };
 pub use put::MAX_INLINE_SIZE;
 pub use requests::{CompleteRequest, ListedPart, PutRequest, UploadParts};
+pub use uploads::OpenUpload;
 
 pub(crate) use put::IsPutRunning;
 

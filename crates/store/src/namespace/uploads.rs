@@ -16,6 +16,30 @@ use crate::{Body, Store, StoreError};
 const COMPLETION_TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A multipart upload that was open when a request looked it up.
+pub struct OpenUpload<'a> {
+    store: &'a Store,
+    key: &'a ObjectKey,
+    id: UploadId,
+    /// The checksum that Complete requires of every part.
+    pub checksum_algorithm: Option<ChecksumAlgorithm>,
+}
+
+impl OpenUpload<'_> {
+    /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
+    pub async fn upload_part(
+        self,
+        number: PartNumber,
+        body: &mut dyn Body,
+    ) -> Result<PartInfo, StoreError> {
+        let Self { store, key, id, .. } = self;
+        let written = store.write_part(UploadRef::new(key, id), number, body).await?;
+        // An epoch that begins after this read takes its inventory after the part's commits.
+        store.wait_until_open(key, id).await?;
+        Ok(written.info)
+    }
+}
+
 impl Store {
     pub async fn create_upload(
         &self,
@@ -36,15 +60,6 @@ impl Store {
         Ok(creation.await??)
     }
 
-    pub async fn get_upload_settings(
-        &self,
-        key: &ObjectKey,
-        id: UploadId,
-    ) -> Result<MultipartSettings, StoreError> {
-        Ok(self.read_upload(key, id).await?.0)
-    }
-
-    /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
     pub async fn upload_part(
         &self,
         key: &ObjectKey,
@@ -52,11 +67,7 @@ impl Store {
         number: PartNumber,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
-        self.wait_until_open(key, id).await?;
-        let written = self.write_part(UploadRef::new(key, id), number, body).await?;
-        // An epoch that begins after this read takes its inventory after the part's commits.
-        self.wait_until_open(key, id).await?;
-        Ok(written.info)
+        self.wait_until_open(key, id).await?.upload_part(number, body).await
     }
 
     pub async fn list_parts(
@@ -66,9 +77,9 @@ impl Store {
     ) -> Result<UploadParts, StoreError> {
         let resolved = self.resolve_parts(UploadRef::new(key, id)).await;
         // Read last: an upload that still exists had lost no file to garbage collection above.
-        let (bucket, settings) =
-            futures::join!(self.get_bucket(&key.bucket), self.get_upload_settings(key, id));
-        let (generation, settings) = (bucket?.generation, settings?);
+        let (bucket, upload) =
+            futures::join!(self.get_bucket(&key.bucket), self.read_upload(key, id));
+        let (generation, (settings, _)) = (bucket?.generation, upload?);
         if settings.bucket_generation != generation {
             return Err(StoreError::NoSuchUpload);
         }
@@ -103,13 +114,19 @@ impl Store {
     }
 
     /// Succeeds if the upload was open at some time during the call.
-    async fn wait_until_open(&self, key: &ObjectKey, id: UploadId) -> Result<(), StoreError> {
-        if let (_, Some(epoch)) = self.read_upload(key, id).await? {
+    pub async fn wait_until_open<'a>(
+        &'a self,
+        key: &'a ObjectKey,
+        id: UploadId,
+    ) -> Result<OpenUpload<'a>, StoreError> {
+        let (settings, running_epoch) = self.read_upload(key, id).await?;
+        if let Some(epoch) = running_epoch {
             self.wait_for_epoch_end(key, id, epoch).await?;
             // An upload that outlives an epoch has been reopened.
             self.read_upload(key, id).await?;
         }
-        Ok(())
+        let checksum_algorithm = settings.checksum.map(|(_, algorithm)| algorithm);
+        Ok(OpenUpload { store: self, key, id, checksum_algorithm })
     }
 
     /// Returns the settings and the running epoch of a multipart upload.

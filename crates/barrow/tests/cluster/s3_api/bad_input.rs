@@ -122,6 +122,10 @@ async fn unsupported_feature_is_refused_and_not_ignored() -> Result<()> {
     client.put_object(BUCKET, "object", "original").await?;
     let put = || build_request(Method::PUT, "object").with_body("replacement");
     let delete = || build_request(Method::DELETE, "object");
+    let create_upload = || build_request(Method::POST, "object").with_query("uploads", "");
+    let copy =
+        build_request(Method::PUT, "copy").with_header("x-amz-copy-source", "masters/object");
+    let bucket_tags = "<CreateBucketConfiguration><Tags><Tag/></Tags></CreateBucketConfiguration>";
     for (request, expected) in [
         (put().with_header("x-amz-server-side-encryption", "AES256"), "NotImplemented"),
         (put().with_header("x-amz-server-side-encryption-customer-key", "a"), "NotImplemented"),
@@ -138,6 +142,11 @@ async fn unsupported_feature_is_refused_and_not_ignored() -> Result<()> {
         (put().with_query("partNumber", 1).with_query("uploadId", ""), "NoSuchUpload"),
         (delete().with_query("uploadId", ""), "NoSuchUpload"),
         (delete().with_query("versionId", 7), "InvalidArgument"),
+        (delete().with_query("tagging", "").with_header("if-match", "other"), "NotImplemented"),
+        (create_upload().with_header("if-none-match", "*"), "NotImplemented"),
+        (create_upload().with_header("if-match", "other"), "NotImplemented"),
+        (copy.with_header("x-amz-copy-source-range", "bytes=0-1"), "NotImplemented"),
+        (build_request(Method::PUT, "").with_body(bucket_tags), "NotImplemented"),
         (build_request(Method::PUT, "").with_query("versioning", ""), "NotImplemented"),
         (build_request(Method::DELETE, "").with_query("policy", ""), "NotImplemented"),
         (build_request(Method::POST, "").with_body("form"), "NotImplemented"),
