@@ -22,6 +22,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use super::budget::StragglerBudget;
 use super::messages::{CancelShard, Command, Progress, ShardTarget};
 use super::sender::ShardSender;
+use super::wakers::StreamWakers;
 use crate::{CallError, Store, StoreError};
 
 /// How often an attempt consults disk health, and retries a reservation that did not fit.
@@ -39,6 +40,9 @@ pub(super) struct Fanout {
     pub target: ShardTarget,
     /// The streams that have not committed, failed or been dropped.
     senders: [Option<ShardSender>; SET_SIZE],
+    wakers: StreamWakers,
+    /// Whether frames were queued since the streams were last polled.
+    has_new_frames: bool,
     opened: MemberSet,
     pub staged: MemberSet,
     pub committed: MemberSet,
@@ -64,6 +68,8 @@ impl Fanout {
             set,
             target,
             senders: array::from_fn(|m| members.contains(m).then(|| ShardSender::new(disks[m]))),
+            wakers: StreamWakers::new(),
+            has_new_frames: false,
             opened: MemberSet::EMPTY,
             staged: MemberSet::EMPTY,
             committed: MemberSet::EMPTY,
@@ -93,6 +99,7 @@ impl Fanout {
     /// Queues `command` on every stream, with that member's shard of `segments`.
     pub fn queue_frames(&mut self, command: Command, mut segments: ShardSegments) {
         self.time_without_progress = Duration::ZERO;
+        self.has_new_frames = true;
         for (member, sender) in self.senders.iter_mut().enumerate() {
             let Some(sender) = sender else { continue };
             let payload = mem::take(&mut segments[self.target.version.get_shard_index(member)]);
@@ -185,9 +192,15 @@ impl Fanout {
 
     /// Advances every stream. Fails once the attempt cannot reach 9 commits.
     fn poll_streams(&mut self, context: &mut Context) -> Result<(), StoreError> {
-        for member in 0..SET_SIZE {
+        let woken = self.wakers.take_woken(context.waker());
+        let members = if mem::take(&mut self.has_new_frames) { MemberSet::ALL } else { woken };
+        for member in members.iter() {
             while let Some(sender) = &mut self.senders[member]
-                && let Poll::Ready(reply) = sender.poll_progress(context, &self.store, &self.target)
+                && let Poll::Ready(reply) = sender.poll_progress(
+                    &mut self.wakers.get_context(member),
+                    &self.store,
+                    &self.target,
+                )
             {
                 match reply {
                     Ok(progress) => self.record_progress(member, progress),

@@ -14,6 +14,7 @@ mod receiver;
 mod resolve;
 mod sender;
 pub mod versions;
+mod wakers;
 
 pub use body::{Body, BodyDigests, BodyError};
 pub(crate) use resolve::ResolvedParts;
