@@ -1,5 +1,7 @@
 //! The systematic Cauchy Reed-Solomon code, on the best SIMD kernel that the CPU supports.
 
+use std::iter;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use barrow_buffer::AlignedBuffer;
@@ -10,6 +12,9 @@ use crate::{
     CHECKSUM_SIZE, DATA_SHARD_COUNT, PARITY_SHARD_COUNT, PartIdentity, SHARD_COUNT,
     STORED_BLOCK_SIZE,
 };
+
+/// The bytes per iteration of the library's widest kernel.
+const VECTOR_SIZE: usize = 64;
 
 static CODER: LazyLock<Coder> = LazyLock::new(|| {
     Matrix::cauchy(DATA_SHARD_COUNT, PARITY_SHARD_COUNT)
@@ -23,6 +28,14 @@ pub enum ReconstructError {
     TooFewShards(usize),
     #[error("the source shards differ in length or end inside a checksum")]
     InvalidLength,
+}
+
+/// Covers `range` with at most two ranges of whole vectors, which may overlap. The library would
+/// compute a remainder byte by byte, and a full block has one.
+fn cover_with_vectors(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let remainder = if range.len() > VECTOR_SIZE { range.len() % VECTOR_SIZE } else { 0 };
+    let last_vector = (remainder > 0).then(|| range.end - VECTOR_SIZE..range.end);
+    iter::once(range.start..range.end - remainder).chain(last_vector)
 }
 
 /// Computes the parity of one stripe. Each data block is a list of chunks, and has the length of
@@ -41,10 +54,12 @@ pub(crate) fn compute_parity(
             }
         }
         let length = inputs.iter().fold(usize::MAX, |length, input| length.min(input.len()));
-        let mut outputs = parity_blocks.each_mut().map(|block| &mut block[..length]);
-        CODER
-            .encode(&inputs.map(|input| &input[..length]), &mut outputs)
-            .expect("all slices have the same length");
+        for range in cover_with_vectors(0..length) {
+            let mut outputs = parity_blocks.each_mut().map(|block| &mut block[range.clone()]);
+            CODER
+                .encode(&inputs.map(|input| &input[range.clone()]), &mut outputs)
+                .expect("all slices have the same length");
+        }
         inputs = inputs.map(|input| &input[length..]);
         parity_blocks = parity_blocks.map(|block| &mut block[length..]);
     }
@@ -79,11 +94,14 @@ pub fn reconstruct_shards(
         target_indexes.iter().map(|_| AlignedBuffer::allocate(length)).collect();
     for (stripe_index, start) in (first_stripe..).zip((0..length).step_by(STORED_BLOCK_SIZE)) {
         let end = length.min(start + STORED_BLOCK_SIZE);
-        let block = start..end - CHECKSUM_SIZE;
-        let inputs = sources.map(|source| source.map(|source| &source[block.clone()]));
-        let mut outputs: Vec<_> =
-            targets.iter_mut().map(|shard| &mut shard[block.clone()]).collect();
-        CODER.recover_with(&plan, &inputs, &mut outputs).expect("all slices have the same length");
+        for block in cover_with_vectors(start..end - CHECKSUM_SIZE) {
+            let inputs = sources.map(|source| source.map(|source| &source[block.clone()]));
+            let mut outputs: Vec<_> =
+                targets.iter_mut().map(|shard| &mut shard[block.clone()]).collect();
+            CODER
+                .recover_with(&plan, &inputs, &mut outputs)
+                .expect("all slices have the same length");
+        }
         for (target, &shard_index) in targets.iter_mut().zip(target_indexes) {
             identity.write_checksum(shard_index, stripe_index, &mut target[start..end]);
         }
