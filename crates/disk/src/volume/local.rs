@@ -9,9 +9,8 @@ use std::sync::{Arc, Once, Weak};
 use barrow_buffer::FileBytes;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
-use tokio::runtime::{Builder, Runtime};
 
-use super::{Executor, File, FileSystem, Job, OpenMode, RootLock, Space};
+use super::{File, FileSystem, OpenMode, RootLock, Space};
 
 const GROWTH_RESERVE_BYTES: u64 = 512 << 10;
 
@@ -160,31 +159,5 @@ impl File for LocalFile {
             offset += length as u64;
         }
         Ok(())
-    }
-}
-
-/// The blocking pool of a private Tokio runtime, whose threads start on demand and exit when idle.
-/// Each disk has its own, so that a stalled disk cannot occupy the threads of another.
-pub struct ThreadPool(Option<Runtime>);
-
-impl ThreadPool {
-    pub fn new() -> Self {
-        let runtime = Builder::new_current_thread().thread_name("barrow-disk").build();
-        Self(Some(runtime.expect("a runtime without drivers acquires no resource")))
-    }
-}
-
-impl Executor for ThreadPool {
-    fn spawn_job(&self, job: Job) {
-        self.0.as_ref().expect("the runtime is present until drop").spawn_blocking(job);
-    }
-}
-
-impl Drop for ThreadPool {
-    fn drop(&mut self) {
-        // Dropping a runtime joins its threads, which never return from a stalled disk.
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
     }
 }

@@ -5,6 +5,7 @@
 
 mod faults;
 mod local;
+mod thread_pool;
 
 use std::io;
 use std::path::PathBuf;
@@ -16,7 +17,8 @@ use serde::{Deserialize, Serialize};
 pub use faults::{FaultChange, Faults};
 
 use faults::{FaultInjector, FaultyFileSystem};
-use local::{LocalFileSystem, ThreadPool};
+use local::LocalFileSystem;
+use thread_pool::ThreadPool;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
