@@ -33,7 +33,12 @@ pub trait Versioned: Serialize + DeserializeOwned {
 
 /// Encodes `value` without a version, for use inside a format that has one.
 pub fn encode_value<T: Serialize>(value: &T) -> Bytes {
-    postcard::to_vec(value).expect("records contain only types that postcard supports").into()
+    // A vector that grows from empty would be reallocated about 5 times for each message.
+    let encoded = postcard::serialized_size(value).and_then(|size| {
+        let mut bytes = Vec::with_capacity(size);
+        postcard::to_extend(value, &mut bytes).map(|()| bytes)
+    });
+    encoded.expect("records contain only types that postcard supports").into()
 }
 
 /// Decodes the output of [`encode_value`]. `format` names the value in the error.
