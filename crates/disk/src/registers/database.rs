@@ -8,7 +8,7 @@ use barrow_types::RegisterId;
 use barrow_types::encoding::{DecodeError, Versioned};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use redb::{ReadTransaction, ReadableDatabase, ReadableTable, Table};
+use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table};
 
 use super::backend::{CheckedFile, rewrite_file};
 use super::batch::Batch;
@@ -165,7 +165,8 @@ impl Database {
         self.run_transaction(|| match self.find_in_memory(id) {
             Some(state) => Ok(state),
             None => {
-                load_register(&self.redb.begin_read()?.open_table(REGISTER_TABLE)?, &encode_key(id))
+                let table = self.redb.begin_read()?.open_table(REGISTER_TABLE)?;
+                decode_register(table.get(&encode_key(id))?)
             }
         })
     }
@@ -290,8 +291,9 @@ impl Database {
         let mut registers = transaction.open_table(REGISTER_TABLE)?;
         let mut index = transaction.open_table(INDEX_TABLE)?;
         for (key, state) in changes {
-            update_index(&mut index, decode_key(key), &load_register(&registers, &key)?, &state)?;
-            registers.insert(&key, &StoredRegister(state).to_bytes()[..])?;
+            let new = StoredRegister(state);
+            let old = decode_register(registers.insert(&key, &new.to_bytes()[..])?)?;
+            update_index(&mut index, decode_key(key), &old, &new.0)?;
         }
         drop((registers, index));
         transaction.commit()?;
@@ -355,11 +357,8 @@ fn update_index(
     Ok(())
 }
 
-fn load_register(
-    table: &impl ReadableTable<&'static RegisterKey, &'static [u8]>,
-    key: &RegisterKey,
-) -> Result<AcceptorState, Failure> {
-    match table.get(key)? {
+fn decode_register(stored: Option<AccessGuard<&'static [u8]>>) -> Result<AcceptorState, Failure> {
+    match stored {
         Some(stored) => Ok(StoredRegister::from_bytes(stored.value())?.0),
         None => Ok(AcceptorState::default()),
     }

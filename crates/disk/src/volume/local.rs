@@ -39,13 +39,15 @@ impl FileSystem for LocalFileSystem {
             .create(mode != OpenMode::Read)
             .truncate(mode == OpenMode::Create)
             .open(self.root.join(path))?;
+        let file =
+            LocalFile { file, requested_direct_io: Once::new(), allocated_size: Mutex::new(0) };
         if mode == OpenMode::ReadWrite {
             // After a failed fsync, also by an earlier process, the page cache may hold clean pages
             // that the device lacks. Recovery must see the device.
-            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
-            reserve_growth(&file, file.metadata()?.len());
+            rustix::fs::fadvise(&file.file, 0, None, Advice::DontNeed)?;
+            file.reserve_growth(file.get_size()?);
         }
-        Ok(Box::new(LocalFile { file, requested_direct_io: Once::new() }))
+        Ok(Box::new(file))
     }
 
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
@@ -106,15 +108,23 @@ impl FileSystem for LocalFileSystem {
     }
 }
 
-/// Allocates blocks up to and beyond `size`, so that the register database can record deletions
-/// after another program has filled the file system. A failure only forgoes that.
-fn reserve_growth(file: &fs::File, size: u64) {
-    let _ = rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, size + GROWTH_RESERVE_BYTES);
-}
-
 struct LocalFile {
     file: fs::File,
     requested_direct_io: Once,
+    /// The file is known to have no hole below this offset.
+    allocated_size: Mutex<u64>,
+}
+
+impl LocalFile {
+    /// Allocates blocks up to and beyond `size`, so that the register database can record deletions
+    /// after another program has filled the file system. A failure only forgoes that.
+    fn reserve_growth(&self, size: u64) {
+        let mut allocated_size = self.allocated_size.lock();
+        let offset = size.min(*allocated_size);
+        let length = size - offset + GROWTH_RESERVE_BYTES;
+        let result = rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
+        *allocated_size = if result.is_ok() { size } else { offset };
+    }
 }
 
 impl File for LocalFile {
@@ -135,7 +145,7 @@ impl File for LocalFile {
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size).inspect(|()| reserve_growth(&self.file, size))
+        self.file.set_len(size).inspect(|()| self.reserve_growth(size))
     }
 
     fn sync_data(&self) -> io::Result<()> {
