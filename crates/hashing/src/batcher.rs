@@ -1,8 +1,9 @@
 //! Fills SIMD lanes with the blocks of concurrent bodies.
 //!
-//! A body queues its blocks instead of hashing them. When its queue is full, or the body ends, its
-//! task claims the longest queues of other bodies too, and hashes all of them in one batch. There
-//! is no hashing thread and no timer, and a body that finds no company is hashed alone.
+//! A body queues its blocks instead of hashing them. When enough bodies have blocks, or the body
+//! ends, its task claims the longest queues of the others too, and hashes all of them in one batch.
+//! The longer its own queue, the fewer lanes it requires, so no body ever waits for another's
+//! bytes. There is no hashing thread and no timer.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -14,10 +15,15 @@ use slab::Slab;
 use tokio::sync::Notify;
 
 use crate::kernel::{HashState, Kernel};
-use crate::lanes::{Lane, MAX_QUEUED_BYTES, MIN_RUN_COST, hash_lanes, select_kernel};
+use crate::lanes::{Lane, MAX_QUEUED_RUNS, hash_lanes, select_kernel};
 
 /// Bytes per body in one batch. It bounds how long a batch occupies its thread, to about 1 ms.
 const BATCH_BYTES: usize = 256 << 10;
+/// A queue of this length is hashed even alone. A batch also starts when about half of the lanes
+/// have queues of half this length, and so on, which bounds the sum of all queues.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// What a queued run counts for at least.
+const MIN_RUN_COST: usize = MAX_QUEUED_BYTES / MAX_QUEUED_RUNS;
 
 pub(crate) struct Batcher {
     kernel: Option<Kernel>,
@@ -42,7 +48,16 @@ type Batch = Vec<(usize, Lane)>;
 pub(crate) struct BlockQueue<'a> {
     batcher: &'a Batcher,
     key: usize,
+    /// The cost of the runs pushed since the other queues were last inspected.
+    unchecked_cost: usize,
     released: Arc<Notify>,
+}
+
+/// What a body's task hashes for.
+#[derive(Clone, Copy)]
+enum Goal {
+    NoBatchDue,
+    Drained,
 }
 
 enum Progress {
@@ -65,13 +80,34 @@ impl Batcher {
             is_abandoned: false,
             released: released.clone(),
         };
-        BlockQueue { batcher: self, key: self.queues.lock().insert(queue), released }
+        BlockQueue {
+            batcher: self,
+            key: self.queues.lock().insert(queue),
+            unchecked_cost: 0,
+            released,
+        }
     }
 
-    /// Claims the queue `key` and the longest others, unless `is_done` holds for it.
-    fn claim_lanes(&self, key: usize, is_done: fn(&Queue) -> bool) -> Progress {
+    fn is_batch_due(&self, queues: &Slab<Queue>, key: usize) -> bool {
+        let lane_count = self.count_usable_lanes(queues.len());
+        let free_bytes = MAX_QUEUED_BYTES.saturating_sub(queues[key].get_cost());
+        let filled_count = queues.iter().filter(|(_, queue)| queue.can_fill_lane()).count();
+        queues[key].get_cost() >= BATCH_BYTES
+            && filled_count * MAX_QUEUED_BYTES >= lane_count * free_bytes
+    }
+
+    fn count_usable_lanes(&self, body_count: usize) -> usize {
+        select_kernel(self.kernel, body_count).map_or(1, |kernel| kernel.lane_count)
+    }
+
+    /// Claims the queue `key` and the longest others, unless it has reached `goal`.
+    fn claim_lanes(&self, key: usize, goal: Goal) -> Progress {
         let mut queues = self.queues.lock();
-        if is_done(&queues[key]) {
+        let is_done = match goal {
+            Goal::NoBatchDue => !self.is_batch_due(&queues, key),
+            Goal::Drained => queues[key].is_drained(),
+        };
+        if is_done {
             return Progress::Done;
         }
         if queues[key].state.is_none() {
@@ -82,9 +118,7 @@ impl Batcher {
             .filter(|(_, queue)| queue.state.is_some() && queue.byte_count > 0)
             .collect();
         ready.sort_unstable_by_key(|(other, queue)| (*other != key, Reverse(queue.byte_count)));
-        ready.truncate(
-            select_kernel(self.kernel, ready.len()).map_or(1, |kernel| kernel.lane_count),
-        );
+        ready.truncate(self.count_usable_lanes(ready.len()));
         let byte_count = ready[0].1.byte_count.min(BATCH_BYTES);
         Progress::Claimed(
             ready.into_iter().map(|(key, queue)| (key, queue.claim_lane(byte_count))).collect(),
@@ -105,8 +139,12 @@ impl Batcher {
 }
 
 impl Queue {
-    fn has_space(&self) -> bool {
-        self.byte_count.max(self.runs.len() * MIN_RUN_COST) <= MAX_QUEUED_BYTES
+    fn get_cost(&self) -> usize {
+        self.byte_count.max(self.runs.len() * MIN_RUN_COST)
+    }
+
+    fn can_fill_lane(&self) -> bool {
+        self.state.is_some() && self.byte_count >= BATCH_BYTES
     }
 
     fn is_drained(&self) -> bool {
@@ -132,25 +170,29 @@ impl BlockQueue<'_> {
     /// Appends `run`, which is one or more whole blocks.
     pub fn push_run(&mut self, run: Bytes) {
         let queue = &mut self.batcher.queues.lock()[self.key];
+        self.unchecked_cost += run.len().max(MIN_RUN_COST);
         queue.byte_count += run.len();
         queue.runs.push_back(run);
     }
 
-    /// Hashes until the queue is within [`MAX_QUEUED_BYTES`].
+    /// Runs the batches that are due, which keeps the queue within about [`MAX_QUEUED_BYTES`].
     pub async fn enforce_limit(&mut self) {
-        self.hash_until(Queue::has_space).await;
+        if self.unchecked_cost >= BATCH_BYTES {
+            self.unchecked_cost = 0;
+            self.hash_until(Goal::NoBatchDue).await;
+        }
     }
 
     /// Hashes all queued blocks.
     pub async fn finish(mut self) -> HashState {
-        self.hash_until(Queue::is_drained).await;
+        self.hash_until(Goal::Drained).await;
         self.batcher.queues.lock()[self.key].state.expect("an empty queue is never claimed")
     }
 
     /// A batch contains no await point, so cancellation never leaves a queue claimed.
-    async fn hash_until(&mut self, is_done: fn(&Queue) -> bool) {
+    async fn hash_until(&mut self, goal: Goal) {
         loop {
-            match self.batcher.claim_lanes(self.key, is_done) {
+            match self.batcher.claim_lanes(self.key, goal) {
                 Progress::Done => return,
                 Progress::ClaimedByOther => self.released.notified().await,
                 Progress::Claimed(batch) => self.batcher.run_batch(batch),
@@ -180,7 +222,7 @@ mod tests {
         let batcher = Batcher::new(list_kernels().first().copied());
         let mut abandoned = batcher.create_queue(HashState::MD5);
         abandoned.push_run(vec![1; BLOCK_SIZE].into());
-        let Progress::Claimed(batch) = batcher.claim_lanes(abandoned.key, Queue::is_drained) else {
+        let Progress::Claimed(batch) = batcher.claim_lanes(abandoned.key, Goal::Drained) else {
             panic!("the queue was not claimed");
         };
         drop(abandoned);
@@ -197,6 +239,22 @@ mod tests {
         let mut queues: Vec<_> = (0..20).map(|_| batcher.create_queue(HashState::MD5)).collect();
         queues[0].push_run(vec![1; 2 * MAX_QUEUED_BYTES].into());
         queues[0].enforce_limit().await;
-        assert_eq!(batcher.queues.lock()[queues[0].key].byte_count, MAX_QUEUED_BYTES);
+        assert!(batcher.queues.lock()[queues[0].key].byte_count < MAX_QUEUED_BYTES);
+    }
+
+    #[tokio::test]
+    async fn a_short_queue_is_hashed_only_in_a_full_batch() {
+        for kernel in list_kernels() {
+            let batcher = Batcher::new(Some(kernel));
+            let mut queues: Vec<_> =
+                (0..kernel.lane_count).map(|_| batcher.create_queue(HashState::MD5)).collect();
+            for (queue, pushed_count) in queues.iter_mut().zip(1..) {
+                queue.push_run(vec![1; BATCH_BYTES].into());
+                queue.enforce_limit().await;
+                let queued_bytes: usize =
+                    batcher.queues.lock().iter().map(|(_, queue)| queue.byte_count).sum();
+                assert_eq!(queued_bytes, pushed_count % kernel.lane_count * BATCH_BYTES);
+            }
+        }
     }
 }

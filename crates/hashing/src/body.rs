@@ -56,7 +56,7 @@ impl BodyHasher {
     }
 
     /// Appends `chunk` to the body. The chunk is recorded when the future is first polled.
-    /// The hasher retains the last 2 MiB of chunks at most.
+    /// The hasher retains about the last 8 MiB of chunks at most.
     pub async fn update(&mut self, chunk: Bytes) {
         if let Some(checksum) = &mut self.checksum {
             checksum.update(&chunk);

@@ -9,10 +9,8 @@ use bytes::{Buf, Bytes};
 use crate::Sha256Digest;
 use crate::kernel::{BLOCK_SIZE, HashState, Kernel, LaneStates};
 
-/// Bytes of one body that may wait to be hashed. More bytes fill more lanes.
-pub(crate) const MAX_QUEUED_BYTES: usize = 2 << 20;
-/// What a queued run counts for at least, because it may retain a larger receive buffer.
-pub(crate) const MIN_RUN_COST: usize = 4 << 10;
+/// Runs of one body that may wait to be hashed. A short run may retain a larger receive buffer.
+pub(crate) const MAX_QUEUED_RUNS: usize = 512;
 /// A SIMD kernel costs the same however few lanes are in use, and about as much as this many
 /// messages hashed one by one.
 const BREAK_EVEN_LANE_COUNT: usize = 2;

@@ -7,7 +7,12 @@ use bytes::Bytes;
 
 use crate::Sha256Digest;
 use crate::kernel::{HashState, Kernel, MAX_LANE_COUNT, list_kernels};
-use crate::lanes::{BlockSplitter, Lane, MAX_QUEUED_BYTES, MIN_RUN_COST, hash_lanes};
+use crate::lanes::{BlockSplitter, Lane, MAX_QUEUED_RUNS, hash_lanes};
+
+/// Bytes that may wait to be hashed. More bytes fill more lanes.
+const MAX_QUEUED_BYTES: usize = 2 << 20;
+/// What a queued run counts for at least.
+const MIN_RUN_COST: usize = MAX_QUEUED_BYTES / MAX_QUEUED_RUNS;
 
 /// Hashes consecutive messages in SIMD lanes, so a digest is late by up to 16 messages or 2 MiB.
 pub struct Sha256Sequence {
