@@ -42,9 +42,9 @@ pub enum Event {
     },
     /// A part of a current object has fewer than 8 shards left.
     ObjectLoss(ObjectFiles),
-    /// A Complete and its rival overlapped in time.
+    /// A Complete and its competitor overlapped in time.
     Race {
-        rival: Rival,
+        competitor: Competitor,
         has_complete_won: bool,
     },
     Status(Status),
@@ -62,14 +62,14 @@ pub enum Event {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Rival {
+pub enum Competitor {
     Abort,
     OtherComplete,
     IdenticalComplete,
     Reupload,
 }
 
-impl Rival {
+impl Competitor {
     pub const ALL: [Self; 4] =
         [Self::Abort, Self::OtherComplete, Self::IdenticalComplete, Self::Reupload];
 }

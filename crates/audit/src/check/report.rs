@@ -6,7 +6,7 @@ use std::fmt::{self, Debug, Display};
 use anyhow::{Result, ensure};
 
 use super::Promise;
-use crate::history::{Event, Rival};
+use crate::history::{Competitor, Event};
 
 const SHARD_COMBINATION_COUNT: usize = 495;
 const MAX_PRINTED_VIOLATIONS: usize = 3;
@@ -37,8 +37,8 @@ impl Report {
                 *report.event_counts.entry(category).or_default() += 1;
             }
         }
-        let races = Rival::ALL.into_iter().flat_map(|rival| {
-            [true, false].map(|has_complete_won| Event::Race { rival, has_complete_won })
+        let races = Competitor::ALL.into_iter().flat_map(|competitor| {
+            [true, false].map(|has_complete_won| Event::Race { competitor, has_complete_won })
         });
         let categories = races.filter_map(|race| categorize_event(&race));
         report.coverage_gaps =
@@ -80,10 +80,14 @@ impl Report {
 fn categorize_event(event: &Event) -> Option<String> {
     Some(match event {
         Event::Call(call) => format!("calls: {}", call.get_code()),
-        Event::Race { rival, has_complete_won: true } => format!("races: Complete beats {rival:?}"),
-        Event::Race { rival, .. } => format!("races: {rival:?} beats Complete"),
+        Event::Race { competitor, has_complete_won: true } => {
+            format!("races: Complete beats {competitor:?}")
+        }
+        Event::Race { competitor, .. } => format!("races: {competitor:?} beats Complete"),
         Event::ShardLoss { .. } => "losses of 4 shards".to_owned(),
-        Event::ObjectLoss(_) => "objects that lost more holders than they could spare".to_owned(),
+        Event::ObjectLoss(_) => {
+            "objects that lost so many holders that fewer than 8 remained".to_owned()
+        }
         Event::StateLoss { .. } => "wipes and rollbacks".to_owned(),
         _ => return None,
     })

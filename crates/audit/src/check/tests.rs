@@ -195,7 +195,7 @@ fn stale_answer_is_not_linearizable() {
             .with_reply(Request::Head, build_object_reply(3))
     };
     with_failed_put("InternalError").assert_valid();
-    for doctored in [
+    for invalid_history in [
         with_failed_put("ServiceUnavailable"),
         history.with_reply(Request::GET_WHOLE, build_object_reply(1)),
         history.with_error(Request::GET_WHOLE, "NoSuchKey"),
@@ -207,7 +207,7 @@ fn stale_answer_is_not_linearizable() {
         history.with_call(Request::DeleteBucket),
         history.with_call(Request::Delete).with_error(Request::DeleteBucket, "BucketNotEmpty"),
     ] {
-        doctored.assert_violation("linearizable");
+        invalid_history.assert_violation("linearizable");
     }
 }
 
@@ -258,13 +258,13 @@ fn status_never_hides_lost_redundancy() {
     };
     with_status(degraded()).assert_valid();
     with_status(Status { degraded_objects: 0, ..degraded() }).assert_violation("counted");
-    for doctored in [
+    for invalid_history in [
         Status { exit_code: 0, ..degraded() },
         Status { has_lost_object: true, ..degraded() },
         Status { stopped_node_count: 4, ..degraded() },
         Status { stopped_node_count: 1, ..Status::default() },
     ] {
-        with_status(doctored).assert_violation("exit status");
+        with_status(invalid_history).assert_violation("exit status");
     }
 }
 

@@ -47,7 +47,7 @@ pub struct RunOptions {
     /// Concurrent clients
     #[arg(long = "clients", default_value_t = 24)]
     pub client_count: usize,
-    /// Races of Complete against each kind of rival
+    /// Races of Complete against each kind of competitor
     #[arg(long = "races", default_value_t = 1000)]
     pub race_count: usize,
 }

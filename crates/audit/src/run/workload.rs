@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::session::Session;
 use crate::SHARD_COUNT;
-use crate::history::{BUCKET, Body, Call, Condition, Request, Rival};
+use crate::history::{BUCKET, Body, Call, Competitor, Condition, Request};
 
 /// Starts the keys that all clients read and write.
 pub const SHARED_PREFIX: &str = "shared/";
@@ -190,8 +190,8 @@ impl LoadClient {
         }
         self.send_call(key, Request::ListParts { upload_id: upload_id.clone() }).await;
         if self.random.bool() {
-            let rival = self.random.choice(Rival::ALL)?;
-            self.race_complete(key, upload_id, parts, rival, Duration::from_millis(20)).await;
+            let competitor = self.random.choice(Competitor::ALL)?;
+            self.race_complete(key, upload_id, parts, competitor, Duration::from_millis(20)).await;
         } else {
             let condition = self.choose_condition(key).await;
             self.send_with_retries(key, Request::Complete { upload_id, parts, condition }).await;

@@ -80,7 +80,7 @@ async fn open_body(
     let chunks = request.get_store().read_object(&request.target, object, range).await?;
     let chunks = chunks
         .inspect_ok(move |chunk| sent_bytes.increment(chunk.len() as u64))
-        .inspect_err(move |error| tracing::warn!(%request_id, %error, "broke off a response"));
+        .inspect_err(move |error| tracing::warn!(%request_id, %error, "aborted a response body"));
     Ok(create_streaming_body(chunks.err_into()))
 }
 

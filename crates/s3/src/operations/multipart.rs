@@ -25,7 +25,7 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
     let attributes = parse_attributes(&request.head.headers)?;
     let checksum = parse_upload_checksum(&request.head.headers)?;
     request.admit_new_upload()?;
-    // Complete enforces the overwrite right. This only spares the client a futile upload.
+    // Complete enforces the overwrite right. This check only fails the upload earlier.
     if let Some(denial) = WriteGuard::from_request(request)?.denial {
         match store.get_object_info(key).await {
             Ok(_) => return Err(denial),

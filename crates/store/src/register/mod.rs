@@ -1,12 +1,12 @@
 //! Linearizable reads and changes of the registers on a set's disks.
 //!
 //! This module drives `barrow_consensus` over the network. `phases` sends one message to a set and
-//! waits for a quorum, `contention` chooses ballots and backoff, and `turns` serializes this node's
+//! waits for a quorum, `contention` chooses ballots and backoff, and `locks` serializes this node's
 //! proposers per register and lets them skip the prepare phase.
 
 mod contention;
+mod locks;
 mod phases;
-mod turns;
 
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep};
 use crate::routing::Router;
 use crate::{Store, StoreError};
 use contention::Contention;
+use locks::ProposerLocks;
 use phases::PhaseError;
-use turns::Turns;
 
 pub(crate) const QUORUMS: Quorums =
     Quorums { member_count: SET_SIZE, read: READ_QUORUM, write: WRITE_QUORUM };
@@ -77,11 +77,11 @@ impl Store {
             (payload, results.len() - 1)
         };
         let deadline = Instant::now() + OPERATION_TIMEOUT;
-        let turn = self.register.turns.wait_for_turn(id, deadline).await?;
-        let previous = turn.take_committed_round();
+        let lock = self.register.locks.acquire_lock(id, deadline).await?;
+        let previous = lock.take_committed_round();
         let commit =
             self.run_proposer(id, WRITE_QUORUM, previous, deadline, &mut change_payload).await?;
-        turn.save_committed_round(commit.proposal);
+        lock.save_committed_round(commit.proposal);
         results.swap_remove(commit.outcome)
     }
 
@@ -93,8 +93,8 @@ impl Store {
             }
             sleep(Duration::from_millis(delay_ms)).await;
         }
-        let _turn = self.register.turns.wait_for_turn(id, deadline).await?;
-        // Whoever had the previous turn has probably settled the register.
+        let _lock = self.register.locks.acquire_lock(id, deadline).await?;
+        // The previous holder of the lock has probably settled the register.
         if let Some(payload) = self.run_read_phase(id, quorum).await? {
             return Ok(payload);
         }
@@ -170,7 +170,7 @@ fn apply_change<R: RegisterRecord, T>(
 
 #[derive(Default)]
 pub(crate) struct State {
-    turns: Turns,
+    locks: ProposerLocks,
 }
 
 pub(crate) fn add_routes(router: &mut Router) {

@@ -20,14 +20,14 @@ const ROUND_LIFETIME: Duration = Duration::from_secs(1);
 const GENERATION_SIZE: usize = 1 << 20;
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct ProposerLocks {
     queues: Mutex<BTreeMap<RegisterId, Queue>>,
     rounds: Mutex<CommittedRounds>,
 }
 
 #[derive(Default)]
 struct Queue {
-    lock: Arc<tokio::sync::Mutex<()>>,
+    mutex: Arc<tokio::sync::Mutex<()>>,
     /// The holder and the waiters.
     user_count: usize,
 }
@@ -40,43 +40,43 @@ struct CommittedRounds {
     new_size: usize,
 }
 
-pub(super) struct Turn<'a> {
-    turns: &'a Turns,
+pub(super) struct ProposerLock<'a> {
+    locks: &'a ProposerLocks,
     id: RegisterId,
     guard: Option<OwnedMutexGuard<()>>,
 }
 
-impl Turns {
-    pub async fn wait_for_turn(
+impl ProposerLocks {
+    pub async fn acquire_lock(
         &self,
         id: RegisterId,
         deadline: Instant,
-    ) -> Result<Turn<'_>, StoreError> {
-        let lock = {
+    ) -> Result<ProposerLock<'_>, StoreError> {
+        let mutex = {
             let mut queues = self.queues.lock();
             let queue = queues.entry(id).or_default();
             queue.user_count += 1;
-            queue.lock.clone()
+            queue.mutex.clone()
         };
-        // The turn exists before the wait, so that a cancelled waiter leaves the queue too.
-        let mut turn = Turn { turns: self, id, guard: None };
-        let guard = timeout_at(deadline, lock.lock_owned()).await;
-        turn.guard = Some(guard.map_err(|_| StoreError::Contended)?);
-        Ok(turn)
+        // The value exists before the wait, so that a cancelled waiter leaves the queue too.
+        let mut lock = ProposerLock { locks: self, id, guard: None };
+        let guard = timeout_at(deadline, mutex.lock_owned()).await;
+        lock.guard = Some(guard.map_err(|_| StoreError::Contended)?);
+        Ok(lock)
     }
 }
 
-impl Turn<'_> {
+impl ProposerLock<'_> {
     /// Removes the saved round, because it may be continued only once.
     pub fn take_committed_round(&self) -> Option<Proposal> {
-        let mut rounds = self.turns.rounds.lock();
+        let mut rounds = self.locks.rounds.lock();
         let (proposal, time) =
             rounds.new.remove(&self.id).or_else(|| rounds.old.remove(&self.id))?;
         (time.elapsed() < ROUND_LIFETIME).then_some(proposal)
     }
 
     pub fn save_committed_round(&self, proposal: Proposal) {
-        let mut rounds = self.turns.rounds.lock();
+        let mut rounds = self.locks.rounds.lock();
         if rounds.new_size >= GENERATION_SIZE {
             rounds.old = std::mem::take(&mut rounds.new);
             rounds.new_size = 0;
@@ -86,9 +86,9 @@ impl Turn<'_> {
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for ProposerLock<'_> {
     fn drop(&mut self) {
-        let mut queues = self.turns.queues.lock();
+        let mut queues = self.locks.queues.lock();
         let queue = queues.get_mut(&self.id).expect("a queue outlives its users");
         queue.user_count -= 1;
         if queue.user_count == 0 {
@@ -103,15 +103,15 @@ mod tests {
 
     #[tokio::test]
     async fn round_is_continued_once_and_queues_are_removed() {
-        let (turns, id) = (Turns::default(), RegisterId::for_bucket("masters"));
-        let turn = turns.wait_for_turn(id, Instant::now()).await.unwrap();
-        let second = turns.wait_for_turn(id, Instant::now()).await;
+        let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
+        let lock = locks.acquire_lock(id, Instant::now()).await.unwrap();
+        let second = locks.acquire_lock(id, Instant::now()).await;
         assert_eq!(second.err(), Some(StoreError::Contended));
 
-        turn.save_committed_round(Proposal::default());
-        turn.take_committed_round();
-        assert_eq!(turn.take_committed_round(), None);
-        drop(turn);
-        assert!(turns.queues.lock().is_empty());
+        lock.save_committed_round(Proposal::default());
+        lock.take_committed_round();
+        assert_eq!(lock.take_committed_round(), None);
+        drop(lock);
+        assert!(locks.queues.lock().is_empty());
     }
 }
