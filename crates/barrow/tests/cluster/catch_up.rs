@@ -8,6 +8,7 @@ use barrow_client::{Client, Content, StatusCode};
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
 
+use crate::disks::wait_for_disk_state;
 use crate::{BUCKET, KIB, start_cluster};
 
 const OBJECT_COUNT: u64 = 20;
@@ -146,4 +147,32 @@ async fn completes_succeed_on_a_key_that_every_node_reads_and_writes() -> Result
         result = try_join_all((0..12).map(use_key)) => result.map(drop),
         result = upload_masters => result,
     }
+}
+
+#[tokio::test]
+async fn shard_commit_of_a_disk_wiped_since_does_not_count() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let (client, disks) = (cluster.create_node_client(0), cluster.list_disks());
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.kill_nodes(9..12).await?;
+    cluster.set_fault(&disks[8].id, "--straggle-rate 1 --straggle-delay 1h").await?;
+    let request = client.build_part_request(&upload, 1, create_content(1, 0));
+    let wipe_before_ninth_commit = async {
+        wait_until("8 disks have committed", || async {
+            let inspection = cluster.inspect_upload(&upload).await?;
+            Ok(inspection["parts"][0]["holders"].as_array().map(Vec::len) == Some(8))
+        })
+        .await?;
+        cluster.kill_node(1).await?;
+        disks[1].wipe_files()?;
+        cluster.start_node(1).await?;
+        wait_for_disk_state(&cluster, 1, "serving", "").await?;
+        cluster.clear_fault(&disks[8].id).await
+    };
+    let (reply, wipe_result) = tokio::join!(client.send_once(&request), wipe_before_ninth_commit);
+    wipe_result?;
+
+    assert_eq!(reply?.status, StatusCode::SERVICE_UNAVAILABLE);
+    client.send(&request).await?;
+    Ok(())
 }

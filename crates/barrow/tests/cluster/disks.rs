@@ -10,7 +10,7 @@ use crate::repair::{upload_master, verify_master, wait_for_status};
 use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 /// Waits until the first disk of a node is in `state`, for a reason that contains `text`.
-async fn wait_for_disk_state(
+pub async fn wait_for_disk_state(
     cluster: &Cluster,
     node_index: usize,
     state: &str,
