@@ -80,13 +80,29 @@ documented limit of P2.
 
 **P9 has a gap for parts that are already lost.** In simulation seed 4129, 4 disks lost their state
 and served again with undecided markers, 3 more lost theirs, and an acknowledged part looked absent.
-Commit `4733695` reports such a disk as behind, and makes the simulation wait for that to end. Our
-review found that test less strict than P9, since the disk answers before it has fully caught up. We
-proposed counting it as silent for those parts. That was rejected: a stray commit on one disk,
-followed by plain restarts, leaves the same files, and would then get 503 forever. The store says
-"absent" only of a part with fewer than 5 shards, so `InvalidPart` is right. What remains is that
-ListParts omits that part or shows its previous body. We found no flaw in this argument, and
-documented the limit.
+Commit `4733695` made the simulation wait for decided markers, which was less strict than before.
+Commit `40a444e` restores the timing and excuses only ListParts. A model that had not written it
+accepted it, with two objections:
+
+- The exception is narrow but not exact. It covers every part of an upload that began before the
+  excess loss, a disk also counts as behind for other keys, and any listed body passes. In seeds 0 to
+  1,999 it never applied. With markers removed from the store, it excused 17 parts, and 21 seeds still
+  failed.
+- [The argument](simulation.md) that every fix harms a tolerated history holds for rollbacks, which
+  look like restarts. It does not cover wipes: a blank disk knows that it lost state, and more than 4
+  records of that could justify a 503. We did not build this, since the part is unreadable either way.
+
+**Start numbers in shard commits** (`7ab2211`) had the same review. We found no unsafe history.
+
+| Question | Finding |
+|---|---|
+| Does it cost availability? | Only a retry, if a disk restarts between its commit and the ninth and no tenth disk commits. Killing and restarting 11 nodes in turn, with 30% stragglers and no retries, failed 0 of 6,039 parts. After all nodes were killed and 7, 8 and then 9 ran, 16 concurrent parts and Complete succeeded |
+| Is the model as strict? | It lost an excuse, but explores 3 losses before the acknowledgement instead of 5. One run with 4 passed (4,890,412 states); 5 exceeded 11 GB |
+| Does the model match the store? | It gave every respondent the start numbers of all others, also in steps that send only the caller's. It is corrected, and still passes |
+| Would a test notice the check's removal from the gateway? | 2,000 seeds did not. `shard_commit_of_a_disk_wiped_since_does_not_count` now does |
+
+Our first correction of the model was wrong: a disk that merged an eighth peer did not read that
+peer's start numbers. The checker found a violation in 17 steps, so safety depends on that read.
 
 **Code review** of deletion, Complete, reads, repair, scrub, status, listing, the register log, body
 verification and access rights gave no reproducible defect. Two suspicions did not hold:

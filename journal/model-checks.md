@@ -25,8 +25,8 @@ harness, so the product has no switch that weakens it.
 | 7 | Reads pre-empt a Complete | 6,062 | `ReadsAlwaysWriteBack` |
 | 8 | A write is acknowledged in a deleted bucket | 1,217 | `BucketCheckedOnlyBeforeCompleting`, `ObjectsScannedBeforeUploads` |
 | 9 | Deletion follows the wrong one of two manifests | 5,641 | `DeletionFollowsNewestManifest` |
-| 10 | An attempt on one disk hides the acknowledged one | 686,915 | `AnyCommitWins`, `AnyCommitIsMarked` |
-| 11 | Successive rollbacks make a part look absent | 424,609 | `NoMarkers`, `CommitsIgnoreStarts` |
+| 10 | An attempt on one disk hides the acknowledged one | 788,369 | `AnyCommitWins`, `AnyCommitIsMarked` |
+| 11 | Successive rollbacks make a part look absent | 510,722 | `NoMarkers`, `CommitsIgnoreStarts`, `CommitsAfterSevenPeers`, `MarkerRetrySendsNoStarts` |
 
 Writers can pre-empt each other forever in any Paxos model, so that half of 7 is a matter of backoff.
 A cluster test covers it, and [metadata.md](metadata.md) has the figures.
