@@ -82,6 +82,13 @@ impl Admission {
         self.0.lock().scheduler.record_slow_upload(upload, Instant::now());
     }
 
+    /// While the node is isolated, first attempts are refused and retries wait.
+    pub fn set_isolated(&self, is_isolated: bool) {
+        let mut state = self.0.lock();
+        state.scheduler.set_isolated(is_isolated, Instant::now());
+        state.publish_decisions();
+    }
+
     pub fn get_status(&self) -> AdmissionStatus {
         self.0.lock().scheduler.get_status()
     }

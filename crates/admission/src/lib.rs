@@ -56,13 +56,15 @@ pub struct Request {
     pub timeout: Option<Duration>,
 }
 
-/// Why a request got no permit. S3 answers both with `SlowDown`.
+/// Why a request got no permit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("the node's request queue is full")]
     QueueFull,
     #[error("no permit became available within the queue timeout")]
     Timeout,
+    #[error("the node is cut off from the cluster")]
+    Isolated,
 }
 
 impl Refusal {
@@ -70,6 +72,7 @@ impl Refusal {
         match self {
             Self::QueueFull => "queue_full",
             Self::Timeout => "timeout",
+            Self::Isolated => "isolated",
         }
     }
 }

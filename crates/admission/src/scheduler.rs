@@ -89,6 +89,7 @@ pub(crate) struct Scheduler {
     slow_uploads: BTreeMap<UploadId, Instant>,
     grant_times: BTreeMap<Ticket, Instant>,
     hold_times: HoldTimes,
+    is_isolated: bool,
     next_sequence: u64,
     decisions: Vec<Decision>,
 }
@@ -105,6 +106,7 @@ impl Scheduler {
             slow_uploads: BTreeMap::new(),
             grant_times: BTreeMap::new(),
             hold_times: HoldTimes::default(),
+            is_isolated: false,
             next_sequence: 0,
             decisions: Vec::new(),
         }
@@ -144,6 +146,7 @@ impl Scheduler {
         set.queue_depth += 1;
         self.status.queue_depth += 1;
 
+        self.refuse_first_attempts_if_isolated(now);
         self.grant_permits(now);
         if self.status.queue_depth > self.limits.queue_limit {
             self.refuse_request(self.select_victim(), Refusal::QueueFull, now);
@@ -175,6 +178,22 @@ impl Scheduler {
         self.slow_uploads.insert(upload, now + SLOW_UPLOAD_RETENTION);
     }
 
+    pub(crate) fn set_isolated(&mut self, is_isolated: bool, now: Instant) {
+        self.is_isolated = is_isolated;
+        self.refuse_first_attempts_if_isolated(now);
+        self.grant_permits(now);
+    }
+
+    fn refuse_first_attempts_if_isolated(&mut self, now: Instant) {
+        if !self.is_isolated {
+            return;
+        }
+        let first_attempts = self.iterate_waiters().filter(|(.., waiter)| waiter.retry_count == 0);
+        for ticket in Vec::from_iter(first_attempts.map(|(.., waiter)| waiter.ticket)) {
+            self.refuse_request(ticket, Refusal::Isolated, now);
+        }
+    }
+
     /// Returns false once waiting no longer absorbs the load on `set`, which shows in its retries:
     /// they go first, so if they wait long or fill the queue, parts will run out of attempts.
     pub(crate) fn accepts_new_upload(&self, set: SetId, now: Instant) -> bool {
@@ -199,6 +218,9 @@ impl Scheduler {
     }
 
     fn grant_permits(&mut self, now: Instant) {
+        if self.is_isolated {
+            return;
+        }
         while self.status.permits_in_use < self.limits.permits && self.status.queue_depth > 0 {
             self.sets.retain(|_, set| {
                 !set.uploads.is_empty() || now < set.last_active + SHARE_RETENTION

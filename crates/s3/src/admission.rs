@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_admission::{Admission, Limits, Permit, Pool, PoolPermit};
+use barrow_admission::{Admission, Limits, Permit, Pool, PoolPermit, Refusal};
 use barrow_topology::S3Config;
 use barrow_types::{PartNumber, RegisterId, SetId, UploadId};
 
@@ -44,21 +44,28 @@ impl Pools {
             monitoring: create_pool("monitoring", 64, 256),
         }
     }
-
-    /// Returns `None` for the operations that call [`Request::acquire_body_permit`] instead.
-    pub async fn acquire_pool_permit(&self, operation: Operation) -> Result<Option<PoolPermit>> {
-        use Operation::*;
-        let pool = match operation {
-            PutObject | CopyObject | UploadPart | UploadPartCopy => return Ok(None),
-            GetObject => &self.reads,
-            CompleteMultipartUpload | AbortMultipartUpload => &self.completions,
-            _ => &self.metadata,
-        };
-        Ok(Some(pool.acquire_permit().await?))
-    }
 }
 
 impl Request {
+    /// Returns `None` for the operations that call [`Self::acquire_body_permit`] instead.
+    pub async fn acquire_pool_permit(&self, operation: Operation) -> Result<Option<PoolPermit>> {
+        use Operation::*;
+        let pools = &self.service.pools;
+        let pool = match operation {
+            PutObject | CopyObject | UploadPart | UploadPartCopy => return Ok(None),
+            GetObject => &pools.reads,
+            CompleteMultipartUpload | AbortMultipartUpload => &pools.completions,
+            _ => &pools.metadata,
+        };
+        if !self.is_retry() && self.service.isolation.is_isolated() {
+            return Err(Refusal::Isolated.into());
+        }
+        // A retry waits with its permit, so that the pool bounds how many do.
+        let permit = pool.acquire_permit().await?;
+        self.isolation.wait_until_connected(self.arrival + SHORT_QUEUE_TIMEOUT).await?;
+        Ok(Some(permit))
+    }
+
     /// Waits for the right to write a part, or an object if `part` is `None`.
     pub async fn acquire_body_permit(
         &self,
@@ -73,6 +80,17 @@ impl Request {
         let (set, attempt) = (self.get_set(), get_attempt_number(&self.head.headers));
         let request = barrow_admission::Request { set, part, attempt, timeout };
         Ok(self.service.pools.bodies.acquire_permit(request).await?)
+    }
+
+    /// Runs `future`, but cancels it if this is a first attempt and the node becomes isolated.
+    pub async fn run_unless_isolated<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            () = self.isolation.wait_until_isolated(), if !self.is_retry() => {
+                Err(Refusal::Isolated.into())
+            }
+        }
     }
 
     /// Refuses a new upload if the queue cannot absorb its parts, so that running uploads finish.
@@ -95,6 +113,10 @@ impl Request {
             max_lag,
             ..RateMonitor::new(config)
         }
+    }
+
+    fn is_retry(&self) -> bool {
+        get_attempt_number(&self.head.headers) > 1
     }
 
     fn get_set(&self) -> SetId {

@@ -179,7 +179,14 @@ impl From<StoreError> for S3Error {
 
 impl From<Refusal> for S3Error {
     fn from(refusal: Refusal) -> Self {
-        SlowDown.with_message(format!("Please reduce your request rate: {refusal}."))
+        match refusal {
+            Refusal::Isolated => {
+                ServiceUnavailable.with_message(format!("Please try another node: {refusal}."))
+            }
+            Refusal::QueueFull | Refusal::Timeout => {
+                SlowDown.with_message(format!("Please reduce your request rate: {refusal}."))
+            }
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 //! 3. `authentication` verifies the signature of the headers.
 //! 4. `routing` selects the operation and refuses what is not supported.
 //! 5. `admission` waits for a permit. No body is read, and no `100 Continue` sent, before it.
+//!    `isolation` tells it when the node is cut off from the cluster.
 //! 6. `operations` calls the store, with one file per family. `payload` decodes and verifies the
 //!    body as the store pulls it.
 //!
@@ -17,6 +18,7 @@ mod admission;
 mod authentication;
 mod connection;
 mod error;
+mod isolation;
 mod operations;
 mod payload;
 mod protocol;

@@ -11,6 +11,7 @@ use http::request::Parts;
 use tokio::time::Instant;
 
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::isolation::IsolationWatch;
 use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::query::Query;
 use crate::routing::Operation;
@@ -41,6 +42,7 @@ pub(crate) struct Request {
     /// The key is empty in a request for a bucket, and so is the bucket in ListBuckets.
     pub target: ObjectKey,
     pub access_key: AccessKey,
+    pub isolation: IsolationWatch,
     pub service: Arc<Service>,
 }
 

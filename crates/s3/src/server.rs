@@ -14,11 +14,12 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::admin::AdminApi;
 use crate::admission::Pools;
 use crate::connection::Connection;
+use crate::isolation::IsolationMonitor;
 use crate::service::Service;
 
 /// Clients open their connections in bursts, and a dropped SYN costs a second.
@@ -56,8 +57,10 @@ pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpLi
 pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: CancellationToken) {
     let ServerOptions { store, config, tls, access_keys, admission, admin } = options;
     let tls = tls.map(TlsAcceptor::from);
-    let pools = Pools::new(admission);
-    let service = Arc::new(Service { store, config, access_keys, pools, admin });
+    let (pools, isolation) = (Pools::new(admission.clone()), Arc::<IsolationMonitor>::default());
+    let probes = isolation.clone().run_probes(store.clone(), admission.clone());
+    let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
+    let service = Arc::new(Service { store, config, access_keys, pools, isolation, admin });
     let connections = TaskTracker::new();
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         match accepted {

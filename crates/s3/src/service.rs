@@ -21,6 +21,7 @@ use crate::admission::Pools;
 use crate::authentication::{Authentication, authenticate_request};
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::isolation::IsolationMonitor;
 use crate::operations::run_operation;
 use crate::payload::Payload;
 use crate::protocol::query::Query;
@@ -39,6 +40,7 @@ pub(crate) struct Service {
     pub config: S3Config,
     pub access_keys: watch::Receiver<Vec<AccessKey>>,
     pub pools: Pools,
+    pub isolation: Arc<IsolationMonitor>,
     pub admin: AdminApi,
 }
 
@@ -73,7 +75,8 @@ impl Service {
         response.set_header("x-amz-request-id", id);
         response.set_header(SERVER, "Barrow");
         // On a connection that stayed open, boto3's retry would be consumed as the unread body.
-        if exchange.connection.has_unread_body.load(Relaxed) {
+        // A load balancer can move the client of an isolated node only on a new connection.
+        if exchange.connection.has_unread_body.load(Relaxed) || self.isolation.is_isolated() {
             response.set_header(CONNECTION, "close");
         }
         response
@@ -105,7 +108,8 @@ impl Service {
         Span::current().record("access_key", &access_key.id);
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
-        let request = Request { id, arrival, head, query, target, access_key, service };
+        let isolation = self.isolation.start_watch();
+        let request = Request { id, arrival, head, query, target, access_key, isolation, service };
 
         if is_admin_call {
             exchange.operation = "Admin";
@@ -120,7 +124,8 @@ impl Service {
         let operation = select_operation(&request)?;
         exchange.operation = operation.into();
         request.authorize_operation(operation)?;
-        let permit = self.pools.acquire_pool_permit(operation).await?;
+        request.isolation.wait_for_probe().await;
+        let permit = request.acquire_pool_permit(operation).await?;
         let response = run_operation(operation, request, payload).await?;
         Ok(response.hold_until_sent(permit))
     }

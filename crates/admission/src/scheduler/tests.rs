@@ -135,3 +135,18 @@ fn queue_full_of_retries_sheds_the_newest_upload_and_serves_the_oldest() {
     assert_eq!(fixture.get_decision(oldest), Some(Ok(())));
     assert_eq!(fixture.get_decision(first_attempt), None);
 }
+
+#[test]
+fn isolated_node_refuses_first_attempts_and_queues_retries() {
+    let mut fixture = Fixture::new(1, 8);
+    let [holder, waiting] = fixture.submit_parts(0, 1);
+    fixture.scheduler.set_isolated(true, fixture.now);
+    assert_eq!(fixture.get_decision(waiting), Some(Err(Refusal::Isolated)));
+    fixture.remove_request(holder);
+    let [new] = fixture.submit_parts(0, 2);
+    assert_eq!(fixture.get_decision(new), Some(Err(Refusal::Isolated)));
+    let [retry_without_header] = fixture.submit_parts(0, 2);
+    assert_eq!(fixture.get_decision(retry_without_header), None);
+    fixture.scheduler.set_isolated(false, fixture.now);
+    assert_eq!(fixture.get_decision(retry_without_header), Some(Ok(())));
+}

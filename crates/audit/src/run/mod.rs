@@ -2,7 +2,6 @@
 
 mod faults;
 mod files;
-mod network;
 mod overload;
 mod races;
 mod recorder;

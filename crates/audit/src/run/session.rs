@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use barrow_client::Client;
-use barrow_testkit::{Cluster, ClusterBuilder};
+use barrow_testkit::{Cluster, ClusterBuilder, Network};
 use barrow_types::ObjectKey;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::files::DiskReader;
-use super::network::Network;
 use super::recorder::Recorder;
 use super::requests::send_request;
 use crate::SHARD_COUNT;
@@ -45,9 +44,6 @@ impl Session {
         let mut cluster = builder.start().await?;
         cluster.create_client().create_bucket(BUCKET).await?;
         let network = Network::install_relays(&mut cluster).await?;
-        cluster.kill_nodes(0..SHARD_COUNT).await?;
-        cluster.start_nodes(0..SHARD_COUNT).await?;
-        cluster.wait_until_healthy().await?;
         Ok(Arc::new(Self {
             clients: (0..SHARD_COUNT).map(|node| cluster.create_node_client(node)).collect(),
             disks: DiskReader::new(&cluster, recorder.clone()),

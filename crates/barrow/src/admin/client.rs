@@ -6,12 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use barrow_client::{Client, ClientOptions, Error, Request};
 use barrow_s3::admin::calls::{AdminCall, GetNodeReport, PATH_PREFIX};
-use barrow_s3::admin::race_probes;
 use barrow_topology::{ClusterMap, Config};
 use barrow_types::NodeId;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use tokio::time::timeout;
+
+use super::probe::race_probes;
 
 pub struct AdminClient {
     pub map: Arc<ClusterMap>,

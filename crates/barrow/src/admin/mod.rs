@@ -5,6 +5,7 @@ mod dashboard;
 mod maintenance;
 mod objects;
 mod output;
+mod probe;
 mod status;
 
 use std::process::ExitCode;

@@ -77,7 +77,6 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
             store: store.clone(),
             admission: admission.clone(),
             faults: config.faults.clone(),
-            transport,
             metrics,
         },
         config: config.s3.clone(),

@@ -7,6 +7,7 @@ mod catch_up;
 mod completion;
 mod disks;
 mod garbage;
+mod isolation;
 mod listing;
 mod main_job;
 mod operations;

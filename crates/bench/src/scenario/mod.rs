@@ -7,6 +7,7 @@ mod drift;
 mod extremes;
 mod failures;
 mod findings;
+mod gateways;
 mod harness;
 mod hoarding;
 mod maintenance;
@@ -70,6 +71,10 @@ enum Scenario {
     KilledNode,
     /// Each node in turn is drained and restarted at peak
     RollingRestart,
+    /// 2 nodes get almost no CPU time and a third is dead, and clients keep using all three
+    StarvedGateways,
+    /// 2 nodes are cut off from the others, but not from their clients
+    IsolatedGateways,
     /// A few nodes get most connections, and a few keys most range reads
     Skew,
     /// 5 of 12 disks are slow at peak, and then recover
@@ -119,6 +124,8 @@ impl Scenario {
             Self::PausedNode => failures::run_paused_node(arguments).await,
             Self::KilledNode => failures::run_killed_node(arguments).await,
             Self::RollingRestart => failures::run_rolling_restart(arguments).await,
+            Self::StarvedGateways => gateways::run_starved(arguments).await,
+            Self::IsolatedGateways => gateways::run_isolated(arguments).await,
             Self::Skew => overload::run_skew(arguments).await,
             Self::Recovery => overload::run_recovery(arguments).await,
             Self::Overload12x => overload::run_overload(arguments, 12).await,

@@ -1,14 +1,9 @@
 //! The paths under `/_barrow/`: health, metrics and the admin [`calls`].
 
 pub mod calls;
-mod probe;
 mod uploads;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use barrow_admission::Admission;
-use barrow_rpc::Transport;
+use barrow_admission::{Admission, Refusal};
 use barrow_store::local_disks::FormatError;
 use barrow_store::status::Inspection;
 use barrow_store::{CallError, Store};
@@ -18,18 +13,13 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use metrics_exporter_prometheus::PrometheusHandle;
-use tokio::time::timeout;
 
 use self::calls::*;
-pub use self::probe::race_probes;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::response::{Response, ResponseExt, create_body};
 
-const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);
-
 pub struct AdminApi {
     pub store: Store,
-    pub transport: Arc<dyn Transport>,
     pub admission: Admission,
     pub faults: FaultsConfig,
     pub metrics: PrometheusHandle,
@@ -53,15 +43,10 @@ impl AdminApi {
 
     /// A node can serve clients without its own disks, but not without the other nodes.
     async fn check_health(&self) -> Result<Response> {
-        let nodes = self.store.map.list_nodes();
-        let peers =
-            nodes.clone().cycle().skip(self.store.node.0 as usize + 1).take(nodes.len() - 1);
-        // The peer refuses the empty request, but any reply shows that it is reachable.
-        let probes = peers.map(|peer| self.transport.call(peer, Bytes::new()));
-        match timeout(HEALTH_TIMEOUT, race_probes(probes)).await {
-            Ok(Ok(_)) => Ok(create_response("text/plain", "ok\n")),
-            _ => Err(ErrorCode::ServiceUnavailable.with_message("No other node is reachable.")),
+        if self.store.probe_isolation().await {
+            return Err(Refusal::Isolated.into());
         }
+        Ok(create_response("text/plain", "ok\n"))
     }
 
     async fn route_call(&self, name: &str, body: &[u8]) -> Result<Response> {

@@ -1,5 +1,7 @@
 //! CreateMultipartUpload, UploadPart, ListParts and AbortMultipartUpload.
 
+use std::pin::pin;
+
 use barrow_store::StoreError;
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo};
 use http::StatusCode;
@@ -50,13 +52,15 @@ pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
     let pending_body = payload.prepare_upload(request)?;
     let permit = request.acquire_body_permit(Some((upload_id, number))).await?;
-    let upload = request.get_store().wait_until_open(&request.target, upload_id).await?;
-    if let Some(algorithm) = upload.checksum_algorithm {
-        require_checksum(request, algorithm)?;
-    }
-    let mut body = pending_body.open_body(&permit).await?;
-    let part = upload.upload_part(number, &mut body).await;
-    let part = part.map_err(|error| body.explain_error(error))?;
+    let write_part = async {
+        let upload = request.get_store().wait_until_open(&request.target, upload_id).await?;
+        if let Some(algorithm) = upload.checksum_algorithm {
+            require_checksum(request, algorithm)?;
+        }
+        let mut body = pending_body.open_body(&permit).await?;
+        upload.upload_part(number, &mut body).await.map_err(|error| body.explain_error(error))
+    };
+    let part = request.run_unless_isolated(pin!(write_part)).await??;
 
     let mut response = Response::default();
     response.set_header(ETAG, format_part_etag(&part));

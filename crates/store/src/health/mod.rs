@@ -6,6 +6,7 @@
 //! add only what a disk cannot report: that it does not answer.
 
 mod backlog;
+mod isolation;
 mod monitor;
 mod observations;
 mod outlier;

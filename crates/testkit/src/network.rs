@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use barrow_testkit::Cluster;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -14,18 +14,20 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use toml_edit::DocumentMut;
 
+use crate::Cluster;
+
 /// The sending and the receiving node.
 pub type Link = (usize, usize);
 type BlockedLinks = watch::Receiver<BTreeSet<Link>>;
 
 pub struct Network {
+    node_count: usize,
     blocked_links: watch::Sender<BTreeSet<Link>>,
     _relays: JoinSet<()>,
 }
 
 impl Network {
-    /// Gives each node a configuration file in which its peers' ports are those of its relays. It
-    /// takes effect when the node restarts.
+    /// Restarts each node with a configuration file in which its peers' ports are those of relays.
     pub async fn install_relays(cluster: &mut Cluster) -> Result<Self> {
         // The relays need two descriptors for each connection between nodes.
         let maximum = getrlimit(Resource::Nofile).maximum;
@@ -54,7 +56,17 @@ impl Network {
             *argument.context("the node's command has no --config")? =
                 format!("--config={}", path.display());
         }
-        Ok(Self { blocked_links, _relays: relays })
+        cluster.kill_nodes(0..node_count).await?;
+        cluster.start_nodes(0..node_count).await?;
+        cluster.wait_until_healthy().await?;
+        Ok(Self { node_count, blocked_links, _relays: relays })
+    }
+
+    /// Blocks both directions between `nodes` and all other nodes.
+    pub fn isolate_nodes(&self, nodes: Range<usize>) {
+        let others = (0..self.node_count).filter(|other| !nodes.contains(other));
+        let list_links = |other| nodes.clone().flat_map(move |node| [(node, other), (other, node)]);
+        self.set_blocked_links(others.flat_map(list_links));
     }
 
     /// Blocks exactly `links`. As with TCP, what was sent on a link arrives once it is unblocked.

@@ -1,0 +1,46 @@
+//! Nodes that are cut off from the cluster but not from their clients.
+
+use anyhow::Result;
+use barrow_client::{Content, Method, Request};
+use barrow_testkit::{Network, wait_until};
+
+use crate::{BUCKET, MIB, start_cluster};
+
+#[tokio::test]
+async fn isolated_node_refuses_first_attempts_and_holds_retries() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    let client = cluster.create_node_client(0);
+    let retrying_client = client.with_options(|options| options.max_attempts = 2)?;
+    let (upload, content) = (client.create_upload(BUCKET, "master").await?, Content::new(1, MIB));
+    let health_request = Request::new(Method::GET, "/_barrow/health");
+
+    network.isolate_nodes(0..2);
+    // The part already has its permit when the node detects the partition.
+    let part_error = client.upload_part(&upload, 1, content).await.unwrap_err();
+    let read_error = client.get_object(BUCKET, "master").await.unwrap_err();
+    let health_error = client.send(&health_request).await.unwrap_err();
+    for error in [part_error, read_error, health_error] {
+        assert!(error.is_retryable() && error.to_string().contains("cut off"), "{error}");
+    }
+    cluster.create_node_client(2).send(&health_request).await?;
+
+    let heal_once_retries_wait = async {
+        let result = wait_until("both requests are retried", || async {
+            let metrics = cluster.get_node_metrics(0).await?;
+            Ok(metrics.sum_values("barrow_admission_queue_depth") == 1.0
+                && retrying_client.get_statistics().attempt_count == 2)
+        });
+        result.await.inspect(|()| network.set_blocked_links([]))
+    };
+    let (part, other_upload, healed) = tokio::join!(
+        retrying_client.upload_part(&upload, 1, content),
+        retrying_client.create_upload(BUCKET, "other"),
+        heal_once_retries_wait,
+    );
+    healed?;
+    other_upload?;
+    client.send(&health_request).await?;
+    client.complete_upload(&upload, &[part?]).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}

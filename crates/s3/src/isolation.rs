@@ -1,0 +1,86 @@
+//! What a node does while it is cut off from the cluster but not from its clients.
+//!
+//! A first attempt gets a prompt 503, because its retry may reach another node. A retry waits for
+//! the partition to end, because its client may have no other node and few attempts left.
+//! `journal/site.md` compares this with refusing all requests and with holding all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_admission::{Admission, Refusal};
+use barrow_store::Store;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout_at};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const ISOLATED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Whether this node is isolated, according to the latest [`Store::probe_isolation`].
+#[derive(Default)]
+pub(crate) struct IsolationMonitor {
+    /// Each request in progress holds a receiver.
+    is_isolated: watch::Sender<bool>,
+    request_started: Notify,
+}
+
+impl IsolationMonitor {
+    /// Probes while there are requests or the node is isolated, so an idle cluster sends nothing.
+    pub async fn run_probes(self: Arc<Self>, store: Store, admission: Admission) {
+        let gauge = metrics::gauge!("barrow_node_isolated");
+        loop {
+            let was_isolated = self.is_isolated();
+            if !was_isolated && self.is_isolated.is_closed() {
+                self.request_started.notified().await;
+            }
+            sleep(if was_isolated { ISOLATED_PROBE_INTERVAL } else { PROBE_INTERVAL }).await;
+            let is_isolated = store.probe_isolation().await;
+            match (was_isolated, is_isolated) {
+                (false, true) => tracing::warn!("this node is cut off from the cluster"),
+                (true, false) => tracing::info!("this node reaches the cluster again"),
+                _ => continue,
+            }
+            admission.set_isolated(is_isolated);
+            self.is_isolated.send_replace(is_isolated);
+            gauge.set(u8::from(is_isolated));
+        }
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        *self.is_isolated.borrow()
+    }
+
+    /// Keeps the probes running until the result is dropped.
+    pub fn start_watch(&self) -> IsolationWatch {
+        let receiver = self.is_isolated.subscribe();
+        self.request_started.notify_one();
+        IsolationWatch(receiver)
+    }
+}
+
+/// One request's view of the [`IsolationMonitor`].
+pub(crate) struct IsolationWatch(watch::Receiver<bool>);
+
+impl IsolationWatch {
+    /// On an isolated node, leaves time for another probe, so that a partition that has just ended
+    /// refuses no request.
+    pub async fn wait_for_probe(&self) {
+        let _ = self.wait_until_connected(Instant::now() + 2 * ISOLATED_PROBE_INTERVAL).await;
+    }
+
+    pub async fn wait_until_connected(&self, deadline: Instant) -> Result<(), Refusal> {
+        if !*self.0.borrow() {
+            return Ok(());
+        }
+        timeout_at(deadline, self.wait_for_state(false)).await.map_err(|_| Refusal::Isolated)
+    }
+
+    pub async fn wait_until_isolated(&self) {
+        self.wait_for_state(true).await;
+    }
+
+    async fn wait_for_state(&self, expected: bool) {
+        let mut receiver = self.0.clone();
+        let result = receiver.wait_for(|&is_isolated| is_isolated == expected).await;
+        result.expect("the service outlives its requests");
+    }
+}
