@@ -44,6 +44,11 @@ impl Pools {
             monitoring: create_pool("monitoring", 64, 256),
         }
     }
+
+    /// Returns the number of bodies that wait for a permit.
+    pub fn get_queue_depth(&self) -> usize {
+        self.bodies.get_status().queue_depth
+    }
 }
 
 impl Request {

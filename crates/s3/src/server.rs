@@ -18,7 +18,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::admin::AdminApi;
 use crate::admission::Pools;
-use crate::connection::Connection;
+use crate::connection::{Connection, ReceiveBuffer};
 use crate::isolation::IsolationMonitor;
 use crate::service::Service;
 
@@ -45,7 +45,7 @@ pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpLi
     socket.set_tcp_nodelay(true)?;
     // The pacing timers of BBR slow a GET down. A host that does not allow CUBIC keeps its default.
     let _ = socket.set_tcp_congestion(b"cubic");
-    socket.set_recv_buffer_size(config.receive_buffer_size.as_u64() as usize)?;
+    ReceiveBuffer::Configured.configure_listener(&socket, config)?;
     // Ends a response whose client has stopped reading or is unreachable.
     socket.set_tcp_user_timeout(Some(config.idle_timeout))?;
     socket.bind(&address.into())?;
@@ -58,17 +58,22 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
     let ServerOptions { store, config, tls, access_keys, admission, admin } = options;
     let tls = tls.map(TlsAcceptor::from);
     let (pools, isolation) = (Pools::new(admission.clone()), Arc::<IsolationMonitor>::default());
-    let probes = isolation.clone().run_probes(store.clone(), admission.clone());
+    let probes = isolation.clone().run_probes(store.clone(), admission);
     let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
     let service = Arc::new(Service { store, config, access_keys, pools, isolation, admin });
     let connections = TaskTracker::new();
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+        let next_buffer = ReceiveBuffer::for_queue_depth(service.pools.get_queue_depth());
+        if let Err(error) = next_buffer.configure_listener(&listener, &service.config) {
+            tracing::warn!(%error, "cannot set SO_RCVBUF of the S3 listener");
+        }
         match accepted {
             Ok(_) if connections.len() >= service.config.max_connections => {
                 counter!("barrow_s3_refused_connections_total").increment(1);
             }
             Ok((socket, client)) => {
-                let connection = Connection::new(service.clone(), client, shutdown.clone());
+                let buffer = ReceiveBuffer::from_socket(&socket);
+                let connection = Connection::new(service.clone(), client, buffer, shutdown.clone());
                 let tls = tls.clone();
                 connections.spawn(async move {
                     let connection_count = gauge!("barrow_s3_connections");

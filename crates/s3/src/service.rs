@@ -74,12 +74,18 @@ impl Service {
         let mut response = result.unwrap_or_else(|error| error.into_response(id));
         response.set_header("x-amz-request-id", id);
         response.set_header(SERVER, "Barrow");
-        // On a connection that stayed open, boto3's retry would be consumed as the unread body.
-        // A load balancer can move the client of an isolated node only on a new connection.
-        if exchange.connection.has_unread_body.load(Relaxed) || self.isolation.is_isolated() {
+        if self.should_close_connection(&exchange.connection) {
             response.set_header(CONNECTION, "close");
         }
         response
+    }
+
+    fn should_close_connection(&self, connection: &ConnectionState) -> bool {
+        // On a connection that stayed open, boto3's retry would be consumed as the unread body.
+        connection.has_unread_body.load(Relaxed)
+            // A load balancer can move a client to another node only on a new connection.
+            || self.isolation.is_isolated()
+            || connection.receive_buffer.needs_replacement(self.pools.get_queue_depth())
     }
 
     async fn route_request(

@@ -1,5 +1,6 @@
 //! One client connection: TLS, HTTP/1.1, and closing it so that the client sees the last response.
 
+mod receive_buffer;
 mod stream;
 
 use std::convert::Infallible;
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::receive_buffer::ReceiveBuffer;
 use self::stream::ClientStream;
 use crate::response::Response;
 use crate::service::Service;
@@ -44,6 +46,7 @@ const DISCARD_BUFFER_SIZE: usize = 32 << 10;
 /// What a connection shares with the request that it is serving.
 pub(crate) struct ConnectionState {
     pub client: SocketAddr,
+    pub receive_buffer: ReceiveBuffer,
     /// Set from the headers of a request until the end of its body.
     pub has_unread_body: AtomicBool,
     /// Set to send a `100 Continue` in a case where hyper sends none.
@@ -67,9 +70,15 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(service: Arc<Service>, client: SocketAddr, shutdown: CancellationToken) -> Self {
+    pub fn new(
+        service: Arc<Service>,
+        client: SocketAddr,
+        receive_buffer: ReceiveBuffer,
+        shutdown: CancellationToken,
+    ) -> Self {
         let state = ConnectionState {
             client,
+            receive_buffer,
             has_unread_body: false.into(),
             needs_continue: false.into(),
             is_upload_answered: false.into(),

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use barrow_testkit::{Cluster, wait_until};
+use futures::future::try_join_all;
 
 use super::start_small_cluster;
 use super::wire::{CONTINUE, RawConnection, sign_head};
@@ -11,6 +12,14 @@ use crate::BUCKET;
 async fn start_put(cluster: &Cluster, length: usize) -> Result<RawConnection> {
     let headers = [("content-length", &*length.to_string()), ("expect", "100-continue")];
     RawConnection::open(cluster, &sign_head(cluster, "PUT /masters/object", &headers)?).await
+}
+
+async fn wait_for_queue_depth(cluster: &Cluster, expected: u32) -> Result<()> {
+    wait_until(&format!("{expected} requests wait"), || async {
+        let metrics = cluster.get_node_metrics(0).await?;
+        Ok(metrics.sum_values("barrow_admission_queue_depth") == f64::from(expected))
+    })
+    .await
 }
 
 #[tokio::test]
@@ -24,10 +33,7 @@ async fn slow_down_precedes_the_body_and_other_requests_proceed() -> Result<()> 
     let mut holder = start_put(&cluster, 1).await?;
     holder.expect_response(CONTINUE).await?;
     let mut waiter = start_put(&cluster, 1).await?;
-    wait_until("a request waits", || async {
-        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_admission_queue_depth") == 1.0)
-    })
-    .await?;
+    wait_for_queue_depth(&cluster, 1).await?;
 
     let body = vec![0; 32 << 20];
     let mut refused = start_put(&cluster, body.len()).await?;
@@ -43,6 +49,31 @@ async fn slow_down_precedes_the_body_and_other_requests_proceed() -> Result<()> 
     waiter.expect_response(CONTINUE).await?;
     waiter.send_bytes(b"a").await?;
     waiter.expect_response("200 OK").await.map(drop)
+}
+
+#[tokio::test]
+async fn connections_are_replaced_when_the_queue_depth_needs_another_buffer() -> Result<()> {
+    let settings = [("admission.permits", "1"), ("s3.max_body_lag", "1h")];
+    let (cluster, _) = start_small_cluster(&settings).await?;
+    let is_closed_after_put = async |mut connection: RawConnection| {
+        connection.send_bytes(b"a").await?;
+        anyhow::Ok(connection.expect_response("200 OK").await?.contains("connection: close"))
+    };
+    let mut large_buffer = start_put(&cluster, 1).await?;
+    large_buffer.expect_response(CONTINUE).await?;
+    let mut waiters = try_join_all((0..300).map(|_| start_put(&cluster, 1))).await?;
+    wait_for_queue_depth(&cluster, 300).await?;
+    let mut small_buffer = start_put(&cluster, 1).await?;
+    assert!(is_closed_after_put(large_buffer).await?);
+
+    waiters.clear();
+    small_buffer.expect_response(CONTINUE).await?;
+    wait_for_queue_depth(&cluster, 0).await?;
+    assert!(is_closed_after_put(small_buffer).await?);
+    let mut replacement = start_put(&cluster, 1).await?;
+    replacement.expect_response(CONTINUE).await?;
+    assert!(!is_closed_after_put(replacement).await?);
+    Ok(())
 }
 
 #[tokio::test]
