@@ -20,6 +20,10 @@ impl HoldTimes {
         self.mean = (self.mean * (MEAN_SAMPLE_COUNT - 1) + hold_time) / MEAN_SAMPLE_COUNT;
     }
 
+    pub(crate) fn get_mean(&self) -> Duration {
+        self.mean
+    }
+
     /// Returns whether `set` released its latest permit in under half of the mean time.
     pub(crate) fn is_underloaded(&self, set: SetId) -> bool {
         self.latest.get(&set).copied().unwrap_or_default() < self.mean / 2

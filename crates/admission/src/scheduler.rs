@@ -63,6 +63,12 @@ enum Priority {
         set_permits: usize,
         upload_permits: usize,
     },
+    /// Replaces the two above when most requests will time out. Equal shares would then spend disk
+    /// bandwidth on the newest uploads, which are the ones that fail.
+    Overloaded {
+        set_permits: usize,
+        creation_order: Option<u64>,
+    },
 }
 
 #[derive(Default)]
@@ -236,14 +242,24 @@ impl Scheduler {
     }
 
     fn select_next(&self, now: Instant) -> Option<Ticket> {
+        let is_overloaded = self.is_overloaded();
         let admits_slow_upload = self.admits_slow_upload();
         let candidates = self
             .iterate_waiters()
             .filter(|(.., waiter)| admits_slow_upload || !self.is_slow(waiter.ticket.upload))
             .filter_map(|(set, upload, waiter)| {
-                Some((self.compute_priority(set, upload, waiter, now)?, waiter.ticket))
+                Some((
+                    self.compute_priority(set, upload, waiter, is_overloaded, now)?,
+                    waiter.ticket,
+                ))
             });
         candidates.min().map(|(_, ticket)| ticket)
+    }
+
+    /// Returns whether serving the whole queue would take more than twice the timeout.
+    fn is_overloaded(&self) -> bool {
+        let round_count = self.status.queue_depth / self.limits.permits;
+        self.hold_times.get_mean() * round_count as u32 > 2 * self.limits.queue_timeout
     }
 
     fn is_slow(&self, upload: Option<UploadId>) -> bool {
@@ -271,6 +287,7 @@ impl Scheduler {
         set: &SetState,
         upload: &UploadState,
         waiter: &Waiter,
+        is_overloaded: bool,
         now: Instant,
     ) -> Option<Priority> {
         if self.order == QueueOrder::Fifo {
@@ -289,6 +306,10 @@ impl Scheduler {
             // about to time out. journal/site.md has the gain.
             let deadline = waiter.deadline.min(now + self.limits.queue_timeout / 5);
             Some(Priority::Urgent { deadline })
+        } else if is_overloaded {
+            let creation_order = waiter.get_creation_order();
+            (is_within_share || is_within_urgent_share && now >= waiter.urgent_from)
+                .then_some(Priority::Overloaded { set_permits, creation_order })
         } else if now >= waiter.urgent_from {
             is_within_urgent_share.then_some(Priority::Urgent { deadline: waiter.deadline })
         } else {

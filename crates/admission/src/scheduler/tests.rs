@@ -150,3 +150,16 @@ fn isolated_node_refuses_first_attempts_and_queues_retries() {
     fixture.scheduler.set_isolated(false, fixture.now);
     assert_eq!(fixture.get_decision(retry_without_header), Some(Ok(())));
 }
+
+#[test]
+fn oldest_upload_goes_first_only_if_most_requests_will_time_out() {
+    for (hold_time, is_oldest_first) in [(TIMEOUT / 50, false), (TIMEOUT, true)] {
+        let mut fixture = Fixture::new(1, 128);
+        let [holder] = fixture.submit_parts(0, 5);
+        fixture.now += hold_time;
+        fixture.submit_parts::<100>(0, 9);
+        let [oldest] = fixture.submit_parts(0, 1);
+        fixture.remove_request(holder);
+        assert_eq!(fixture.get_decision(oldest).is_some(), is_oldest_first);
+    }
+}
