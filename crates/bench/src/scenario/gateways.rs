@@ -1,11 +1,13 @@
 //! Gateways that stay in the clients' rotation although they serve few parts or none.
 
+use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_testkit::{Cluster, Network};
-use tokio::time::sleep;
+use barrow_testkit::{Cluster, Network, Signal};
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
 
 use super::ScenarioArguments;
 use super::findings::{Findings, Limit};
@@ -17,11 +19,12 @@ use crate::workload::Workload;
 
 const FAULTY_NODES: Range<usize> = 0..2;
 const DEAD_NODE: usize = 2;
-const STARVED_RUN_TIME: Duration = Duration::from_millis(5);
-const STARVED_PAUSE_TIME: Duration = Duration::from_millis(300);
+const CPU_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_CPU_BURST: Duration = Duration::from_millis(50);
 
-/// The clients have enough parts in flight to fill the queues of both starved nodes.
-pub(super) async fn run_starved(arguments: &ScenarioArguments) -> Result<Findings> {
+/// A starved node gets `cpu_share` of the CPU time that it used before. The clients have enough
+/// parts in flight to fill the queues of both.
+pub(super) async fn run_starved(arguments: &ScenarioArguments, cpu_share: f64) -> Result<Findings> {
     let harness = Harness::start(arguments, 1).await?;
     let cluster = &harness.cluster;
     let workload = Workload {
@@ -31,11 +34,16 @@ pub(super) async fn run_starved(arguments: &ScenarioArguments) -> Result<Finding
         ..harness.build_peak_workload()
     };
     let load = harness.start_load(ALL_NODES, workload).await?;
-    load.run_window(WINDOW_SECONDS / 2).await;
+    let warmup = load.run_window(WINDOW_SECONDS / 2).await;
+    let initial_cpu_time = get_cpu_time(cluster, FAULTY_NODES.start)?;
+    let before = load.run_window(WINDOW_SECONDS / 2).await;
+    let cpu_time = get_cpu_time(cluster, FAULTY_NODES.start)? - initial_cpu_time;
+    let core_count = cpu_share * cpu_time.as_secs_f64() / f64::from(before.end - warmup.end);
     cluster.kill_node(DEAD_NODE).await?;
+    let limits = try_join_all(FAULTY_NODES.map(|index| limit_cpu(cluster, index, core_count)));
     let during = tokio::select! {
-        window = load.run_window(8 * WINDOW_SECONDS) => window,
-        never = starve_nodes(cluster) => never,
+        window = load.run_window(7 * WINDOW_SECONDS) => window,
+        Err(error) = limits => return Err(error),
     };
     FAULTY_NODES.for_each(|index| cluster.resume_node(index));
     let metrics = cluster.get_node_metrics(FAULTY_NODES.start).await?;
@@ -49,13 +57,22 @@ pub(super) async fn run_starved(arguments: &ScenarioArguments) -> Result<Finding
     Ok(findings)
 }
 
-async fn starve_nodes(cluster: &Cluster) -> ! {
+/// Pauses a node whenever it has used more than `core_count` CPU cores on average. Returns only an
+/// error.
+async fn limit_cpu(cluster: &Cluster, index: usize, core_count: f64) -> Result<()> {
+    let (mut allowed_time, mut checked_at) = (get_cpu_time(cluster, index)?, Instant::now());
     loop {
-        FAULTY_NODES.for_each(|index| cluster.pause_node(index));
-        sleep(STARVED_PAUSE_TIME).await;
-        FAULTY_NODES.for_each(|index| cluster.resume_node(index));
-        sleep(STARVED_RUN_TIME).await;
+        sleep(CPU_CHECK_INTERVAL).await;
+        let cpu_time = get_cpu_time(cluster, index)?;
+        let elapsed = mem::replace(&mut checked_at, Instant::now()).elapsed();
+        allowed_time = (allowed_time + elapsed.mul_f64(core_count)).min(cpu_time + MAX_CPU_BURST);
+        let signal = if cpu_time > allowed_time { Signal::STOP } else { Signal::CONT };
+        cluster.send_signal(index, signal);
     }
+}
+
+fn get_cpu_time(cluster: &Cluster, index: usize) -> Result<Duration> {
+    Ok(cluster.get_resource_usage(index)?.cpu_time)
 }
 
 /// Masters are short and clients few, so that a part that is held soon leaves the disks idle. A
@@ -82,7 +99,7 @@ pub(super) async fn run_isolated(arguments: &ScenarioArguments) -> Result<Findin
     let [rate_before, rate_during] =
         [before, during].map(|window| recording.compute_goodput(&window));
     let mut findings = Findings::new(&recording);
-    findings.add_figure("Goodput, % of before", 100.0 * rate_during / rate_before);
+    findings.check_share("Goodput, % of before", rate_during, rate_before, 90.0);
     let failure_count = pinned.masters.len() - pinned.list_masters(Outcome::Verified).count();
     findings.check_figure(
         "Masters failed by clients of one isolated node",

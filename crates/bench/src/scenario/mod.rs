@@ -71,8 +71,12 @@ enum Scenario {
     KilledNode,
     /// Each node in turn is drained and restarted at peak
     RollingRestart,
-    /// 2 nodes get almost no CPU time and a third is dead, and clients keep using all three
-    StarvedGateways,
+    /// 2 nodes get 70% of the CPU time that they need, a third is dead, and clients use all three
+    #[value(name = "starved-gateways-70")]
+    StarvedGateways70,
+    /// The same with 50%
+    #[value(name = "starved-gateways-50")]
+    StarvedGateways50,
     /// 2 nodes are cut off from the others, but not from their clients
     IsolatedGateways,
     /// A few nodes get most connections, and a few keys most range reads
@@ -124,7 +128,8 @@ impl Scenario {
             Self::PausedNode => failures::run_paused_node(arguments).await,
             Self::KilledNode => failures::run_killed_node(arguments).await,
             Self::RollingRestart => failures::run_rolling_restart(arguments).await,
-            Self::StarvedGateways => gateways::run_starved(arguments).await,
+            Self::StarvedGateways70 => gateways::run_starved(arguments, 0.7).await,
+            Self::StarvedGateways50 => gateways::run_starved(arguments, 0.5).await,
             Self::IsolatedGateways => gateways::run_isolated(arguments).await,
             Self::Skew => overload::run_skew(arguments).await,
             Self::Recovery => overload::run_recovery(arguments).await,
