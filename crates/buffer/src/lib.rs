@@ -120,23 +120,3 @@ mod tests {
         assert_eq!((bytes.as_ptr(), &bytes[..]), (address, &b"abcde"[..]));
     }
 }
-
-/// Sends references to `slices`. Returns the byte count and whether `socket` is full.
-#[allow(unsafe_code)]
-pub fn splice_memory(
-    socket: impl std::os::fd::AsFd,
-    slices: &[std::io::IoSlice<'_>],
-) -> std::io::Result<(usize, bool)> {
-    use rustix::pipe::*;
-    thread_local! { static P: (std::io::PipeReader, std::io::PipeWriter, std::fs::File) = { let (r,w)=std::io::pipe().unwrap(); fcntl_setpipe_size(&w, 1<<20).unwrap(); (r,w,std::fs::OpenOptions::new().write(true).open("/dev/null").unwrap()) } }
-    P.with(|(r, w, null)| {
-        let raw: Vec<_> = slices.iter().map(|s| IoSliceRaw::from_slice(s)).collect();
-        let n = unsafe { vmsplice(w, &raw, SpliceFlags::NONBLOCK) }?;
-        let res = splice(r, None, socket, None, n, SpliceFlags::NONBLOCK);
-        let left = n - res.unwrap_or(0);
-        if left > 0 {
-            assert_eq!(splice(r, None, null, None, left, SpliceFlags::NONBLOCK), Ok(left));
-        }
-        Ok((res?, left > 0))
-    })
-}

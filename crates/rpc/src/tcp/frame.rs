@@ -38,7 +38,7 @@ impl FramePrefix {
         Self::new((sizes >> 32) as usize, sizes as u32 as usize)
     }
 
-    pub fn to_bytes(self) -> [u8; PREFIX_SIZE] {
+    fn to_bytes(self) -> [u8; PREFIX_SIZE] {
         ((self.header_size as u64) << 32 | self.payload_size as u64).to_be_bytes()
     }
 }

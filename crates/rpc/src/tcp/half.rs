@@ -84,27 +84,6 @@ impl Half {
         poll_fn(|context| self.poll_socket(context, &mut poll_splice)).await
     }
 
-    pub(super) async fn splice_memory(&mut self, payload: &[bytes::Bytes]) -> io::Result<()> {
-        let mut v: Vec<_> = payload.iter().map(|c| IoSlice::new(c)).collect();
-        let mut slices = &mut v[..];
-        let mut poll_splice = |socket: Pin<&mut BufferedSocket>, context: &mut Context<'_>| {
-            let socket =
-                BufferedSocket::get_ref(&socket).as_plain().ok_or(io::ErrorKind::Unsupported)?;
-            while !slices.is_empty() {
-                ready!(socket.poll_write_ready(context))?;
-                match socket.try_io(Interest::WRITABLE, || {
-                    let (n, full) = barrow_buffer::splice_memory(socket, slices)?;
-                    IoSlice::advance_slices(&mut slices, n);
-                    if full { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
-                }) {
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                    result => result?,
-                }
-            }
-            Poll::Ready(Ok(()))
-        };
-        poll_fn(|context| self.poll_socket(context, &mut poll_splice)).await
-    }
     fn poll_socket<T>(
         &self,
         context: &mut Context<'_>,

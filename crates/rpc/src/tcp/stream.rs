@@ -36,11 +36,7 @@ pub(super) fn create_stream(
         _drop_guard: stream_dropped.clone().drop_guard(),
         stream_dropped,
     });
-    let sender = TcpSender {
-        retained_frames: Default::default(),
-        half: Some(write_half),
-        finisher: finisher.clone(),
-    };
+    let sender = TcpSender { half: Some(write_half), finisher: finisher.clone() };
     let receiver = TcpReceiver {
         half: Some(read_half),
         reader: FrameReader::default(),
@@ -76,7 +72,6 @@ impl Finisher {
 }
 
 struct TcpSender {
-    retained_frames: std::collections::VecDeque<Vec<Bytes>>,
     half: Option<Half>,
     finisher: Arc<Finisher>,
 }
@@ -85,18 +80,6 @@ struct TcpSender {
 impl FrameSender for TcpSender {
     async fn send_frame(&mut self, header: Bytes, payload: &[Bytes]) -> Result<(), RpcError> {
         let prefix = FramePrefix::for_frame(&header, payload)?;
-        if self.half.as_ref().is_some_and(Half::is_plain)
-            && payload.iter().map(Bytes::len).sum::<usize>() >= 128 << 10
-        {
-            let mut all = vec![Bytes::from([&prefix.to_bytes()[..], &header].concat())];
-            all.extend_from_slice(payload);
-            self.run_write(async |half| half.splice_memory(&all).await).await?;
-            self.retained_frames.push_back(all);
-            if self.retained_frames.len() > 5 {
-                self.retained_frames.pop_front();
-            }
-            return Ok(());
-        }
         self.run_write(async |half| write_frame(half, prefix, &header, payload).await).await
     }
 
