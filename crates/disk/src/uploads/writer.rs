@@ -179,10 +179,8 @@ impl ShardWriter {
         let chunks = self.buffer.take_pages();
         let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
 
-        // Shards that began within 4 s advance together, so their bodies can share hash lanes.
-        let progress = offset as f64 / self.size_hint.unwrap_or(u64::MAX).max(1) as f64;
-        let since = self.created_at + std::time::Duration::from_secs(4).mul_f64(progress);
-        let request = Request { class: self.class, transfer: Transfer::Write(size), since };
+        let request =
+            Request { class: self.class, transfer: Transfer::Write(size), since: self.created_at };
         let shard = self.shard.clone();
         let job = move |disk: &Disk, file_system: &dyn FileSystem| {
             disk.0
