@@ -19,7 +19,11 @@ use crate::{CallError, Store};
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
     /// Retrying helps once the nodes have started.
-    #[error("set {set} needs {required_count} open disks; these are not: {}", disks.join(", "))]
+    #[error(
+        "set {set} needs {required_count} disks, and `barrow admin status` shows why these are \
+         unavailable: {}",
+        disks.join(", ")
+    )]
     DisksUnavailable { set: u32, required_count: usize, disks: Vec<String> },
     #[error(
         "the cluster holds data, and only {formatted_count} disks of set {set} are formatted; \
