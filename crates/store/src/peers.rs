@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use tokio::time::Instant;
 
 use crate::routing::{
     DiskCall, DiskOutcome, Message, NodeCall, Response, StreamCall, encode_request,
@@ -40,9 +41,10 @@ impl Store {
     ) -> impl Future<Output = DiskResult<C::Reply>> + Send + use<C> {
         let request = encode_request(C::METHOD, disk.index, call);
         let response = self.send_request::<DiskOutcome<C::Reply>>(disk.node, request, C::TIMEOUT);
-        let store = self.clone();
+        let (store, sent_at) = (self.clone(), Instant::now());
         async move {
             let result = response.await.and_then(|(report, result)| {
+                store.record_reply_time(disk, sent_at);
                 store.record_disk_report(disk, &report);
                 Ok(DiskReply { value: result?, report })
             });

@@ -3,10 +3,11 @@
 //! A gateway of a large cluster sees each set too rarely to measure its disks. So each disk's own
 //! node runs a `monitor` that compares the disk with its 11 peers by the rules of `outlier`, and
 //! the verdict travels in every [`DiskReport`](barrow_disk::DiskReport). A gateway's `observations`
-//! add only what a disk cannot report: that it does not answer.
+//! add only what a disk cannot report: that it answers late or not at all.
 
 mod backlog;
 mod isolation;
+mod lateness;
 mod monitor;
 mod observations;
 mod outlier;

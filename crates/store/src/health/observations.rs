@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::SetHealth;
 use super::backlog::{BacklogLimit, BackloggedMembers};
+use super::lateness::Lateness;
 use crate::shard_calls::Ping;
 use crate::{CallError, Store};
 
@@ -39,6 +40,7 @@ struct Observation {
     condition: Condition,
     load: DiskLoad,
     observed_at: Option<Instant>,
+    polled_at: Option<Instant>,
     is_polled: bool,
 }
 
@@ -51,6 +53,7 @@ impl Observation {
 #[derive(Default)]
 struct SetObservations {
     members: [Observation; SET_SIZE],
+    lateness: Lateness,
     used_at: Option<Instant>,
 }
 
@@ -77,9 +80,12 @@ impl Store {
         let health = {
             let mut observations = self.lock_observations(set);
             observations.used_at = Some(now);
-            let [slow, refusing, unresponsive] =
+            let [mut slow, refusing, unresponsive] =
                 [Condition::Slow, Condition::Refusing, Condition::Unresponsive]
                     .map(|condition| observations.find_members(condition, now));
+            if self.config.write.exclude_slow_disks {
+                slow = slow | observations.lateness.find_slow_members();
+            }
             SetHealth { slow, failed: refusing | unresponsive }
         };
         self.start_polling(set, health.slow | health.failed, Duration::ZERO);
@@ -104,7 +110,8 @@ impl Store {
         BackloggedMembers { saturated: behind.collect::<MemberSet>() - stopped, stopped }
     }
 
-    /// Asks, in the background, those of `members` that have not been heard from lately.
+    /// Asks, in the background, those of `members` that have not been asked lately. Other replies
+    /// are no substitute, because they do not show how late a member is.
     pub(crate) fn refresh_reports(&self, set: SetId, members: MemberSet) {
         self.start_polling(set, members, REFRESH_INTERVAL);
     }
@@ -120,6 +127,12 @@ impl Store {
             Condition::Healthy
         };
         self.record_condition(disk, condition, report.load);
+    }
+
+    /// Records that a call which was sent at `sent_at` has just ended.
+    pub(crate) fn record_reply_time(&self, disk: DiskId, sent_at: Instant) {
+        let (set, member) = self.map.locate_disk(disk);
+        self.lock_observations(set).lateness.record_reply(member, sent_at, Instant::now());
     }
 
     pub(crate) fn record_disk_error(&self, disk: DiskId, error: &CallError) {
@@ -148,7 +161,10 @@ impl Store {
         for member in members.iter() {
             let mut observations = self.lock_observations(set);
             let observation = &mut observations.members[member];
-            if !observation.is_polled && !observation.is_newer_than(minimum_age, Instant::now()) {
+            if !observation.is_polled
+                && observation.polled_at.is_none_or(|time| time.elapsed() >= minimum_age)
+            {
+                observation.polled_at = Some(Instant::now());
                 observation.is_polled = true;
                 drop(observations);
                 self.environment
@@ -162,8 +178,10 @@ impl Store {
         let (set, member) = self.map.locate_disk(disk);
         loop {
             let next_poll = sleep(REFRESH_INTERVAL);
+            let sent_at = Instant::now();
             let result = self.call_disk(disk, &Ping).await;
             if let Err(CallError::Timeout | CallError::Rpc(RpcError::Congested)) = result {
+                self.record_reply_time(disk, sent_at);
                 self.record_condition(disk, Condition::Unresponsive, DiskLoad::default());
             }
             {
