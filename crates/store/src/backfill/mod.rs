@@ -22,7 +22,10 @@ const PASS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_UPLOAD_INTERVAL: Duration = Duration::from_mins(10);
 /// A rebuilt shard costs 8 reads, so a set that takes client writes keeps only one spare holder.
 const HOLDER_COUNT_UNDER_LOAD: usize = WRITE_QUORUM + 1;
-const REBUILD_CONCURRENCY: usize = 8;
+const MIN_CONCURRENCY: u64 = 8;
+const MAX_CONCURRENCY: u64 = 64;
+/// With fewer bytes of parts in progress, rebuilds cannot use the clients' share of the disks.
+const CLIENT_CLASS_BYTES_IN_FLIGHT: u64 = 8 << 20;
 
 pub(crate) fn start_tasks(store: &Store) {
     for disk in store.map.list_disks(store.node) {
@@ -73,7 +76,12 @@ async fn backfill_upload(
     let is_loaded = store.has_recent_shard(disk.id, PASS_INTERVAL);
     let holder_count = if is_loaded { HOLDER_COUNT_UNDER_LOAD } else { SET_SIZE };
     let (live, health) = (resolved.respondents.get_members(), store.get_set_health(disk.set));
-    let members = select_targets(&parts, live - health.failed, health.slow, holder_count);
+    let select_members = |count| select_targets(&parts, live - health.failed, health.slow, count);
+    // Complete would have to rebuild the shards for a quorum at client priority anyway.
+    let (members, class) = match select_members(WRITE_QUORUM) {
+        members if members.is_empty() => (select_members(holder_count), IoClass::Repair),
+        members => (members, IoClass::Client),
+    };
 
     let mut rebuilds = Vec::new();
     for part in &parts {
@@ -86,9 +94,9 @@ async fn backfill_upload(
     let rebuilt_count = stream::iter(rebuilds)
         .take_until(sleep(4 * PASS_INTERVAL))
         .map(|(part, sources, targets)| async move {
-            store.rebuild_part(upload, &part, sources, targets, IoClass::Repair).await
+            store.rebuild_part(upload, &part, sources, targets, class).await
         })
-        .buffer_unordered(REBUILD_CONCURRENCY)
+        .buffer_unordered(compute_concurrency(&parts, class))
         .fold(0, |count, rebuilt| std::future::ready(count + rebuilt.map_or(0, MemberSet::len)))
         .await;
     metrics::counter!("barrow_backfill_rebuilt_shards_total").increment(rebuilt_count as u64);
@@ -98,6 +106,13 @@ async fn backfill_upload(
         if has_changed { PASS_INTERVAL } else { MAX_UPLOAD_INTERVAL.min(2 * schedule.interval) };
     *schedule = Schedule { due_at: Instant::now() + interval, interval, part_count: parts.len() };
     Ok(())
+}
+
+/// Returns how many of `parts` are rebuilt at a time.
+fn compute_concurrency(parts: &[ResolvedPart], class: IoClass) -> usize {
+    let part_size = parts.iter().map(|part| part.info.size).fold(1, u64::max);
+    let count = if class == IoClass::Client { CLIENT_CLASS_BYTES_IN_FLIGHT / part_size } else { 0 };
+    count.clamp(MIN_CONCURRENCY, MAX_CONCURRENCY) as usize
 }
 
 /// Returns the `live` members that are cheapest to complete, so that `holder_count` hold every
@@ -127,6 +142,17 @@ mod tests {
         let info = PartInfo { number: 1, version, size: 1, md5: [0; 16], checksum: None, modified };
         let holders = !MemberSet::from_iter([missing_member]);
         ResolvedPart { info, holders, pending: MemberSet::EMPTY }
+    }
+
+    #[test]
+    fn only_small_parts_at_client_priority_raise_the_concurrency() {
+        for (size, class, expected) in
+            [(0, IoClass::Client, 64), (64 << 20, IoClass::Client, 8), (1, IoClass::Repair, 8)]
+        {
+            let mut part = create_part(0);
+            part.info.size = size;
+            assert_eq!(compute_concurrency(&[part], class), expected);
+        }
     }
 
     #[test]
