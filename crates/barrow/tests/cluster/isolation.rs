@@ -1,8 +1,11 @@
 //! Nodes that are cut off from the cluster but not from their clients.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Network, wait_until};
+use tokio::time::sleep;
 
 use crate::{BUCKET, MIB, start_cluster};
 
@@ -43,4 +46,25 @@ async fn isolated_node_refuses_first_attempts_and_holds_retries() -> Result<()> 
     client.send(&health_request).await?;
     client.complete_upload(&upload, &[part?]).await?;
     Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn peer_that_starts_during_a_probe_counts_as_reachable() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    // Node 0 reaches 5 of 12 nodes, and the paused node keeps its probe running.
+    cluster.pause_node(1);
+    cluster.kill_nodes(2..8).await?;
+    let start_peer = async {
+        sleep(Duration::from_millis(500)).await;
+        // The pause keeps the peer's startup time from counting toward the probe's timeout.
+        cluster.pause_node(0);
+        let result = cluster.start_node(2).await;
+        cluster.resume_node(0);
+        result
+    };
+    let client = cluster.create_node_client(0);
+    let health_request = Request::new(Method::GET, "/_barrow/health");
+    let (health, started) = tokio::join!(client.send(&health_request), start_peer);
+    started?;
+    Ok(health.map(drop)?)
 }

@@ -8,7 +8,7 @@ use barrow_topology::ClusterMap;
 use barrow_types::{DiskId, NodeId, READ_QUORUM};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 
 use crate::Store;
@@ -27,14 +27,24 @@ impl Store {
         let (set_nodes, other_nodes): (Vec<_>, Vec<_>) = self.map.list_nodes().partition(is_in_set);
         let mut batches = [set_nodes, other_nodes].into_iter();
         // A node refuses the empty request, but any reply shows that it is reachable.
-        let probe_node = |node| self.transport.call(node, Bytes::new()).map_ok(move |_| node);
+        let probe_node =
+            |node| self.transport.call(node, Bytes::new()).map(move |reply| (node, reply));
 
         let (mut probes, mut reachable) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut failed_nodes = Vec::new();
         for _ in 0..STEP_COUNT {
             probes.extend(batches.next().into_iter().flatten().map(probe_node));
+            if probes.is_empty() {
+                break;
+            }
+            // A node whose probe failed may become reachable while another probe hangs.
+            probes.extend(failed_nodes.drain(..).map(probe_node));
             let mut replies = pin!(probes.by_ref().take_until(sleep(STEP_DURATION)));
-            while let Some(reply) = replies.next().await {
-                let Ok(node) = reply else { continue };
+            while let Some((node, reply)) = replies.next().await {
+                if reply.is_err() {
+                    failed_nodes.push(node);
+                    continue;
+                }
                 reachable.insert(node);
                 if !is_isolated(&self.map, &reachable) {
                     return false;
