@@ -16,7 +16,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 
 use crate::routing::{
-    DiskCall, DiskOutcome, Message, NodeCall, Response, StreamCall, encode_request,
+    DEFAULT_CALL_TIMEOUT, DiskCall, DiskOutcome, Message, NodeCall, Response, StreamCall,
+    encode_request,
 };
 use crate::{CallError, Store};
 
@@ -44,7 +45,10 @@ impl Store {
         let (store, sent_at) = (self.clone(), Instant::now());
         async move {
             let result = response.await.and_then(|(report, result)| {
-                store.record_reply_time(disk, sent_at);
+                // A call with a longer timeout, such as a rebuild, is slow on a healthy node too.
+                if C::TIMEOUT <= DEFAULT_CALL_TIMEOUT {
+                    store.record_reply_time(disk, sent_at);
+                }
                 store.record_disk_report(disk, &report);
                 Ok(DiskReply { value: result?, report })
             });

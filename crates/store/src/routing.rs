@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::local_disks::LocalDisk;
 use crate::{CallError, Store};
 
-const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) trait Message: Serialize + DeserializeOwned + Send + 'static {}
 

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use barrow_client::{BodyFault, Client, Content, StatusCode, Upload};
 use barrow_testkit::{Cluster, wait_until};
+use futures::future::try_join_all;
 use tokio_util::sync::CancellationToken;
 
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -146,4 +147,34 @@ async fn four_slow_disks_leave_a_quorum() -> Result<()> {
     let content = Content::new(1, 300 * PART_SIZE);
     client.upload_object(BUCKET, "master", content, PART_SIZE).await?;
     Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn long_rebuilds_for_complete_do_not_make_their_target_slow() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let client = cluster.create_node_client(11);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let mut parts = Vec::new();
+    for (numbers, nodes) in [(1..=40, 0..3), (41..=80, 3..6)] {
+        cluster.kill_nodes(nodes.clone()).await?;
+        let upload_part = |number| client.upload_part(&upload, number, Content::new(1, MIB));
+        parts.extend(try_join_all(numbers.map(upload_part)).await?);
+        cluster.start_nodes(nodes).await?;
+        cluster.wait_until_healthy().await?;
+    }
+    // A rebuild then takes about 1 s.
+    cluster.set_fault("all", "--bandwidth 1MB").await?;
+
+    let other_upload = client.create_upload(BUCKET, "other").await?;
+    let resume = CancellationToken::new();
+    let paused = (client.build_part_request(&other_upload, 1, Content::new(2, PART_SIZE)))
+        .with_body_fault(BodyFault::Pause { offset: KIB, resume: resume.clone() });
+    let complete_upload = async {
+        let _resume_on_drop = resume.drop_guard();
+        client.complete_upload(&upload, &parts).await
+    };
+    let initial_count = get_total(&cluster, "barrow_write_dropped_shards_total").await?;
+    tokio::try_join!(client.send(&paused), complete_upload)?;
+    assert_eq!(get_total(&cluster, "barrow_write_dropped_shards_total").await?, initial_count);
+    Ok(())
 }
