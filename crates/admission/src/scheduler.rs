@@ -201,9 +201,12 @@ impl Scheduler {
     }
 
     /// Returns false once waiting no longer absorbs the load on `set`, which shows in its retries:
-    /// they go first, so if they wait long or fill the queue, parts will run out of attempts.
+    /// they go first, so if they wait long or fill the queue, parts will run out of attempts. Retries
+    /// of slow uploads do not count, because they wait for their own share of the permits.
     pub(crate) fn accepts_new_upload(&self, set: SetId, now: Instant) -> bool {
-        let retries = self.iterate_retries().filter(|retry| retry.ticket.set == set);
+        let retries = self
+            .iterate_retries()
+            .filter(|retry| retry.ticket.set == set && !self.is_slow(retry.ticket.upload));
         retries.map(|retry| retry.arrival).min().is_none_or(|oldest| {
             now - oldest < self.limits.queue_timeout / 2 && !self.is_filled_with_retries()
         })

@@ -115,6 +115,16 @@ fn new_uploads_are_refused_only_on_a_set_whose_retries_wait_long() {
 }
 
 #[test]
+fn waiting_retries_of_a_slow_upload_do_not_block_new_uploads() {
+    let mut fixture = Fixture::new(1, 8);
+    fixture.submit_parts::<1>(0, 1);
+    fixture.scheduler.record_slow_upload(UploadId { number: 1, nonce: 1 }, fixture.now);
+    fixture.submit_attempt(0, 1, 20, 2);
+    fixture.now += TIMEOUT / 2;
+    assert!(fixture.scheduler.accepts_new_upload(SetId(0), fixture.now));
+}
+
+#[test]
 fn retries_of_a_slow_upload_get_a_quarter_of_the_permits() {
     let mut fixture = Fixture::new(8, 64);
     let others: [Ticket; 16] = fixture.submit_parts(0, 1);
