@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_types::{SetId, UploadId};
 use metrics::{Gauge, counter, gauge, histogram};
@@ -87,6 +88,10 @@ impl Admission {
         let mut state = self.0.lock();
         state.scheduler.set_isolated(is_isolated, Instant::now());
         state.publish_decisions();
+    }
+
+    pub fn get_queue_timeout(&self) -> Duration {
+        self.0.lock().scheduler.get_queue_timeout()
     }
 
     pub fn get_status(&self) -> AdmissionStatus {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use metrics::counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Limits, Refusal};
 
@@ -30,20 +31,21 @@ impl Pool {
         }
     }
 
-    /// Waits for a permit. Dropping the future withdraws the request.
-    pub async fn acquire_permit(&self) -> Result<PoolPermit, Refusal> {
+    /// Waits for a permit, with a timeout that counts from `arrival`. Dropping the future withdraws
+    /// the request.
+    pub async fn acquire_permit(&self, arrival: Instant) -> Result<PoolPermit, Refusal> {
         if let Ok(permit) = self.permits.clone().try_acquire_owned() {
             return Ok(permit);
         }
-        self.wait_for_permit().await.inspect_err(|refusal| {
+        self.wait_for_permit(arrival + self.queue_timeout).await.inspect_err(|refusal| {
             let labels = [("class", self.class), ("reason", refusal.get_label())];
             counter!("barrow_pool_refused_total", &labels).increment(1);
         })
     }
 
-    async fn wait_for_permit(&self) -> Result<PoolPermit, Refusal> {
+    async fn wait_for_permit(&self, deadline: Instant) -> Result<PoolPermit, Refusal> {
         let _queue_entry = self.queue_entries.try_acquire().map_err(|_| Refusal::QueueFull)?;
-        let permit = tokio::time::timeout(self.queue_timeout, self.permits.clone().acquire_owned());
+        let permit = timeout_at(deadline, self.permits.clone().acquire_owned());
         Ok(permit.await.map_err(|_| Refusal::Timeout)?.expect("the semaphore is never closed"))
     }
 }

@@ -118,6 +118,10 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn get_queue_timeout(&self) -> Duration {
+        self.limits.queue_timeout
+    }
+
     pub(crate) fn get_status(&self) -> AdmissionStatus {
         self.status
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use barrow_admission::{Admission, Limits, Permit, Pool, PoolPermit, Refusal};
 use barrow_topology::S3Config;
 use barrow_types::{PartNumber, RegisterId, SetId, UploadId};
+use tokio::time::Instant;
 
 use crate::error::{ErrorCode, Result};
 use crate::protocol::client::{ClientKind, get_attempt_number};
@@ -62,12 +63,14 @@ impl Request {
             CompleteMultipartUpload | AbortMultipartUpload => &pools.completions,
             _ => &pools.metadata,
         };
+        let deadline = self.arrival + SHORT_QUEUE_TIMEOUT;
+        self.isolation.wait_for_probe(deadline).await;
         if !self.is_retry() && self.service.isolation.is_isolated() {
             return Err(Refusal::Isolated.into());
         }
         // A retry waits with its permit, so that the pool bounds how many do.
-        let permit = pool.acquire_permit().await?;
-        self.isolation.wait_until_connected(self.arrival + SHORT_QUEUE_TIMEOUT).await?;
+        let permit = pool.acquire_permit(self.arrival).await?;
+        self.isolation.wait_until_connected(deadline).await?;
         Ok(Some(permit))
     }
 
@@ -77,14 +80,18 @@ impl Request {
         part: Option<(UploadId, PartNumber)>,
     ) -> Result<Permit> {
         // A SlowDown costs a client less of its retry quota than a timeout does.
-        let timeout = match ClientKind::from_headers(&self.head.headers) {
-            ClientKind::Crt => Some(SHORT_QUEUE_TIMEOUT),
-            ClientKind::RustSdk => Some(RUST_SDK_QUEUE_TIMEOUT),
-            ClientKind::Other => None,
+        let client_timeout = match ClientKind::from_headers(&self.head.headers) {
+            ClientKind::Crt => SHORT_QUEUE_TIMEOUT,
+            ClientKind::RustSdk => RUST_SDK_QUEUE_TIMEOUT,
+            ClientKind::Other => Duration::MAX,
         };
+        let bodies = &self.service.pools.bodies;
+        let deadline = self.arrival + client_timeout.min(bodies.get_queue_timeout());
+        self.isolation.wait_for_probe(deadline).await;
+        let timeout = Some(deadline.saturating_duration_since(Instant::now()));
         let (set, attempt) = (self.get_set(), get_attempt_number(&self.head.headers));
         let request = barrow_admission::Request { set, part, attempt, timeout };
-        Ok(self.service.pools.bodies.acquire_permit(request).await?)
+        Ok(bodies.acquire_permit(request).await?)
     }
 
     /// Runs `future`, but cancels it if this is a first attempt and the node becomes isolated.

@@ -62,9 +62,10 @@ pub(crate) struct IsolationWatch(watch::Receiver<bool>);
 
 impl IsolationWatch {
     /// On an isolated node, leaves time for another probe, so that a partition that has just ended
-    /// refuses no request.
-    pub async fn wait_for_probe(&self) {
-        let _ = self.wait_until_connected(Instant::now() + 2 * ISOLATED_PROBE_INTERVAL).await;
+    /// refuses no request. Returns by `deadline`.
+    pub async fn wait_for_probe(&self, deadline: Instant) {
+        let probe_deadline = Instant::now() + 2 * ISOLATED_PROBE_INTERVAL;
+        let _ = self.wait_until_connected(deadline.min(probe_deadline)).await;
     }
 
     pub async fn wait_until_connected(&self, deadline: Instant) -> Result<(), Refusal> {

@@ -99,7 +99,7 @@ impl Service {
             target.bucket.starts_with('_') && head.uri.path().starts_with(ADMIN_PATH_PREFIX);
         if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
             exchange.operation = "Monitor";
-            let _permit = self.pools.monitoring.acquire_permit().await?;
+            let _permit = self.pools.monitoring.acquire_permit(exchange.arrival).await?;
             return self.admin.handle_request(&head, &[]).await;
         }
 
@@ -122,7 +122,7 @@ impl Service {
             if !request.access_key.admin {
                 return Err(ErrorCode::AccessDenied.with_message("This call needs an admin key."));
             }
-            let _permit = self.pools.admin.acquire_permit().await?;
+            let _permit = self.pools.admin.acquire_permit(exchange.arrival).await?;
             let body = payload.read_document(&request).await?;
             return self.admin.handle_request(&request.head, &body).await;
         }
@@ -130,7 +130,6 @@ impl Service {
         let operation = select_operation(&request)?;
         exchange.operation = operation.into();
         request.authorize_operation(operation)?;
-        request.isolation.wait_for_probe().await;
         let permit = request.acquire_pool_permit(operation).await?;
         let response = run_operation(operation, request, payload).await?;
         Ok(response.hold_until_sent(permit))

@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Network, wait_until};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::{BUCKET, MIB, start_cluster};
+use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 #[tokio::test]
 async fn isolated_node_refuses_first_attempts_and_holds_retries() -> Result<()> {
@@ -46,6 +46,25 @@ async fn isolated_node_refuses_first_attempts_and_holds_retries() -> Result<()> 
     client.send(&health_request).await?;
     client.complete_upload(&upload, &[part?]).await?;
     Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn wait_for_a_probe_counts_toward_the_queue_timeout() -> Result<()> {
+    let builder = configure_cluster().with_setting("admission.queue_timeout", "1s");
+    let (cluster, _) = start_cluster_with(builder.with_nodes(3).with_disks_per_node(4)).await?;
+    let client = cluster.create_node_client(0);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let retry = (client.build_part_request(&upload, 1, "content"))
+        .with_header("amz-sdk-request", "attempt=2");
+    cluster.kill_nodes(1..3).await?;
+    // A wait of 500 ms for the probe, followed by the whole timeout, never ends in this range.
+    let expected_wait = Duration::from_secs(1)..Duration::from_millis(1500);
+    wait_until("a retry gets SlowDown at its queue timeout", || async {
+        let start = Instant::now();
+        let error = client.send(&retry).await.unwrap_err();
+        Ok(error.get_code() == "SlowDown" && expected_wait.contains(&start.elapsed()))
+    })
+    .await
 }
 
 #[tokio::test]
