@@ -95,6 +95,12 @@ async fn read_object(
                 return Ok(Ok(Some(*object)));
             }
             ReadOutcome::NotFound => return Ok(Ok(None)),
+            // A DeleteBucket of unknown outcome may take effect after the faults have ended.
+            ReadOutcome::NoBucket => {
+                workload.history.borrow().check_linearizability()?;
+                _ = workload.create_bucket(key).await;
+                return Ok(Err(anyhow::anyhow!("the bucket does not exist")));
+            }
             ReadOutcome::Found(_) | ReadOutcome::Unavailable => {}
         }
         if start.elapsed() > MAX_POLL_INTERVAL && is_beyond_tolerance(workload, key).await? {

@@ -56,3 +56,8 @@ fn disk_with_undecided_markers_does_not_report_that_it_has_caught_up() {
 fn readable_object_with_seven_shards_is_reported() {
     check_seeds([18_494, 52_717]);
 }
+
+#[test]
+fn bucket_deletion_by_a_resumed_gateway_converges() {
+    check_seeds([6151]);
+}

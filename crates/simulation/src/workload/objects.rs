@@ -15,6 +15,7 @@ use super::{Content, Workload};
 pub enum ReadOutcome {
     Unavailable,
     NotFound,
+    NoBucket,
     Found(Box<ObjectInfo>),
 }
 
@@ -93,6 +94,7 @@ impl Workload<'_> {
         }
         if result == Err(StoreError::NoSuchBucket) {
             self.record_reply(key, Effect::Confirm(KeyState::NoBucket), call, None);
+            return self.accept_result(key, result).map(|_| ReadOutcome::NoBucket);
         }
         let Some(object) = self.accept_result(key, result)? else {
             return Ok(ReadOutcome::Unavailable);
