@@ -111,3 +111,40 @@ verification and access rights gave no reproducible defect. Two suspicions did n
   and line breaks deleted only themselves.
 - A set of over 50,000 objects cached its whole status, so it could report health after a disk had
   died. This had been fixed meanwhile: only the object count is cached.
+
+## Final audit
+
+A model that had written none of the store ran these side by side on 14 cores.
+
+| Commit and build | Seed | Rounds | Requests | Violations |
+|---|---|---|---|---|
+| `fb09950`, release | 31 | 10 | 155,574 | 0 |
+| `fb09950`, release | 32 | 10 | 172,083 | 0 |
+| `ffed199`, debug, `--rounds 5` | 33 | 5, and ended in the last recovery | 51,553 | 1, of the return to 12 holders |
+
+**Seed 33 failed because the audit missed a lost object.** The object was acknowledged with 10
+holders, and 3 of them were wiped 1 s later, which P4 does not cover. Status named it and exited
+with 2. The audit deletes such an object, but it identifies shards by MD5, and counted 8 for part 1.
+That body had been sent three times, and repair found only 7 shards of the published attempt. The
+attempt id selects which shard a disk stores, so attempts cannot in general be combined. The disks
+were not kept, but a disk that misses only the retry of a part reproduces the same repair error and
+pending bytes. The audit should count the holders of one attempt. That change needs its own review
+and is not made yet; the run was not repeated.
+
+**A retry on an isolated node waited 0.5 s past its timeout, which breaks P8.** It took 8.51 s with a
+timeout of 8 s, because the wait for a probe came first. The audit allows 9 s of delay and could not
+see it. Since `ffed199` timeouts count from the request's arrival, and it takes 8.00 s.
+`wait_for_a_probe_counts_toward_the_queue_timeout` fails without that commit.
+
+The newest promises had no check from outside, so we checked them once on local clusters:
+
+| Promise | Result |
+|---|---|
+| Isolated node | Detected in 4.0 s. New first attempts got 503 after 0.5 s. No refused or abandoned Put or Delete took effect after the partition |
+| Small receive buffers | 40 bodies of 8 MiB read back exactly. In a second burst, 27 of 40 connections still got the full buffer, since its size changes only at an accept |
+| Overload order | Retries, PutObject, the oldest upload, the newest. An underloaded set keeps the order of arrival |
+| Late nodes | 2 were skipped, and used again afterwards. No upload failed, and nothing was skipped, with 3 late and 1 dead, 2 late and 3 dead, or 5 late; each of those three cases finished only one object |
+| Backfill on saturated disks | From 6 common holders to 9 in 24 s and to 10 in 44 s. Complete rebuilt nothing |
+
+[Admission](../docs/admission.md) now states these exceptions, and one more: without
+`amz-sdk-request`, a part that had its permit outlasts one queue timeout of isolation, not two.
