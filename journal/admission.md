@@ -68,8 +68,17 @@ The 4% and those figures are not a clean comparison, because the later runs also
 full queues and their clients put 12 GB into one kernel's sockets, which then drops packets of
 admitted requests. A real node has a kernel to itself and holds 0.5 GB.
 
-We considered a small receive buffer while a request waits. On a reused connection the large window
-is already advertised, so shrinking the buffer would itself drop packets. It was not built.
+Shrinking the receive buffer of a waiting request would itself drop packets, since the large window
+is already advertised. So the listener's buffer shrinks while the queue is long, and connections of
+the wrong size are closed after a response (`961eb6c`). Equal shares also wrote parts of uploads that
+later failed, so the oldest uploads now go first when most requests will time out (`0c73c5e`).
+
+| `overload-36x` on 32 GB, default `tcp_mem` | Share of the roofline | Masters failed, of 864 |
+|---|---|---|
+| Before, with clients that do not number their attempts | 48% | 564 |
+| With both changes and numbered attempts | 93%, 93%, 90%, 83% | 140, 152, 171, 242 |
+
+We have no figures for each of the three by itself.
 
 ## Slow clients
 
@@ -77,3 +86,8 @@ A client that loses its permit for sending too slowly comes back as a retry, and
 upload is therefore limited to a shared quarter of the permits. In the other direction, healthy
 clients on a machine short of CPU or TCP memory got up to 208 `RequestTimeout` errors in a run, so
 each further attempt may lag longer. Neither rule was measured by itself.
+
+Two rules then interfered. Retries of slow uploads wait long for their quarter of the permits, and
+retries that wait long make a node refuse new uploads. So 32 idle or trickling clients made about 100
+Creates of healthy clients fail, while goodput stayed at 99.9%. Earlier runs had missed it, because
+their clients did not number attempts. Those retries no longer count, and 6 of 6 runs failed no request.

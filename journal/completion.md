@@ -37,6 +37,21 @@ although the missing part has been uploaded since.
 Each request now runs the whole protocol, and only the expensive step is shared: a part is rebuilt
 on the node of its first target, under a lock, after a look at that disk.
 
+## Rebuilding before Complete
+
+When every disk misses some parts, backfill fell behind within repair's share of the disks, and left
+most of the rebuild to Complete. Up to 9 holders it now runs at the clients' priority (`60302f1`).
+Three alternating runs each, on 8 vCPUs:
+
+| Scenario | Backfill priority | Complete p99, s | Share of the roofline |
+|---|---|---|---|
+| `drift-restarts` | Repair | 32, 28, 32 | 57-59% |
+| | Client | 7.8, 8.8, 8.3 | 61% |
+| `drift-slow-disk` | Repair | 64, 64, 65 | 47% |
+| | Client | 49, 47, 48 | 47-48% |
+
+The work moves rather than shrinks: in `drift-slow-disk`, the part p99 rose from 0.8 s to 1.1-1.2 s.
+
 ## Where the protocol had to change
 
 - **DeleteBucket must scan uploads before objects.** In one scan, or in the other order, an upload

@@ -46,13 +46,15 @@ idle Zen 3 virtual machines. Equal runs differ by about 5%. Each row compares ru
 The main wrong guess was that a part could stay in the CPU cache from socket to disk. A node interleaves 16 parts
 and 192 shard streams, and each hop waits in a socket buffer. No size of frame or extent changed the total.
 
+Commit `61bf2c8` sent shards with `vmsplice`, and `3fbc35d` removes it. It gained 7 to 11% of ingest, in 2.3 times
+the memory. The kernel still refers to a buffer after a cancelled request has freed it, so without acknowledgements
+a disk could commit wrong bytes. It does not work with TLS either.
+
 ## Considered and not built
 
 - **`splice` from the socket into the file.** A microbenchmark gave 0.82 s/GB against 0.84 for `recv` and `write`.
   On a real disk, direct I/O already has no second copy.
-- **`vmsplice` for shard writes** could save most of the 8% that the send copy takes. But the kernel would still
-  refer to a buffer after a cancelled request has freed it, so a disk could commit wrong bytes. `MSG_ZEROCOPY`
-  reports completion, but copies on loopback, so its gain could not be measured here. Neither works with TLS.
+- **`MSG_ZEROCOPY`** copies on loopback, so its gain could not be measured here. It does not work with TLS.
 - **io_uring.** The hand-off to disk threads (`futex`) is 2.5% of the profile, which bounds the gain.
   [disk-io.md](disk-io.md#io_uring-against-per-disk-threads) has a microbenchmark.
 - **`mmap` for reads** would avoid the LRU lock that the first read of a tmpfs page takes (9% of a read). It would

@@ -26,8 +26,8 @@ reassociating the sums onto the critical path.
 
 ## Filling the lanes
 
-A kernel costs the same for 1 lane as for 16. Each body queues up to 2 MiB. The task that finds its queue full
-hashes the longest queues of the others too. With fewer than 3 ready bodies, each is hashed alone. There is no
+A kernel costs the same for 1 lane as for 16. At first each body queued up to 2 MiB. The task that found its queue
+full hashed the longest queues of the others too. With fewer than 3 ready bodies, each is hashed alone. There is no
 hashing thread, so a lone upload pays no hand-off and no delay.
 
 This change alone, on the rig's `cpu` profile, unsigned, Zen 5, one run each on a busy machine: from 1,706 to
@@ -39,6 +39,14 @@ This change alone, on the rig's `cpu` profile, unsigned, Zen 5, one run each on 
 | The same with a queue of 1 MiB | 7.6 of 8 |
 | `cpu`, 5 MiB parts | 5.3 of 8, because the end of each body forces a batch |
 | `disk` | 1.9 to 2.2 |
+
+A fixed limit started batches with few lanes whenever bodies advanced in bursts. Since `4e721b4`, a queue may
+hold 8 MiB, and the longer it is, the fewer lanes its batch requires.
+
+## Failed: interleaving shards on the disk
+
+Commit `8686048` interleaved the extents of shards of similar age, so that more parts move at once on a saturated
+disk. It saved 7% of the CPU time, but tripled the median part latency. Commit `098d1df` removes it.
 
 ## Failed: waiting for a fuller batch
 

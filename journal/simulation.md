@@ -56,11 +56,17 @@ commit where it was found, because any change to the code shifts the schedule.
 |---|---|
 | `288424d` | 99,998 passed. Seeds 18,494 and 52,717 failed |
 | `1f42e81` | Interrupted after 98,600 seeds, which all passed |
+| `fb09950` | 99,999 passed. Seed 6,151 failed. The ListParts exception applied to 5 parts |
 
-In both failures the test was wrong. After 5 or more state losses, a tiny part had 7 shards left and
+In all three failures the test was wrong. The first two had one cause. After 5 or more state losses, a tiny part had 7 shards left and
 was still readable, because its bytes fit in fewer than 8. The test took "readable" for "repairable".
 It now requires status to report such an object, and a model that had not written that change
 reviewed it.
+
+In seed 6,151, a client gave up on a DeleteBucket that a paused gateway held. The gateway resumed 39 s
+later and deleted the empty bucket, just after the convergence check had confirmed that it existed.
+The check now requires such a history to be linearizable, and creates the bucket again. The seed
+passes with the same schedule.
 
 ## Can the checks fail?
 

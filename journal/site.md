@@ -46,6 +46,29 @@ Light sets are 1.3 to 2 times faster. The total did not move by more than the va
 runs, because the second run had more light sets, which is partly an effect of the change. The gain
 in total goodput therefore rests on the model, not on this pair.
 
+## Three masters failed on starved gateways
+
+The degraded `long-masters` run failed 3 of 533 masters, while its slowest machines were out of CPU
+time. The benchmark did not number its attempts, so a retry on another node waited like a first
+attempt. It now sends `amz-sdk-request`, as the AWS SDKs do.
+
+A starved node also receives shards. They wait in its sockets, where its disks' reports do not show
+them, until every step takes seconds. Gateways now skip the disks of a node that keeps answering
+late. On `starved-gateways-50`, with 3 runs of each build side by side:
+
+| Build | Masters failed | Slowest part, s | Complete p50, s | Attempts that timed out |
+|---|---|---|---|---|
+| `671814f` | 0, 0, 0 | 72, 75, 69 | 0.89, 0.61, 0.69 | 0, 0, 17 |
+| `d8a1baa`, which skips late nodes | 0, 0, 0 | 60, 68, 62 | 0.20, 0.30, 0.23 | 0, 4, 0 |
+
+Goodput was the same, and at 70% of the CPU time nothing differed. That commit also counted Complete's
+rebuild calls as late replies, and so dropped shards of a healthy disk; `fb09950` corrects it.
+
+The scenario fails no master even without the rule, so it does not prove that the three failures are
+fixed. We have no result from 48 machines after these changes. With 48 nodes on one machine, no master
+failed, but 14 attempts of the degraded run and 2 of the healthy one got a 5xx, nearly all for lack
+of a quorum in time. Register checkpoints on disks of 350 kB/s are the likely cause; we did not confirm it.
+
 ## Other findings
 
 - **Queues collect on the slowest gateways.** The benchmark gives every node the same share of the
@@ -55,6 +78,8 @@ in total goodput therefore rests on the model, not on this pair.
 - **A gateway that is cut off from its peers but not from its clients** holds their parts until
   the partition ends or they time out. With masters of 16 to 48 parts, nearly every master soon had
   a part on one of two such nodes, and goodput fell from 650 to 240 MB/s within 25 s. No master failed.
+  Such a node now refuses first attempts, and `isolated-gateways` keeps 93% of its goodput. Failing
+  retries too would fail the masters of clients that know no other node.
 - **Kernel TCP memory** distorted the first local overload scenario: 1,918 parts ended with
   `RequestTimeout` although their clients were sending, during 42 s of memory pressure in the one
   kernel of 12 nodes and all clients. The scenarios now use send buffers of 64 KiB.
