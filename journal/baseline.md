@@ -4,9 +4,9 @@ The tag `baseline` is commit `6ab7b2a4ed0393db974b103a4521377a96c30774`: the fir
 main job, from multipart upload to verified read, was checked end to end. Later versions are measured
 against it. Current figures are in [docs/performance](../docs/performance).
 
-Against `baseline`, commit `fea00d9` ingests 1.3 to 1.6 times and reads 1.2 to 1.7 times as fast where
-the CPU is the limit. On capped disks its goodput is the same or 3% higher. **Its peak RSS is higher on
-every profile compared**, by 53 to 242 MB a node.
+Against `baseline`, commit [`60302f1`](#60302f1-against-baseline) ingests 1.3 to 1.7 times and reads 1.3 to
+1.9 times as fast where the CPU is the limit. On `degraded-peak` its goodput is 1% to 8% higher. **Its peak
+RSS is higher on four of the five workloads compared**, by 14 to 192 MB a node.
 
 The [rig](../tools/rig/README.md) defines the profiles and fields. Every run has 12 CPUs for the servers,
 4 for the load, 3 attempts per request and, unless noted, default admission. Peak RSS is the maximum
@@ -142,3 +142,53 @@ more than 2% are bold.
 - **The median part on `straggle`** takes 3.2 s instead of 2.2 s. The part p99 and the median master are
   within 2%. The likely cause is the closed-loop load: clients spend 2 s less in Complete, so more parts
   are queued at the same saturated disks.
+
+## `60302f1` against `baseline`
+
+Commit `60302f1a7ff4b8f6d706a5b14c26957b1561d90a`, with the method of the previous section but without
+`straggle`, on a new virtual machine of the same type (32 AMD EPYC Zen 3 CPUs, family 25, model 1). MinIO's
+runs for [docs/performance](../docs/performance/cpu.md) were interleaved with those of `60302f1`. No run was
+discarded. In all 30 results, no master or object was failed, unfinished, corrupt, unreadable or unverified,
+no request returned an error, and there was no TCP memory pressure.
+
+| Profile | Metric | `baseline` runs | `60302f1` runs | `baseline` median | `60302f1` median | Ratio |
+|---|---|---|---|---|---|---|
+| `cpu` unsigned | Goodput, MB/s | 2,497 / 2,385 / 2,323 | 3,335 / 3,259 / 3,265 | 2,385 | 3,265 | 1.37 |
+| | Read, MB/s | 5,620 / 5,470 / 5,343 | 9,581 / 9,597 / 9,345 | 5,470 | 9,581 | 1.75 |
+| | Ingest CPU, s/GB | 4.69 / 4.93 / 5.04 | 3.51 / 3.58 / 3.54 | 4.93 | 3.54 | 0.72 |
+| | Read CPU, s/GB | 2.10 / 2.16 / 2.19 | 1.23 / 1.22 / 1.26 | 2.16 | 1.23 | 0.57 |
+| | Peak RSS, MB | 198 / 193 / 191 | 207 / 207 / 211 | 193 | 207 | **1.07** |
+| `cpu` signed | Goodput, MB/s | 2,138 / 2,131 / 2,090 | 2,867 / 2,815 / 2,794 | 2,131 | 2,815 | 1.32 |
+| | Read, MB/s | 5,304 / 6,147 / 6,568 | 9,818 / 9,569 / 9,370 | 6,147 | 9,569 | 1.56 |
+| | Ingest CPU, s/GB | 5.45 / 5.53 / 5.65 | 4.02 / 4.15 / 4.15 | 5.53 | 4.15 | 0.75 |
+| | Read CPU, s/GB | 2.22 / 1.92 / 1.78 | 1.20 / 1.23 / 1.26 | 1.92 | 1.23 | 0.64 |
+| | Peak RSS, MB | 202 / 193 / 195 | 213 / 214 / 213 | 195 | 213 | **1.09** |
+| `degraded-peak` | Goodput, MB/s | 363 / 358 / 382 | 387 / 387 / 386 | 363 | 387 | 1.07 |
+| | Read, MB/s | 480 / 468 / 477 | 470 / 475 / 475 | 477 | 475 | 1.00 |
+| | Ingest CPU, s/GB | 8.87 / 9.65 / 8.91 | 7.00 / 7.14 / 7.10 | 8.91 | 7.10 | 0.80 |
+| | Read CPU, s/GB | 2.50 / 2.80 / 2.50 | 2.36 / 2.42 / 2.46 | 2.50 | 2.42 | 0.97 |
+| | Part p50, ms | 13,390 / 13,192 / 13,075 | 13,270 / 13,304 / 13,074 | 13,192 | 13,270 | 1.01 |
+| | Part p99, ms | 24,231 / 23,989 / 24,543 | 24,094 / 24,330 / 24,366 | 24,231 | 24,330 | 1.00 |
+| | Complete p50, ms | 1,052 / 897 / 734 | 169 / 193 / 196 | 897 | 193 | 0.22 |
+| | Complete p99, ms | 4,713 / 4,485 / 3,586 | 1,034 / 1,307 / 1,034 | 4,485 | 1,034 | 0.23 |
+| | Peak RSS, MB | 304 / 294 / 287 | 476 / 486 / 512 | 294 | 486 | **1.65** |
+| `small` 4 KiB | PUT/s | 2,011 / 1,880 / 1,901 | 3,011 / 2,882 / 3,038 | 1,901 | 3,011 | 1.58 |
+| | GET/s | 7,989 / 6,955 / 7,089 | 13,646 / 12,209 / 13,468 | 7,089 | 13,468 | 1.90 |
+| | Ingest CPU, s/GB | 1,413 / 1,515 / 1,492 | 938 / 973 / 933 | 1,492 | 938 | 0.63 |
+| | Read CPU, s/GB | 359 / 407 / 401 | 217 / 235 / 218 | 401 | 218 | 0.54 |
+| | Peak RSS, MB | 98 / 86 / 85 | 60 / 82 / 66 | 86 | 66 | 0.77 |
+| `small` 1 MiB | PUT/s | 724 / 702 / 693 | 1,211 / 1,104 / 1,159 | 702 | 1,159 | 1.65 |
+| | GET/s | 2,601 / 2,548 / 2,602 | 3,645 / 3,257 / 3,511 | 2,601 | 3,511 | 1.35 |
+| | Ingest CPU, s/GB | 15.52 / 16.01 / 16.17 | 9.26 / 10.16 / 9.71 | 16.01 | 9.71 | 0.61 |
+| | Read CPU, s/GB | 4.28 / 4.33 / 4.30 | 3.09 / 3.44 / 3.22 | 4.30 | 3.22 | 0.75 |
+| | Peak RSS, MB | 71 / 69 / 71 | 107 / 109 / 119 | 71 | 109 | **1.54** |
+
+`fea00d9` did not run here, so the comparisons with it are between ratios to `baseline` on two machines.
+
+- **Multipart throughput shows no gain over `fea00d9`.** The `cpu` ingest ratios are 1.37 and 1.32, against
+  1.49 and 1.33. All six rates lie within the ranges of `fea00d9`.
+- **Small objects gained**, except for PUTs of 4 KiB (1.58 against 1.56). The ratio rose from 1.36 to 1.90 for
+  GETs of 4 KiB, from 1.44 to 1.65 for PUTs of 1 MiB, and from 1.23 to 1.35 for GETs of 1 MiB.
+- **Most of the RSS regression is gone on `cpu` and `small`.** It remains on `degraded-peak`, at 192 MB a node.
+- **The goodput ratio of 1.07 on `degraded-peak` is uncertain.** Two runs of `baseline` were about 20 MB/s
+  below its runs in the previous section, for an unknown reason. Against its best run, the gain is 1%.
