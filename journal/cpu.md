@@ -50,6 +50,24 @@ Commit `61bf2c8` sent shards with `vmsplice`, and `3fbc35d` removes it. It gaine
 the memory. The kernel still refers to a buffer after a cancelled request has freed it, so without acknowledgements
 a disk could commit wrong bytes. It does not work with TLS either.
 
+## Changes at the level of the noise
+
+Each row adds one commit to the row above. The builds ran in rotation on Zen 5, and cells are the median (range).
+Ingest had 3 runs on 12 CPUs of a busy machine, and small objects 4 runs on 6 CPUs of two idle ones.
+
+| Commit | Change | Ingest, CPU s/GB | Its RSS, MB | 4 KiB PUT/s | Its RSS, MB |
+|---|---|---|---|---|---|
+| `893aeab` | Reference | 3.93 (3.74-4.13) | 282 | 1,193 (1,050-1,628) | 156 |
+| `747bacf` | Poll only the shard streams that were woken | 3.75 (3.47-4.03) | 283 | 1,134 (1,075-1,430) | 160 |
+| `6e07338` | Keep Reed-Solomon off the scalar path | 3.78 (3.72-3.93) | 277 | 1,266 (1,032-1,499) | 180 |
+| `9e1130a` | [Wake one disk thread at a time](small-objects.md#disk-threads) | 3.63 (3.51-3.78) | **232** | 1,344 (1,232-1,608) | **52** |
+| `253932f` | Allocate each encoded message once | 3.81 (3.79-3.85) | 227 | 1,413 (1,240-1,632) | 55 |
+| `689b843` | Less work per register checkpoint | 3.77 (3.57-3.85) | 231 | 1,360 (1,291-1,577) | 61 |
+| `4e721b4` | Start a hash batch by its lanes | 3.74 (3.51-3.82) | 223 | 1,390 (1,266-1,733) | 56 |
+
+Only the memory gain exceeds the variation between runs. On an idle Zen 3 machine, the six together left multipart
+throughput unchanged. On `disk`, the last one took 4.37 (4.31-4.60) s/GB against 4.48 (4.28-4.60).
+
 ## Considered and not built
 
 - **`splice` from the socket into the file.** A microbenchmark gave 0.82 s/GB against 0.84 for `recv` and `write`.

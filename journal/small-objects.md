@@ -51,6 +51,13 @@ The machine was slower during the last series, so rows compare only within a ser
   1 MiB a second, and even `baseline` was 2.6 times as fast. The documented ratios are from the
   machine where MinIO does best.
 
+## Disk threads
+
+Tokio's blocking pool woke a thread for each job and rotated through all of them, and each thread kept
+its own mimalloc heap. A disk's own pool wakes one thread at a time, the most recently used first.
+With 4 KiB objects, that cut a node's peak RSS from 180 to 52 MB. The gain in PUTs per second was
+[within the noise](cpu.md#changes-at-the-level-of-the-noise).
+
 ## Not built
 
 - **Skipping the prepare round for a new key** (Fast Paxos). Its quorums must overlap more than
