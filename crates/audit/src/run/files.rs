@@ -1,5 +1,6 @@
 //! Reads the disks' directories directly, as `docs/disk-format.md` describes them.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirEntry};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -78,13 +79,15 @@ impl DiskReader {
 
     fn scan_disks(&self, key: &ObjectKey, request: &Request) -> Files {
         let parts = request.get_parts();
-        let mut part_holders = vec![Nodes::new(); parts.len()];
+        let mut attempt_holders = vec![BTreeMap::<u64, Nodes>::new(); parts.len()];
         let mut object_holders = Nodes::new();
         for (node, entries) in self.list_directories(key, request.get_upload_id()) {
             let shards: Vec<_> = entries.iter().filter_map(ShardFile::from_entry).collect();
             let has_part = |part| shards.iter().any(|shard| shard.is_shard_of(part));
-            for (part, holders) in parts.iter().zip(&mut part_holders) {
-                holders.extend(has_part(part).then_some(node));
+            for (part, holders) in parts.iter().zip(&mut attempt_holders) {
+                for shard in shards.iter().filter(|shard| shard.is_shard_of(part)) {
+                    holders.entry(shard.attempt_id).or_default().insert(node);
+                }
             }
             let is_manifest =
                 |it: &DirEntry| it.file_name().to_string_lossy().ends_with(".manifest");
@@ -92,6 +95,11 @@ impl DiskReader {
                 object_holders.insert(node);
             }
         }
+        // The store does not combine shards of different attempts, even with equal bodies.
+        let part_holders = attempt_holders
+            .into_iter()
+            .map(|holders| holders.into_values().max_by_key(Nodes::len).unwrap_or_default())
+            .collect();
         Files { end: self.recorder.get_time(), part_holders, object_holders }
     }
 }
