@@ -114,22 +114,42 @@ verification and access rights gave no reproducible defect. Two suspicions did n
 
 ## Final audit
 
-A model that had written none of the store ran these side by side on 14 cores.
+Models that had written none of the store ran these on 14 cores, two or three at a time.
 
 | Commit and build | Seed | Rounds | Requests | Violations |
 |---|---|---|---|---|
 | `fb09950`, release | 31 | 10 | 155,574 | 0 |
 | `fb09950`, release | 32 | 10 | 172,083 | 0 |
 | `ffed199`, debug, `--rounds 5` | 33 | 5, and ended in the last recovery | 51,553 | 1, of the return to 12 holders |
+| `26362ca` with the audit of `af6d05d`, release | 33 | 10 | 180,470 | 0 |
+| The same | 34 | 10 | 167,609 | 0 |
 
-**Seed 33 failed because the audit missed a lost object.** The object was acknowledged with 10
+**The first run of seed 33 failed, and the test was wrong.** An object was acknowledged with 10
 holders, and 3 of them were wiped 1 s later, which P4 does not cover. Status named it and exited
-with 2. The audit deletes such an object, but it identifies shards by MD5, and counted 8 for part 1.
-That body had been sent three times, and repair found only 7 shards of the published attempt. The
-attempt id selects which shard a disk stores, so attempts cannot in general be combined. The disks
-were not kept, but a disk that misses only the retry of a part reproduces the same repair error and
-pending bytes. The audit should count the holders of one attempt. That change needs its own review
-and is not made yet; the run was not repeated.
+with 2. The audit deletes such an object, but it identified shards by MD5, and counted 8 for part 1.
+That body had been sent three times, and repair found only 7 shards of the published attempt: 5 disks
+reported it as pending, although 4 were wiped. The attempt id selects which shard a disk stores, so
+attempts cannot in general be combined. The disks were not kept, but a disk that misses the retry of
+a part and Complete reproduces the same repair error and pending bytes. If that disk misses only
+Complete, repair uses its shard and the cluster becomes healthy.
+
+Since `af6d05d` the audit counts the holders of the attempt that has the most. A seed does not fix the
+timing, so the second run of seed 33 is no replay. A model that had not written the change accepted it:
+
+| Question | Finding |
+|---|---|
+| Is it as strict? | P1 and the status rule are stricter. P3 and the rule that excuses a lost object are unchanged, and still match shards by MD5. `InvalidPart` is newly accepted if only a mix of attempts has 8 shards, and only if wipes or rollbacks explain it |
+| Can concurrent attempts split the 9 holders of P1? | No. A disk keeps every attempt until the object is published |
+| Can an unpublished attempt hide a loss? | Only until the holders delete what the manifest omits. At most 3 other disks keep it |
+| Can it report a false violation? | In one case, which we have not seen: after a state loss, an unacknowledged attempt has as many shards as the acknowledged one, some on the affected disks. The check may then pick it and fail to account for 9 |
+
+**Simulation seed 6151 failed, and that test was wrong too.** A model that had not written `1b96cbb`
+traced the seed and accepted the change. A DeleteBucket reached a paused gateway at 107.32 s, and its
+client disconnected. It ran from 145.896 to 145.952 s and deleted the empty bucket, which the
+convergence check's CreateBucket had confirmed at 145.928 s. That is linearizable. The check now
+creates the bucket again, but only if the history is linearizable; with that DeleteBucket omitted from
+the history, the seed fails. Each DeleteBucket of unknown outcome can excuse one disappearance of the
+empty scratch bucket, as it already could during faults, and never the loss of an object.
 
 **A retry on an isolated node waited 0.5 s past its timeout, which breaks P8.** It took 8.51 s with a
 timeout of 8 s, because the wait for a probe came first. The audit allows 9 s of delay and could not
