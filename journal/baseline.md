@@ -192,3 +192,20 @@ no request returned an error, and there was no TCP memory pressure.
 - **Most of the RSS regression is gone on `cpu` and `small`.** It remains on `degraded-peak`, at 192 MB a node.
 - **The goodput ratio of 1.07 on `degraded-peak` is uncertain.** Two runs of `baseline` were about 20 MB/s
   below its runs in the previous section, for an unknown reason. Against its best run, the gain is 1%.
+
+## `0b04e9d` against `baseline`
+
+This commit adds the last fixes to admission, isolation and disk health. The method is the same, on
+another idle machine with 32 AMD EPYC CPUs. Every master of every run verified.
+
+| Profile | Metric | `baseline` runs | `0b04e9d` runs | Ratio of medians |
+|---|---|---|---|---|
+| `cpu` unsigned | Goodput, MB/s | 2,471 / 2,611 / 2,344 | 3,588 / 3,593 / 3,630 | 1.45 |
+| | Read, MB/s | 5,904 / 6,605 / 5,616 | 10,094 / 10,111 / 9,973 | 1.71 |
+| | Peak RSS, MB | 188 / 210 / 197 | 213 / 212 / 213 | **1.08** |
+| `cpu` signed | Goodput, MB/s | 2,132 / 2,255 / 2,158 | 3,059 / 3,185 / 3,022 | 1.42 |
+| | Read, MB/s | 6,071 / 5,847 / 6,196 | 10,580 / 10,172 / 10,156 | 1.68 |
+| | Peak RSS, MB | 215 / 207 / 198 | 211 / 213 / 216 | **1.03** |
+| `degraded-peak` | Goodput, MB/s | 379 / 375 / 378 | 386 / 388 / 387 | 1.02 |
+| | Read, MB/s | 474 / 465 / 468 | 481 / 465 / 473 | 1.01 |
+| | Peak RSS, MB | 311 / 315 / 284 | 480 / 515 / 480 | **1.54** |
