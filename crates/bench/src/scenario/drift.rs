@@ -99,8 +99,11 @@ async fn verify_masters(harness: &Harness, load: &Load) -> Result<(Recording, Fi
 
     let recording = load.verify_masters().await?;
     let mut findings = Findings::new(&recording);
-    let share = 100.0 * recording.compute_total_goodput() / harness.get_set_roofline();
-    findings.add_figure("Goodput, % of the disk roofline", share);
+    findings.add_share(
+        "Goodput, % of the disk roofline",
+        recording.compute_total_goodput(),
+        harness.get_set_roofline(),
+    );
     findings.check_figure("Fewest holders", min_holder_count, Limit::AtLeast(WRITE_QUORUM as f64));
     findings.check_figure(
         "Masters unreadable from 8 random holders",

@@ -49,7 +49,7 @@ pub(super) async fn run_capped(
 
     let mut findings = Findings::new(&recording);
     let goodput = recording.compute_total_goodput();
-    findings.add_figure("Goodput, % of the disk roofline", 100.0 * goodput / roofline);
+    findings.add_share("Goodput, % of the disk roofline", goodput, roofline);
     let shard_size = part_size as f64 / READ_QUORUM as f64;
     let format_roofline = roofline * shard_size / (shard_size + SHARD_OVERHEAD_BYTES);
     findings.check_share(
@@ -87,8 +87,11 @@ pub(super) async fn run_uncapped(
     let (degraded, degraded_rate) = measure_run(true).await?;
 
     let mut findings = Findings::new(&degraded);
-    let share = 100.0 * degraded.compute_total_goodput() / healthy.compute_total_goodput();
-    findings.add_figure("Goodput of the whole run, % of that without faults", share);
+    findings.add_share(
+        "Goodput of the whole run, % of that without faults",
+        degraded.compute_total_goodput(),
+        healthy.compute_total_goodput(),
+    );
     findings.add_figure("Steady rate without faults, MB/s", healthy_rate);
     findings.check_share(
         "Steady rate, % of that without faults",

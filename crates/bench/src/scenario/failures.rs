@@ -156,7 +156,10 @@ pub(super) async fn run_rolling_restart(arguments: &ScenarioArguments) -> Result
 
     let mut findings = Findings::new(&recording);
     findings.add_figure("Time to restart 12 nodes, s", during.len() as f64);
-    let share = 100.0 * recording.compute_goodput(&during) / harness.get_set_roofline();
-    findings.add_figure("Goodput meanwhile, % of the disk roofline", share);
+    findings.add_share(
+        "Goodput meanwhile, % of the disk roofline",
+        recording.compute_goodput(&during),
+        harness.get_set_roofline(),
+    );
     Ok(findings)
 }

@@ -77,15 +77,23 @@ impl Findings {
         });
     }
 
+    /// Adds `value` as a percentage of `reference`, without a target.
+    pub fn add_share(&mut self, name: &str, value: f64, reference: f64) {
+        self.add_figure(name, compute_percent(value, reference));
+    }
+
     /// Adds `value` as a percentage of `reference`, with the target `min_percent`.
     pub fn check_share(&mut self, name: &str, value: f64, reference: f64, min_percent: f64) {
-        let percent = if reference > 0.0 { 100.0 * value / reference } else { f64::NAN };
-        self.check_figure(name, percent, Limit::AtLeast(min_percent));
+        self.check_figure(name, compute_percent(value, reference), Limit::AtLeast(min_percent));
     }
 
     pub fn meets_targets(&self) -> bool {
         self.figures.iter().all(|figure| figure.meets_target)
     }
+}
+
+fn compute_percent(value: f64, reference: f64) -> f64 {
+    if reference > 0.0 { 100.0 * value / reference } else { f64::NAN }
 }
 
 impl fmt::Display for Findings {

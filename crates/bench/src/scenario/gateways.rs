@@ -52,8 +52,11 @@ pub(super) async fn run_starved(arguments: &ScenarioArguments, cpu_share: f64) -
     let mut findings = Findings::new(&recording);
     let queue_depth = metrics.sum_values("barrow_admission_queue_depth_peak");
     findings.add_figure("Peak queue depth of a starved node", queue_depth);
-    let share = 100.0 * recording.compute_goodput(&during) / harness.get_set_roofline();
-    findings.add_figure("Goodput, % of the disk roofline", share);
+    findings.add_share(
+        "Goodput, % of the disk roofline",
+        recording.compute_goodput(&during),
+        harness.get_set_roofline(),
+    );
     Ok(findings)
 }
 

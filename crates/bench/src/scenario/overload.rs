@@ -41,8 +41,11 @@ pub(super) async fn run_skew(arguments: &ScenarioArguments) -> Result<Findings> 
     let mut findings = Findings::new(&recording);
     let queue_depth = metrics.sum_values("barrow_admission_queue_depth_peak");
     findings.add_figure("Peak queue depth of the busiest node", queue_depth);
-    let share = 100.0 * recording.compute_goodput(&window) / harness.get_set_roofline();
-    findings.add_figure("Goodput, % of the disk roofline", share);
+    findings.add_share(
+        "Goodput, % of the disk roofline",
+        recording.compute_goodput(&window),
+        harness.get_set_roofline(),
+    );
     findings.add_figure("Part p99, s", recording.compute_latency(Operation::Part, &window).p99);
     for operation in
         [Operation::Complete, Operation::Abort, Operation::RangeRead, Operation::Health]
@@ -89,8 +92,11 @@ pub(super) async fn run_recovery(arguments: &ScenarioArguments) -> Result<Findin
     let recovery_end = (during.end + SMOOTHING_SECONDS..=after.end).find(has_recovered);
     let recovery_seconds = recovery_end.map_or(f64::NAN, |end| f64::from(end - during.end));
     let mut findings = Findings::new(&recording);
-    let share = 100.0 * recording.compute_goodput(&during) / rate_before;
-    findings.add_figure("Goodput during the fault, % of before", share);
+    findings.add_share(
+        "Goodput during the fault, % of before",
+        recording.compute_goodput(&during),
+        rate_before,
+    );
     findings.check_figure(
         "Time until the 5 s mean is back at 90%, s",
         recovery_seconds,
