@@ -14,7 +14,7 @@ use crate::zipf::Zipf;
 
 /// One process stands in for hundreds of machines. With automatic sizing, its waiting sockets would
 /// exhaust the kernel's TCP memory.
-const SEND_BUFFER_SIZE: usize = 256 << 10;
+pub(crate) const SEND_BUFFER_SIZE: usize = 256 << 10;
 /// Mean number of entries per endpoint in a skewed rotation.
 const ROTATION_RESOLUTION: usize = 16;
 

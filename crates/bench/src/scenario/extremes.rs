@@ -49,7 +49,7 @@ pub(super) async fn run_capped(
 
     let mut findings = Findings::new(&recording);
     let goodput = recording.compute_total_goodput();
-    findings.add_share("Goodput, % of the disk roofline", goodput, roofline);
+    findings.check_share("Goodput, % of the disk roofline", goodput, roofline, 90.0);
     let shard_size = part_size as f64 / READ_QUORUM as f64;
     let format_roofline = roofline * shard_size / (shard_size + SHARD_OVERHEAD_BYTES);
     findings.check_share(
@@ -64,7 +64,7 @@ pub(super) async fn run_capped(
 /// Without a cap the CPUs or the device set the limit, so the reference is a run without faults.
 ///
 /// A run lasts only seconds, so detecting the slow disk and waiting for the last straggler are much
-/// of it. The target therefore applies to the rate from 40% to 80% of the bytes.
+/// of it. A second target therefore applies to the rate from 40% to 80% of the bytes.
 pub(super) async fn run_uncapped(
     arguments: &ScenarioArguments,
     part_size: u64,
@@ -87,10 +87,11 @@ pub(super) async fn run_uncapped(
     let (degraded, degraded_rate) = measure_run(true).await?;
 
     let mut findings = Findings::new(&degraded);
-    findings.add_share(
+    findings.check_share(
         "Goodput of the whole run, % of that without faults",
         degraded.compute_total_goodput(),
         healthy.compute_total_goodput(),
+        90.0,
     );
     findings.add_figure("Steady rate without faults, MB/s", healthy_rate);
     findings.check_share(

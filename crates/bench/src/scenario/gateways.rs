@@ -21,10 +21,22 @@ const FAULTY_NODES: Range<usize> = 0..2;
 const DEAD_NODE: usize = 2;
 const CPU_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CPU_BURST: Duration = Duration::from_millis(50);
+const DUTY_CYCLE_RUN_TIME: Duration = Duration::from_millis(5);
+const DUTY_CYCLE_PAUSE_TIME: Duration = Duration::from_millis(300);
 
-/// A starved node gets `cpu_share` of the CPU time that it used before. The clients have enough
-/// parts in flight to fill the queues of both.
-pub(super) async fn run_starved(arguments: &ScenarioArguments, cpu_share: f64) -> Result<Findings> {
+#[derive(Clone, Copy)]
+pub(super) enum Starvation {
+    /// The node runs for [`DUTY_CYCLE_RUN_TIME`] after each [`DUTY_CYCLE_PAUSE_TIME`].
+    DutyCycle,
+    /// The node gets this share of the CPU time that it used before.
+    CpuShare(f64),
+}
+
+/// The clients have enough parts in flight to fill the queues of both starved nodes.
+pub(super) async fn run_starved(
+    arguments: &ScenarioArguments,
+    starvation: Starvation,
+) -> Result<Findings> {
     let harness = Harness::start(arguments, 1).await?;
     let cluster = &harness.cluster;
     let workload = Workload {
@@ -38,11 +50,16 @@ pub(super) async fn run_starved(arguments: &ScenarioArguments, cpu_share: f64) -
     let initial_cpu_time = get_cpu_time(cluster, FAULTY_NODES.start)?;
     let before = load.run_window(WINDOW_SECONDS / 2).await;
     let cpu_time = get_cpu_time(cluster, FAULTY_NODES.start)? - initial_cpu_time;
-    let core_count = cpu_share * cpu_time.as_secs_f64() / f64::from(before.end - warmup.end);
+    let core_count = cpu_time.as_secs_f64() / f64::from(before.end - warmup.end);
     cluster.kill_node(DEAD_NODE).await?;
-    let limits = try_join_all(FAULTY_NODES.map(|index| limit_cpu(cluster, index, core_count)));
+    let limits = try_join_all(FAULTY_NODES.map(|index| async move {
+        match starvation {
+            Starvation::DutyCycle => run_duty_cycle(cluster, index).await,
+            Starvation::CpuShare(share) => limit_cpu(cluster, index, share * core_count).await,
+        }
+    }));
     let during = tokio::select! {
-        window = load.run_window(7 * WINDOW_SECONDS) => window,
+        window = load.run_window(8 * WINDOW_SECONDS) => window,
         Err(error) = limits => return Err(error),
     };
     FAULTY_NODES.for_each(|index| cluster.resume_node(index));
@@ -58,6 +75,15 @@ pub(super) async fn run_starved(arguments: &ScenarioArguments, cpu_share: f64) -
         harness.get_set_roofline(),
     );
     Ok(findings)
+}
+
+async fn run_duty_cycle(cluster: &Cluster, index: usize) -> ! {
+    loop {
+        cluster.pause_node(index);
+        sleep(DUTY_CYCLE_PAUSE_TIME).await;
+        cluster.resume_node(index);
+        sleep(DUTY_CYCLE_RUN_TIME).await;
+    }
 }
 
 /// Pauses a node whenever it has used more than `core_count` CPU cores on average. Returns only an

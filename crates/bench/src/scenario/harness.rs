@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use super::ScenarioArguments;
 use crate::load::Load;
 use crate::recording::{Recording, Window};
-use crate::target::{Target, build_rotation};
+use crate::target::{SEND_BUFFER_SIZE, Target, build_rotation};
 use crate::workload::Workload;
 
 pub(super) const KIB: u64 = 1 << 10;
@@ -26,8 +26,6 @@ pub(super) const CLIENTS_AT_PEAK: usize = 4 * CLIENTS_AT_CAPACITY;
 /// At peak a part takes 20 s, so this is the time in which every waiting part is replaced.
 pub(super) const WINDOW_SECONDS: u32 = 20;
 const WARMUP_SECONDS: u32 = 25;
-/// Smaller than on a network, because the clients share the kernel's TCP memory with 12 nodes.
-const SEND_BUFFER_SIZE: usize = 64 << 10;
 pub(super) const DISK_BANDWIDTH: u64 = 10 * MB;
 
 /// A cluster of 12 nodes whose disks have equal bandwidth.

@@ -19,6 +19,7 @@ use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 
 use self::findings::Findings;
+use self::gateways::Starvation::{CpuShare, DutyCycle};
 use self::harness::{KIB, MB, MIB};
 use self::hoarding::ClientFault;
 use crate::command::print_result;
@@ -71,7 +72,9 @@ enum Scenario {
     KilledNode,
     /// Each node in turn is drained and restarted at peak
     RollingRestart,
-    /// 2 nodes get 70% of the CPU time that they need, a third is dead, and clients use all three
+    /// 2 nodes get almost no CPU time and a third is dead, and clients keep using all three
+    StarvedGateways,
+    /// The same, but the 2 nodes get 70% of the CPU time that they need
     #[value(name = "starved-gateways-70")]
     StarvedGateways70,
     /// The same with 50%
@@ -128,8 +131,9 @@ impl Scenario {
             Self::PausedNode => failures::run_paused_node(arguments).await,
             Self::KilledNode => failures::run_killed_node(arguments).await,
             Self::RollingRestart => failures::run_rolling_restart(arguments).await,
-            Self::StarvedGateways70 => gateways::run_starved(arguments, 0.7).await,
-            Self::StarvedGateways50 => gateways::run_starved(arguments, 0.5).await,
+            Self::StarvedGateways => gateways::run_starved(arguments, DutyCycle).await,
+            Self::StarvedGateways70 => gateways::run_starved(arguments, CpuShare(0.7)).await,
+            Self::StarvedGateways50 => gateways::run_starved(arguments, CpuShare(0.5)).await,
             Self::IsolatedGateways => gateways::run_isolated(arguments).await,
             Self::Skew => overload::run_skew(arguments).await,
             Self::Recovery => overload::run_recovery(arguments).await,
