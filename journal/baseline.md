@@ -6,7 +6,8 @@ against it. Current figures are in [docs/performance](../docs/performance).
 
 Against `baseline`, commit [`60302f1`](#60302f1-against-baseline) ingests 1.3 to 1.7 times and reads 1.3 to
 1.9 times as fast where the CPU is the limit. On `degraded-peak` its goodput is 1% to 8% higher. **Its peak
-RSS is higher on four of the five workloads compared**, by 14 to 192 MB a node.
+RSS is higher on four of the five workloads compared**, by 14 to 192 MB a node. The later
+[`0b04e9d`](#0b04e9d-against-baseline) gave similar ratios on the three workloads that were repeated.
 
 The [rig](../tools/rig/README.md) defines the profiles and fields. Every run has 12 CPUs for the servers,
 4 for the load, 3 attempts per request and, unless noted, default admission. Peak RSS is the maximum

@@ -8,16 +8,18 @@ Decisions about the commands and deployment, and what following the documentatio
 that is shipped. It is off unless `cluster up` wrote the file, because `fault set --disk all --stall`
 stops a cluster with one line.
 
-## The health check asks a peer
+## The health check asks the peers
 
 | Option | Problem |
 |---|---|
 | 200 while the process runs (built first) | A node that is cut off from its peers, or has the wrong secret, keeps getting clients and fails them all |
 | 200 while a local disk serves | A node with dead disks is still a good gateway |
 | 200 while the node's sets have a quorum | One damaged set would remove 12 nodes from the load balancer |
-| **200 while any other node answers** | Does not detect a minority of two or more nodes that reach each other |
+| 200 while any other node answers (built second) | Does not detect a minority of two or more nodes that reach each other |
+| **200 while the node reaches half of the nodes, or 8 disks of one set** | Calls more than one peer |
 
-The last option normally costs one call per check.
+Two nodes that were cut off together [stalled most masters](site.md#other-findings), which led to the
+last option.
 
 ## HAProxy passes TLS through
 

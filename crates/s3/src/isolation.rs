@@ -2,7 +2,6 @@
 //!
 //! A first attempt gets a prompt 503, because its retry may reach another node. A retry waits for
 //! the partition to end, because its client may have no other node and few attempts left.
-//! `journal/site.md` compares this with refusing all requests and with holding all.
 
 use std::sync::Arc;
 use std::time::Duration;
