@@ -16,7 +16,7 @@ SETTINGS = (
 )
 TRANSPORT_ERROR = re.compile(
     "connection reset|broken pipe|connection was closed|SSLError|SSL validation|"
-    "ECONNRESET|EPIPE|socket hang up|"
+    "ECONNRESET|EPIPE|socket hang up|Could not acquire connection|"
     # The CRT client reports SlowDown as error 14342.
     "Request failed from error (?!14342)",
     re.IGNORECASE,
@@ -50,6 +50,8 @@ def test_client_sees_slow_down_and_finishes(upload_tool_name, scheme, master_pat
 
         assert re.search("slow_?down", tool.log, re.IGNORECASE), tool.log[-4000:]
         assert TRANSPORT_ERROR.findall(tool.log) == []
+        # The CRT client also logs an orderly close this way.
+        assert upload_tool_name == "aws-crt" or "socket is closed" not in tool.log.lower()
         stored = s3.get_object(Bucket="masters", Key="master.mov")["Body"].read()
         is_identical = stored == master_path.read_bytes()
         assert is_identical

@@ -146,6 +146,11 @@ impl Peer {
         usize::from(state.control.is_some()) + state.idle_connections.len()
     }
 
+    #[cfg(test)]
+    pub(super) fn has_closed_connection(&self) -> bool {
+        self.state.lock().idle_connections.iter_mut().any(|idle| !idle.is_open())
+    }
+
     fn get_name(&self) -> &str {
         &self.authenticator.options.map.get_node(self.node).name
     }

@@ -98,23 +98,34 @@ async fn a_connection_is_reused_until_it_expires() {
     }
 }
 
+/// Restarts `server` and waits until the pool of `client` holds a closed connection.
+async fn restart_with_pooled_connection(server: TestServer, client: &TcpTransport) -> TestServer {
+    let (Stream { sender, mut receiver }, mut incoming) = open_stream(&server, client).await;
+    drop((sender, incoming.sender));
+    assert_eq!(incoming.receiver.receive_frame().await, Ok(None));
+    assert_eq!(receiver.receive_frame().await, Ok(None));
+    wait_for_pool_size(client, 1).await;
+
+    let server = TestServer::start(server.kill_runtime());
+    wait_until(async || client.get_peer(SERVER).has_closed_connection()).await;
+    server
+}
+
 #[tokio::test]
 async fn a_connection_to_a_killed_process_is_not_reused() {
     for (server, client) in start_remote_pairs() {
-        let (Stream { sender, mut receiver }, mut incoming) = open_stream(&server, &client).await;
-        drop((sender, incoming.sender));
-        assert_eq!(incoming.receiver.receive_frame().await, Ok(None));
-        assert_eq!(receiver.receive_frame().await, Ok(None));
-        wait_for_pool_size(&client, 1).await;
-
-        let server = TestServer::start(server.kill_runtime());
-        let restart_time = Instant::now();
-        wait_until(async || {
-            client.close_idle_connections(restart_time);
-            client.get_peer(SERVER).count_connections() == 0
-        })
-        .await;
+        let server = restart_with_pooled_connection(server, &client).await;
         open_stream(&server, &client).await;
+    }
+}
+
+#[tokio::test]
+async fn a_connection_to_a_killed_process_is_pruned_before_it_expires() {
+    for (server, client) in start_remote_pairs() {
+        let start_time = Instant::now();
+        let _server = restart_with_pooled_connection(server, &client).await;
+        client.close_idle_connections(start_time);
+        assert_eq!(client.get_peer(SERVER).count_connections(), 0);
     }
 }
 
@@ -142,6 +153,8 @@ async fn callers_that_never_wait_still_detect_a_paused_peer() {
         matches!(client.open_stream(SERVER).now_or_never(), Some(Err(RpcError::Unreachable { .. })))
     })
     .await;
+    let immediate_result = client.call(SERVER, "".into()).now_or_never();
+    assert!(matches!(immediate_result, Some(Err(RpcError::Unreachable { .. }))));
     drop(pause);
     wait_until(async || client.open_stream(SERVER).await.is_ok()).await;
 }
