@@ -92,6 +92,11 @@ impl Store {
         health
     }
 
+    /// Returns the members whose nodes answer late.
+    pub(crate) fn get_late_members(&self, set: SetId) -> MemberSet {
+        self.lock_observations(set).lateness.find_slow_members()
+    }
+
     /// Returns the failed members whose requests fail at once instead of hanging.
     pub(crate) fn get_refusing_members(&self, set: SetId) -> MemberSet {
         self.lock_observations(set).find_members(Condition::Refusing, Instant::now())
@@ -132,7 +137,12 @@ impl Store {
     /// Records that a call which was sent at `sent_at` has just ended.
     pub(crate) fn record_reply_time(&self, disk: DiskId, sent_at: Instant) {
         let (set, member) = self.map.locate_disk(disk);
-        self.lock_observations(set).lateness.record_reply(member, sent_at, Instant::now());
+        let lateness = &mut self.lock_observations(set).lateness;
+        if self.config.write.offload_late_nodes {
+            lateness.record_reply_with_hysteresis(member, sent_at, Instant::now());
+        } else {
+            lateness.record_reply(member, sent_at, Instant::now());
+        }
     }
 
     pub(crate) fn record_disk_error(&self, disk: DiskId, error: &CallError) {

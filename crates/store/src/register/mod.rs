@@ -13,8 +13,8 @@ use std::time::Duration;
 pub use barrow_consensus::IndexEntry;
 use barrow_consensus::{Commit, Payload, Proposal, Proposer, Quorums};
 use barrow_types::encoding::Versioned;
-use barrow_types::{READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
-use tokio::time::{Instant, sleep};
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::routing::Router;
 use crate::{Store, StoreError};
@@ -30,6 +30,8 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
 /// The pauses between one-round reads of an unsettled register. Together they outlast a writer's
 /// accept phase on busy hard disks, so that a read rarely pre-empts a live writer.
 const READ_RETRY_DELAYS_MS: [u64; 9] = [1, 2, 4, 8, 16, 32, 64, 64, 64];
+/// A read that omits the late members asks all members after this long.
+const PARTIAL_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The typed value of a register. `Default` is the value of a register that was never written.
 pub trait RegisterRecord: Versioned + Clone + Default + PartialEq + Send + Sync + 'static {
@@ -87,20 +89,34 @@ impl Store {
 
     async fn read_payload(&self, id: RegisterId, quorum: usize) -> Result<Payload, StoreError> {
         let deadline = Instant::now() + OPERATION_TIMEOUT;
+        if self.config.write.offload_late_nodes
+            && let Some(payload) = self.read_without_late_members(id, quorum).await
+        {
+            return Ok(payload);
+        }
         for delay_ms in READ_RETRY_DELAYS_MS {
-            if let Some(payload) = self.run_read_phase(id, quorum).await? {
+            if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
                 return Ok(payload);
             }
             sleep(Duration::from_millis(delay_ms)).await;
         }
         let _lock = self.register.locks.acquire_lock(id, deadline).await?;
         // The previous holder of the lock has probably settled the register.
-        if let Some(payload) = self.run_read_phase(id, quorum).await? {
+        if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
             return Ok(payload);
         }
         metrics::counter!("barrow_register_write_backs_total").increment(1);
         let commit = self.run_proposer(id, quorum, None, deadline, &mut |_| (None, 0)).await?;
         Ok(commit.proposal.value.payload)
+    }
+
+    /// Returns `None` if no member is late, or if `quorum` of the others do not agree promptly.
+    async fn read_without_late_members(&self, id: RegisterId, quorum: usize) -> Option<Payload> {
+        let late = self.get_late_members(self.map.get_set(id));
+        if late.is_empty() {
+            return None;
+        }
+        timeout(PARTIAL_READ_TIMEOUT, self.run_read_phase(id, quorum, !late)).await.ok()?.ok()?
     }
 
     /// Runs rounds until one commits. The first continues the round of `previous`, if there is one.

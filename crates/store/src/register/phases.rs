@@ -1,4 +1,4 @@
-//! Sends one message to all 12 members and waits for a quorum. The other members still get it.
+//! Sends one message to a set's members and waits for a quorum. The other members still get it.
 
 use std::time::Duration;
 
@@ -71,8 +71,9 @@ impl Store {
         &self,
         id: RegisterId,
         quorum: usize,
+        members: MemberSet,
     ) -> Result<Option<Payload>, StoreError> {
-        let mut phase = self.start_phase(id, quorum, &ReadVote { id, quorum });
+        let mut phase = self.start_phase(id, quorum, members, &ReadVote { id, quorum });
         let mut round = ReadRound::new(quorum);
         while let Some((member, (vote, starts))) = phase.receive_reply().await? {
             if let Some(value) = round.handle_vote(member, &starts, vote) {
@@ -91,7 +92,8 @@ impl Store {
         request: Request,
     ) -> Result<Option<Commit<Payload, RunIndex>>, PhaseError> {
         let mut highest_ballot = request.get_ballot();
-        let mut phase = self.start_phase(id, quorum, &Propose { id, quorum, request });
+        let mut phase =
+            self.start_phase(id, quorum, MemberSet::ALL, &Propose { id, quorum, request });
         while let Some((member, (reply, starts))) =
             phase.receive_reply().await.map_err(PhaseError::Failed)?
         {
@@ -105,16 +107,22 @@ impl Store {
         Err(PhaseError::Preempted(highest_ballot))
     }
 
-    fn start_phase<C: DiskCall>(&self, id: RegisterId, quorum: usize, call: &C) -> Phase<C::Reply> {
+    fn start_phase<C: DiskCall>(
+        &self,
+        id: RegisterId,
+        quorum: usize,
+        members: MemberSet,
+        call: &C,
+    ) -> Phase<C::Reply> {
         let set = self.map.get_set(id);
         Phase {
             set,
             quorum,
-            replies: self.call_members(set, MemberSet::ALL, call),
+            replies: self.call_members(set, members, call),
             start_time: Instant::now(),
             straggler_deadline: None,
             reply_count: 0,
-            failure_count: 0,
+            failure_count: (!members).len(),
             full_count: 0,
         }
     }

@@ -15,6 +15,11 @@ pub struct WriteConfig {
     pub exclude_slow_disks: bool,
     /// Whether a disk may write a straggling shard to a second file.
     pub hedge_writes: bool,
+    /// Whether a node that answers late also gets no register reads, and stays skipped until it
+    /// answers fast. Fewer uploads then fail through a node with almost no CPU time. It is off
+    /// because a less starved node misses more shards. Turn it on if such nodes cannot be taken out
+    /// of the clients' rotation; see "Gateways with almost no CPU time" in `journal/site.md`.
+    pub offload_late_nodes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -38,6 +43,7 @@ impl Default for WriteConfig {
             straggler_policy: StragglerPolicy::Finish,
             exclude_slow_disks: true,
             hedge_writes: true,
+            offload_late_nodes: false,
         }
     }
 }
