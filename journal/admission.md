@@ -77,6 +77,7 @@ later failed, so the oldest uploads now go first when most requests will time ou
 |---|---|---|
 | Before, with clients that do not number their attempts | 48% | 564 |
 | With both changes and numbered attempts | 93%, 93%, 90%, 83% | 140, 152, 171, 242 |
+| The same, with the clients' send buffers at 256 KiB instead of 64 KiB | 93%, 91%, 85% | 143, 166, 217 |
 
 We have no figures for each of the three by itself.
 

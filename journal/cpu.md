@@ -83,3 +83,10 @@ throughput unchanged. On `disk`, the last one took 4.37 (4.31-4.60) s/GB against
 The first touch of a guest page faults in the host. The first run on a new machine cost 7.8 to 8.9 s/GB, and the
 second 3.4 to 3.7. A guest that returns free pages to its host pays this in every run: there it was 18% to 37% of
 the servers' CPU time. It is a cost per byte stored, so it lowers every ratio between two systems.
+
+## A ratio of 3 that we do not claim
+
+The payload modes were first timed on a shared Zen 5 virtual machine, 3 times alternately. Barrow's
+medians were 2,554 to 3,210 MB/s and MinIO's 861 to 1,008, which gives 3.0 to 3.3 times. That is half
+of MinIO's rate on the idle machines, and we did not find the cause. The
+[documented figures](../docs/performance/cpu.md#payload-modes-and-part-sizes) are from an idle one.

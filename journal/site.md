@@ -64,7 +64,7 @@ late. On `starved-gateways-50`, with 3 runs of each build side by side:
 Goodput was the same, and at 70% of the CPU time nothing differed. That commit also counted Complete's
 rebuild calls as late replies, and so dropped shards of a healthy disk; `fb09950` corrects it.
 
-The scenario fails no master even without the rule, so it does not prove that the three failures are
+`starved-gateways-50` fails no master even without the rule, so it does not prove that the three failures are
 fixed. We have no result from 48 machines after these changes. With 48 nodes on one machine, no master
 failed, but 14 attempts of the degraded run and 2 of the healthy one got a 5xx, nearly all for lack
 of a quorum in time. Register checkpoints on disks of 350 kB/s are the likely cause; we did not confirm it.
@@ -82,9 +82,11 @@ of a quorum in time. Register checkpoints on disks of 350 kB/s are the likely ca
   retries too would fail the masters of clients that know no other node.
 - **Kernel TCP memory** distorted the first local overload scenario: 1,918 parts ended with
   `RequestTimeout` although their clients were sending, during 42 s of memory pressure in the one
-  kernel of 12 nodes and all clients. The scenarios now use send buffers of 64 KiB.
+  kernel of 12 nodes and all clients. Shrinking the clients' send buffers to 64 KiB hid this, but
+  eased the workload after a failure, so they are back at 256 KiB. `overload-12x` then has 1,294 to
+  1,749 such attempts and fails no master.
 - **The injected bandwidth cap leaked** for concurrent transfers of up to 16 KiB. We noticed because
   `small-parts` reached 102% of the roofline. With an exact cap it reaches 65%.
 - **`fast-disks` first compared whole runs**, and gave 57% on a busy machine. A run lasts a few
-  seconds, so the scenario now also reports the steady rate. On a busy machine that still ranged from
+  seconds, so the scenario checks the steady rate as well as the whole run. On a busy machine that still ranged from
   52% to 132%; on reserved CPUs it was 105% to 151%, since 10 shards cost less CPU than 12.
