@@ -69,6 +69,42 @@ fixed. We have no result from 48 machines after these changes. With 48 nodes on 
 failed, but 14 attempts of the degraded run and 2 of the healthy one got a 5xx, nearly all for lack
 of a quorum in time. Register checkpoints on disks of 350 kB/s are the likely cause; we did not confirm it.
 
+## Gateways with almost no CPU time
+
+`starved-gateways` lets two nodes run for 5 ms of every 305 ms while a third is dead. `bfa7eae`
+replaced it with the two milder variants, without a review. Restored, it fails masters in every run.
+
+The starved nodes' own register reads timed out, and at times they took themselves for isolated. We
+first suspected the number of permits, but 16, 32 and 64 failed 53, 76 and 54 masters. By arithmetic,
+such a node has about 16 ms of its worker thread per second, and its peers send it about 560 register
+reads per second, whose replies nobody waits for. So we omitted late members from the first round of a
+read. That alone did not help. A node without work answers within the 0.5 s that ends its exclusion,
+so we added hysteresis: it stays excluded until its replies have taken under 0.1 s for 2 s.
+
+| `starved-gateways`, each run on 8 CPUs of one machine | Masters failed | Share of the roofline |
+|---|---|---|
+| Default | 76, 52, 79, 77 | 63-72% |
+| Reads omit late members | 66 | 66% |
+| Hysteresis | 114 | 49% |
+| Both, in the prototype | 15, 27, 20 | 79-83% |
+| Both, with 64 permits | 12 | 84% |
+| Both, as `write.offload_late_nodes` | 12, 7, 26 | 78-86% |
+
+No variant reaches zero. With both changes a starved node gets 2.3% of a core, and a third of that
+goes to `recv`, probably mostly for the bodies of refused parts. Not reading them would give clients a
+reset instead of `SlowDown`.
+
+| `starved-gateways-50`, 3 runs; no master failed | Default | Both, in the prototype |
+|---|---|---|
+| Attempts that got `SlowDown` | 4,015-4,593 | 1,160-1,951 |
+| Bytes that a starved node lacks at the end, against a healthy one | 2-3% | 6-10% |
+| Complete p99 | 1.1-1.2 s | 3.6-5.4 s |
+| Share of the roofline | 89% | 85-88% |
+
+At 70% of the CPU time, goodput and stored bytes did not differ. The switch is off by default: it gives
+up redundancy in the milder case, and still fails masters in the harsh one. We also could not measure
+whether a busy hard disk ever answers fast enough to be used again.
+
 ## Other findings
 
 - **Queues collect on the slowest gateways.** The benchmark gives every node the same share of the
