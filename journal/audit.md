@@ -114,7 +114,7 @@ verification and access rights gave no reproducible defect. Two suspicions did n
 
 ## Final audit
 
-Models that had written none of the store ran these on 14 cores, two or three at a time.
+Models that had written none of the store ran these on 14 or 16 cores, two or three at a time.
 
 | Commit and build | Seed | Rounds | Requests | Violations |
 |---|---|---|---|---|
@@ -123,6 +123,8 @@ Models that had written none of the store ran these on 14 cores, two or three at
 | `ffed199`, debug, `--rounds 5` | 33 | 5, and ended in the last recovery | 51,553 | 1, of the return to 12 holders |
 | `26362ca` with the audit of `af6d05d`, release | 33 | 10 | 180,470 | 0 |
 | The same | 34 | 10 | 167,609 | 0 |
+| `f3ac942`, release | 35 | 10 | 188,415 | 0 |
+| `f3ac942`, release | 36 | 10 | 180,663 | 0 |
 
 **The first run of seed 33 failed, and the test was wrong.** An object was acknowledged with 10
 holders, and 3 of them were wiped 1 s later, which P4 does not cover. Status named it and exited
@@ -168,3 +170,42 @@ The newest promises had no check from outside, so we checked them once on local 
 
 [Admission](../docs/admission.md) now states these exceptions, and one more: without
 `amz-sdk-request`, a part that had its permit outlasts one queue timeout of isolation, not two.
+
+## Review of `write.offload_late_nodes`
+
+A model that had not written `f3ac942` found no wrong answer and no lost availability. With the switch
+off, as in seeds 35 and 36, every phase asks all 12 members and lateness follows the old rule. With it
+on, a read that omits late members needs the same quorum of equal votes. After an error, a disagreement
+or 100 ms it asks all 12.
+
+We delayed every call from one gateway to 3 nodes by at least 500 ms. Each check passed twice with the
+switch on, and once with it off:
+
+| Check through that gateway | Result |
+|---|---|
+| Calls per HEAD | 9 with the switch, 12 without |
+| GET after each of 400 overwrites and 100 deletions through another node | None was stale |
+| 3 other nodes dead, so writes need all late nodes | A multipart upload completed |
+| 4 other nodes dead, so reads need all late nodes | It read back exactly, and the listing had all 6 keys |
+| The delay ends and the nodes restart | It returned to 12 holders |
+
+`offloaded_late_node_is_used_when_a_quorum_needs_it` checks both quorums with one late node. It passed
+16 of 16 runs, and fails if an unsuccessful partial read returns its error or counts as an absent key.
+
+Register reads do not poll the members that they omit. In one run with only HEAD requests, the last
+node was asked again 20 to 30 s after the delay had ended, not after 2 s. That costs at most 100 ms per
+register read.
+
+## Review of the restored tests
+
+The same model compared `18fa244` and `cbb4775` with the original tests. It ran the RPC tests, and only
+read the client test and the scenarios.
+
+| Weakened by | Check | As strict as the original? |
+|---|---|---|
+| `7242186` | A closed connection is not reused | Yes. With reuse allowed, the test hangs, since it has no timeout. Without pruning, the new test fails |
+| `6a0bd46` | A call fails without waiting | Only for a paused peer, where removing the outage check fails the test. A dead peer now gets a connection attempt by design, and its test does not bound that time |
+| `4a11df7` | No client logs "socket is closed" | Yes, except for the CRT client, which logs an orderly close that way. Its log is checked for failed requests and failed connection attempts instead |
+| `8e2554f` | 90% of the disk roofline | Yes, with a second target. `small-parts` must miss it: the shard format allows 67% |
+| `5149841` | 90% of a whole run without faults; send buffers of 256 KiB | Yes, with a second target |
+| `bfa7eae` | `starved-gateways` | Yes: the same load, targets and 160 s of 5 ms in every 305 ms. The fault starts after 20 s instead of 10 s, and each node has its own timer |

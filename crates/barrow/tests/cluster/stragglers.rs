@@ -1,9 +1,12 @@
 //! Uploads with slow, stalled and dead disks, and attempts of one part that overlap.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use barrow_client::{BodyFault, Client, Content, StatusCode, Upload};
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::{Cluster, Network, wait_until};
 use futures::future::try_join_all;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -177,4 +180,56 @@ async fn long_rebuilds_for_complete_do_not_make_their_target_slow() -> Result<()
     tokio::try_join!(client.send(&paused), complete_upload)?;
     assert_eq!(get_total(&cluster, "barrow_write_dropped_shards_total").await?, initial_count);
     Ok(())
+}
+
+/// Makes each call from `gateway` to `peer` take at least 500 ms, which counts as a late reply.
+async fn delay_replies(network: &Network, gateway: usize, peer: usize) -> ! {
+    let (requests, replies) = ((gateway, peer), (peer, gateway));
+    loop {
+        for (links, duration_ms) in
+            [(vec![replies], 50), (vec![requests, replies], 500), (vec![requests], 50)]
+        {
+            network.set_blocked_links(links);
+            sleep(Duration::from_millis(duration_ms)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn offloaded_late_node_is_used_when_a_quorum_needs_it() -> Result<()> {
+    let builder = configure_cluster().with_setting("write.offload_late_nodes", true);
+    let (mut cluster, _) = start_cluster_with(builder).await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    let client = cluster.create_node_client(0);
+    let (old_content, new_content) = (Content::new(1, MIB), Content::new(2, MIB));
+    let get_skipped_count = || async {
+        let metrics = cluster.get_node_metrics(0).await?;
+        anyhow::Ok(metrics.sum_values("barrow_write_skipped_shards_total"))
+    };
+    let check_quorums = async {
+        wait_until("writes skip only the late node", || async {
+            let initial_count = get_skipped_count().await?;
+            client.put_object(BUCKET, "master", old_content).await?;
+            Ok(get_skipped_count().await? == initial_count + 1.0)
+        })
+        .await?;
+        cluster.kill_nodes(9..12).await?;
+        client.put_object(BUCKET, "master", new_content).await?;
+
+        // A read that omits the late node times out while node 8 is paused, and fails once it is dead.
+        cluster.pause_node(8);
+        client.verify_object(BUCKET, "master", new_content).await?;
+        cluster.kill_node(8).await?;
+        client.verify_object(BUCKET, "master", new_content).await?;
+        assert_eq!(client.get_object(BUCKET, "absent").await.unwrap_err().get_code(), "NoSuchKey");
+
+        cluster.kill_node(7).await?;
+        let error = client.get_object(BUCKET, "absent").await.unwrap_err();
+        assert_eq!(error.get_code(), "ServiceUnavailable");
+        Ok(())
+    };
+    tokio::select! {
+        result = check_quorums => result,
+        never = delay_replies(&network, 0, 1) => never,
+    }
 }
