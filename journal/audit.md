@@ -203,7 +203,7 @@ read the client test and the scenarios.
 
 | Weakened by | Check | As strict as the original? |
 |---|---|---|
-| `7242186` | A closed connection is not reused | Yes. With reuse allowed, the test hangs, since it has no timeout. Without pruning, the new test fails |
+| `7242186` | A closed connection is not reused | Yes. With reuse allowed, the test hung, so it now has a timeout. Without pruning, the new test fails |
 | `6a0bd46` | A call fails without waiting | Only for a paused peer, where removing the outage check fails the test. A dead peer now gets a connection attempt by design, and its test does not bound that time |
 | `4a11df7` | No client logs "socket is closed" | Yes, except for the CRT client, which logs an orderly close that way. Its log is checked for failed requests and failed connection attempts instead |
 | `8e2554f` | 90% of the disk roofline | Yes, with a second target. `small-parts` must miss it: the shard format allows 67% |

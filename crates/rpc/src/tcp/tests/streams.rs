@@ -7,7 +7,8 @@ use crate::MAX_PAYLOAD_SIZE;
 async fn open_stream(server: &TestServer, client: &TcpTransport) -> (Stream, Stream) {
     let mut outgoing = client.open_stream(SERVER).await.unwrap();
     outgoing.sender.send_frame("open".into(), &[]).await.unwrap();
-    let mut incoming = server.streams.lock().await.recv().await.unwrap();
+    let mut streams = server.streams.lock().await;
+    let mut incoming = tokio::time::timeout(TEST_TIMEOUT, streams.recv()).await.unwrap().unwrap();
     assert_eq!(incoming.receiver.receive_frame().await.unwrap().unwrap().header, "open");
     (outgoing, incoming)
 }
