@@ -335,14 +335,18 @@ impl KeyRecord {
         Ok(())
     }
 
-    /// Applies `update` to the holders of the current object, if the upload `id` published it.
+    /// Applies `update` to the holders of the current object, if the upload `id` published it with
+    /// the manifest `hash`. Two Completes of one upload can store different manifests.
     pub fn update_holders(
         &mut self,
         id: UploadId,
+        hash: ManifestHash,
         update: impl FnOnce(&mut Holders),
     ) -> Result<(), KeyError> {
         match self.object.as_mut().filter(|object| object.upload_id == id) {
-            Some(ObjectInfo { data: ObjectData::Sharded { holders, .. }, .. }) => {
+            Some(ObjectInfo { data: ObjectData::Sharded { manifest, holders, .. }, .. })
+                if *manifest == hash =>
+            {
                 update(holders);
                 Ok(())
             }

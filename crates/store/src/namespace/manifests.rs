@@ -137,7 +137,10 @@ impl StoredManifest {
         let add_late = |holders: &mut Holders| {
             late.iter().for_each(|member| holders.0[member] = replied.0[member]);
         };
-        Ok(self.store.change_key(&self.key, |record| record.update_holders(id, add_late)).await??)
+        Ok(self
+            .store
+            .change_key(&self.key, |record| record.update_holders(id, self.hash, add_late))
+            .await??)
     }
 
     /// Cancel-safe.

@@ -50,12 +50,12 @@ impl<'a> ObjectRepair<'a> {
         let Round { store, disk, .. } = round;
         let record = disk.read_local_key(register).await?;
         let Some(object) = record.get_object() else { return Ok(Outcome::Finished) };
-        let ObjectData::Sharded { manifest, holders, .. } = &object.data else {
+        let ObjectData::Sharded { manifest: hash, holders, .. } = &object.data else {
             return Ok(Outcome::Finished);
         };
         let upload = UploadRef { register, id: object.upload_id };
 
-        let manifest = store.load_manifest(upload, *manifest).await?;
+        let manifest = store.load_manifest(upload, *hash).await?;
         if (Self { round, upload }).rebuild_missing_shards(&manifest).await? == Outcome::Unfinished
         {
             return Ok(Outcome::Unfinished);
@@ -65,7 +65,9 @@ impl<'a> ObjectRepair<'a> {
         if holders.0[disk.member] != holder {
             let add_holder = |holders: &mut Holders| holders.0[disk.member] = holder;
             let _ = store
-                .change_key(record.get_key(), |record| record.update_holders(upload.id, add_holder))
+                .change_key(record.get_key(), |record| {
+                    record.update_holders(upload.id, *hash, add_holder)
+                })
                 .await?;
         }
         metrics::counter!("barrow_repair_objects_total").increment(1);
