@@ -2,6 +2,7 @@
 
 use std::io;
 
+use barrow_types::encoding::DecodeError;
 use serde::{Deserialize, Serialize};
 
 use crate::DiskState;
@@ -34,6 +35,18 @@ pub enum DiskError {
     Io(String),
     #[error("the directory is locked by another process or by another disk of this node")]
     Locked,
+    /// A later release wrote the data, so it is not damaged. The text names format and version.
+    #[error("{0}")]
+    UnsupportedFormat(String),
+}
+
+impl From<DecodeError> for DiskError {
+    fn from(error: DecodeError) -> Self {
+        match error {
+            DecodeError::UnsupportedVersion { .. } => Self::UnsupportedFormat(error.to_string()),
+            DecodeError::Malformed { format } => Self::Corrupt(format!("a {format}")),
+        }
+    }
 }
 
 impl From<io::Error> for DiskError {

@@ -13,6 +13,7 @@ pub mod encoding;
 mod key;
 mod object;
 mod part;
+pub mod v1;
 
 pub use checksum::{Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest};
 pub use cluster::{

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::encoding::Versioned;
+use crate::encoding::{DecodeError, Versioned, migrate_from};
 use crate::{Checksum, Md5Digest, MemberIndex, ObjectKey, SET_SIZE, Timestamp, UploadId};
 
 pub const MAX_PART_COUNT: PartNumber = 10_000;
@@ -50,7 +50,11 @@ pub struct Manifest {
 
 impl Versioned for Manifest {
     const FORMAT_NAME: &str = "manifest";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
+        migrate_from::<crate::v1::Manifest, _>(bytes)
+    }
 }
 
 /// SHA-256 of an encoded [`Manifest`].

@@ -1,14 +1,20 @@
 //! The label and the shard footer. Both are sealed: the encoded record is followed by its length,
 //! its CRC and a magic number, so that it can be found and checked from the end of a file.
 
+pub(crate) mod v1;
+
 use barrow_buffer::ALIGNMENT;
 use barrow_erasure::PartLayout;
-use barrow_types::encoding::{DecodeError, Versioned};
+use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use barrow_types::{DiskId, Incarnation, MemberIndex, PartInfo, Timestamp, UploadRef};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8] = b"BARROW\r\n";
+/// The length, the CRC and the magic number.
+const SEAL_LENGTH: u64 = 4 + 8 + MAGIC.len() as u64;
+/// No version of the footer, with its seal, is longer.
+const MAX_FOOTER_LENGTH: u64 = 512;
 
 /// The identity of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +55,11 @@ pub struct ShardFooter {
 
 impl Versioned for ShardFooter {
     const FORMAT_NAME: &str = "shard footer";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
+        migrate_from::<v1::ShardFooter, _>(bytes)
+    }
 }
 
 impl ShardFooter {
@@ -71,8 +81,23 @@ impl ShardFooter {
         [vec![0; padding as usize], sealed].concat()
     }
 
-    pub(crate) fn get_file_size(&self) -> u64 {
-        self.get_offset() + self.to_file_tail().len() as u64
+    /// Returns whether the blocks and a footer of any version can have `file_size` bytes.
+    pub(crate) fn is_valid_file_size(&self, file_size: u64) -> bool {
+        let (offset, alignment) = (self.get_offset(), ALIGNMENT as u64);
+        let sizes = offset + SEAL_LENGTH..=(offset + MAX_FOOTER_LENGTH).next_multiple_of(alignment);
+        file_size.is_multiple_of(alignment) && sizes.contains(&file_size)
+    }
+
+    /// Returns whether `file_tail` is zeros followed by this footer, in any known version. Fails
+    /// only for an intact footer of an unknown version.
+    pub(crate) fn matches_file_tail(&self, file_tail: &[u8]) -> Result<bool, DecodeError> {
+        let Some(body) = find_body(file_tail) else { return Ok(false) };
+        let padding = &file_tail[..file_tail.len() - body.len() - SEAL_LENGTH as usize];
+        match Self::from_bytes(body) {
+            Ok(stored) => Ok(stored == *self && padding.iter().all(|&byte| byte == 0)),
+            Err(DecodeError::Malformed { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 }
 

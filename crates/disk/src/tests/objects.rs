@@ -59,7 +59,7 @@ async fn trimming_keeps_only_what_the_manifest_lists() {
     let hash =
         fixture.disk.store_manifest(UPLOAD, create_manifest(&newer).to_bytes()).await.unwrap();
 
-    fixture.disk.trim_upload(UPLOAD, &create_manifest(&newer)).await.unwrap();
+    fixture.disk.trim_upload(UPLOAD, hash).await.unwrap();
     let expected =
         Inventory { committed: newer.to_vec(), manifests: vec![hash], ..Inventory::default() };
     assert_eq!(fixture.get_inventory().await, expected);

@@ -8,7 +8,7 @@ use barrow_types::{Manifest, ManifestHash, UploadRef};
 use tokio::time::Instant;
 
 use crate::format::UploadFile;
-use crate::{Disk, DiskResult, IoClass};
+use crate::{Disk, DiskError, DiskResult, IoClass};
 
 /// Files that one job removes, so that deleting a large upload does not hold a thread for long.
 const REMOVAL_BATCH_SIZE: usize = 64;
@@ -60,10 +60,15 @@ impl Disk {
         Ok(Deletion::Done)
     }
 
-    /// Deletes markers, other manifests, the shards that `manifest` omits, and corrupt shards that
-    /// have been replaced. No reader of the published object uses those, so leases do not apply.
-    pub async fn trim_upload(&self, upload: UploadRef, manifest: &Manifest) -> DiskResult<()> {
-        let hash = ManifestHash::from_encoded(&manifest.to_bytes());
+    /// Deletes markers, other manifests, the shards that the manifest `hash` omits, and corrupt
+    /// shards that have been replaced. No reader of the published object uses those, so leases do
+    /// not apply.
+    pub async fn trim_upload(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<()> {
+        let manifest = match self.read_manifest(upload, hash).await {
+            // The disk is not a holder. It keeps its shards for repair, and trims afterwards.
+            Err(DiskError::NotFound) => return Ok(()),
+            result => Manifest::from_bytes(&result?)?,
+        };
         let parts: BTreeSet<_> = manifest.parts.iter().collect();
         let files = self.find_files(upload).await?;
         let is_needed = |file: &UploadFile| match file {

@@ -110,9 +110,7 @@ impl Disk {
                 Err(DiskError::NotFound | DiskError::Corrupt(_)) => return Ok(Audit::default()),
                 result => result?,
             };
-            let mut unchecked = Manifest::from_bytes(&encoded_manifest)
-                .map_err(|error| DiskError::InvalidArgument(error.to_string()))?
-                .parts;
+            let mut unchecked = Manifest::from_bytes(&encoded_manifest)?.parts;
             let part_count = unchecked.len();
             let files = disk.list_files(file_system, upload)?.unwrap_or_default();
             unchecked.retain(|part| files.contains(&UploadFile::Shard(part.clone())));
@@ -161,7 +159,7 @@ impl Audit {
         {
             let size = file_system.get_file_size(&UploadFile::Shard(part.clone()).get_path(upload));
             match ignore_error(ErrorKind::NotFound, size)? {
-                Some(size) if size == disk.build_footer(upload, &part).get_file_size() => {}
+                Some(size) if disk.build_footer(upload, &part).is_valid_file_size(size) => {}
                 Some(_) => self.corrupt.push(part),
                 None => self.has_all_files = false,
             }
@@ -179,17 +177,20 @@ fn verify_range(
     let ShardFooter { upload, part, shard_index } = footer;
     let path = UploadFile::Shard(part.clone()).get_path(*upload);
     let file = file_system.open_file(&path, OpenMode::Read)?;
-    let expected_tail =
-        if range.end == footer.get_offset() { footer.to_file_tail() } else { Vec::new() };
+    let file_size = file.get_size()?;
+    if !footer.is_valid_file_size(file_size) {
+        return Err(DiskError::Corrupt(path));
+    }
+    let is_last = range.end == footer.get_offset();
+    let read_end = if is_last { file_size } else { range.end };
     let blocks_length = (range.end - range.start) as usize;
-    let mut buffer = AlignedBuffer::allocate(blocks_length + expected_tail.len());
+    let mut buffer = AlignedBuffer::allocate((read_end - range.start) as usize);
     file.read_exact_at(&mut buffer, range.start)?;
 
     let (blocks, tail) = buffer.split_at(blocks_length);
     let identity = PartIdentity::new(upload.id, part.number, part.version);
     let first_stripe = range.start / STORED_BLOCK_SIZE as u64;
-    let is_intact = identity.verify_blocks(*shard_index, first_stripe, blocks).is_ok()
-        && tail == expected_tail
-        && file.get_size()? == footer.get_file_size();
+    let is_intact = (!is_last || footer.matches_file_tail(tail)?)
+        && identity.verify_blocks(*shard_index, first_stripe, blocks).is_ok();
     if is_intact { Ok(()) } else { Err(DiskError::Corrupt(path)) }
 }

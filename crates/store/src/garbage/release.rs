@@ -1,8 +1,7 @@
 //! Deletes files as soon as a change of their key's register has made them garbage.
 
 use barrow_disk::{Deletion, DiskError};
-use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ManifestHash, MemberSet, RegisterId, UploadId, UploadRef};
+use barrow_types::{MemberSet, RegisterId, UploadId, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
@@ -74,7 +73,7 @@ impl Store {
     ) -> Result<(), DiskError> {
         match retention {
             Retention::All => {}
-            Retention::Manifest(hash) => trim_upload(disk, upload, hash).await?,
+            Retention::Manifest(hash) => disk.trim_upload(upload, hash).await?,
             Retention::Nothing => self.schedule_deletion(disk, upload),
         }
         Ok(())
@@ -111,20 +110,4 @@ impl Store {
         }
         Ok(())
     }
-}
-
-/// Readers use only what the manifest lists, so the other files need no grace period.
-async fn trim_upload(
-    disk: &LocalDisk,
-    upload: UploadRef,
-    hash: ManifestHash,
-) -> Result<(), DiskError> {
-    let encoded_manifest = match disk.read_manifest(upload, hash).await {
-        // The disk is not a holder. It keeps its shards for repair, and trims afterwards.
-        Err(DiskError::NotFound) => return Ok(()),
-        result => result?,
-    };
-    let manifest = Manifest::from_bytes(&encoded_manifest)
-        .map_err(|_| DiskError::Corrupt("a manifest".into()))?;
-    disk.trim_upload(upload, &manifest).await
 }

@@ -1,7 +1,9 @@
 //! The value of a bucket's register, as a state machine without I/O.
 
+pub(crate) mod v1;
+
 use barrow_types::Timestamp;
-use barrow_types::encoding::Versioned;
+use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use serde::{Deserialize, Serialize};
 
 /// Distinguishes a bucket from earlier buckets of the same name.
@@ -36,7 +38,11 @@ pub struct BucketRecord {
 
 impl Versioned for BucketRecord {
     const FORMAT_NAME: &str = "bucket record";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
+        migrate_from::<v1::BucketRecord, _>(bytes)
+    }
 }
 
 impl BucketRecord {

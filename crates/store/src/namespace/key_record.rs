@@ -9,10 +9,12 @@
 //! Each method is one compare-and-swap on the register. A method that returns an error leaves the
 //! record unchanged.
 
+mod v1;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
 
-use barrow_types::encoding::Versioned;
+use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use barrow_types::{
     Checksum, ChecksumAlgorithm, ChecksumType, ETag, Holders, ManifestHash, NodeId,
     ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId,
@@ -156,7 +158,11 @@ pub struct KeyRecord {
 
 impl Versioned for KeyRecord {
     const FORMAT_NAME: &str = "key record";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
+        migrate_from::<v1::KeyRecord, _>(bytes)
+    }
 }
 
 impl KeyRecord {

@@ -86,7 +86,7 @@ impl Store {
     ) -> Result<Arc<Manifest>, StoreError> {
         let cell = self.read.manifests.lock().get_cell(hash);
         let loading = cell.get_or_try_init(|| async {
-            let manifest = self.fetch_manifest(upload, hash).await?;
+            let manifest = Manifest::from_bytes(&self.fetch_encoded_manifest(upload, hash).await?)?;
             let size = size_of_val(manifest.parts.as_slice());
             self.read.manifests.lock().insert_cell(hash, cell.clone(), size);
             Ok(Arc::new(manifest))
@@ -94,11 +94,12 @@ impl Store {
         loading.await.cloned()
     }
 
-    async fn fetch_manifest(
+    /// Returns the bytes that have `hash`, from any one member.
+    pub(crate) async fn fetch_encoded_manifest(
         &self,
         upload: UploadRef,
         hash: ManifestHash,
-    ) -> Result<Manifest, StoreError> {
+    ) -> Result<Bytes, StoreError> {
         let set = self.map.get_set(upload.register);
         let (disks, health) = (self.map.get_members(set), self.get_set_health(set));
         let mut members: Vec<_> = (0..SET_SIZE).collect();
@@ -114,7 +115,7 @@ impl Store {
             replies.extend(unasked.next().map(|member| self.call_disk(disks[member], &call)));
             match timeout(HEDGE_DELAY, replies.next()).await {
                 Ok(Some(Ok(reply))) if ManifestHash::from_encoded(&reply.value) == hash => {
-                    return Ok(Manifest::from_bytes(&reply.value)?);
+                    return Ok(reply.value);
                 }
                 Ok(None) => {
                     return Err(StoreError::NoQuorum {

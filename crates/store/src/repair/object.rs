@@ -55,12 +55,13 @@ impl<'a> ObjectRepair<'a> {
         };
         let upload = UploadRef { register, id: object.upload_id };
 
-        let manifest = store.load_manifest(upload, *hash).await?;
+        let encoded_manifest = store.fetch_encoded_manifest(upload, *hash).await?;
+        let manifest = Manifest::from_bytes(&encoded_manifest).map_err(StoreError::from)?;
         if (Self { round, upload }).rebuild_missing_shards(&manifest).await? == Outcome::Unfinished
         {
             return Ok(Outcome::Unfinished);
         }
-        disk.store_manifest(upload, manifest.to_bytes()).await?;
+        disk.store_manifest(upload, encoded_manifest).await?;
         let holder = Some(disk.get_incarnation());
         if holders.0[disk.member] != holder {
             let add_holder = |holders: &mut Holders| holders.0[disk.member] = holder;
