@@ -146,7 +146,12 @@ impl DirectoryAccess<'_> {
             state.unsynced.remove(file);
             state.inventory.set_presence(file, true);
         }
+        self.record_change();
         Ok(())
+    }
+
+    pub fn record_change(&self) {
+        self.disk.0.uploads.changes.lock().record_change(self.directory.upload);
     }
 
     pub fn remove_file(&self, file: &UploadFile) -> DiskResult<()> {

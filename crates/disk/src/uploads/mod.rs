@@ -3,6 +3,7 @@
 //! A file is written under `tmp/`, fsynced, and renamed into its upload's directory. It is reported
 //! only after that directory is fsynced.
 
+mod changes;
 mod deletion;
 mod directory;
 mod extent;
@@ -23,6 +24,7 @@ pub use deletion::Deletion;
 pub use writer::{ShardWriter, StagedShard};
 
 use crate::{Disk, DiskResult, FileSystem, IoClass};
+use changes::ChangeLog;
 use deletion::Retention;
 use directory::{Directory, DirectoryAccess};
 
@@ -30,6 +32,7 @@ use directory::{Directory, DirectoryAccess};
 pub(crate) struct Uploads {
     directories: Mutex<BTreeMap<UploadRef, Arc<Directory>>>,
     retentions: Mutex<BTreeMap<UploadRef, Retention>>,
+    changes: Mutex<ChangeLog>,
     /// Which prefix directories are known to be durable.
     durable_prefixes: [AtomicBool; 256],
     writer_count: AtomicUsize,
@@ -41,6 +44,7 @@ impl Uploads {
         Self {
             directories: Mutex::default(),
             retentions: Mutex::default(),
+            changes: Mutex::default(),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             writer_count: AtomicUsize::new(0),
             corrupt_shard_count: AtomicU64::new(0),

@@ -92,6 +92,7 @@ impl Disk {
         metrics::counter!("barrow_disk_corrupt_shards_total").increment(1);
         self.access_directory(upload, move |access| {
             ignore_error(ErrorKind::NotFound, access.file_system.rename_file(&shard, &corrupt))?;
+            access.record_change();
             access.load_files().map(drop)
         })
         .await
