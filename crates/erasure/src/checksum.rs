@@ -61,10 +61,16 @@ impl PartIdentity {
         stripe_index: u64,
         chunks: &[impl AsRef<[u8]>],
     ) -> [u8; CHECKSUM_SIZE] {
+        let mut digest = self.create_digest(shard_index, stripe_index);
+        chunks.iter().for_each(|chunk| digest.update(chunk.as_ref()));
+        digest.finalize().to_le_bytes()
+    }
+
+    /// Returns the state of a block's checksum before the block's first byte.
+    pub(crate) fn create_digest(self, shard_index: usize, stripe_index: u64) -> Digest {
         let position = [self.0, shard_index as u64, stripe_index].map(u64::to_le_bytes);
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
         digest.update(position.as_flattened());
-        chunks.iter().for_each(|chunk| digest.update(chunk.as_ref()));
-        digest.finalize().to_le_bytes()
+        digest
     }
 }

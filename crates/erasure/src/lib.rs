@@ -20,11 +20,13 @@ mod checksum;
 mod encoder;
 mod layout;
 mod reed_solomon;
+mod verifier;
 
 pub use checksum::{CorruptBlock, PartIdentity};
 pub use encoder::{PartEncoder, ShardSegment, ShardSegments};
 pub use layout::{DataExtent, PartLayout};
 pub use reed_solomon::{ReconstructError, reconstruct_shards};
+pub use verifier::ShardVerifier;
 
 pub const DATA_SHARD_COUNT: usize = barrow_types::READ_QUORUM;
 pub const SHARD_COUNT: usize = barrow_types::SET_SIZE;

@@ -35,6 +35,12 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Opens a stream. The peer's [`Service`] receives it no later than its first frame.
     async fn open_stream(&self, node: NodeId) -> Result<Stream, RpcError>;
+
+    /// Returns whether damage to a frame's payload in transit ends its stream. Otherwise the
+    /// receiver has to verify the payload. Calls and frame headers are always protected.
+    fn protects_payloads(&self) -> bool {
+        false
+    }
 }
 
 /// The server side of a node. Each call and stream runs in its own task, which is not cancelled

@@ -154,13 +154,17 @@ fn start_store(
     transport: &Arc<TcpTransport>,
     listener: TcpListener,
 ) -> Store {
+    let create_volume = |directory| {
+        let volume = Volume::from_directory(directory);
+        if config.faults.enabled { volume.with_fault_injection() } else { volume }
+    };
     let store = Store::new(StoreOptions {
         node,
         map: config.map.clone(),
         config: config.store.clone(),
         environment: Environment::from_system(),
         transport: transport.clone(),
-        volumes: config.get_node(node).disks.iter().map(Volume::from_directory).collect(),
+        volumes: config.get_node(node).disks.iter().map(create_volume).collect(),
     });
     transport.start_server(listener, Arc::new(store.clone()));
     store.start_background_tasks();

@@ -80,11 +80,17 @@ impl DiskIo {
 
     /// Changes the injected faults, also for the jobs that they currently delay.
     pub fn change_faults(&self, change: &FaultChange) -> DiskResult<()> {
-        self.0.volume.injector.change_faults(change)
+        match (&self.0.volume.injector, change) {
+            (Some(injector), _) => injector.change_faults(change),
+            (None, FaultChange::Clear) => Ok(()),
+            (None, FaultChange::Set(_)) => Err(DiskError::InvalidArgument(
+                "fault injection needs faults.enabled = true in this node's configuration".into(),
+            )),
+        }
     }
 
     pub fn get_faults(&self) -> Faults {
-        self.0.volume.injector.get_faults()
+        self.0.volume.injector.as_ref().map(|injector| injector.get_faults()).unwrap_or_default()
     }
 
     /// Runs a blocking job that moves no shard bytes. Dropping the future cancels the job unless

@@ -119,7 +119,8 @@ impl Fixture {
             fails_directory_syncs: AtomicBool::default(),
             fails_removals: AtomicBool::default(),
         });
-        let io = DiskIo::new(Volume::new(interceptor.clone(), volume.executor));
+        let io =
+            DiskIo::new(Volume::new(interceptor.clone(), volume.executor).with_fault_injection());
         let disk = open_disk(&io).await;
         disk.format_blank_disk().await.unwrap();
         let mut fixture = Self { root, interceptor, io, disk };

@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
+use barrow_erasure::{PartIdentity, ShardVerifier};
 use barrow_types::{PartInfo, PartNumber, PartVersion, UploadRef};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -79,6 +80,7 @@ pub struct ShardWriter {
     created_at: Instant,
     size_hint: Option<u64>,
     buffer: ExtentBuffer,
+    verifier: Option<Box<ShardVerifier>>,
     /// Bytes in the file, or `None` after a write has failed or was cancelled.
     written_size: Option<u64>,
 }
@@ -118,7 +120,8 @@ impl Disk {
             exists: AtomicBool::new(false),
         });
         let (created_at, buffer) = (Instant::now(), ExtentBuffer::default());
-        Ok(ShardWriter { shard, class, created_at, size_hint, buffer, written_size: Some(0) })
+        let (verifier, written_size) = (None, Some(0));
+        Ok(ShardWriter { shard, class, created_at, size_hint, buffer, verifier, written_size })
     }
 }
 
@@ -132,9 +135,25 @@ impl ShardWriter {
         Self { created_at, ..self }
     }
 
+    /// Makes the writer fail at the first block that does not match its checksum. `length` is the
+    /// sum of the appends.
+    pub fn with_block_verification(self, length: u64) -> Self {
+        let TemporaryShard { disk, directory, attempt: (number, version), .. } = &*self.shard;
+        let identity = PartIdentity::new(directory.upload.id, *number, *version);
+        let shard_index = version.get_shard_index(disk.0.label.member);
+        Self { verifier: Some(Box::new(ShardVerifier::new(identity, shard_index, length))), ..self }
+    }
+
     /// Adds `data` to the shard. It waits while a full extent is written, which bounds the memory
     /// of a disk's backlog and applies backpressure to the sender.
     pub async fn append(&mut self, data: Bytes) -> DiskResult<()> {
+        if let Some(Err(block)) = self.verifier.as_mut().map(|it| it.verify_chunk(&data)) {
+            self.written_size = None;
+            metrics::counter!("barrow_disk_corrupt_received_shards_total").increment(1);
+            let disk_index = self.shard.disk.0.label.disk.index;
+            tracing::warn!(disk_index, %block, "refusing a shard that was damaged in transit");
+            return Err(DiskError::Corrupt(format!("received block {}", block.stripe_index)));
+        }
         self.buffer.push_chunk(data);
         let writer_count = self.shard.disk.0.uploads.writer_count.load(Ordering::Relaxed) as u64;
         let extent_size =

@@ -100,15 +100,20 @@ pub trait Executor: Send + Sync + 'static {
 pub struct Volume {
     pub(crate) file_system: Arc<dyn FileSystem>,
     pub(crate) executor: Arc<dyn Executor>,
-    pub(crate) injector: Arc<FaultInjector>,
+    pub(crate) injector: Option<Arc<FaultInjector>>,
 }
 
 impl Volume {
     pub fn new(file_system: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
+        Self { file_system, executor, injector: None }
+    }
+
+    /// Makes the volume accept injected faults. Without this it has no code path that injects one.
+    pub fn with_fault_injection(self) -> Self {
         let injector = Arc::new(FaultInjector::default());
         let file_system =
-            Arc::new(FaultyFileSystem { inner: file_system, injector: injector.clone() });
-        Self { file_system, executor, injector }
+            Arc::new(FaultyFileSystem { inner: self.file_system, injector: injector.clone() });
+        Self { file_system, injector: Some(injector), ..self }
     }
 
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.

@@ -134,6 +134,10 @@ impl Transport for TcpTransport {
             None => self.get_peer(node).open_stream().await,
         }
     }
+
+    fn protects_payloads(&self) -> bool {
+        self.authenticator.options.tls.is_some()
+    }
 }
 
 fn check_size(size: usize, limit: usize) -> Result<(), RpcError> {

@@ -31,7 +31,7 @@ impl NodeCall for ChangeFaults {
 
 impl Store {
     /// Changes the injected faults of `disk`, or of all disks of the cluster if it is `None`.
-    /// Returns the nodes on which that failed. The caller checks that faults are enabled.
+    /// Returns the nodes on which that failed, such as those without `faults.enabled`.
     pub async fn change_faults(
         &self,
         disk: Option<DiskId>,

@@ -88,7 +88,9 @@ async fn open_disk(store: &Store, id: DiskId) -> Result<LocalDisk, ClosedDisk> {
         }
     };
     let disk = Disk::open(slot.io.clone(), store.environment.clone(), label).await?;
-    Ok(LocalDisk { id, set, member, disk, ledger: Arc::default(), scrubber: Arc::default() })
+    let verifies_received_blocks = !store.transport.protects_payloads();
+    let (ledger, scrubber) = (Arc::default(), Arc::default());
+    Ok(LocalDisk { id, set, member, disk, ledger, scrubber, verifies_received_blocks })
 }
 
 fn find_label_conflict(store: &Store, id: DiskId, label: &Label) -> Option<String> {

@@ -10,8 +10,8 @@ mod lifecycle;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use barrow_disk::{Disk, DiskIo, DiskState};
-use barrow_types::{DiskId, MemberIndex, SetId};
+use barrow_disk::{Disk, DiskIo, DiskResult, DiskState, IoClass, ShardWriter};
+use barrow_types::{DiskId, MemberIndex, PartNumber, PartVersion, SetId, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
@@ -32,6 +32,27 @@ pub(crate) struct LocalDisk {
     pub disk: Disk,
     pub ledger: Arc<Ledger>,
     pub scrubber: Arc<Scrubber>,
+    verifies_received_blocks: bool,
+}
+
+impl LocalDisk {
+    /// Starts a shard of `length` bytes that arrive over the network. The writer verifies their
+    /// block checksums unless the transport protects them.
+    pub fn create_received_shard(
+        &self,
+        upload: UploadRef,
+        number: PartNumber,
+        version: PartVersion,
+        length: u64,
+        class: IoClass,
+    ) -> DiskResult<ShardWriter> {
+        let writer = self.create_shard(upload, number, version, Some(length), class)?;
+        Ok(if self.verifies_received_blocks {
+            writer.with_block_verification(length)
+        } else {
+            writer
+        })
+    }
 }
 
 impl Deref for LocalDisk {

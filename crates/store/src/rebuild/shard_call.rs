@@ -35,7 +35,7 @@ impl WriteRebuiltShard {
         let Self { upload, part, class } = self;
         let expected_length = PartLayout::new(part.size).get_shard_length();
         let mut writer =
-            disk.create_shard(upload, part.number, part.version, Some(expected_length), class)?;
+            disk.create_received_shard(upload, part.number, part.version, expected_length, class)?;
         let mut length = 0;
         while length < expected_length
             && let Ok(Ok(Some(frame))) =

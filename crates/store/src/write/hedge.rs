@@ -103,7 +103,7 @@ impl Hedge<'_> {
     fn create_writer(&self) -> DiskResult<ShardWriter> {
         let ShardTarget { upload, number, version, length } = self.target;
         let writer =
-            self.disk.create_shard(upload, number, version, Some(length), IoClass::Client)?;
+            self.disk.create_received_shard(upload, number, version, length, IoClass::Client)?;
         Ok(writer.with_creation_time(self.created_at))
     }
 

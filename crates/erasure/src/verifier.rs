@@ -1,0 +1,50 @@
+//! Verifies a shard while it arrives in chunks of any size.
+
+use crc_fast::Digest;
+
+use crate::{CHECKSUM_SIZE, CorruptBlock, PartIdentity, STORED_BLOCK_SIZE};
+
+/// Verifies each block of one shard as soon as its checksum has arrived. It copies no block.
+pub struct ShardVerifier {
+    identity: PartIdentity,
+    shard_index: usize,
+    shard_length: u64,
+    /// Bytes of the shard that have arrived.
+    offset: u64,
+    /// Covers the bytes of the current block that have arrived.
+    digest: Digest,
+}
+
+impl ShardVerifier {
+    pub fn new(identity: PartIdentity, shard_index: usize, shard_length: u64) -> Self {
+        let digest = identity.create_digest(shard_index, 0);
+        Self { identity, shard_index, shard_length, offset: 0, digest }
+    }
+
+    /// Verifies the next bytes of the shard. Bytes past `shard_length` are an error.
+    pub fn verify_chunk(&mut self, mut chunk: &[u8]) -> Result<(), CorruptBlock> {
+        while !chunk.is_empty() {
+            let stripe_index = self.offset / STORED_BLOCK_SIZE as u64;
+            let block_end = self.shard_length.min((stripe_index + 1) * STORED_BLOCK_SIZE as u64);
+            let remaining_size = (block_end - self.offset) as usize;
+            let consumed_size;
+            if remaining_size > CHECKSUM_SIZE {
+                consumed_size = chunk.len().min(remaining_size - CHECKSUM_SIZE);
+                self.digest.update(&chunk[..consumed_size]);
+            } else {
+                consumed_size = chunk.len().min(remaining_size);
+                let expected =
+                    &self.digest.finalize().to_le_bytes()[CHECKSUM_SIZE - remaining_size..];
+                if consumed_size == 0 || !expected.starts_with(&chunk[..consumed_size]) {
+                    return Err(CorruptBlock { shard_index: self.shard_index, stripe_index });
+                }
+            }
+            chunk = &chunk[consumed_size..];
+            self.offset += consumed_size as u64;
+            if self.offset == block_end {
+                self.digest = self.identity.create_digest(self.shard_index, stripe_index + 1);
+            }
+        }
+        Ok(())
+    }
+}
