@@ -56,25 +56,45 @@ impl StartVector {
 }
 
 /// The replies of one phase, without those that predate a known start of their sender.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tally<T> {
     known_starts: StartVector,
     /// Indexed by member.
     replies: Vec<Option<T>>,
 }
 
+impl<T> Default for Tally<T> {
+    fn default() -> Self {
+        Self { known_starts: StartVector::default(), replies: Vec::new() }
+    }
+}
+
 impl<T: PartialEq> Tally<T> {
     pub fn add_reply(&mut self, member: usize, starts: &StartVector, reply: T) {
         self.replies.resize_with(self.replies.len().max(member + 1), || None);
+        self.merge_starts(starts);
+        if starts.get_start_number(member) == self.known_starts.get_start_number(member) {
+            self.replies[member] = Some(reply);
+        }
+    }
+
+    /// Drops the replies that predate a start in `starts`.
+    pub fn merge_starts(&mut self, starts: &StartVector) {
         for (sender, earlier_reply) in self.replies.iter_mut().enumerate() {
             if starts.get_start_number(sender) > self.known_starts.get_start_number(sender) {
                 *earlier_reply = None;
             }
         }
         self.known_starts.merge(starts);
-        if starts.get_start_number(member) == self.known_starts.get_start_number(member) {
-            self.replies[member] = Some(reply);
-        }
+    }
+
+    pub fn get_known_starts(&self) -> &StartVector {
+        &self.known_starts
+    }
+
+    /// Returns the reply of `member`, if it counts.
+    pub fn get_reply(&self, member: usize) -> Option<&T> {
+        self.replies.get(member)?.as_ref()
     }
 
     /// Returns the members whose reply counts.

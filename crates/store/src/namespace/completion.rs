@@ -5,6 +5,7 @@
 //! request on another gateway may share the epoch, so a failure is reported only after the epoch
 //! has ended unpublished.
 
+use barrow_consensus::StartVector;
 use barrow_types::{
     Manifest, ObjectAttributes, ObjectData, ObjectInfo, RegisterId, UploadId, UploadRef,
 };
@@ -119,11 +120,20 @@ impl Completion {
 
         let (summary, mut manifest) = self.store_manifest(settings).await?;
         manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
-        let object = summary.into_info(upload.id, settings.attributes.clone(), manifest.get_data());
-        let publication = self.store.change_key(key, |record| {
-            record.publish_object(upload.epoch, self.digest, object.clone(), conditions)
-        });
-        let published = publication.await??;
+        let receipts = manifest.get_receipts();
+        let publish = |record: &mut KeyRecord, starts: &StartVector| {
+            // If too many holders have started again, the next epoch takes a new inventory.
+            let data = receipts.build_object_data(starts).map_err(|_| StoreError::Contended)?;
+            let object = summary.clone().into_info(upload.id, settings.attributes.clone(), data);
+            Ok::<_, StoreError>(record.publish_object(
+                upload.epoch,
+                self.digest,
+                object,
+                conditions,
+            )?)
+        };
+        let published =
+            self.store.change_key_with_fence(key, Some(receipts.get_fence()), publish).await??;
         manifest.record_late_holders();
         Ok(published)
     }

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
+use barrow_consensus::StartVector;
 use barrow_disk::DiskError;
 use barrow_types::encoding::Versioned;
 use barrow_types::{
-    Holders, Manifest, ManifestHash, MemberSet, ObjectData, ObjectKey, SetId, UploadId, UploadRef,
-    WRITE_QUORUM,
+    Manifest, ManifestHash, MemberSet, ObjectKey, SetId, UploadId, UploadRef, WRITE_QUORUM,
 };
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::{KeyError, KeyRecord, ManifestReceipts};
 use crate::local_disks::LocalDisk;
 use crate::peers::MemberReplies;
 use crate::routing::DiskCall;
@@ -38,11 +39,13 @@ impl DiskCall for StoreManifest {
     const METHOD: &str = "complete.store_manifest";
     /// The disk first finishes the shards that it is still writing.
     const TIMEOUT: Duration = Duration::from_secs(30);
-    type Reply = ();
+    /// The start numbers that the disk knows afterwards.
+    type Reply = StartVector;
 
-    async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<(), DiskError> {
+    async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<StartVector, DiskError> {
         store.expedite_shards(disk.id, self.upload);
-        disk.store_manifest(self.upload, self.encoded_manifest).await.map(drop)
+        disk.store_manifest(self.upload, self.encoded_manifest).await?;
+        disk.get_registers().get_starts()
     }
 }
 
@@ -52,14 +55,25 @@ pub(super) struct StoredManifest {
     key: ObjectKey,
     upload_id: UploadId,
     set: SetId,
-    hash: ManifestHash,
-    holders: Holders,
+    receipts: ManifestReceipts,
     pending: MemberSet,
     full: MemberSet,
-    replies: MemberReplies<()>,
+    replies: MemberReplies<StartVector>,
 }
 
 impl Store {
+    /// Commits [`ManifestReceipts::add_holders`] on the register of `key`.
+    pub(crate) async fn record_holders(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+        receipts: &ManifestReceipts,
+    ) -> Result<Result<(), KeyError>, StoreError> {
+        let add_holders =
+            |record: &mut KeyRecord, starts: &StartVector| receipts.add_holders(record, id, starts);
+        self.change_key_with_fence(key, Some(receipts.get_fence()), add_holders).await
+    }
+
     pub(super) fn send_manifest(&self, manifest: &Manifest, members: MemberSet) -> StoredManifest {
         let upload = UploadRef::new(&manifest.key, manifest.upload_id);
         let set = self.map.get_set(upload.register);
@@ -69,8 +83,10 @@ impl Store {
             key: manifest.key.clone(),
             upload_id: manifest.upload_id,
             set,
-            hash: ManifestHash::from_encoded(&call.encoded_manifest),
-            holders: Holders::default(),
+            receipts: ManifestReceipts::new(
+                set,
+                ManifestHash::from_encoded(&call.encoded_manifest),
+            ),
             pending: members,
             full: MemberSet::EMPTY,
             replies: self.call_members(set, members, &call),
@@ -80,12 +96,11 @@ impl Store {
 
 impl StoredManifest {
     pub(super) fn get_members(&self) -> MemberSet {
-        self.holders.get_members()
+        self.receipts.get_members()
     }
 
-    pub(super) fn get_data(&self) -> ObjectData {
-        assert!(self.get_members().len() >= WRITE_QUORUM, "an object needs {WRITE_QUORUM} holders");
-        ObjectData::Sharded { set: self.set, manifest: self.hash, holders: Box::new(self.holders) }
+    pub(super) fn get_receipts(&self) -> &ManifestReceipts {
+        &self.receipts
     }
 
     pub(super) async fn wait_for_quorum(&mut self) -> Result<(), StoreError> {
@@ -130,17 +145,11 @@ impl StoredManifest {
         let deadline = Instant::now() + LATE_HOLDER_BATCH_WINDOW;
         while !self.pending.is_empty() && timeout_at(deadline, self.receive_reply()).await.is_ok() {
         }
-        let (late, replied, id) = (self.get_members() - recorded, self.holders, self.upload_id);
-        if late.is_empty() {
+        if (self.get_members() - recorded).is_empty() {
             return Ok(());
         }
-        let add_late = |holders: &mut Holders| {
-            late.iter().for_each(|member| holders.0[member] = replied.0[member]);
-        };
-        Ok(self
-            .store
-            .change_key(&self.key, |record| record.update_holders(id, self.hash, add_late))
-            .await??)
+        let Self { store, key, upload_id, receipts, .. } = &*self;
+        Ok(store.record_holders(key, *upload_id, receipts).await??)
     }
 
     /// Cancel-safe.
@@ -148,7 +157,7 @@ impl StoredManifest {
         let Some((member, result)) = self.replies.next().await else { return };
         self.pending.remove(member);
         match result {
-            Ok(reply) => self.holders.0[member] = Some(reply.report.incarnation),
+            Ok(reply) => self.receipts.add_receipt(member, reply.report.incarnation, &reply.value),
             Err(CallError::Disk(DiskError::Full)) => self.full.insert(member),
             Err(error) => tracing::debug!(member, %error, "a member did not store a manifest"),
         }

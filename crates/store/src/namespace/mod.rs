@@ -15,6 +15,7 @@ mod key_record;
 mod manifests;
 mod objects;
 mod put;
+mod receipts;
 mod registers;
 mod requests;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub use key_record::{
     PartListDigest, PublishedObject, Retention, Upload, UploadKind, UploadState,
 };
 pub use put::MAX_INLINE_SIZE;
+pub use receipts::ManifestReceipts;
 pub use requests::{CompleteRequest, ListedPart, PutRequest, UploadParts};
 pub use uploads::OpenUpload;
 

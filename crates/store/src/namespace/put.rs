@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use barrow_consensus::StartVector;
 use barrow_types::{
     ChecksumType, ETag, Manifest, ObjectData, ObjectInfo, ObjectKey, UploadId, UploadRef,
 };
@@ -11,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::completion::MAX_EPOCH_ATTEMPTS;
+use super::registers::repeat_until_outcome_known;
 use super::{
-    CompletionEpoch, CompletionStart, KeyError, KeyRecord, PartListDigest, PublishedObject,
-    PutRequest, WriteConditions,
+    CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
+    PublishedObject, PutRequest, WriteConditions,
 };
 use crate::routing::NodeCall;
 use crate::{Body, BodyDigests, Store, StoreError};
@@ -50,7 +52,8 @@ impl Store {
         let (id, epoch) = put.begin_upload().await?;
         self.confirm_bucket(&put.key.bucket).await?;
         let data = ObjectData::Inline(content.freeze());
-        put.publish_object(epoch, summary.into_info(id, request.attributes, data)).await
+        let object = summary.into_info(id, request.attributes, data);
+        put.publish_object(epoch, object, None).await
     }
 
     async fn put_sharded(
@@ -72,8 +75,10 @@ impl Store {
         self.confirm_bucket(&put.key.bucket).await?;
         manifest.wait_for_quorum().await?;
         manifest.wait_for_stragglers(started.elapsed()).await;
-        let object = summary.into_info(upload_id, attributes, manifest.get_data());
-        let published = put.publish_object(epoch, object).await?;
+        let receipts = manifest.get_receipts();
+        let data = receipts.build_object_data(receipts.get_fence())?;
+        let object = summary.into_info(upload_id, attributes, data);
+        let published = put.publish_object(epoch, object, Some(receipts)).await?;
         manifest.record_late_holders();
         Ok(published)
     }
@@ -126,28 +131,37 @@ impl Put {
         &mut self,
         epoch: CompletionEpoch,
         object: ObjectInfo,
+        receipts: Option<&ManifestReceipts>,
     ) -> Result<PublishedObject, StoreError> {
-        let published = self.run_epochs(epoch, &object).await?;
+        let published = self.run_epochs(epoch, &object, receipts).await?;
         self.unpublished_upload = None;
         Ok(published)
     }
 
-    /// Publishes in `epoch` or, if a DeleteBucket has ended it, in a later one.
+    /// Publishes in `epoch` or, if a DeleteBucket has ended it, in a later one. The holders of a
+    /// sharded `object` are those of `receipts` that have not started again by then.
     async fn run_epochs(
         &self,
         mut epoch: CompletionEpoch,
         object: &ObjectInfo,
+        receipts: Option<&ManifestReceipts>,
     ) -> Result<PublishedObject, StoreError> {
         let Self { store, key, conditions, .. } = self;
         let (id, digest) = (object.upload_id, PartListDigest::default());
         for _ in 0..MAX_EPOCH_ATTEMPTS {
-            let publish = |record: &mut KeyRecord| {
+            let publish = |record: &mut KeyRecord, starts: &StartVector| {
                 if record.was_put_published(id) {
-                    return Ok(object.into());
+                    return Ok(Ok(object.into()));
                 }
-                record.publish_object(epoch, digest, object.clone(), conditions)
+                let mut object = object.clone();
+                if let Some(receipts) = receipts {
+                    object.data = receipts.build_object_data(starts)?;
+                }
+                Ok::<_, StoreError>(record.publish_object(epoch, digest, object, conditions))
             };
-            match store.change_key_idempotently(key, publish).await? {
+            let fence = receipts.map(ManifestReceipts::get_fence);
+            let commit_change = || store.change_key_with_fence(key, fence, &publish);
+            match repeat_until_outcome_known(commit_change).await?? {
                 Err(KeyError::EpochEnded) => {}
                 result => return result.map_err(convert_error),
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use barrow_consensus::StartVector;
 use barrow_types::{ObjectKey, RegisterId};
 use tokio::time::Instant;
 
@@ -36,13 +37,26 @@ impl Store {
         key: &ObjectKey,
         change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
     ) -> Result<T, StoreError> {
+        self.change_key_with_fence(key, None, |record, _| change(record)).await
+    }
+
+    /// Like [`change_key`](Self::change_key), for a change that records holders.
+    /// [`change_register_with_fence`](Self::change_register_with_fence) describes `fence`.
+    pub(crate) async fn change_key_with_fence<T: Send>(
+        &self,
+        key: &ObjectKey,
+        fence: Option<&StartVector>,
+        change: impl Fn(&mut KeyRecord, &StartVector) -> T + Send + Sync,
+    ) -> Result<T, StoreError> {
         let register = RegisterId::for_key(key);
-        let change_and_list_releases = |record: &mut KeyRecord| {
+        let change_and_list_releases = |record: &mut KeyRecord, starts: &StartVector| {
             let owners = list_file_owners(record);
-            let result = change(record);
+            let result = change(record, starts);
             Ok((result, list_releases(owners, record)))
         };
-        let (result, releases) = self.change_register(register, change_and_list_releases).await?;
+        let (result, releases) = self
+            .change_register_with_fence(register, fence.cloned(), change_and_list_releases)
+            .await?;
         self.announce_releases(register, releases);
         Ok(result)
     }
@@ -54,15 +68,7 @@ impl Store {
         key: &ObjectKey,
         change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
     ) -> Result<T, StoreError> {
-        let deadline = Instant::now() + REPETITION_TIMEOUT;
-        let mut result = self.change_key(key, &change).await;
-        while matches!(result, Err(StoreError::OutcomeUnknown)) && Instant::now() < deadline {
-            match self.change_key(key, &change).await {
-                repeated @ (Ok(_) | Err(StoreError::OutcomeUnknown)) => result = repeated,
-                Err(_) => break,
-            }
-        }
-        result
+        repeat_until_outcome_known(|| self.change_key(key, &change)).await
     }
 
     pub(super) async fn read_bucket(&self, name: &str) -> Result<BucketRecord, StoreError> {
@@ -76,4 +82,19 @@ impl Store {
     ) -> Result<T, StoreError> {
         self.change_register(RegisterId::for_bucket(name), |record| Ok(change(record))).await
     }
+}
+
+/// Repeats `commit_change`, which must recognize its own effect, while its outcome is unknown.
+pub(super) async fn repeat_until_outcome_known<T, F: Future<Output = Result<T, StoreError>>>(
+    commit_change: impl Fn() -> F,
+) -> Result<T, StoreError> {
+    let deadline = Instant::now() + REPETITION_TIMEOUT;
+    let mut result = commit_change().await;
+    while matches!(result, Err(StoreError::OutcomeUnknown)) && Instant::now() < deadline {
+        match commit_change().await {
+            repeated @ (Ok(_) | Err(StoreError::OutcomeUnknown)) => result = repeated,
+            Err(_) => break,
+        }
+    }
+    result
 }

@@ -11,7 +11,7 @@ mod phases;
 use std::time::Duration;
 
 pub use barrow_consensus::IndexEntry;
-use barrow_consensus::{Commit, Payload, Proposal, Proposer, Quorums};
+use barrow_consensus::{Commit, Payload, Proposal, Proposer, Quorums, StartVector};
 use barrow_types::encoding::Versioned;
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 use tokio::time::{Instant, sleep, timeout};
@@ -69,9 +69,25 @@ impl Store {
         id: RegisterId,
         mut change: impl FnMut(&mut R) -> Result<T, StoreError> + Send,
     ) -> Result<T, StoreError> {
+        self.change_register_with_fence(id, None, |record, _| change(record)).await
+    }
+
+    /// Like [`change_register`](Self::change_register), for a change that depends on which members
+    /// have started again.
+    ///
+    /// `change` gets the starts in `fence` and all that the members have reported since. A member
+    /// that knows of a later start rejects the result, and `change` runs again. So however long this
+    /// node pauses, no quorum accepts a result that ignores a finished catch-up. Without a `fence`,
+    /// `change` gets no starts.
+    pub(crate) async fn change_register_with_fence<R: RegisterRecord, T: Send>(
+        &self,
+        id: RegisterId,
+        fence: Option<StartVector>,
+        mut change: impl FnMut(&mut R, &StartVector) -> Result<T, StoreError> + Send,
+    ) -> Result<T, StoreError> {
         let mut results = Vec::new();
-        let mut change_payload = |payload: &Payload| {
-            let (payload, result) = match apply_change(payload, &mut change) {
+        let mut change_payload = |payload: &Payload, starts: &StartVector| {
+            let (payload, result) = match apply_change(payload, |record| change(record, starts)) {
                 Ok((payload, outcome)) => (payload, Ok(outcome)),
                 Err(error) => (None, Err(error)),
             };
@@ -81,8 +97,9 @@ impl Store {
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         let lock = self.register.locks.acquire_lock(id, deadline).await?;
         let previous = lock.take_committed_round();
-        let commit =
-            self.run_proposer(id, WRITE_QUORUM, previous, deadline, &mut change_payload).await?;
+        let commit = self
+            .run_proposer(id, WRITE_QUORUM, previous, fence, deadline, &mut change_payload)
+            .await?;
         lock.save_committed_round(commit.proposal);
         results.swap_remove(commit.outcome)
     }
@@ -106,7 +123,8 @@ impl Store {
             return Ok(payload);
         }
         metrics::counter!("barrow_register_write_backs_total").increment(1);
-        let commit = self.run_proposer(id, quorum, None, deadline, &mut |_| (None, 0)).await?;
+        let commit =
+            self.run_proposer(id, quorum, None, None, deadline, &mut |_, _| (None, 0)).await?;
         Ok(commit.proposal.value.payload)
     }
 
@@ -125,6 +143,7 @@ impl Store {
         id: RegisterId,
         quorum: usize,
         mut previous: Option<Proposal>,
+        mut fence: Option<StartVector>,
         deadline: Instant,
         change: &mut PayloadChange<'_>,
     ) -> Result<Commit<Payload, RunIndex>, StoreError> {
@@ -137,10 +156,12 @@ impl Store {
                     proposer.continue_round(committed);
                 } else {
                     let prepare = proposer.prepare(contention.choose_ballot());
-                    self.run_proposer_phase(id, quorum, &mut proposer, prepare).await?;
+                    self.run_proposer_phase(id, quorum, &mut proposer, prepare, &mut fence).await?;
                 }
-                let accept = proposer.propose(&mut *change)?;
-                let commit = self.run_proposer_phase(id, quorum, &mut proposer, accept).await?;
+                let starts = fence.clone().unwrap_or_default();
+                let accept = proposer.propose(|payload| change(payload, &starts))?;
+                let commit =
+                    self.run_proposer_phase(id, quorum, &mut proposer, accept, &mut fence).await?;
                 Ok(commit.expect("a complete accept phase commits"))
             };
             match round.await {
@@ -166,7 +187,8 @@ impl Store {
 
 /// Identifies one run of a change, whose result its caller has kept.
 type RunIndex = usize;
-type PayloadChange<'a> = dyn FnMut(&Payload) -> (Option<Payload>, RunIndex) + Send + 'a;
+type PayloadChange<'a> =
+    dyn FnMut(&Payload, &StartVector) -> (Option<Payload>, RunIndex) + Send + 'a;
 
 pub(crate) fn decode_record<R: RegisterRecord>(payload: &Payload) -> Result<R, StoreError> {
     if payload.body.is_empty() { Ok(R::default()) } else { Ok(R::from_bytes(&payload.body)?) }

@@ -41,6 +41,8 @@ pub(super) struct Propose {
     id: RegisterId,
     quorum: usize,
     request: Request,
+    /// If set, a member that knows of a later start rejects the request.
+    fence: Option<StartVector>,
 }
 
 impl DiskCall for Propose {
@@ -49,6 +51,12 @@ impl DiskCall for Propose {
 
     async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<Self::Reply, DiskError> {
         store.extend_catch_up(disk, self.quorum).await?;
+        if let Some(fence) = &self.fence {
+            let starts = disk.get_registers().get_starts()?;
+            if !fence.includes(&starts) {
+                return Ok((Reply::Rejected(self.request.get_ballot()), starts));
+            }
+        }
         disk.get_registers().handle_request(self.id, self.request).await
     }
 }
@@ -83,20 +91,26 @@ impl Store {
         Ok(None)
     }
 
-    /// Returns `None` after a prepare phase, and the commit after an accept phase.
+    /// Returns `None` after a prepare phase, and the commit after an accept phase. Merges the
+    /// start numbers of every reply into `fence`.
     pub(super) async fn run_proposer_phase(
         &self,
         id: RegisterId,
         quorum: usize,
         proposer: &mut Proposer<Payload, RunIndex>,
         request: Request,
+        fence: &mut Option<StartVector>,
     ) -> Result<Option<Commit<Payload, RunIndex>>, PhaseError> {
         let mut highest_ballot = request.get_ballot();
-        let mut phase =
-            self.start_phase(id, quorum, MemberSet::ALL, &Propose { id, quorum, request });
+        let is_accept = matches!(request, Request::Accept(_));
+        let call = Propose { id, quorum, request, fence: fence.clone().filter(|_| is_accept) };
+        let mut phase = self.start_phase(id, quorum, MemberSet::ALL, &call);
         while let Some((member, (reply, starts))) =
             phase.receive_reply().await.map_err(PhaseError::Failed)?
         {
+            if let Some(fence) = fence {
+                fence.merge(&starts);
+            }
             match proposer.handle_reply(member, &starts, reply) {
                 Progress::Pending => {}
                 Progress::Rejected(promised) => highest_ballot = highest_ballot.max(promised),

@@ -4,14 +4,14 @@ use barrow_disk::{DiskError, IoClass};
 use barrow_erasure::PartLayout;
 use barrow_types::encoding::Versioned;
 use barrow_types::{
-    Holders, Manifest, MemberSet, ObjectData, PartInfo, PartNumber, READ_QUORUM, RegisterId,
-    UploadRef,
+    Manifest, MemberSet, ObjectData, PartInfo, PartNumber, READ_QUORUM, RegisterId, UploadRef,
 };
 use futures::{StreamExt, stream};
 
 use super::claims::{Claim, ClaimShard, claim_shard};
 use super::rounds::Round;
 use crate::StoreError;
+use crate::namespace::ManifestReceipts;
 
 /// Enough to keep the disk writing while the next shards are read behind client traffic.
 const PART_CONCURRENCY: usize = 6;
@@ -62,14 +62,11 @@ impl<'a> ObjectRepair<'a> {
             return Ok(Outcome::Unfinished);
         }
         disk.store_manifest(upload, encoded_manifest).await?;
-        let holder = Some(disk.get_incarnation());
-        if holders.0[disk.member] != holder {
-            let add_holder = |holders: &mut Holders| holders.0[disk.member] = holder;
-            let _ = store
-                .change_key(record.get_key(), |record| {
-                    record.update_holders(upload.id, *hash, add_holder)
-                })
-                .await?;
+        let starts = disk.get_registers().get_starts()?;
+        if holders.0[disk.member] != Some(disk.get_incarnation()) {
+            let mut receipts = ManifestReceipts::new(disk.set, *hash);
+            receipts.add_receipt(disk.member, disk.get_incarnation(), &starts);
+            let _ = store.record_holders(record.get_key(), upload.id, &receipts).await?;
         }
         metrics::counter!("barrow_repair_objects_total").increment(1);
         Ok(Outcome::Finished)
