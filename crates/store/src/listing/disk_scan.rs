@@ -5,14 +5,14 @@ use std::time::Duration;
 use barrow_disk::DiskError;
 use barrow_disk::registers::{IndexRow, Registers, ScanStep};
 use barrow_types::UploadRef;
-use barrow_types::encoding::{decode_value, encode_value};
+use barrow_types::encoding::encode_value;
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::IndexedUpload;
 use super::index::ALL_UPLOADS_SCOPE;
 use super::selection::{Position, Selection};
+use super::summary::{IndexedUploads, decode_summary};
 use crate::Store;
 use crate::routing::NodeCall;
 
@@ -90,8 +90,7 @@ pub(crate) async fn list_open_uploads(registers: &Registers) -> Result<Vec<Uploa
     let scan = scan_names(registers, &selection, selection.prefix.clone(), usize::MAX).await?;
     let mut uploads = Vec::new();
     for IndexRow { register, summary, .. } in scan.rows {
-        let indexed: Vec<IndexedUpload> = decode_value("upload index entry", &summary)
-            .map_err(|_| DiskError::Corrupt("an upload index entry".into()))?;
+        let IndexedUploads(indexed) = decode_summary(&summary)?;
         uploads.extend(indexed.iter().map(|upload| UploadRef { register, id: upload.summary.id }));
     }
     Ok(uploads)

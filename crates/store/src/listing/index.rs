@@ -7,10 +7,11 @@
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
 
 use barrow_consensus::IndexEntry;
-use barrow_types::encoding::encode_value;
+use barrow_types::encoding::Versioned;
 use barrow_types::{ObjectInfo, ObjectKey};
 use serde::{Deserialize, Serialize};
 
+use super::summary::{IndexedUploads, encode_summary};
 use super::{ObjectSummary, UploadSummary};
 use crate::namespace::{BucketGeneration, BucketRecord, CompletionEpoch, KeyRecord, Upload};
 use crate::register::RegisterRecord;
@@ -68,7 +69,7 @@ impl RegisterRecord for KeyRecord {
             ));
         }
         if !self.get_uploads().is_empty() {
-            let uploads: Vec<_> = self.get_uploads().iter().map(IndexedUpload::from).collect();
+            let uploads = IndexedUploads(self.get_uploads().iter().map(Into::into).collect());
             entries.push(create_entry(format_upload_scope(bucket) + key, &uploads));
         }
         entries
@@ -82,6 +83,6 @@ impl RegisterRecord for BucketRecord {
     }
 }
 
-fn create_entry(key: String, summary: &impl Serialize) -> IndexEntry {
-    IndexEntry { key: key.into(), summary: encode_value(summary) }
+fn create_entry(key: String, summary: &impl Versioned) -> IndexEntry {
+    IndexEntry { key: key.into(), summary: encode_summary(summary) }
 }

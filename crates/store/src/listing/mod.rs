@@ -10,12 +10,12 @@ mod index;
 mod merge;
 mod page;
 mod selection;
+mod summary;
 mod tally;
 
-use barrow_types::encoding::{DecodeError, decode_value};
+use barrow_types::encoding::{DecodeError, Versioned};
 use barrow_types::{ObjectKey, UploadId};
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 
 pub(crate) use disk_scan::list_open_uploads;
 pub(crate) use index::{ALL_OBJECTS_SCOPE, IndexedUpload};
@@ -28,8 +28,8 @@ use crate::{Store, StoreError};
 use index::{BUCKET_SCOPE, format_object_scope, format_upload_scope};
 use merge::{Filter, Found, Merge};
 use selection::Selection;
+use summary::{IndexedUploads, decode_summary};
 
-const ENTRY_FORMAT: &str = "index entry";
 const NO_FILTER: Filter = &|_, _| true;
 
 pub(crate) fn add_routes(router: &mut Router) {
@@ -98,17 +98,17 @@ impl Store {
         };
         // A malformed entry passes the filter, so that decoding it below reports the error.
         let filter = |index_key: &[u8], summary: &[u8]| {
-            let uploads = decode_value::<Vec<IndexedUpload>>(ENTRY_FORMAT, summary).ok();
+            let uploads = decode_summary(summary).ok().map(|IndexedUploads(uploads)| uploads);
             let key = &index_key[scope.len()..];
             uploads.is_none_or(|uploads| uploads.iter().any(|upload| is_visible(key, upload)))
         };
 
         let mut entries = Vec::new();
         let count = request.get_lookahead_count();
-        for entry in self.run_query::<KeyRecord, Vec<IndexedUpload>>(query, &filter, count).await? {
+        for entry in self.run_query::<KeyRecord, IndexedUploads>(query, &filter, count).await? {
             match entry {
                 ListEntry::CommonPrefix(prefix) => entries.push(ListEntry::CommonPrefix(prefix)),
-                ListEntry::Key(key, uploads) => {
+                ListEntry::Key(key, IndexedUploads(uploads)) => {
                     let visible = uploads.into_iter().filter(|it| is_visible(key.as_bytes(), it));
                     entries
                         .extend(visible.map(|upload| ListEntry::Key(key.clone(), upload.summary)));
@@ -129,14 +129,14 @@ impl Store {
         bucket: &str,
     ) -> Result<Vec<(ObjectKey, IndexedUpload)>, StoreError> {
         let scope = format_upload_scope(bucket);
-        let keys = self.list_scope::<KeyRecord, Vec<IndexedUpload>>(scope, usize::MAX).await?;
-        let pair_with_key = |(key, uploads): (String, Vec<IndexedUpload>)| {
+        let keys = self.list_scope::<KeyRecord, IndexedUploads>(scope, usize::MAX).await?;
+        let pair_with_key = |(key, IndexedUploads(uploads)): (String, _)| {
             std::iter::repeat(ObjectKey::new(bucket, key)).zip(uploads)
         };
         Ok(keys.into_iter().flat_map(pair_with_key).collect())
     }
 
-    async fn list_scope<R: RegisterRecord, T: DeserializeOwned>(
+    async fn list_scope<R: RegisterRecord, T: Versioned>(
         &self,
         scope: String,
         count: usize,
@@ -150,7 +150,7 @@ impl Store {
     }
 
     /// Returns up to `count` entries whose summaries of type `T` come from records of type `R`.
-    async fn run_query<R: RegisterRecord, T: DeserializeOwned>(
+    async fn run_query<R: RegisterRecord, T: Versioned>(
         &self,
         query: Query,
         filter: Filter<'_>,
@@ -162,14 +162,14 @@ impl Store {
     }
 }
 
-fn decode_entry<T: DeserializeOwned>(
+fn decode_entry<T: Versioned>(
     (name, summary): Found,
     scope_length: usize,
 ) -> Result<ListEntry<T>, DecodeError> {
     let name = String::from_utf8(name[scope_length..].to_vec())
-        .map_err(|_| DecodeError::Malformed { format: ENTRY_FORMAT })?;
+        .map_err(|_| DecodeError::Malformed { format: T::FORMAT_NAME })?;
     Ok(match summary {
-        Some(summary) => ListEntry::Key(name, decode_value(ENTRY_FORMAT, &summary)?),
+        Some(summary) => ListEntry::Key(name, decode_summary(&summary)?),
         None => ListEntry::CommonPrefix(name),
     })
 }

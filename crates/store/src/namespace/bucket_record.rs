@@ -1,6 +1,6 @@
 //! The value of a bucket's register, as a state machine without I/O.
 
-pub(crate) mod v1;
+mod v1;
 
 use barrow_types::Timestamp;
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};

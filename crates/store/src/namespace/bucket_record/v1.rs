@@ -12,7 +12,7 @@ pub(super) struct BucketRecord {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct BucketInfo {
+struct BucketInfo {
     name: String,
     owner: String,
     created: Timestamp,
