@@ -1,7 +1,9 @@
 //! Every later version must read the disks that a released version wrote.
 //!
-//! `tests/data/` holds one archived cluster per set of format versions. Never replace an archive.
-//! After a format change, add one with `cargo test write_archive -- --ignored`.
+//! `tests/data/` holds clusters that releases wrote. Never replace an archive. [`release`] adds one.
+
+mod release;
+mod state;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,14 +11,28 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use barrow_client::{Client, Method, Part, Request, Upload};
-use barrow_testkit::Cluster;
-use serde::Deserialize;
+use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+use serde::{Deserialize, Serialize};
 
-use crate::{BUCKET, configure_cluster, start_cluster};
+use self::state::{UploadState, VisibleState};
+use crate::{BUCKET, configure_cluster};
 
 /// Two stripes, the second of them short.
 const FIRST_PART_SIZE: usize = 600_000;
 const KEY: &str = "reel 1/映画.mxf";
+/// The disks still have the shards of a replaced part of this object.
+const TRIMMED_KEY: &str = "needs a trim";
+/// One node was down when this object was written.
+const UNDERREPLICATED_KEY: &str = "needs repair";
+/// The name of the [`ArchiveRecord`] in an archive.
+const RECORD_FILE: &str = "record.json";
+
+#[derive(Serialize, Deserialize)]
+struct ArchiveRecord {
+    state: VisibleState,
+    /// The upload that published [`TRIMMED_KEY`].
+    completed: UploadState,
+}
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -33,6 +49,18 @@ struct ListedUpload {
 /// Returns compressible bytes that depend on no random number generator.
 fn generate_text(size: usize) -> String {
     "abcdefghijklmnopqrstuvwxyz01234".chars().cycle().take(size).collect()
+}
+
+/// Returns runs of one letter, which compress well also as parity. Their length is prime, so that
+/// neighbouring blocks differ.
+fn generate_body(size: usize) -> String {
+    (0..size).map(|offset| char::from(b'a' + ((size + offset / 9973) % 26) as u8)).collect()
+}
+
+fn count_files(cluster: &Cluster, upload: &Upload, extension: &str) -> usize {
+    let paths = cluster.list_disks().into_iter().flat_map(Disk::list_files);
+    let names = paths.map(|(path, _)| path.to_string_lossy().into_owned());
+    names.filter(|name| name.contains(&upload.id) && name.ends_with(extension)).count()
 }
 
 fn get_archive_directory() -> PathBuf {
@@ -52,46 +80,9 @@ fn find_cluster_id_line(config: &str) -> Result<&str> {
     config.lines().find(|line| line.starts_with("id = ")).context("no cluster id")
 }
 
-#[tokio::test]
-#[ignore = "writes a new archive into the source tree"]
-async fn write_archive() -> Result<()> {
-    let archive = get_archive_directory().join(concat!(env!("CARGO_PKG_VERSION"), ".tar.gz"));
-    ensure!(!archive.exists(), "{archive:?} exists");
-    let (cluster, client) = start_cluster().await?;
-    let master = client.create_upload(BUCKET, KEY).await?;
-    let parts = [
-        client.upload_part(&master, 1, generate_text(FIRST_PART_SIZE)).await?,
-        client.upload_part(&master, 7, "end").await?,
-    ];
-    client.complete_upload(&master, &parts).await?;
-    client.put_object(BUCKET, "sharded", generate_text(100_000)).await?;
-    client.put_object(BUCKET, "deleted", "content").await?;
-    let open = client.create_upload(BUCKET, "open").await?;
-    client.upload_part(&open, 1, generate_text(FIRST_PART_SIZE)).await?;
-
-    // The restart moves the changes above into the tables. Those below stay in the log.
-    cluster.wait_until_healthy().await?;
-    cluster.kill_nodes(0..12).await?;
-    cluster.start_nodes(0..12).await?;
-    cluster.wait_until_healthy().await?;
-    let inline = Request::for_object(Method::PUT, BUCKET, "inline")
-        .with_header("x-amz-meta-reel", "7")
-        .with_header("x-amz-tagging", "stage=final")
-        .with_header("x-amz-checksum-crc32", "rfPzYw==");
-    client.send(&inline.with_body("data")).await?;
-    client.delete_object(BUCKET, "deleted").await?;
-    cluster.kill_nodes(0..12).await?;
-
-    let disks = (0..12).map(|index| format!("node{index}/disk0"));
-    let members: Vec<_> = disks.chain(["cluster.toml".to_owned()]).collect();
-    fs::create_dir_all(get_archive_directory())?;
-    run_tar(&cluster, "-czf", &archive, &members)
-}
-
 /// Starts a cluster with new ports and credentials on the disks in `archive`.
-async fn start_archived_cluster(archive: &Path) -> Result<Cluster> {
-    let cluster =
-        configure_cluster().with_setting("garbage.upload_expiry", "3650d").start().await?;
+async fn start_archived_cluster(builder: ClusterBuilder, archive: &Path) -> Result<Cluster> {
+    let cluster = builder.with_setting("garbage.upload_expiry", "3650d").start().await?;
     cluster.kill_nodes(0..12).await?;
     cluster.list_disks().iter().try_for_each(|disk| disk.wipe_files())?;
     let config = fs::read_to_string(&cluster.config_path)?;
@@ -130,11 +121,70 @@ async fn verify_archived_state(client: &Client) -> Result<()> {
 }
 
 #[tokio::test]
+async fn archived_single_set_opens_with_all_its_state() -> Result<()> {
+    let archive = get_archive_directory().join("0.1.0.tar.gz");
+    let cluster = start_archived_cluster(configure_cluster(), &archive).await?;
+    verify_archived_state(&cluster.create_client()).await?;
+    cluster.run_command(&["admin", "verify", &format!("{BUCKET}/{KEY}")]).await.map(drop)
+}
+
+#[tokio::test]
 async fn archived_clusters_open_with_all_their_state() -> Result<()> {
-    for entry in fs::read_dir(get_archive_directory())? {
-        let cluster = start_archived_cluster(&entry?.path()).await?;
-        verify_archived_state(&cluster.create_client()).await?;
-        cluster.run_command(&["admin", "verify", &format!("{BUCKET}/{KEY}")]).await?;
+    for entry in fs::read_dir(get_archive_directory().join("two-sets"))? {
+        let builder =
+            configure_cluster().with_disks_per_node(2).with_setting("garbage.sweep_interval", "1s");
+        let cluster = start_archived_cluster(builder, &entry?.path()).await?;
+        let record = fs::read(cluster.config_path.with_file_name(RECORD_FILE))?;
+        let ArchiveRecord { state, completed } = serde_json::from_slice(&record)?;
+        assert_eq!(VisibleState::read_from(&cluster.create_client()).await?, state);
+        verify_maintenance(&cluster, &state, &completed.get_upload()).await?;
+        verify_uploads(&cluster.create_client(), &state, &completed).await?;
+    }
+    Ok(())
+}
+
+/// Trim, repair and scrub keep the files of a release, and rebuild others from them.
+async fn verify_maintenance(
+    cluster: &Cluster,
+    state: &VisibleState,
+    trimmed: &Upload,
+) -> Result<()> {
+    let is_trimmed = || async { Ok(count_files(cluster, trimmed, "shard") == 24) };
+    wait_until("the replaced part is deleted", is_trimmed).await?;
+    assert_eq!(count_files(cluster, trimmed, "manifest"), 12);
+    assert_eq!(cluster.get_holders(BUCKET, UNDERREPLICATED_KEY).await?.len(), 12);
+    cluster.run_command(&["admin", "scrub", "--wait"]).await?;
+    assert_eq!(cluster.get_metrics().await?.sum_values("barrow_disk_corrupt_shards_total"), 0.0);
+
+    cluster.kill_nodes(1..4).await?;
+    cluster.nodes[1..4].iter().flat_map(|node| &node.disks).try_for_each(Disk::wipe_files)?;
+    cluster.start_nodes(1..4).await?;
+    cluster.wait_until_healthy().await?;
+    for key in state.objects.keys() {
+        cluster.run_command(&["admin", "verify", &format!("{BUCKET}/{key}")]).await?;
+    }
+    cluster.kill_nodes(4..8).await?;
+    assert_eq!(&VisibleState::read_from(&cluster.create_client()).await?, state);
+    cluster.start_nodes(4..8).await?;
+    cluster.wait_until_healthy().await
+}
+
+/// The ids that a release issued stay valid.
+async fn verify_uploads(
+    client: &Client,
+    state: &VisibleState,
+    completed: &UploadState,
+) -> Result<()> {
+    client.complete_upload(&completed.get_upload(), &completed.list_parts()).await?;
+    assert_eq!(state.uploads.len(), 3);
+    for open in &state.uploads {
+        let (upload, mut parts) = (open.get_upload(), open.list_parts());
+        // Part 1 keeps the body that the release stored, part 7 is replaced, and part 8 is new.
+        parts[1] = client.upload_part(&upload, 7, generate_body(2000)).await?;
+        parts.push(client.upload_part(&upload, 8, "end").await?);
+        client.complete_upload(&upload, &parts).await?;
+        let expected = generate_body(FIRST_PART_SIZE) + &generate_body(2000) + "end";
+        assert!(client.get_object(BUCKET, &upload.key).await? == expected);
     }
     Ok(())
 }

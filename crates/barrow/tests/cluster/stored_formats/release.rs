@@ -1,0 +1,175 @@
+//! Tests that need the executable of a release, in `BARROW_RELEASE_BINARY`.
+//!
+//! After a release, archive its formats with `cargo test write_archive -- --ignored`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use barrow_client::{Client, Method, PayloadMode, Request, Upload};
+use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+
+use super::state::{UploadState, VisibleState};
+use super::{
+    ArchiveRecord, RECORD_FILE, TRIMMED_KEY, UNDERREPLICATED_KEY, count_files, generate_body,
+    get_archive_directory, run_tar,
+};
+use crate::{BUCKET, start_cluster_with};
+
+fn get_release_binary() -> Result<String> {
+    env::var("BARROW_RELEASE_BINARY").context("BARROW_RELEASE_BINARY is not set")
+}
+
+fn configure_release() -> Result<ClusterBuilder> {
+    Ok(ClusterBuilder::new(get_release_binary()?).with_setting("s3.min_part_size", "1KiB"))
+}
+
+fn read_files<'a>(disks: impl IntoIterator<Item = &'a Disk>) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let files = disks.into_iter().flat_map(Disk::list_files);
+    files.map(|(path, _)| Ok((path.clone(), fs::read(path)?))).collect()
+}
+
+/// Uploads parts 1 and 7. The first body of part 1 is replaced.
+async fn upload_with_replaced_part(client: &Client, key: &str) -> Result<Upload> {
+    let upload = client.create_upload(BUCKET, key).await?;
+    client.upload_part(&upload, 1, generate_body(5000)).await?;
+    client.upload_part(&upload, 1, generate_body(super::FIRST_PART_SIZE)).await?;
+    client.upload_part(&upload, 7, "end").await?;
+    Ok(upload)
+}
+
+async fn write_objects(client: &Client) -> Result<()> {
+    client.create_bucket("empty").await?;
+    client.create_bucket("deleted").await?;
+    client.delete_bucket("deleted").await?;
+    for (index, size) in [0, 10, 3000, 20_000, 33_000, 100_000].into_iter().enumerate() {
+        let request = Request::for_object(Method::PUT, BUCKET, &format!("reel {index}/映画.mxf"))
+            .with_header("content-type", "application/mxf")
+            .with_header("x-amz-meta-reel", index)
+            .with_header("x-amz-tagging", "stage=final&show=7")
+            .with_payload_mode(PayloadMode::UnsignedTrailer);
+        client.send(&request.with_body(generate_body(size))).await?;
+    }
+    for key in ["deleted", "overwritten", "overwritten"] {
+        client.put_object(BUCKET, key, generate_body(50_000)).await?;
+    }
+    client.abort_upload(&upload_with_replaced_part(client, "aborted").await?).await?;
+
+    let request = Request::for_object(Method::POST, BUCKET, "full-object checksum")
+        .with_query("uploads", "")
+        .with_header("x-amz-meta-reel", "8")
+        .with_header("x-amz-checksum-algorithm", "CRC32")
+        .with_header("x-amz-checksum-type", "FULL_OBJECT");
+    let created: UploadState = client.send(&request).await?.parse_xml()?;
+    let upload = created.get_upload();
+    for number in [1, 2] {
+        let request = client.build_part_request(&upload, number, generate_body(30_000));
+        client.send(&request.with_payload_mode(PayloadMode::UnsignedTrailer)).await?;
+    }
+    let parts = UploadState::read_from(client, &upload).await?.list_parts();
+    Ok(client.complete_upload(&upload, &parts).await.map(drop)?)
+}
+
+#[tokio::test]
+#[ignore = "writes a new archive into the source tree"]
+async fn write_archive() -> Result<()> {
+    let output = Command::new(get_release_binary()?).arg("--version").output()?;
+    let version =
+        str::from_utf8(&output.stdout)?.split_whitespace().nth(1).context("no version")?;
+    let archive = get_archive_directory().join(format!("two-sets/{version}.tar.gz"));
+    ensure!(!archive.exists(), "{archive:?} exists");
+    let (cluster, client) = start_cluster_with(configure_release()?.with_disks_per_node(2)).await?;
+    write_objects(&client).await?;
+    for key in ["open", "open", "overwritten"] {
+        upload_with_replaced_part(&client, key).await?;
+    }
+
+    // The restart moves these changes into the tables, and gives the emptied disks markers.
+    cluster.kill_nodes(0..12).await?;
+    cluster.nodes[0].disks.iter().try_for_each(Disk::wipe_files)?;
+    cluster.start_nodes(0..12).await?;
+    cluster.wait_until_healthy().await?;
+    let trimmed = upload_with_replaced_part(&client, TRIMMED_KEY).await?;
+    let shard_count = || count_files(&cluster, &trimmed, "shard");
+    wait_until("all shards are committed", || async { Ok(shard_count() == 36) }).await?;
+    let mut untrimmed_files = read_files(cluster.list_disks())?;
+    untrimmed_files.retain(|path, _| path.to_string_lossy().contains(&trimmed.id));
+    let completed = UploadState::read_from(&client, &trimmed).await?;
+    client.complete_upload(&trimmed, &completed.list_parts()).await?;
+    cluster.wait_until_healthy().await?;
+
+    cluster.kill_node(11).await?;
+    let client = cluster.create_client();
+    client.put_object(BUCKET, UNDERREPLICATED_KEY, generate_body(40_000)).await?;
+    let state_before = VisibleState::read_from(&client).await?;
+    // A listing empties the register logs, so the changes below stay in them.
+    client.delete_object(BUCKET, "deleted").await?;
+    client.put_object(BUCKET, "logged", generate_body(10)).await?;
+    cluster.kill_nodes(0..11).await?;
+    // The state after a lost request to trim.
+    untrimmed_files.iter().try_for_each(|(path, contents)| fs::write(path, contents))?;
+
+    let files = read_files(cluster.list_disks())?;
+    for extension in ["marker", "log"] {
+        let mut matches =
+            files.iter().filter(|(path, _)| path.extension() == Some(extension.as_ref()));
+        let is_found = matches.any(|(_, contents)| extension == "marker" || !contents.is_empty());
+        ensure!(is_found, "the cluster has no {extension} to archive");
+    }
+    let snapshots: Result<Vec<_>> =
+        cluster.list_disks().into_iter().map(|disk| cluster.snapshot_disk(disk)).collect();
+    cluster.start_nodes(0..12).await?;
+    cluster.wait_until_healthy().await?;
+    let state = VisibleState::read_from(&cluster.create_client()).await?;
+    ensure!(state != state_before, "the logged changes are missing");
+    cluster.kill_nodes(0..12).await?;
+    snapshots?.iter().try_for_each(|snapshot| snapshot.roll_back_disk())?;
+
+    let record = serde_json::to_vec(&ArchiveRecord { state, completed })?;
+    fs::write(cluster.config_path.with_file_name(RECORD_FILE), record)?;
+    let disks = (0..24).map(|index| format!("node{}/disk{}", index / 2, index % 2));
+    let members: Vec<_> = disks.chain(["cluster.toml", RECORD_FILE].map(String::from)).collect();
+    fs::create_dir_all(archive.with_file_name(""))?;
+    run_tar(&cluster, "-czf", &archive, &members)
+}
+
+async fn restart_with(cluster: &mut Cluster, index: usize, binary: &str) -> Result<()> {
+    cluster.stop_node(index).await?;
+    cluster.nodes[index].command[0] = binary.to_owned();
+    cluster.start_node(index).await
+}
+
+async fn wait_for_log(cluster: &Cluster, index: usize, text: &str) -> Result<()> {
+    let has_text = || async { Ok(cluster.nodes[index].read_log()?.contains(text)) };
+    wait_until(&format!("node{index} logs {text:?}"), has_text).await
+}
+
+#[tokio::test]
+#[ignore = "needs the executable of release 0.1.0"]
+async fn first_release_refuses_newer_peers_and_migrated_disks() -> Result<()> {
+    let (mut cluster, client) = start_cluster_with(configure_release()?).await?;
+    let (old_binary, new_binary) = (get_release_binary()?, env!("CARGO_BIN_EXE_barrow"));
+    write_objects(&client).await?;
+    let expected = VisibleState::read_from(&client).await?;
+
+    restart_with(&mut cluster, 0, new_binary).await?;
+    wait_for_log(&cluster, 1, "the peer has protocol version 2").await?;
+    assert_eq!(VisibleState::read_from(&cluster.create_node_client(1)).await?, expected);
+    wait_for_log(&cluster, 0, "the peer has protocol version 1").await?;
+
+    cluster.stop_node(0).await?;
+    let expected_files = read_files(&cluster.nodes[0].disks)?;
+    restart_with(&mut cluster, 0, &old_binary).await?;
+    wait_for_log(&cluster, 0, "disk label has format version 2").await?;
+    assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
+    assert!(read_files(&cluster.nodes[0].disks)? == expected_files);
+
+    for index in 0..12 {
+        restart_with(&mut cluster, index, new_binary).await?;
+    }
+    let client = cluster.create_client();
+    let is_readable = || async { Ok(VisibleState::read_from(&client).await? == expected) };
+    wait_until("the upgraded cluster has the same state", is_readable).await
+}
