@@ -1,5 +1,7 @@
 //! One opening of a disk.
 
+mod probe;
+
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,6 +12,7 @@ use barrow_types::Incarnation;
 use barrow_types::encoding::Versioned;
 use tokio_util::sync::CancellationToken;
 
+use self::probe::{Probes, probe_reads};
 use crate::files::{ignore_error, read_record_file};
 use crate::format::{
     LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
@@ -35,7 +38,9 @@ pub struct Disk(pub(crate) Arc<OpenDisk>);
 
 pub(crate) struct OpenDisk {
     pub io: DiskIo,
+    environment: Environment,
     pub label: Label,
+    probes: Probes,
     pub space: SpaceAccount,
     pub uploads: Uploads,
     pub temporary_files: TemporaryFiles,
@@ -62,14 +67,17 @@ impl Disk {
         let opening_id = environment.generate_u64();
         let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
+            probe_reads(file_system)?;
             prepare_volume(file_system, &token, is_labelled)?;
             Ok((token, file_system.get_space()?))
         });
         let (token, space) = preparation.await?;
         Ok(Self(Arc::new(OpenDisk {
-            registers: Registers::open(io.clone(), environment).await?,
+            registers: Registers::open(io.clone(), environment.clone()).await?,
             io,
+            environment,
             label,
+            probes: Probes::default(),
             space: SpaceAccount::new(space),
             uploads: Uploads::new(),
             temporary_files: TemporaryFiles::new(opening_id),
@@ -119,8 +127,9 @@ impl Disk {
         self.0.io.run_job(IoClass::Metadata, job).await
     }
 
-    /// Checks that the volume works, measures its space and releases idle resources. If the volume
-    /// was emptied, unmounted or replaced, the disk refuses further work. Call it periodically.
+    /// Checks that the volume works and that its device passed the latest read probe, measures its
+    /// space and releases idle resources. If the volume was emptied, unmounted or replaced, the disk
+    /// refuses further work. Call it periodically.
     pub async fn check_volume(&self) -> DiskResult<()> {
         self.0.uploads.evict_expired_entries();
         self.run_job(IoClass::Metadata, |disk, file_system| {
@@ -134,7 +143,7 @@ impl Disk {
             }
             disk.0.space.set_space(file_system.get_space()?);
             disk.remove_abandoned_files();
-            Ok(())
+            disk.0.probes.check_reads()
         })
         .await
     }
@@ -172,7 +181,8 @@ impl Disk {
             state: self.get_state(),
             load: self.0.io.get_load(),
             space,
-            is_full,
+            // A quota, for example, does not show in `space`.
+            is_full: is_full || self.0.probes.check_writes() == Err(DiskError::Full),
             is_slow: self.0.is_slow.load(Ordering::Relaxed),
         }
     }
@@ -207,14 +217,15 @@ impl Disk {
         .await
     }
 
+    pub(crate) fn check_open(&self) -> DiskResult<()> {
+        let is_closed = self.0.closed.is_cancelled();
+        if is_closed { Err(DiskError::NotServing(DiskState::Failed)) } else { Ok(()) }
+    }
+
     pub(crate) fn check_available(&self) -> DiskResult<()> {
-        if self.0.closed.is_cancelled() {
-            Err(DiskError::NotServing(DiskState::Failed))
-        } else if self.0.io.get_load().stall_age > STALL_TIMEOUT {
-            Err(DiskError::Stalled)
-        } else {
-            Ok(())
-        }
+        self.check_open()?;
+        let is_stalled = self.0.io.get_load().stall_age > STALL_TIMEOUT;
+        if is_stalled { Err(DiskError::Stalled) } else { Ok(()) }
     }
 
     /// Fails if the volume is no longer the one that was opened.
@@ -238,9 +249,11 @@ impl Disk {
     ) -> DiskResult<T> {
         self.check_available()?;
         let disk = self.clone();
-        let job = move |file_system: &dyn FileSystem| match disk.0.closed.is_cancelled() {
-            true => Err(DiskError::NotServing(DiskState::Failed)),
-            false => job(&disk, file_system),
+        let job = move |file_system: &dyn FileSystem| {
+            disk.check_open()?;
+            let result = job(&disk, file_system);
+            disk.0.probes.record_job(request.transfer, &result);
+            result
         };
         self.0.io.run_request(request, job).await
     }

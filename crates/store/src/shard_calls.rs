@@ -26,7 +26,7 @@ impl LocalDisk {
                 Ok(true) => return Ok(true),
                 Ok(false) => break,
                 Err(DiskError::Io(_)) if attempt < READ_ATTEMPT_COUNT => {
-                    self.check_volume().await?
+                    self.check_device().await?
                 }
                 Err(DiskError::Io(_)) => self.discard_shard(upload, part).await?,
                 Err(error) => return Err(error),

@@ -5,6 +5,7 @@
 mod bench;
 mod catch_up;
 mod completion;
+mod devices;
 mod disks;
 mod garbage;
 mod isolation;

@@ -15,7 +15,7 @@ use tokio::sync::{RwLock, SetOnce};
 
 use super::create_corruption_error;
 use super::format::{DATABASE_PATH, LOG_PATH};
-use crate::{DiskError, DiskResult, DiskState, File, FileSystem};
+use crate::{DiskError, DiskResult, DiskState, File, FileSystem, OpenMode};
 
 /// redb reads and writes whole pages, except for its header in page 0.
 const PAGE_SIZE: usize = 4096;
@@ -84,19 +84,20 @@ impl CheckedFile {
         drop(self.0.file.write().await);
     }
 
-    /// Verifies one extent while the database is in use, and returns the offset of the next.
+    /// Verifies one extent on the device while the database is in use, and returns the offset of the next.
     pub fn verify_extent(
         &self,
         file_system: &dyn FileSystem,
         offset: u64,
     ) -> DiskResult<Option<u64>> {
-        self.run_operation(|file| {
+        self.run_operation(|_| {
             let page_count = EXTENT_SIZE as usize / PAGE_SIZE;
             let before = self.get_checksums(offset, page_count);
             // Going through the path also detects that an open file was unlinked.
             file_system.get_file_size(LOG_PATH)?;
-            let file_size = file_system.get_file_size(DATABASE_PATH)?;
-            let extent = match read_extent(file, offset, file_size) {
+            let file = file_system.open_file(DATABASE_PATH, OpenMode::Read)?;
+            let file_size = file.get_size()?;
+            let extent = match file.read_from_device(offset, get_extent_size(offset, file_size)) {
                 // redb has shrunk the file since `file_size` was read.
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
                 result => result?,
@@ -195,15 +196,15 @@ impl fmt::Debug for CheckedFile {
 pub(super) fn rewrite_file(file: &dyn File) -> io::Result<()> {
     let file_size = file.get_size()?;
     for offset in (0..file_size).step_by(EXTENT_SIZE as usize) {
-        file.write_all_at(&read_extent(file, offset, file_size)?, offset)?;
+        let mut extent = vec![0; get_extent_size(offset, file_size)];
+        file.read_exact_at(&mut extent, offset)?;
+        file.write_all_at(&extent, offset)?;
     }
     file.sync_data()
 }
 
-fn read_extent(file: &dyn File, offset: u64, file_size: u64) -> io::Result<Vec<u8>> {
-    let mut extent = vec![0; file_size.saturating_sub(offset).min(EXTENT_SIZE) as usize];
-    file.read_exact_at(&mut extent, offset)?;
-    Ok(extent)
+fn get_extent_size(offset: u64, file_size: u64) -> usize {
+    file_size.saturating_sub(offset).min(EXTENT_SIZE) as usize
 }
 
 fn compute_checksums(pages: &[u8]) -> Vec<u32> {

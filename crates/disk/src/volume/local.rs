@@ -6,7 +6,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Once, Weak};
 
-use barrow_buffer::FileBytes;
+use barrow_buffer::{ALIGNMENT, AlignedBuffer, FileBytes};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
 
@@ -116,6 +117,13 @@ struct LocalFile {
 }
 
 impl LocalFile {
+    /// On a file system that refuses `O_DIRECT`, the same transfers go through the page cache.
+    fn request_direct_io(&self) {
+        self.requested_direct_io.call_once(|| {
+            let _ = rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT);
+        });
+    }
+
     /// Allocates blocks up to and beyond `size`, so that the register database can record deletions
     /// after another program has filled the file system. A failure only forgoes that.
     fn reserve_growth(&self, size: u64) {
@@ -136,6 +144,26 @@ impl File for LocalFile {
         FileBytes::read_file(&self.file, offset, length)
     }
 
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.request_direct_io();
+        let start = offset as usize % ALIGNMENT;
+        let mut pages = AlignedBuffer::allocate((start + length).next_multiple_of(ALIGNMENT));
+        let mut read_length = 0;
+        while read_length < start + length {
+            let position = offset - start as u64 + read_length as u64;
+            // A read that is not a multiple of the page size has reached the end of the file.
+            let byte_count = match read_length.is_multiple_of(ALIGNMENT) {
+                true => self.file.read_at(&mut pages[read_length..], position)?,
+                false => 0,
+            };
+            if byte_count == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            read_length += byte_count;
+        }
+        Ok(pages.freeze().slice(start..start + length))
+    }
+
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(data, offset)
     }
@@ -153,10 +181,7 @@ impl File for LocalFile {
     }
 
     fn write_extent_at(&self, chunks: &[&[u8]], mut offset: u64) -> io::Result<()> {
-        // On a file system that refuses `O_DIRECT`, the same writes go through the page cache.
-        self.requested_direct_io.call_once(|| {
-            let _ = rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT);
-        });
+        self.request_direct_io();
         let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
         let mut remaining = &mut slices[..];
         while !remaining.is_empty() {

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use barrow_buffer::FileBytes;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use faults::{FaultChange, Faults};
@@ -78,6 +79,11 @@ pub trait File: Send + Sync + 'static {
         let mut buffer = vec![0; length];
         self.read_exact_at(&mut buffer, offset)?;
         Ok(FileBytes::Copied(buffer.into()))
+    }
+
+    /// Reads `length` bytes, bypassing the page cache. Later reads through this handle must do so too.
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.read_for_sending(offset, length)?.into_bytes()
     }
 
     /// Writes the concatenation of `chunks`, bypassing the page cache. `offset` and the address

@@ -1,5 +1,6 @@
 //! Opens one disk, keeps it in service, and reopens it after a failure or a replacement.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -117,8 +118,27 @@ async fn serve_disk(store: &Store, disk: &LocalDisk) -> ClosedDisk {
     ];
     tokio::select! {
         biased;
+        never = run_probes(store, disk) => match never {},
         error = wait_for_failure(disk) => error.into(),
         () = disk.wait_until_closed() => ClosedDisk { state: DiskState::Opening, reason: None },
+    }
+}
+
+/// Is separate from the checks of the volume, which may hang.
+async fn run_probes(store: &Store, disk: &LocalDisk) -> Infallible {
+    let mut logged_fault = None;
+    loop {
+        disk.start_probes();
+        let fault = disk.describe_fault();
+        if fault != logged_fault {
+            let name = store.map.get_disk_name(disk.id);
+            match &fault {
+                Some(reason) => tracing::error!(disk = name, reason, "a disk fails its probes"),
+                None => tracing::info!(disk = name, "a disk passes its probes again"),
+            }
+            logged_fault = fault;
+        }
+        sleep(CHECK_INTERVAL).await;
     }
 }
 
@@ -137,14 +157,18 @@ async fn wait_for_failure(disk: &Disk) -> DiskError {
 
 async fn keep_caught_up(store: Store, disk: LocalDisk) {
     let name = store.map.get_disk_name(disk.id);
+    let catch_up_error = &store.local_disks.get_slot(disk.id).catch_up_error;
+    *catch_up_error.lock() = None;
     loop {
         tracing::info!(disk = name, is_blank = disk.is_blank(), "a disk is catching up");
         let mut delay = MIN_RETRY_DELAY;
         while let Err(reason) = catch_up(&store, &disk).await {
             tracing::debug!(disk = name, reason, "catch-up failed");
+            *catch_up_error.lock() = Some(reason);
             sleep(delay / 2 + store.environment.generate_jitter(delay / 2)).await;
             delay = MAX_RETRY_DELAY.min(delay * 2);
         }
+        *catch_up_error.lock() = None;
         tracing::info!(disk = name, "a disk is serving");
         disk.get_registers().wait_until_not_voting().await;
         sleep(MIN_RETRY_DELAY).await;

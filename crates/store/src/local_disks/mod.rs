@@ -73,6 +73,8 @@ struct ClosedDisk {
 struct Slot {
     io: DiskIo,
     contents: Mutex<Result<LocalDisk, ClosedDisk>>,
+    /// Why the open disk's latest attempt to catch up failed.
+    catch_up_error: Mutex<Option<String>>,
     /// Held while the disk is opened or formatted.
     transition: tokio::sync::Mutex<()>,
 }
@@ -87,6 +89,7 @@ impl State {
         let slots = options.volumes.iter().map(|volume| Slot {
             io: DiskIo::new(volume.clone()),
             contents: Mutex::new(Err(ClosedDisk { state: DiskState::Opening, reason: None })),
+            catch_up_error: Mutex::default(),
             transition: tokio::sync::Mutex::default(),
         });
         Self { slots: slots.collect(), layout_conflict: SetOnce::new() }
@@ -124,7 +127,10 @@ impl Store {
             let slot = self.local_disks.get_slot(id);
             let contents = slot.contents.lock().clone();
             let status = match contents {
-                Ok(disk) => DiskStatus::from_open_disk(&self.map, &disk),
+                Ok(disk) => DiskStatus {
+                    error: disk.describe_fault().or_else(|| slot.catch_up_error.lock().clone()),
+                    ..DiskStatus::from_open_disk(&self.map, &disk)
+                },
                 Err(ClosedDisk { state, reason }) => DiskStatus::new(&self.map, id, state, reason),
             };
             DiskStatus {

@@ -146,7 +146,7 @@ impl Scrub {
                     Ok(false) => {}
                     // One damaged directory on a working disk must not stop the pass.
                     Err(DiskError::Io(_)) => {
-                        self.disk.check_volume().await?;
+                        self.disk.check_device().await?;
                         self.disk.ledger.add_suspect(upload.register);
                     }
                     result => return result,

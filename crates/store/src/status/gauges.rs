@@ -29,7 +29,7 @@ pub(super) async fn export_gauges(store: Store) {
 
 fn export_disk(disk: &DiskStatus) {
     let labels = [("disk", disk.id.clone()), ("set", disk.set.to_string())];
-    let is_live = disk.state == DiskState::Serving && !disk.is_stalled;
+    let is_live = disk.state == DiskState::Serving && !disk.is_stalled && disk.error.is_none();
     gauge!("barrow_disk_live", &labels).set(f64::from(is_live));
     gauge!("barrow_disk_slow", &labels).set(f64::from(disk.is_slow));
     gauge!("barrow_disk_full", &labels).set(f64::from(disk.is_full));

@@ -49,7 +49,9 @@ impl Store {
             sets.iter().map(|set| set.objects_by_live_holders[count]).sum()
         });
         let disks = nodes.iter().flat_map(|node| &node.disks);
-        let is_degraded = disks.clone().any(|disk| disk.lagging_registers > 0 || disk.is_full);
+        let is_degraded = disks
+            .clone()
+            .any(|disk| disk.lagging_registers > 0 || disk.is_full || disk.error.is_some());
         let disk_health = if is_degraded { Health::Degraded } else { Health::Healthy };
         ClusterStatus {
             health: sets.iter().map(|set| set.health).fold(disk_health, Health::max),

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use barrow_buffer::FileBytes;
+use bytes::Bytes;
 
 use super::{FaultInjector, Operation};
 use crate::{File, FileSystem, OpenMode, RootLock, Space};
@@ -107,6 +108,11 @@ impl File for FaultyFile {
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
         let operation = Operation::Transfer { size: length as u64, starts_shard: false };
         self.begin_operation(operation)?.read_for_sending(offset, length)
+    }
+
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let operation = Operation::Transfer { size: length as u64, starts_shard: false };
+        self.begin_operation(operation)?.read_from_device(offset, length)
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {

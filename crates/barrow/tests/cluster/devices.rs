@@ -1,0 +1,59 @@
+//! Disks that still list their files, but cannot read or store a shard.
+
+use std::fs;
+
+use anyhow::Result;
+
+use crate::disks::wait_for_disk_state;
+use crate::repair::{upload_master, verify_master, wait_for_status};
+use crate::start_cluster;
+
+#[tokio::test]
+async fn idle_disks_that_cannot_store_are_named_and_still_serve_reads() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    upload_master(&client, 0).await?;
+    cluster.wait_until_healthy().await?;
+
+    // Unlike a change of permissions, a link to a missing directory also stops root.
+    let directories: Vec<_> =
+        cluster.list_disks()[..5].iter().map(|disk| disk.path.join("tmp")).collect();
+    for directory in &directories {
+        fs::remove_dir_all(directory)?;
+        std::os::unix::fs::symlink("missing", directory)?;
+    }
+    wait_for_status(&cluster, "status names the 5 disks", |status| {
+        let get_error = |index: usize| status["nodes"][index]["disks"][0]["error"].as_str();
+        status["health"] != "healthy"
+            && (0..5)
+                .all(|index| get_error(index).is_some_and(|text| text.contains("cannot store")))
+    })
+    .await?;
+    verify_master(&client, 0).await?;
+
+    for directory in &directories {
+        fs::remove_file(directory)?;
+        fs::create_dir(directory)?;
+    }
+    cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn idle_disk_whose_transfers_hang_is_named() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    cluster.wait_until_healthy().await?;
+    // Latency spares listings, as the kernel's caches do.
+    cluster.set_fault(&cluster.list_disks()[0].id, "--latency 1h").await?;
+    wait_for_disk_state(&cluster, 0, "serving", "cannot read shards").await?;
+    assert_eq!(cluster.get_status().await?["sets"][0]["live_disk_count"], 11);
+    cluster.clear_fault("all").await?;
+    cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn disk_that_cannot_catch_up_reports_the_reason() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..6).await?;
+    cluster.start_node(0).await?;
+    wait_for_disk_state(&cluster, 0, "catching_up", "but 8 are required").await
+}
