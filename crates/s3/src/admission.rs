@@ -71,6 +71,7 @@ impl Request {
         // A retry waits with its permit, so that the pool bounds how many do.
         let permit = pool.acquire_permit(self.arrival).await?;
         self.isolation.wait_until_connected(deadline).await?;
+        self.check_revocations().await?;
         Ok(Some(permit))
     }
 
@@ -91,7 +92,9 @@ impl Request {
         let timeout = Some(deadline.saturating_duration_since(Instant::now()));
         let (set, attempt) = (self.get_set(), get_attempt_number(&self.head.headers));
         let request = barrow_admission::Request { set, part, attempt, timeout };
-        Ok(bodies.acquire_permit(request).await?)
+        let permit = bodies.acquire_permit(request).await?;
+        self.run_unless_isolated(self.check_revocations()).await??;
+        Ok(permit)
     }
 
     /// Runs `future`, but cancels it if this is a first attempt and the node becomes isolated.
@@ -131,7 +134,7 @@ impl Request {
         get_attempt_number(&self.head.headers) > 1
     }
 
-    fn get_set(&self) -> SetId {
+    pub fn get_set(&self) -> SetId {
         self.get_store().map.get_set(RegisterId::for_key(&self.target))
     }
 }

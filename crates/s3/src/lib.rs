@@ -7,7 +7,8 @@
 //! 3. `authentication` verifies the signature of the headers.
 //! 4. `routing` selects the operation and refuses what is not supported.
 //! 5. `admission` waits for a permit. No body is read, and no `100 Continue` sent, before it.
-//!    `isolation` tells it when the node is cut off from the cluster.
+//!    `isolation` tells it when the node is cut off from the cluster. With the permit,
+//!    `revocation` confirms that the access key is not revoked.
 //! 6. `operations` calls the store, with one file per family. `payload` decodes and verifies the
 //!    body as the store pulls it.
 //!
@@ -24,6 +25,7 @@ mod payload;
 mod protocol;
 mod request;
 mod response;
+mod revocation;
 mod routing;
 mod server;
 mod service;

@@ -28,6 +28,7 @@ use crate::protocol::query::Query;
 use crate::protocol::target::parse_target;
 use crate::request::{Request, RequestId};
 use crate::response::{Response, ResponseExt};
+use crate::revocation::check_known_revocations;
 use crate::routing::select_operation;
 
 /// Bucket names cannot contain an underscore, so this never hides a path-style request.
@@ -100,7 +101,7 @@ impl Service {
         if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
             exchange.operation = "Monitor";
             let _permit = self.pools.monitoring.acquire_permit(exchange.arrival).await?;
-            return self.admin.handle_request(&head, &[]).await;
+            return self.admin.handle_request(&head, &[], "").await;
         }
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
@@ -112,6 +113,7 @@ impl Service {
             SystemTime::now(),
         )?;
         Span::current().record("access_key", &access_key.id);
+        check_known_revocations(&self.store, &access_key.id)?;
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
         let isolation = self.isolation.start_watch();
@@ -123,8 +125,9 @@ impl Service {
                 return Err(ErrorCode::AccessDenied.with_message("This call needs an admin key."));
             }
             let _permit = self.pools.admin.acquire_permit(exchange.arrival).await?;
+            request.check_admin_revocations().await?;
             let body = payload.read_document(&request).await?;
-            return self.admin.handle_request(&request.head, &body).await;
+            return self.admin.handle_request(&request.head, &body, &request.access_key.id).await;
         }
 
         let operation = select_operation(&request)?;

@@ -7,6 +7,7 @@
 //! Time, random numbers, tasks, files and the network all arrive through [`StoreOptions`], so the
 //! same code runs in the deterministic simulation.
 
+pub mod access;
 mod backfill;
 mod catch_up;
 mod error;
@@ -73,6 +74,7 @@ pub struct StoreState {
     repair: repair::State,
     garbage: garbage::State,
     status: status::State,
+    access: access::State,
 }
 
 impl Store {
@@ -93,6 +95,7 @@ impl Store {
         scrub::add_routes(&mut router);
         garbage::add_routes(&mut router);
         status::add_routes(&mut router);
+        access::add_routes(&mut router);
 
         Self(Arc::new(StoreState {
             local_disks: local_disks::State::new(&options),
@@ -105,6 +108,7 @@ impl Store {
             repair: repair::State::default(),
             garbage: garbage::State::default(),
             status: status::State::default(),
+            access: access::State::new(&options.map),
 
             node: options.node,
             map: options.map,
@@ -123,6 +127,7 @@ impl Store {
         backfill::start_tasks(self);
         status::start_tasks(self);
         garbage::start_tasks(self);
+        access::start_tasks(self);
     }
 
     fn get_timestamp(&self) -> Timestamp {

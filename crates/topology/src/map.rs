@@ -83,6 +83,12 @@ impl ClusterMap {
         self.slot_ranges[next_range - 1].set
     }
 
+    /// Returns the lowest slot that belongs to `set`.
+    pub fn get_first_slot(&self, set: SetId) -> u16 {
+        let range = self.slot_ranges.iter().find(|range| range.set == set);
+        range.expect("every set has slots").first_slot
+    }
+
     pub fn get_members(&self, set: SetId) -> &[DiskId; SET_SIZE] {
         &self.sets[set.0 as usize]
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use barrow_topology::{Config, Right};
+use barrow_topology::{Config, Right, Secret};
 use barrow_types::NodeId;
 
 const VALID_TEXT: &str = r#"
@@ -132,5 +132,35 @@ fn the_reference_documents_every_key() {
             let row = format!("| `{section}.{key}` |");
             assert!(reference.contains(&row), "docs/configuration.md lacks the row {row}");
         }
+    }
+}
+
+#[test]
+fn summaries_differ_only_in_the_sections_whose_meaning_does() {
+    let summarize_text = |text: &str| {
+        let text = text.replace("file = \"render.key\"", "env = \"CARGO_MANIFEST_DIR\"");
+        let config = parse_config(&text).unwrap();
+        config.create_summary(&config.load_access_keys().unwrap(), &Secret::new("cluster"))
+    };
+    let original = summarize_text(VALID_TEXT);
+    for (old, new, expected) in [
+        ("permits = 32\n", "# A comment\npermits=32\n", None),
+        ("permits = 32\nqueue_timeout = \"1m 5s\"", "queue_timeout = '65s'", None),
+        ("[s3]", "[faults]\nenabled = false\n[s3]", None),
+        ("\"read\", \"delete\"", "\"delete\", \"read\"", None),
+        ("host = \"host-c\"", "host = \"host-c\"\nrpc_port = 7000", None),
+        ("host-c", "host-d", Some("nodes")),
+        ("permits = 32", "permits = 33", Some("admission")),
+        ("1.5 MiB", "1572865 B", Some("s3")),
+        ("[s3]", "[faults]\nenabled = true\n[s3]", Some("faults")),
+        ("[s3]", "[tls]\n[s3]", Some("tls")),
+        ("\"read\", \"delete\"", "\"read\"", Some("access_keys")),
+    ] {
+        assert!(VALID_TEXT.contains(old), "{old}");
+        let changed = summarize_text(&VALID_TEXT.replace(old, new));
+        let mut sections = original.sections.iter();
+        let differing =
+            sections.find(|&(name, digest)| !digest.is_equivalent(&changed.sections[name]));
+        assert_eq!(differing.map(|(name, _)| name.as_str()), expected, "{new}");
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use barrow_client::{Client, ClientOptions, Error, Request};
+use barrow_client::{Client, ClientOptions, Error, Request, Response};
 use barrow_s3::admin::calls::{AdminCall, GetNodeReport, PATH_PREFIX};
-use barrow_topology::{ClusterMap, Config};
+use barrow_topology::{AccessKey, ClusterMap, Config};
 use barrow_types::NodeId;
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -18,6 +18,8 @@ pub struct AdminClient {
     pub map: Arc<ClusterMap>,
     /// Indexed by `NodeId`.
     node_clients: Vec<Client>,
+    /// Tried in turn if a node does not accept the first admin key, which may be revoked.
+    other_admin_keys: Vec<AccessKey>,
 }
 
 impl AdminClient {
@@ -32,7 +34,8 @@ impl AdminClient {
                 Client::new(ClientOptions { endpoints: vec![endpoint], ..options.clone() })
             })
             .collect::<Result<_, _>>()?;
-        Ok(Self { map: config.map.clone(), node_clients })
+        let other_admin_keys = config.load_readable_admin_keys().split_off(1);
+        Ok(Self { map: config.map.clone(), node_clients, other_admin_keys })
     }
 
     /// Sends `call` to a node that answers, which executes it for the whole cluster.
@@ -51,10 +54,26 @@ impl AdminClient {
             .context("no node accepts admin calls")
     }
 
+    async fn send_request(&self, node: NodeId, request: &Request) -> Result<Response, Error> {
+        let client = &self.node_clients[node.0 as usize];
+        let mut result = client.send(request).await;
+        for key in &self.other_admin_keys {
+            if !result.as_ref().is_err_and(|error| error.get_code() == "InvalidAccessKeyId") {
+                break;
+            }
+            let client = client.with_options(|options| {
+                options.credentials.access_key = key.id.clone();
+                options.credentials.secret_key = key.secret.expose_value().to_owned();
+            })?;
+            result = client.send(request).await;
+        }
+        result
+    }
+
     async fn send_call<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
         let request = Request::new(C::METHOD, format!("{PATH_PREFIX}{}", C::NAME))
             .with_body(Bytes::from(serde_json::to_vec(call)?));
-        match timeout(C::TIMEOUT, self.node_clients[node.0 as usize].send(&request)).await {
+        match timeout(C::TIMEOUT, self.send_request(node, &request)).await {
             Ok(Ok(response)) => serde_json::from_slice(&response.body).context("invalid reply"),
             Ok(Err(Error::Service { message, .. })) if !message.is_empty() => Err(anyhow!(message)),
             Ok(Err(error)) => Err(anyhow!(error.to_string())),

@@ -1,5 +1,6 @@
 //! `barrow admin`: reports on a running cluster, and starts maintenance.
 
+mod access;
 mod client;
 mod dashboard;
 mod maintenance;
@@ -55,6 +56,8 @@ pub enum AdminCommand {
     Repair(maintenance::MaintenanceArguments),
     /// Read and check every shard of the cluster now. Scrub also runs by itself
     Scrub(maintenance::MaintenanceArguments),
+    /// Revoke an access key for good, also on nodes that are down
+    RevokeKey(access::RevokeKeyArguments),
     /// Return a set that has lost 5 or more disks to service, without its objects
     ResetSet {
         /// The set's number, as `status` shows it
@@ -106,6 +109,7 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
         }
         AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,
         AdminCommand::Scrub(arguments) => return maintenance::run_scrub(arguments).await,
+        AdminCommand::RevokeKey(arguments) => access::revoke_key(arguments).await?,
         AdminCommand::ResetSet { set, config, .. } => {
             maintenance::reset_set(&config.create_admin_client()?, SetId(set)).await?
         }

@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::AdminClient;
+use super::access::{list_configuration_differences, list_configured_revoked_keys};
 use super::output::{escape_name, format_bytes, format_health, print_report, summarize_lines};
 
 #[derive(Serialize)]
@@ -68,6 +69,11 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
     for (heading, lines) in [
         ("Nodes and disks with problems", list_hardware_problems(cluster)),
+        ("Configurations that differ", list_configuration_differences(&cluster.configuration)),
+        (
+            "Revoked keys that are still configured",
+            list_configured_revoked_keys(&cluster.configuration),
+        ),
         ("Sets at risk or unknown", list_set_problems(cluster)),
         ("Objects at risk or failing repair", list_object_problems(cluster)),
     ] {

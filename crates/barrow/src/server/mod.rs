@@ -1,10 +1,10 @@
 //! `barrow server`: assembles one node from the other crates.
 
+mod access_keys;
 mod scheduling;
 mod telemetry;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -15,16 +15,15 @@ use barrow_runtime::Environment;
 use barrow_s3::ServerOptions;
 use barrow_s3::admin::AdminApi;
 use barrow_store::{Store, StoreOptions};
-use barrow_topology::{AccessKey, AdmissionConfig, Config};
+use barrow_topology::{AdmissionConfig, Config};
 use barrow_types::NodeId;
 use clap::Args;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use self::access_keys::{publish_config_summary, watch_access_keys};
 pub use self::scheduling::select_batch_scheduling;
 use self::telemetry::LogFormat;
 use crate::ConfigArgument;
@@ -70,6 +69,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let (s3_listener, rpc_listener) = bind_listeners(&config, node)?;
     let transport = create_transport(&config, node, config.get_rpc_tls().and(tls.clone()))?;
     let store = start_store(&config, node, &transport, rpc_listener);
+    publish_config_summary(&config, access_keys.clone(), &store)?;
     let AdmissionConfig { permits, queue_limit, queue_timeout, order } = config.admission;
     let admission = Admission::new(Limits { permits, queue_limit, queue_timeout }, order);
     let options = ServerOptions {
@@ -169,30 +169,4 @@ fn start_store(
     transport.start_server(listener, Arc::new(store.clone()));
     store.start_background_tasks();
     store
-}
-
-/// Loads the access keys, and again at each SIGHUP.
-fn watch_access_keys(config: &Config) -> Result<watch::Receiver<Vec<AccessKey>>> {
-    let (sender, receiver) = watch::channel(config.load_access_keys()?);
-    let mut hangups = signal(SignalKind::hangup())?;
-    let path = config.path.clone();
-    tokio::spawn(async move {
-        while hangups.recv().await.is_some() {
-            let result = reload_access_keys(path.clone()).await;
-            metrics::gauge!("barrow_config_reload_failed").set(u8::from(result.is_err()));
-            match result {
-                Ok(keys) => {
-                    let key_count = keys.len();
-                    sender.send_replace(keys);
-                    tracing::info!(key_count, "reloaded the access keys");
-                }
-                Err(error) => tracing::error!(%error, "kept the previous access keys"),
-            }
-        }
-    });
-    Ok(receiver)
-}
-
-async fn reload_access_keys(path: PathBuf) -> Result<Vec<AccessKey>> {
-    Ok(tokio::task::spawn_blocking(move || Config::load_file(&path)?.load_access_keys()).await??)
 }

@@ -1,6 +1,7 @@
 //! The paths under `/_barrow/`: health, metrics and the admin [`calls`].
 
 pub mod calls;
+mod revoke_key;
 mod uploads;
 
 use barrow_admission::{Admission, Refusal};
@@ -15,6 +16,7 @@ use http::request::Parts;
 use metrics_exporter_prometheus::PrometheusHandle;
 
 use self::calls::*;
+pub use self::revoke_key::RevokeKey;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::response::{Response, ResponseExt, create_body};
 
@@ -26,8 +28,13 @@ pub struct AdminApi {
 }
 
 impl AdminApi {
-    /// The caller has verified an admin key, except for the health and metrics paths.
-    pub(crate) async fn handle_request(&self, head: &Parts, body: &[u8]) -> Result<Response> {
+    /// The caller has verified the admin key `signer_id`, except for the health and metrics paths.
+    pub(crate) async fn handle_request(
+        &self,
+        head: &Parts,
+        body: &[u8],
+        signer_id: &str,
+    ) -> Result<Response> {
         match head.uri.path() {
             "/_barrow/health" => self.check_health().await,
             "/_barrow/metrics" => {
@@ -35,7 +42,7 @@ impl AdminApi {
             }
             path => match path.strip_prefix(PATH_PREFIX) {
                 // Boxed, so that the future of every S3 request does not have the size of this one.
-                Some(name) => Box::pin(self.route_call(name, body)).await,
+                Some(name) => Box::pin(self.route_call(name, body, signer_id)).await,
                 _ => Err(S3Error::from_unsupported(path)),
             },
         }
@@ -49,7 +56,7 @@ impl AdminApi {
         Ok(create_response("text/plain", "ok\n"))
     }
 
-    async fn route_call(&self, name: &str, body: &[u8]) -> Result<Response> {
+    async fn route_call(&self, name: &str, body: &[u8], signer_id: &str) -> Result<Response> {
         let store = &self.store;
         match name {
             GetNodeReport::NAME => encode_reply::<GetNodeReport>(self.get_node_report()),
@@ -80,6 +87,10 @@ impl AdminApi {
             ResetSet::NAME => {
                 let ResetSet { set } = decode_call(body)?;
                 encode_reply::<ResetSet>(store.reset_set(set).await?)
+            }
+            RevokeKey::NAME => {
+                let call: RevokeKey = decode_call(body)?;
+                encode_reply::<RevokeKey>(call.execute(store, signer_id).await?)
             }
             _ => Err(S3Error::from_unsupported(format!("The admin call {name:?}"))),
         }

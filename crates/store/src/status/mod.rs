@@ -25,7 +25,8 @@ pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(3);
 
 impl Store {
     pub async fn get_cluster_status(&self) -> ClusterStatus {
-        let nodes = join_all(self.map.list_nodes().map(|node| self.get_node_status(node))).await;
+        let nodes = join_all(self.map.list_nodes().map(|node| self.get_node_status(node)));
+        let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
         let get_set_status = |set| {
             let disks = self.map.get_members(set);
             let select_members = |state| -> MemberSet {
@@ -52,6 +53,7 @@ impl Store {
         let is_degraded = disks
             .clone()
             .any(|disk| disk.lagging_registers > 0 || disk.is_full || disk.error.is_some());
+        let is_degraded = is_degraded || !configuration.differences.is_empty();
         let disk_health = if is_degraded { Health::Degraded } else { Health::Healthy };
         ClusterStatus {
             health: sets.iter().map(|set| set.health).fold(disk_health, Health::max),
@@ -60,6 +62,7 @@ impl Store {
             at_risk_objects: histogram[..WRITE_QUORUM].iter().sum(),
             objects_by_live_holders: histogram,
             repair: combine_repair_statuses(disks),
+            configuration,
             nodes,
             sets,
         }

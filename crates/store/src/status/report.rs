@@ -6,6 +6,7 @@ use barrow_types::{DiskId, PartNumber, SET_SIZE};
 use serde::{Deserialize, Serialize};
 
 use super::STALL_THRESHOLD;
+use crate::access::ConfigurationStatus;
 use crate::local_disks::LocalDisk;
 
 /// Element `n` is the number of objects with `n` live holders.
@@ -17,7 +18,8 @@ pub type HolderHistogram = [u64; SET_SIZE + 1];
 pub enum Health {
     /// Every disk serves, and every object has 12 live holders.
     Healthy,
-    /// A disk is out of service or full, or an object lacks holders, but one more may be lost.
+    /// A disk is out of service or full, an object lacks holders, or the nodes' configurations
+    /// differ. One more disk may be lost.
     Degraded,
     /// Too many disks are still checking their files to tell.
     Unknown,
@@ -45,6 +47,7 @@ pub struct ClusterStatus {
     pub at_risk_objects: u64,
     pub objects_by_live_holders: HolderHistogram,
     pub repair: RepairStatus,
+    pub configuration: ConfigurationStatus,
     pub nodes: Vec<NodeStatus>,
     pub sets: Vec<SetStatus>,
 }

@@ -15,9 +15,11 @@ mod s3;
 mod scrub;
 mod secret;
 mod storage;
+mod summary;
 mod tls;
 mod write;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -38,6 +40,7 @@ pub use self::s3::*;
 pub use self::scrub::*;
 pub use self::secret::Secret;
 pub use self::storage::*;
+pub use self::summary::{ConfigSummary, SectionDigest};
 pub use self::tls::*;
 pub use self::write::*;
 use crate::ClusterMap;
@@ -127,6 +130,7 @@ pub struct Config {
     pub faults: FaultsConfig,
     pub store: StoreConfig,
     access_keys: Vec<AccessKeyConfig>,
+    section_digests: BTreeMap<String, SectionDigest>,
 }
 
 impl Config {
@@ -139,6 +143,8 @@ impl Config {
     pub fn parse_text(text: &str, path: &Path) -> Result<Self, ConfigError> {
         let mut file = ConfigFile::parse_text(text).map_err(|kind| ConfigError::new(path, kind))?;
         file.validate_values().map_err(|error| ConfigError::new(path, error))?;
+        let document = text.parse().expect("the text has parsed as TOML");
+        let section_digests = file.compute_section_digests(&document);
         file.resolve_paths(path.parent().unwrap_or(path));
         let layouts = file.nodes.iter().map(NodeConfig::to_layout).collect();
         let map = ClusterMap::new(file.cluster.id, layouts);
@@ -155,6 +161,7 @@ impl Config {
             faults: file.faults,
             store: StoreConfig { write, read, repair, scrub, garbage, storage },
             access_keys: file.access_keys,
+            section_digests,
         })
     }
 
@@ -191,6 +198,21 @@ impl Config {
     pub fn load_access_keys(&self) -> Result<Vec<AccessKey>, ConfigError> {
         let keys = self.access_keys.iter().enumerate().map(|(index, key)| key.load_key(index));
         keys.collect::<Result<_, _>>().map_err(|error| ConfigError::new(&self.path, error))
+    }
+
+    /// Returns whether the key existed.
+    pub fn remove_access_key(&mut self, id: &str) -> bool {
+        self.access_keys.extract_if(.., |key| key.id == id).count() > 0
+    }
+
+    pub fn has_admin_key(&self) -> bool {
+        self.access_keys.iter().any(|key| key.admin)
+    }
+
+    /// Loads the admin keys whose secrets are readable here.
+    pub fn load_readable_admin_keys(&self) -> Vec<AccessKey> {
+        let admin_keys = self.access_keys.iter().enumerate().filter(|(_, key)| key.admin);
+        admin_keys.filter_map(|(index, key)| key.load_key(index).ok()).collect()
     }
 
     /// Loads the first access key that has `admin = true`.

@@ -4,7 +4,9 @@
 
 mod access;
 mod bad_input;
+mod configuration;
 mod limits;
+mod revocation;
 mod wire;
 
 use anyhow::Result;

@@ -1,0 +1,238 @@
+//! `barrow admin revoke-key`. Every node keeps the revoked key in its configuration file.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use barrow_client::{Client, Method, Request};
+use barrow_signature::{CanonicalRequest, Signer, format_timestamp};
+use barrow_testkit::{Cluster, Network, Signal, wait_until};
+use serde_json::json;
+
+use super::wire::RawConnection;
+use super::{get_code, start_small_cluster};
+use crate::{BUCKET, configure_cluster, start_cluster, start_cluster_with};
+
+const KEY_ID: &str = "leaked";
+const SECRET: &str = "the-secret-of-the-leaked-key";
+const REFUSAL: &str = "InvalidAccessKeyId";
+
+/// Adds [`KEY_ID`] as a second admin key.
+async fn add_key(cluster: &Cluster) -> Result<()> {
+    fs::write(cluster.config_path.with_file_name("leaked.secret"), SECRET)?;
+    let entry =
+        "\n[[access_keys]]\nid = 'leaked'\nsecret = { file = 'leaked.secret' }\nadmin = true";
+    fs::write(&cluster.config_path, fs::read_to_string(&cluster.config_path)? + entry)?;
+    for index in cluster.list_running_nodes() {
+        cluster.send_signal(index, Signal::HUP);
+        let client = create_key_client(cluster, index)?;
+        let is_loaded = || async { Ok(client.create_bucket(BUCKET).await.is_ok()) };
+        wait_until("the node has loaded the key", is_loaded).await?;
+    }
+    Ok(())
+}
+
+fn create_key_client(cluster: &Cluster, index: usize) -> Result<Client> {
+    Ok(cluster.create_node_client(index).with_options(|options| {
+        options.credentials.access_key = KEY_ID.into();
+        options.credentials.secret_key = SECRET.into();
+    })?)
+}
+
+/// Returns a GET of `object` from node 0 that is presigned with [`KEY_ID`].
+fn presign_request() -> Result<String> {
+    let (path, now) = (format!("/{BUCKET}/object"), SystemTime::now() - Duration::from_secs(1));
+    let signer = Signer::new(SECRET, "us-east-1", now);
+    let query = format!(
+        "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential={KEY_ID}%2F{}&X-Amz-Date={}\
+         &X-Amz-Expires=3600&X-Amz-SignedHeaders=host",
+        signer.get_scope().replace('/', "%2F"),
+        format_timestamp(now)
+    );
+    let signature = signer.sign_request(&CanonicalRequest {
+        method: &Method::GET,
+        path: &path,
+        query: &query,
+        headers: &[("host".parse()?, "localhost".parse()?)].into_iter().collect(),
+        signed_headers: "host",
+        payload_hash: "UNSIGNED-PAYLOAD",
+    });
+    Ok(format!(
+        "GET {path}?{query}&X-Amz-Signature={signature} HTTP/1.1\r\nhost: localhost\r\n\r\n"
+    ))
+}
+
+async fn get_command_error(cluster: &Cluster, arguments: &[&str]) -> Result<String> {
+    let output = cluster.try_command(arguments).await?;
+    assert!(!output.status.success(), "{output:?}");
+    Ok(String::from_utf8(output.stderr)?)
+}
+
+/// Returns the name of a new object in each of two sets.
+async fn put_object_in_each_set(cluster: &Cluster) -> Result<[String; 2]> {
+    let mut keys = [String::new(), String::new()];
+    for key in (0..).map(|number| format!("object{number}")) {
+        cluster.create_client().put_object(BUCKET, &key, "content").await?;
+        let set = cluster.inspect_object(BUCKET, &key).await?["set"].as_u64().unwrap();
+        keys[set as usize] = key;
+        if !keys.iter().any(String::is_empty) {
+            break;
+        }
+    }
+    Ok(keys)
+}
+
+async fn list_nodes_of_set(cluster: &Cluster, set: usize) -> Result<Vec<usize>> {
+    let disks = cluster.get_status().await?["sets"][set]["disks"].take();
+    let get_node = |id: &serde_json::Value| Ok(cluster.find_disk(id.as_str().unwrap())?.node_index);
+    disks.as_array().unwrap().iter().map(get_node).collect()
+}
+
+#[tokio::test]
+async fn revocation_holds_on_nodes_that_were_down_paused_or_cut_off() -> Result<()> {
+    let (mut cluster, admin) = start_cluster().await?;
+    admin.put_object(BUCKET, "object", "content").await?;
+    add_key(&cluster).await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    let clients: Vec<_> =
+        (0..12).map(|index| create_key_client(&cluster, index)).collect::<Result<_>>()?;
+    for client in &clients {
+        client.get_object(BUCKET, "object").await?;
+    }
+    let url = presign_request()?;
+    RawConnection::open(&cluster, &url).await?.expect_response("200 OK").await?;
+
+    cluster.pause_node(0);
+    cluster.kill_node(10).await?;
+    network.isolate_nodes(11..12);
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+
+    let mut connection = RawConnection::open(&cluster, &url).await?;
+    cluster.resume_node(0);
+    connection.expect_response(REFUSAL).await?;
+    let (deletion, ()) = tokio::join!(clients[11].delete_object(BUCKET, "object"), async {
+        let is_isolated = || async {
+            Ok(cluster.get_node_metrics(11).await?.sum_values("barrow_node_isolated") == 1.0)
+        };
+        wait_until("the deletion waits on an isolated node", is_isolated).await.unwrap();
+        network.set_blocked_links([]);
+    });
+    assert!(deletion.is_err());
+    cluster.start_node(10).await?;
+    cluster.create_node_client(11).send(&Request::new(Method::GET, "/_barrow/health")).await?;
+    for (index, client) in clients.iter().enumerate() {
+        let code = match index % 4 {
+            0 => get_code(client.send(&Request::new(Method::GET, "/")).await),
+            1 => get_code(client.put_object(BUCKET, "object", "other").await),
+            2 => get_code(client.delete_object(BUCKET, "object").await),
+            _ => get_code(client.send(&Request::new(Method::GET, "/_barrow/admin/node")).await),
+        };
+        assert_eq!(code, REFUSAL, "node {index}");
+    }
+    assert_eq!(admin.get_object(BUCKET, "object").await?, "content");
+
+    cluster.wait_until_healthy().await?;
+    let report = cluster.run_command(&["admin", "status"]).await?;
+    assert!(report.contains("still configured") && report.contains("leaked: node0, "), "{report}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn eight_restarted_disks_of_any_set_serve_valid_keys_and_refuse_the_revoked() -> Result<()> {
+    let (cluster, _) = start_cluster_with(configure_cluster().with_nodes(24)).await?;
+    add_key(&cluster).await?;
+    let keys = put_object_in_each_set(&cluster).await?;
+    let nodes = [list_nodes_of_set(&cluster, 0).await?, list_nodes_of_set(&cluster, 1).await?];
+
+    cluster.kill_nodes(nodes[0][..4].to_vec()).await?;
+    let error = get_command_error(&cluster, &["admin", "revoke-key", KEY_ID]).await?;
+    assert!(error.contains("may still work with 1 sets"), "{error}");
+    cluster.start_nodes(nodes[0][..4].to_vec()).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+
+    for (key, nodes) in keys.iter().zip(&nodes) {
+        cluster.kill_nodes(cluster.list_running_nodes()).await?;
+        cluster.start_nodes(nodes[..8].to_vec()).await?;
+        let client = cluster.create_node_client(nodes[0]);
+        let is_served = || async { Ok(client.get_object(BUCKET, key).await? == "content") };
+        wait_until("8 disks serve the object", is_served).await?;
+        let result = create_key_client(&cluster, nodes[1])?.get_object(BUCKET, key).await;
+        assert_eq!(get_code(result), REFUSAL);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn survivors_of_a_lost_set_refuse_a_reset_by_the_revoked_key() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    add_key(&cluster).await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    cluster.kill_nodes(0..12).await?;
+    cluster.list_disks()[..5].iter().try_for_each(|disk| disk.wipe_files())?;
+    cluster.start_nodes(0..12).await?;
+    wait_until("all disks are open", || async {
+        let status = cluster.get_status().await?;
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        Ok(nodes.all(|node| {
+            ["blank", "catching_up"].map(|it| json!(it)).contains(&node["disks"][0]["state"])
+        }))
+    })
+    .await?;
+    cluster.kill_node(1).await?;
+    cluster.start_node(1).await?;
+    let reset = Request::new(Method::POST, "/_barrow/admin/reset-set").with_body(r#"{"set":0}"#);
+    assert_eq!(get_code(create_key_client(&cluster, 1)?.send(&reset).await), REFUSAL);
+    Ok(())
+}
+
+#[tokio::test]
+async fn set_that_lost_every_disk_learns_the_revocations_again() -> Result<()> {
+    let (cluster, _) = start_cluster_with(configure_cluster().with_nodes(24)).await?;
+    add_key(&cluster).await?;
+    let [_, key] = put_object_in_each_set(&cluster).await?;
+    let nodes = list_nodes_of_set(&cluster, 1).await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    cluster.kill_nodes(nodes.clone()).await?;
+    nodes.iter().try_for_each(|&index| cluster.nodes[index].disks[0].wipe_files())?;
+    cluster.start_nodes(nodes.clone()).await?;
+    let reset = ["admin", "reset-set", "1", "--accept-data-loss"];
+    wait_until("the set is reset", || async { cluster.run_command(&reset).await.map(|_| true) })
+        .await?;
+
+    // After a restart, a node that gets only this request knows only what that set stores.
+    wait_until("the set has the revocation", || async {
+        cluster.kill_node(nodes[0]).await?;
+        cluster.start_node(nodes[0]).await?;
+        let result = create_key_client(&cluster, nodes[0])?.get_object(BUCKET, &key).await;
+        Ok(get_code(result) == REFUSAL)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn last_admin_key_and_unknown_key_are_not_revoked() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    let revoke_first = ["admin", "revoke-key", &cluster.credentials.access_key];
+    let error = get_command_error(&cluster, &revoke_first).await?;
+    assert!(error.contains("is the last admin key"), "{error}");
+    let error = get_command_error(&cluster, &["admin", "revoke-key", "typo"]).await?;
+    assert!(error.contains("No reachable node has the access key \"typo\""), "{error}");
+    cluster.run_command(&["admin", "revoke-key", "removed", "--unknown-key"]).await?;
+
+    add_key(&cluster).await?;
+    cluster.run_command(&revoke_first).await?;
+    assert_eq!(get_code(cluster.create_client().create_bucket("other").await), REFUSAL);
+    let error = get_command_error(&cluster, &["admin", "revoke-key", KEY_ID]).await?;
+    assert!(error.contains("is revoked"), "{error}");
+    let body = json!({"key_id": KEY_ID, "allows_unknown_key": false}).to_string();
+    let call = Request::new(Method::POST, "/_barrow/admin/revoke-key").with_body(body);
+    let error = create_key_client(&cluster, 0)?.send(&call).await.unwrap_err();
+    assert!(error.to_string().contains("another admin key must remain"), "{error}");
+
+    // Admin commands use the second admin key of the file now.
+    cluster.wait_until_healthy().await?;
+    let revoked_keys = cluster.get_status().await?["configuration"]["revoked_keys"].take();
+    assert_eq!(revoked_keys.as_array().unwrap().len(), 2);
+    Ok(())
+}
