@@ -10,16 +10,19 @@ use std::time::Duration;
 use barrow_runtime::Environment;
 use barrow_types::Incarnation;
 use barrow_types::encoding::Versioned;
+use barrow_types::version::ClusterVersion;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use self::probe::{Probes, probe_reads};
-use crate::files::{ignore_error, read_record_file};
+use crate::files::ignore_error;
 use crate::format::{
     LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
-    UPLOADS_DIRECTORY, decode_sealed, encode_sealed,
+    UPLOADS_DIRECTORY, encode_sealed,
 };
 use crate::io::{Request, Transfer};
-use crate::opening::{lock_volume, prepare_volume};
+use crate::opening::label::update_label;
+use crate::opening::{lock_volume, prepare_volume, read_root_record};
 use crate::registers::{DATABASE_PATH, Registers};
 use crate::space::SpaceAccount;
 use crate::temporary::TemporaryFiles;
@@ -39,7 +42,9 @@ pub struct Disk(pub(crate) Arc<OpenDisk>);
 pub(crate) struct OpenDisk {
     pub io: DiskIo,
     environment: Environment,
+    /// As it was at the opening. `cluster_version` can have risen since.
     pub label: Label,
+    pub cluster_version: Mutex<ClusterVersion>,
     probes: Probes,
     pub space: SpaceAccount,
     pub uploads: Uploads,
@@ -55,20 +60,24 @@ pub(crate) struct OpenDisk {
 }
 
 impl Disk {
-    /// Opens a volume that either has `label`, or is blank and gets it from [`Self::write_label`].
-    /// Any earlier opening must have been closed.
+    /// Opens a volume that either has a label with the identity of `label`, which replaces it, or
+    /// is blank and gets it from [`Self::write_label`]. Any earlier opening must have been closed.
     pub async fn open(io: DiskIo, environment: Environment, label: Label) -> DiskResult<Self> {
         let root_lock = io.run_job(IoClass::Metadata, lock_volume).await?;
         let is_labelled = match io.inspect_volume().await? {
-            VolumeContents::Labelled(stored) if stored == label => true,
+            VolumeContents::Labelled(stored) if stored.has_same_identity(&label) => true,
             VolumeContents::Blank { .. } => false,
             _ => return Err(DiskError::NotServing(DiskState::Foreign)),
         };
         let opening_id = environment.generate_u64();
         let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
+        let current_label = label.clone();
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
             probe_reads(file_system)?;
             prepare_volume(file_system, &token, is_labelled)?;
+            if is_labelled {
+                update_label(file_system, &current_label)?;
+            }
             Ok((token, file_system.get_space()?))
         });
         let (token, space) = preparation.await?;
@@ -76,6 +85,7 @@ impl Disk {
             registers: Registers::open(io.clone(), environment.clone()).await?,
             io,
             environment,
+            cluster_version: Mutex::new(label.cluster_version),
             label,
             probes: Probes::default(),
             space: SpaceAccount::new(space),
@@ -101,7 +111,7 @@ impl Disk {
 
     /// Ends the blank phase of a disk whose registers have caught up.
     pub async fn write_label(&self) -> DiskResult<()> {
-        if !self.0.is_labelled.load(Ordering::SeqCst) {
+        if !self.is_labelled() {
             self.run_job(IoClass::Metadata, |disk, file_system| {
                 disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)
             })
@@ -133,7 +143,7 @@ impl Disk {
     pub async fn check_volume(&self) -> DiskResult<()> {
         self.0.uploads.evict_expired_entries();
         self.run_job(IoClass::Metadata, |disk, file_system| {
-            let label = disk.0.is_labelled.load(Ordering::SeqCst).then_some(LABEL_FILE);
+            let label = disk.is_labelled().then_some(LABEL_FILE);
             let database = disk.0.registers.is_voting().then_some(DATABASE_PATH);
             let names = ignore_error(ErrorKind::NotFound, file_system.list_directory(""))?;
             let is_present = |expected| names.iter().flatten().any(|name| name == expected);
@@ -158,7 +168,7 @@ impl Disk {
 
     /// Returns whether the disk is new or has lost its state, and has not caught up since.
     pub fn is_blank(&self) -> bool {
-        !self.0.is_labelled.load(Ordering::SeqCst) || self.0.registers.is_blank()
+        !self.is_labelled() || self.0.registers.is_blank()
     }
 
     pub fn get_state(&self) -> DiskState {
@@ -202,12 +212,8 @@ impl Disk {
 
     /// Returns `None` if no intact record is stored.
     pub async fn read_scrub_progress(&self) -> DiskResult<Option<ScrubProgress>> {
-        self.run_job(IoClass::Metadata, |_, file_system| {
-            let contents =
-                ignore_error(ErrorKind::NotFound, read_record_file(file_system, SCRUB_FILE))?;
-            Ok(contents.and_then(|contents| decode_sealed(&contents).ok()))
-        })
-        .await
+        self.run_job(IoClass::Metadata, |_, file_system| read_root_record(file_system, SCRUB_FILE))
+            .await
     }
 
     pub async fn store_scrub_progress(&self, progress: ScrubProgress) -> DiskResult<()> {
@@ -220,6 +226,10 @@ impl Disk {
     pub(crate) fn check_open(&self) -> DiskResult<()> {
         let is_closed = self.0.closed.is_cancelled();
         if is_closed { Err(DiskError::NotServing(DiskState::Failed)) } else { Ok(()) }
+    }
+
+    pub(crate) fn is_labelled(&self) -> bool {
+        self.0.is_labelled.load(Ordering::SeqCst)
     }
 
     pub(crate) fn check_available(&self) -> DiskResult<()> {

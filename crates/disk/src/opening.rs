@@ -4,15 +4,18 @@
 //! only once it has been formatted or has caught up, so starting a node with a wrong configuration
 //! binds no empty disk to it.
 
+pub(crate) mod label;
+
 use std::io::ErrorKind;
 
-use barrow_types::encoding::DecodeError;
+use barrow_types::encoding::{DecodeError, Versioned};
 
 use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
 use crate::format::{
-    LABEL_FILE, Label, TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
+    LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
+    UPLOADS_DIRECTORY, decode_sealed,
 };
-use crate::registers::DATABASE_PATH;
+use crate::registers::{DATABASE_PATH, check_register_formats};
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock};
 
 const ORPHAN_SUFFIX: &str = ".orphaned";
@@ -39,18 +42,36 @@ impl DiskIo {
 fn inspect_volume(file_system: &dyn FileSystem) -> DiskResult<VolumeContents> {
     let names = ignore_error(ErrorKind::NotFound, file_system.list_directory(""))?
         .ok_or_else(|| DiskError::Io("the disk's directory does not exist".into()))?;
-    let label = ignore_error(ErrorKind::NotFound, read_record_file(file_system, LABEL_FILE))?;
-    match label.as_deref().map(decode_sealed) {
-        Some(Ok(label)) => return Ok(VolumeContents::Labelled(label)),
-        Some(Err(error @ DecodeError::UnsupportedVersion { .. })) => {
-            return Ok(VolumeContents::Unknown(error.to_string()));
-        }
-        Some(Err(DecodeError::Malformed { .. })) | None => {}
+    match read_label_and_check_formats(file_system) {
+        Ok(Some(label)) => return Ok(VolumeContents::Labelled(label)),
+        Ok(None) => {}
+        Err(DiskError::UnsupportedFormat(reason)) => return Ok(VolumeContents::Unknown(reason)),
+        Err(error) => return Err(error),
     }
     Ok(match names.iter().filter(|name| !crate::format::is_root_name(name)).min() {
         Some(name) => VolumeContents::Unknown(format!("it has no label but contains {name:?}")),
         None => VolumeContents::Blank { is_mount_point: file_system.is_mount_point()? },
     })
+}
+
+/// Checks the other files also without a label, because opening a blank disk sets them aside.
+fn read_label_and_check_formats(file_system: &dyn FileSystem) -> DiskResult<Option<Label>> {
+    let label = read_root_record(file_system, LABEL_FILE)?;
+    read_root_record::<ScrubProgress>(file_system, SCRUB_FILE)?;
+    check_register_formats(file_system)?;
+    Ok(label)
+}
+
+/// Returns `None` if the file `name` is missing or corrupt, and fails if its version is unknown.
+pub fn read_root_record<R: Versioned>(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> DiskResult<Option<R>> {
+    let contents = ignore_error(ErrorKind::NotFound, read_record_file(file_system, name))?;
+    match contents.as_deref().map(decode_sealed).transpose() {
+        Err(DecodeError::Malformed { .. }) => Ok(None),
+        result => Ok(result?),
+    }
 }
 
 /// Must precede any write: a second opener would delete the temporary files of the first and

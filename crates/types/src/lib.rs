@@ -14,6 +14,7 @@ mod key;
 mod object;
 mod part;
 pub mod v1;
+pub mod version;
 
 pub use checksum::{Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest};
 pub use cluster::{

@@ -4,5 +4,7 @@ mod names;
 mod records;
 
 pub use names::*;
+#[cfg(test)]
+pub(crate) use records::v1;
 pub use records::{Label, ScrubProgress, ShardFooter};
 pub(crate) use records::{decode_sealed, encode_sealed};

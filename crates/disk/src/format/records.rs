@@ -6,6 +6,7 @@ pub(crate) mod v1;
 use barrow_buffer::ALIGNMENT;
 use barrow_erasure::PartLayout;
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
+use barrow_types::version::ClusterVersion;
 use barrow_types::{DiskId, Incarnation, MemberIndex, PartInfo, Timestamp, UploadRef};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,11 +25,16 @@ pub struct Label {
     pub incarnation: Incarnation,
     /// The encoded cluster map, which includes the cluster id.
     pub cluster_map: Bytes,
+    pub cluster_version: ClusterVersion,
 }
 
 impl Versioned for Label {
     const FORMAT_NAME: &str = "disk label";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
+        migrate_from::<v1::Label, _>(bytes)
+    }
 }
 
 /// Where scrub resumes after a restart.

@@ -12,7 +12,6 @@ use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table}
 
 use super::backend::{CheckedFile, rewrite_file};
 use super::batch::Batch;
-use super::create_corruption_error;
 use super::digests::{DigestTree, RegisterVersion};
 use super::format::{
     CORRUPT_DATABASE_PATH, DATABASE_PATH, INDEX_TABLE, IndexRow, LOG_PATH, MEMBER_TABLE,
@@ -20,6 +19,7 @@ use super::format::{
     encode_key,
 };
 use super::log::{LogFrame, MemoryTable, RegisterMap};
+use super::{check_register_formats, create_corruption_error};
 use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
 
 /// Enough for the branch pages. Leaves come from the kernel's page cache, which all disks share.
@@ -50,7 +50,17 @@ macro_rules! convert_redb_errors {
         }
     )*};
 }
-convert_redb_errors!(CommitError, StorageError, TableError, TransactionError);
+convert_redb_errors!(CommitError, StorageError, TransactionError);
+
+impl From<redb::TableError> for Failure {
+    fn from(error: redb::TableError) -> Self {
+        Self(match error {
+            redb::TableError::Storage(error) => create_corruption_error(error),
+            // The table's page passed its checksum, so another program defined the table.
+            _ => DiskError::UnsupportedFormat(format!("{DATABASE_PATH}: {error}")),
+        })
+    }
+}
 
 impl From<DiskError> for Failure {
     fn from(error: DiskError) -> Self {
@@ -62,7 +72,7 @@ impl From<DecodeError> for Failure {
     fn from(error: DecodeError) -> Self {
         Self(match error {
             // The data of a newer program is intact, and must not be set aside.
-            DecodeError::UnsupportedVersion { .. } => DiskError::InvalidArgument(error.to_string()),
+            DecodeError::UnsupportedVersion { .. } => error.into(),
             DecodeError::Malformed { .. } => create_corruption_error(error),
         })
     }
@@ -83,6 +93,7 @@ pub(super) struct Database {
 impl Database {
     /// Opens the database, or creates a blank one if it is missing or corrupt.
     pub fn open(file_system: &dyn FileSystem) -> DiskResult<Self> {
+        check_register_formats(file_system)?;
         let database = match Self::open_file(file_system) {
             Err(error @ DiskError::Corrupt(_)) => {
                 metrics::counter!("barrow_register_database_corruptions_total").increment(1);

@@ -7,6 +7,7 @@
 
 mod backend;
 mod batch;
+mod compatibility;
 mod database;
 mod digests;
 mod format;
@@ -25,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass};
+pub(crate) use compatibility::check_register_formats;
 use database::Database;
 pub use database::ScanStep;
 pub use digests::{DigestGroup, Digests, RegisterVersion};

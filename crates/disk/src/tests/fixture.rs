@@ -76,7 +76,13 @@ pub struct Fixture {
 
 pub fn create_label() -> Label {
     let disk = DiskId { node: NodeId(0), index: 0 };
-    Label { disk, member: MEMBER, incarnation: Incarnation(5), cluster_map: "map".into() }
+    Label {
+        disk,
+        member: MEMBER,
+        incarnation: Incarnation(5),
+        cluster_map: "map".into(),
+        cluster_version: version::ClusterVersion::OLDEST,
+    }
 }
 
 pub async fn open_disk(io: &DiskIo) -> Disk {

@@ -3,6 +3,7 @@
 mod faults;
 mod fixture;
 mod formats;
+mod migration;
 mod objects;
 mod opening;
 mod shards;

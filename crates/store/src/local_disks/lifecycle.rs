@@ -7,6 +7,7 @@ use std::time::Duration;
 use barrow_disk::{Disk, DiskError, DiskState, Label, VolumeContents};
 use barrow_topology::ClusterMap;
 use barrow_types::encoding::Versioned;
+use barrow_types::version::ClusterVersion;
 use barrow_types::{DiskId, Incarnation};
 use tokio::time::sleep;
 
@@ -29,7 +30,9 @@ impl ClosedDisk {
 impl From<DiskError> for ClosedDisk {
     fn from(error: DiskError) -> Self {
         match error {
-            DiskError::Locked => Self::new(DiskState::Foreign, error),
+            DiskError::Locked | DiskError::UnsupportedFormat(_) => {
+                Self::new(DiskState::Foreign, error)
+            }
             _ => Self::new(DiskState::Failed, error),
         }
     }
@@ -85,7 +88,8 @@ async fn open_disk(store: &Store, id: DiskId) -> Result<LocalDisk, ClosedDisk> {
         }
         VolumeContents::Blank { .. } => {
             let incarnation = Incarnation(store.environment.generate_u64());
-            Label { disk: id, member, incarnation, cluster_map: store.map.to_bytes() }
+            let (cluster_map, cluster_version) = (store.map.to_bytes(), ClusterVersion::OLDEST);
+            Label { disk: id, member, incarnation, cluster_map, cluster_version }
         }
     };
     let disk = Disk::open(slot.io.clone(), store.environment.clone(), label).await?;

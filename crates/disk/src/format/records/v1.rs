@@ -1,9 +1,30 @@
 //! Version 1 of the sealed records, as release 0.1.0 wrote them. Never change these definitions.
 
-use barrow_types::UploadRef;
 use barrow_types::encoding::Versioned;
 use barrow_types::v1::PartInfo;
+use barrow_types::version::ClusterVersion;
+use barrow_types::{DiskId, Incarnation, UploadRef};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Label {
+    pub disk: DiskId,
+    pub member: usize,
+    pub incarnation: Incarnation,
+    pub cluster_map: Bytes,
+}
+
+impl Versioned for Label {
+    const FORMAT_NAME: &str = super::Label::FORMAT_NAME;
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl From<Label> for super::Label {
+    fn from(Label { disk, member, incarnation, cluster_map }: Label) -> Self {
+        Self { disk, member, incarnation, cluster_map, cluster_version: ClusterVersion::OLDEST }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct ShardFooter {

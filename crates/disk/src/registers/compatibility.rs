@@ -1,0 +1,45 @@
+//! Recognizes register files of another format before redb opens them, which writes to them.
+
+use std::io::ErrorKind;
+
+use super::format::{DATABASE_PATH, LOG_PATH};
+use super::log::LogFrame;
+use crate::files::{ignore_error, read_record_file};
+use crate::{DiskError, DiskResult, FileSystem, OpenMode};
+
+const REDB_MAGIC: &[u8] = b"redb\x1a\x0a\xa9\x0d\x0a";
+/// The only file format that the linked redb opens. Another one needs a new cluster version.
+const REDB_FORMAT_VERSION: u8 = 3;
+/// Each of the two commit slots in redb's header starts with the format version.
+const REDB_VERSION_OFFSETS: [usize; 2] = [64, 192];
+
+/// Fails with [`DiskError::UnsupportedFormat`] if the database or a log frame has an unknown
+/// version. Missing and corrupt files pass. Changes nothing.
+pub(crate) fn check_register_formats(file_system: &dyn FileSystem) -> DiskResult<()> {
+    // redb itself reports a newer format as corruption.
+    if let Some(version) = read_redb_version(file_system)?
+        && version != REDB_FORMAT_VERSION
+    {
+        return Err(DiskError::UnsupportedFormat(format!(
+            "{DATABASE_PATH} has redb format version {version}, but this program reads version \
+             {REDB_FORMAT_VERSION}"
+        )));
+    }
+    let log = ignore_error(ErrorKind::NotFound, read_record_file(file_system, LOG_PATH))?;
+    match LogFrame::decode_log(&log.unwrap_or_default()).map_err(DiskError::from) {
+        Err(error @ DiskError::UnsupportedFormat(_)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Returns `None` unless both commit slots name the same version. Anything else is damage.
+fn read_redb_version(file_system: &dyn FileSystem) -> DiskResult<Option<u8>> {
+    let file = file_system.open_file(DATABASE_PATH, OpenMode::Read);
+    let Some(file) = ignore_error(ErrorKind::NotFound, file)? else { return Ok(None) };
+    // What a short file lacks stays zero, which is no version.
+    let mut header = [0; REDB_VERSION_OFFSETS[1] + 1];
+    let length = file.get_size()?.min(header.len() as u64) as usize;
+    file.read_exact_at(&mut header[..length], 0)?;
+    let [first, second] = REDB_VERSION_OFFSETS.map(|offset| header[offset]);
+    Ok((header.starts_with(REDB_MAGIC) && first == second && first != 0).then_some(first))
+}
