@@ -12,10 +12,12 @@ pub struct Inventory {
     pub committed: Vec<PartInfo>,
     /// The attempts that have an open [`crate::ShardWriter`].
     pub in_progress: Vec<(PartNumber, PartVersion)>,
-    /// Attempts that count for versions, although this disk may lack their shard.
+    /// Attempts that have won, whether or not this disk has their shard.
     pub markers: Vec<PartInfo>,
     /// The attempts whose shard was committed here and has failed verification since.
     pub corrupt: Vec<PartInfo>,
+    /// Attempts that were refused because a later request had written other content.
+    pub refusals: Vec<PartInfo>,
     pub manifests: Vec<ManifestHash>,
 }
 
@@ -42,6 +44,7 @@ impl Inventory {
             in_progress: in_progress.collect(),
             markers: select(&self.markers),
             corrupt: select(&self.corrupt),
+            refusals: select(&self.refusals),
             manifests: Vec::new(),
         }
     }
@@ -50,6 +53,7 @@ impl Inventory {
         match file {
             UploadFile::Shard(part) => self.committed.binary_search(part).is_ok(),
             UploadFile::Marker(part) => self.markers.binary_search(part).is_ok(),
+            UploadFile::Refusal(part) => self.refusals.binary_search(part).is_ok(),
             UploadFile::Manifest(hash) => self.manifests.contains(hash),
             UploadFile::Corrupt(_) => false,
         }
@@ -59,6 +63,7 @@ impl Inventory {
         match file {
             UploadFile::Shard(part) => update_sorted_list(&mut self.committed, part, is_present),
             UploadFile::Marker(part) => update_sorted_list(&mut self.markers, part, is_present),
+            UploadFile::Refusal(part) => update_sorted_list(&mut self.refusals, part, is_present),
             UploadFile::Manifest(hash) => update_sorted_list(&mut self.manifests, hash, is_present),
             UploadFile::Corrupt(part) => update_sorted_list(&mut self.corrupt, part, is_present),
         }

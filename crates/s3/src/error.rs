@@ -157,7 +157,9 @@ impl From<StoreError> for S3Error {
     fn from(error: StoreError) -> Self {
         // Every transient failure is a 500 or 503, because stock clients do not retry a 409.
         let code = match error {
-            StoreError::NoQuorum { .. } | StoreError::Contended => ServiceUnavailable,
+            StoreError::NoQuorum { .. } | StoreError::Contended | StoreError::StalePart { .. } => {
+                ServiceUnavailable
+            }
             StoreError::OutcomeUnknown | StoreError::UnreadableRecord { .. } => InternalError,
             StoreError::StorageFull { .. } => InsufficientStorage,
             StoreError::Body => IncompleteBody,

@@ -15,6 +15,8 @@ pub enum StoreError {
     Contended,
     #[error("the change was proposed, but its outcome is unknown")]
     OutcomeUnknown,
+    #[error("part {number} has other content from a request that was signed later; sign it again")]
+    StalePart { number: PartNumber },
     #[error("too many disks of set {} are full", set.0)]
     StorageFull { set: SetId },
     /// The [`Body`](crate::Body) failed, and retains the cause.

@@ -119,10 +119,13 @@ impl Upload<'_> {
         self.calls.iter().any(|call| is_ending(call) && call.is_success() && call.end < time)
     }
 
-    /// Returns the attempts to upload the part `number`, each with the MD5 of its body.
+    /// Returns the attempts that may have written the part `number`, each with the MD5 of its body.
+    /// One that got 503 has not.
     fn list_attempts(&self, number: u32) -> impl Iterator<Item = (&Call, &str)> {
         self.calls.iter().filter_map(move |&call| match &call.request {
-            Request::UploadPart { number: other, body, .. } if *other == number => {
+            Request::UploadPart { number: other, body, .. }
+                if *other == number && call.may_have_written_part() =>
+            {
                 Some((call, body.md5.as_str()))
             }
             _ => None,
@@ -130,7 +133,7 @@ impl Upload<'_> {
     }
 
     /// Returns whether an attempt sent `md5`, and no other body was sent after that attempt had
-    /// ended and acknowledged before `time`. The attempt itself may have failed.
+    /// ended and acknowledged before `time`. The attempt itself may have got 500.
     fn can_win(&self, number: u32, md5: &str, time: Time) -> bool {
         let is_superseded = |attempt: &Call| {
             self.list_attempts(number).any(|(other, other_md5)| {
@@ -199,6 +202,13 @@ impl Upload<'_> {
             other.request == Request::DeleteBucket
                 || is_same_upload && is_ending(other) && !is_repeated
         })
+    }
+}
+
+impl Call {
+    /// A part that learns after its commits that its upload has ended can be in the object.
+    fn may_have_written_part(&self) -> bool {
+        self.get_effect_deadline().is_some() || self.get_code() == "NoSuchUpload"
     }
 }
 

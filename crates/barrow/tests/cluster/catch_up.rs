@@ -172,7 +172,7 @@ async fn shard_commit_of_a_disk_wiped_since_does_not_count() -> Result<()> {
     let (reply, wipe_result) = tokio::join!(client.send_once(&request), wipe_before_ninth_commit);
     wipe_result?;
 
-    assert_eq!(reply?.status, StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(reply?.status, StatusCode::INTERNAL_SERVER_ERROR);
     client.send(&request).await?;
     Ok(())
 }

@@ -57,6 +57,7 @@ pub enum UploadFile {
     /// A shard that failed verification. Its intact blocks stay readable until it is replaced.
     Corrupt(PartInfo),
     Marker(PartInfo),
+    Refusal(PartInfo),
     Manifest(ManifestHash),
 }
 
@@ -70,6 +71,7 @@ impl UploadFile {
             (stem, "shard") => parse_part(stem).map(Self::Shard),
             (stem, "corrupt") => parse_part(stem).map(Self::Corrupt),
             (stem, "marker") => parse_part(stem).map(Self::Marker),
+            (stem, "refusal") => parse_part(stem).map(Self::Refusal),
             (stem, "manifest") => Some(Self::Manifest(ManifestHash(FromHex::from_hex(stem).ok()?))),
             _ => None,
         };
@@ -106,6 +108,7 @@ impl fmt::Display for UploadFile {
             Self::Shard(part) => (part, "shard"),
             Self::Corrupt(part) => (part, "corrupt"),
             Self::Marker(part) => (part, "marker"),
+            Self::Refusal(part) => (part, "refusal"),
             Self::Manifest(hash) => return write!(formatter, "{}.manifest", hex::encode(hash.0)),
         };
         let PartInfo { number, version: PartVersion { counter, attempt_id }, size, .. } = part;

@@ -60,9 +60,9 @@ impl Disk {
         Ok(Deletion::Done)
     }
 
-    /// Deletes markers, other manifests, the shards that the manifest `hash` omits, and corrupt
-    /// shards that have been replaced. No reader of the published object uses those, so leases do
-    /// not apply.
+    /// Deletes markers, refusals, other manifests, the shards that the manifest `hash` omits, and
+    /// corrupt shards that have been replaced. No reader of the published object uses those, so
+    /// leases do not apply.
     pub async fn trim_upload(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<()> {
         let manifest = match self.read_manifest(upload, hash).await {
             // The disk is not a holder. It keeps its shards for repair, and trims afterwards.
@@ -76,7 +76,7 @@ impl Disk {
             UploadFile::Corrupt(part) => {
                 parts.contains(part) && !files.contains(&UploadFile::Shard(part.clone()))
             }
-            UploadFile::Marker(_) => false,
+            UploadFile::Marker(_) | UploadFile::Refusal(_) => false,
             UploadFile::Manifest(other) => *other == hash,
         };
         let garbage = files.iter().filter(|file| !is_needed(file)).cloned().collect();

@@ -1,4 +1,4 @@
-//! Manifests and version markers.
+//! Manifests, version markers and refusals.
 
 use std::time::Duration;
 
@@ -15,22 +15,20 @@ use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 const WRITER_TIMEOUT: Duration = Duration::from_secs(25);
 
 impl Disk {
-    /// Durably records versions that this disk must outrank, whether or not it has their shards.
+    /// Durably records that `parts` have won, whether or not this disk has their shards.
     pub async fn store_markers(&self, upload: UploadRef, parts: Vec<PartInfo>) -> DiskResult<()> {
+        self.store_empty_files(upload, parts.into_iter().map(UploadFile::Marker).collect()).await
+    }
+
+    /// Durably records that the attempt `part` was refused.
+    pub async fn store_refusal(&self, upload: UploadRef, part: PartInfo) -> DiskResult<()> {
+        self.store_empty_files(upload, vec![UploadFile::Refusal(part)]).await
+    }
+
+    async fn store_empty_files(&self, upload: UploadRef, files: Vec<UploadFile>) -> DiskResult<()> {
         self.access_directory(upload, move |access| {
-            let files = access.load_files()?;
-            let markers: Vec<_> = parts
-                .into_iter()
-                .filter(|part| !files.contains(&UploadFile::Shard(part.clone())))
-                .map(UploadFile::Marker)
-                .filter(|marker| !files.contains(marker))
-                .collect();
-            if markers.is_empty() {
-                return Ok(());
-            }
-            let file_system = access.file_system;
-            access.add_files(&markers, |_, path| {
-                file_system.open_file(path, OpenMode::Create).map(drop)
+            access.add_files(&files, |_, path| {
+                access.file_system.open_file(path, OpenMode::Create).map(drop)
             })
         })
         .await

@@ -15,6 +15,7 @@ use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::PayloadSigning;
 use crate::protocol::headers::create_header;
 use crate::protocol::query::Query;
+pub(crate) use v4::find_signing_time;
 
 pub(crate) struct Authentication {
     pub access_key: AccessKey,

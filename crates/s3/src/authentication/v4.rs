@@ -83,6 +83,23 @@ fn parse_claim<'a>(headers: &'a HeaderMap, query: &'a Query, now: SystemTime) ->
     }
 }
 
+/// Returns the client's time when it sent a verified request. A presigned URL does not tell: it can
+/// be signed days earlier, and be used for several bodies.
+pub(crate) fn find_signing_time(headers: &HeaderMap) -> Option<SystemTime> {
+    headers.get_text("authorization").ok()?.filter(|text| text.starts_with(ALGORITHM))?;
+    parse_header_time(headers).ok()
+}
+
+fn parse_header_time(headers: &HeaderMap) -> Result<SystemTime> {
+    let time = match headers.get_text("x-amz-date")? {
+        Some(text) => parse_timestamp(text),
+        None => headers.get_text("date")?.and_then(parse_http_date),
+    };
+    time.ok_or_else(|| {
+        ErrorCode::AccessDenied.with_message("A valid x-amz-date or Date header is required.")
+    })
+}
+
 fn parse_header_claim<'a>(
     authorization: &'a str,
     headers: &'a HeaderMap,
@@ -97,13 +114,7 @@ fn parse_header_claim<'a>(
         let value = fields.split(',').find_map(get_value);
         value.ok_or_else(|| malformed_code.with_message(format!("Authorization has no {name}.")))
     };
-    let time = match headers.get_text("x-amz-date")? {
-        Some(text) => parse_timestamp(text),
-        None => headers.get_text("date")?.and_then(parse_http_date),
-    };
-    let time = time.ok_or_else(|| {
-        ErrorCode::AccessDenied.with_message("A valid x-amz-date or Date header is required.")
-    })?;
+    let time = parse_header_time(headers)?;
     if time + MAX_CLOCK_SKEW < now || now + MAX_CLOCK_SKEW < time {
         return Err(ErrorCode::RequestTimeTooSkewed.with_message(format!(
             "The request time {} is more than {MAX_CLOCK_SKEW:?} from the server time {}.",

@@ -1,13 +1,16 @@
 //! CreateMultipartUpload, UploadPart, ListParts and AbortMultipartUpload.
 
 use std::pin::pin;
+use std::time::UNIX_EPOCH;
 
 use barrow_store::StoreError;
-use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo};
+use barrow_store::write::PartRequest;
+use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp};
 use http::StatusCode;
 use http::header::ETAG;
 
 use super::put::WriteGuard;
+use crate::authentication::find_signing_time;
 use crate::error::{ErrorCode, Result};
 use crate::payload::Payload;
 use crate::protocol::attributes::parse_attributes;
@@ -52,20 +55,31 @@ pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
     let pending_body = payload.prepare_upload(request)?;
     let permit = request.acquire_body_permit(Some((upload_id, number))).await?;
+    let part_request = create_part_request(request, number);
     let write_part = async {
         let upload = request.get_store().wait_until_open(&request.target, upload_id).await?;
         if let Some(algorithm) = upload.checksum_algorithm {
             require_checksum(request, algorithm)?;
         }
         let mut body = pending_body.open_body(&permit).await?;
-        upload.upload_part(number, &mut body).await.map_err(|error| body.explain_error(error))
+        upload.write_part(&part_request, &mut body).await.map_err(|error| body.explain_error(error))
     };
-    let part = request.run_unless_isolated(pin!(write_part)).await??;
+    let part = match request.run_unless_isolated(pin!(write_part)).await {
+        Err(_) if part_request.may_take_effect() => Err(StoreError::OutcomeUnknown.into()),
+        result => result?,
+    }?;
 
     let mut response = Response::default();
     response.set_header(ETAG, format_part_etag(&part));
     ChecksumFields::from_part(part.checksum.as_ref()).add_headers(&mut response);
     Ok(response)
+}
+
+pub(super) fn create_part_request(request: &Request, number: PartNumber) -> PartRequest {
+    let signed_at = find_signing_time(&request.head.headers)
+        .and_then(|time| time.duration_since(UNIX_EPOCH).ok())
+        .map(|duration| Timestamp(duration.as_millis() as u64));
+    PartRequest::new(number, signed_at)
 }
 
 /// Refuses a part that Complete would refuse, so that the client does not upload the others first.

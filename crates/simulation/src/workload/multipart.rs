@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use barrow_linearizability::Effect;
 use barrow_store::StoreError;
 use barrow_store::namespace::{CompleteRequest, ListedPart};
+use barrow_store::write::PartRequest;
 use barrow_types::{
     ETag, MemberSet, ObjectKey, PartNumber, READ_QUORUM, SET_SIZE, UploadId, UploadRef,
     WRITE_QUORUM,
@@ -68,24 +69,43 @@ impl Workload<'_> {
 }
 
 impl Upload<'_> {
-    /// May send another body before the returned one, and an invalid body after it.
+    /// May send other bodies before the returned one, and bodies that fail definitely after it.
     async fn write_part(&self, number: PartNumber) -> Result<Option<Payload>> {
         let random = &self.workload.world.random;
         if random.generate_bool(0.4) {
             let result = self.send_part(number, &Payload::generate(random), true).await;
             self.workload.accept_result(self.key, result)?;
         }
-        let payload = Payload::generate(random);
+        let Some(mut payload) = self.store_body(number, Payload::generate(random)).await? else {
+            return Ok(None);
+        };
+        if random.generate_bool(0.15) {
+            let result = self.send_part(number, &Payload::generate(random), false).await;
+            ensure!(result.is_err(), "an invalid body of part {number} was acknowledged");
+        }
+        if random.generate_bool(0.3) {
+            let replacement = Payload::generate(random);
+            match self.send_part(number, &replacement, true).await {
+                Ok(()) => payload = replacement,
+                Err(StoreError::OutcomeUnknown) => return self.store_body(number, payload).await,
+                // ListParts and Complete will show whether it has taken effect after all.
+                result => {
+                    self.workload.accept_result(self.key, result)?;
+                    self.workload.count_event("replacements refused", 1);
+                }
+            }
+        }
+        Ok(Some(payload))
+    }
+
+    /// Sends `payload` with retries, and returns it if it was acknowledged.
+    async fn store_body(&self, number: PartNumber, payload: Payload) -> Result<Option<Payload>> {
         let result = retry_request(async || self.send_part(number, &payload, true).await).await;
         if self.workload.accept_result(self.key, result)?.is_none() {
             return Ok(None);
         }
         self.workload.count_event("parts acknowledged", 1);
         self.check_durability("P1", &[ListedPart { number, md5: payload.md5, checksum: None }])?;
-        if random.generate_bool(0.15) {
-            let result = self.send_part(number, &Payload::generate(random), false).await;
-            ensure!(result.is_err(), "an invalid body of part {number} was acknowledged");
-        }
         Ok(Some(payload))
     }
 
@@ -99,7 +119,8 @@ impl Upload<'_> {
         let etag = ETag { md5: payload.md5, part_count: None };
         let result = send_request(self.workload.world, async move |gateway| {
             let mut body = gateway.open_body(payload, is_valid);
-            gateway.store.upload_part(&key, id, number, &mut body).await.map(|part| part.version)
+            let request = PartRequest::new(number, None);
+            gateway.store.upload_part(&key, id, &request, &mut body).await.map(|part| part.version)
         })
         .await;
         tracing::info!(%id, number, %etag, is_valid, ?result, "part");

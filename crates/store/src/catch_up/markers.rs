@@ -67,10 +67,7 @@ impl Store {
             peer_inventories.iter().map(|(peer, inventory)| (*peer, inventory)).collect();
         inventories.push((disk.member, &own));
 
-        let (mut markers, is_decided) = select_markers(&inventories);
-        markers.retain(|part| {
-            own.committed.binary_search(part).is_err() && own.markers.binary_search(part).is_err()
-        });
+        let (markers, is_decided) = select_markers(&inventories, &own);
         if !markers.is_empty() {
             disk.store_markers(upload, markers).await?;
         }

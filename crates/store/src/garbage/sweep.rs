@@ -71,7 +71,8 @@ async fn may_have_garbage(disk: &LocalDisk, upload: UploadRef) -> Result<bool, S
             inventory.manifests.contains(&hash)
                 && (inventory.committed.len() > usize::from(part_count)
                     || inventory.manifests.len() > 1
-                    || !inventory.markers.is_empty())
+                    || !inventory.markers.is_empty()
+                    || !inventory.refusals.is_empty())
         }
         _ => false,
     })

@@ -9,6 +9,7 @@ use barrow_types::{
 use tokio::time::{Instant, sleep};
 
 use super::{CompletionEpoch, MultipartSettings, Upload, UploadKind, UploadParts};
+use crate::write::PartRequest;
 use crate::{Body, Store, StoreError};
 
 /// How long a request waits for another request's completion epoch before it ends that epoch. The
@@ -26,17 +27,36 @@ pub struct OpenUpload<'a> {
 }
 
 impl OpenUpload<'_> {
-    /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
+    /// Like [`Self::write_part`], for a request without a signing time.
     pub async fn upload_part(
         self,
         number: PartNumber,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
+        self.write_part(&PartRequest::new(number, None), body).await
+    }
+
+    /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
+    /// After any error but [`StoreError::OutcomeUnknown`], the attempt never changes an open upload.
+    pub async fn write_part(
+        self,
+        request: &PartRequest,
+        body: &mut dyn Body,
+    ) -> Result<PartInfo, StoreError> {
         let Self { store, key, id, .. } = self;
-        let written = store.write_part(UploadRef::new(key, id), number, body).await?;
-        // An epoch that begins after this read takes its inventory after the part's commits.
-        store.wait_until_open(key, id).await?;
-        Ok(written.info)
+        let write = async {
+            let part = store.write_part(UploadRef::new(key, id), request, body).await?;
+            // An epoch that begins after this read takes its inventory after the part has won.
+            store.wait_until_open(key, id).await.map(|_| part)
+        };
+        write.await.map_err(|error| match error {
+            StoreError::NoSuchUpload | StoreError::NoSuchBucket => error,
+            _ if request.may_take_effect() => {
+                tracing::debug!(%error, "a part failed after its Commit was sent");
+                StoreError::OutcomeUnknown
+            }
+            _ => error,
+        })
     }
 }
 
@@ -64,10 +84,10 @@ impl Store {
         &self,
         key: &ObjectKey,
         id: UploadId,
-        number: PartNumber,
+        request: &PartRequest,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
-        self.wait_until_open(key, id).await?.upload_part(number, body).await
+        self.wait_until_open(key, id).await?.write_part(request, body).await
     }
 
     pub async fn list_parts(

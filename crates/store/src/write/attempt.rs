@@ -1,12 +1,17 @@
 //! The gateway's steps for one attempt to write a part.
 
+use std::time::Duration;
+
+use barrow_consensus::StartVector;
 use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegments};
-use barrow_types::{MemberSet, PartInfo, PartNumber, PartVersion, UploadRef};
+use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
 use metrics::counter;
+use tokio::time::sleep;
 
 use super::fanout::Fanout;
 use super::messages::{Command, ShardTarget};
-use super::{Body, BodyDigests, ResolvedPart, versions};
+use super::records::Record;
+use super::{Body, BodyDigests, PartRequest, ResolvedPart, versions};
 use crate::{Store, StoreError};
 
 /// Shard bytes in a frame. Larger frames need fewer system calls, and smaller ones stay in the CPU
@@ -14,18 +19,41 @@ use crate::{Store, StoreError};
 const FRAME_SIZE: usize = 256 << 10;
 /// Each round after the second lost a race against another attempt of the same part.
 const MAX_OPEN_ROUNDS: usize = 8;
+/// How long the refusal of a stale request waits. Its retry is then signed in a later second, and
+/// an abandoned request is cancelled before it can make another one look like a retry.
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
 impl Store {
-    /// Stores `body` as a new attempt, and returns at 9 commits if no higher version with other
-    /// content is committed. The caller checks the upload's state before and after.
+    /// Stores `body` as a new attempt, and returns once it wins on 9 members, if no higher version
+    /// with other content is committed. The caller checks the upload's state before and after.
     pub(crate) async fn write_part(
         &self,
         upload: UploadRef,
-        number: PartNumber,
+        request: &PartRequest,
         body: &mut dyn Body,
-    ) -> Result<ResolvedPart, StoreError> {
-        let fanout = self.open_attempt(self.create_target(upload, number, body)).await?;
-        self.send_body(fanout, body).await
+    ) -> Result<PartInfo, StoreError> {
+        let mut fanout = self.open_attempt(self.create_target(upload, request, body)).await?;
+        let (info, segments) = self.send_body(&mut fanout, body).await?;
+        if !versions::needs_markers(info.version) {
+            request.record_commit();
+            fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
+            return Ok(finish_commit(fanout, info).await?.0.info);
+        }
+        if request.signed_at.is_some() && fanout.is_stale(&info) {
+            drop((fanout, segments));
+            sleep(REFUSAL_DELAY).await;
+            self.store_record(upload, Record::Refusal(info), WRITE_QUORUM, None).await?;
+            return Err(StoreError::StalePart { number: request.number });
+        }
+        // Until 9 shards are staged, a failure is still definite.
+        fanout.queue_frames(Command::Stage(info.clone()), segments);
+        fanout.wait_for_quorum(|fanout| fanout.staged).await?;
+        request.record_commit();
+        fanout.queue_frames(Command::Commit, ShardSegments::default());
+        let (ResolvedPart { info, .. }, starts) = finish_commit(fanout, info).await?;
+        let markers = Record::Markers(vec![info.clone()]);
+        self.store_record(upload, markers, WRITE_QUORUM, Some(&starts)).await?;
+        Ok(info)
     }
 
     /// Stores `body` as part 1 of an upload that no other request writes to. There is no version
@@ -35,14 +63,24 @@ impl Store {
         upload: UploadRef,
         body: &mut dyn Body,
     ) -> Result<ResolvedPart, StoreError> {
-        let target = self.create_target(upload, 1, body);
-        self.send_body(Fanout::new(self, target, self.select_members(upload)), body).await
+        let target = self.create_target(upload, &PartRequest::new(1, None), body);
+        let mut fanout = Fanout::new(self, target, self.select_members(upload));
+        let (info, segments) = self.send_body(&mut fanout, body).await?;
+        fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
+        Ok(finish_commit(fanout, info).await?.0)
     }
 
-    fn create_target(&self, upload: UploadRef, number: PartNumber, body: &dyn Body) -> ShardTarget {
-        let version = PartVersion { counter: 1, attempt_id: self.environment.generate_u64() };
+    fn create_target(
+        &self,
+        upload: UploadRef,
+        request: &PartRequest,
+        body: &dyn Body,
+    ) -> ShardTarget {
+        let &PartRequest { number, signed_at, .. } = request;
+        let counter = versions::get_next_counter(None);
+        let version = PartVersion { counter, attempt_id: self.environment.generate_u64() };
         let length = PartLayout::new(body.get_length()).get_shard_length();
-        ShardTarget { upload, number, version, length }
+        ShardTarget { upload, number, version, length, signed_at }
     }
 
     fn select_members(&self, upload: UploadRef) -> MemberSet {
@@ -66,7 +104,9 @@ impl Store {
         for _ in 0..MAX_OPEN_ROUNDS {
             let mut fanout = Fanout::new(self, target, members);
             match fanout.open_streams().await {
-                Ok(()) if fanout.highest_other < Some(target.version) => return Ok(fanout),
+                Ok(()) if versions::may_commit(target.version, fanout.highest_other) => {
+                    return Ok(fanout);
+                }
                 Ok(()) => target.version.counter = versions::get_next_counter(fanout.highest_other),
                 // The quorum may need a member that was skipped as slow.
                 Err(_) if members != MemberSet::ALL => members = MemberSet::ALL,
@@ -76,12 +116,13 @@ impl Store {
         Err(StoreError::Contended)
     }
 
+    /// Sends and verifies `body`, and returns the last segments, which go with the next command.
     async fn send_body(
         &self,
-        mut fanout: Fanout,
+        fanout: &mut Fanout,
         body: &mut dyn Body,
-    ) -> Result<ResolvedPart, StoreError> {
-        let ShardTarget { upload, number, version, .. } = fanout.target;
+    ) -> Result<(PartInfo, ShardSegments), StoreError> {
+        let ShardTarget { upload, number, version, signed_at, .. } = fanout.target;
         let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, number, version));
         let mut size = 0;
         while let Some(chunk) = fanout.run_alongside(body.read_chunk()).await?? {
@@ -93,23 +134,22 @@ impl Store {
             }
         }
         let BodyDigests { md5, checksum } = fanout.run_alongside(body.finish()).await??;
-        let info =
-            PartInfo { number, version, size, md5, checksum, modified: self.get_timestamp() };
-
-        // Waiting for 9 staged shards keeps an unreadable attempt from hiding an earlier one. The
-        // first attempt of a part has none to hide, so each disk commits as soon as it has staged.
-        if fanout.highest_other.is_none() {
-            fanout.queue_frames(Command::StageAndCommit(info.clone()), encoder.finish());
-        } else {
-            fanout.queue_frames(Command::Stage(info.clone()), encoder.finish());
-            fanout.wait_for_quorum(|fanout| fanout.staged).await?;
-            fanout.queue_frames(Command::Commit, ShardSegments::default());
-        }
-        fanout.wait_for_quorum(|fanout| fanout.committed).await?;
-        if fanout.is_overtaken {
-            return Err(StoreError::Contended);
-        }
-        let (holders, pending) = fanout.release_stragglers().await;
-        Ok(ResolvedPart { info, holders, pending })
+        let modified = signed_at.unwrap_or_else(|| self.get_timestamp());
+        Ok((PartInfo { number, version, size, md5, checksum, modified }, encoder.finish()))
     }
+}
+
+/// Waits for 9 commits, and lets the other streams finish in the background. Also returns the
+/// starts that the commits have reported.
+async fn finish_commit(
+    mut fanout: Fanout,
+    info: PartInfo,
+) -> Result<(ResolvedPart, StartVector), StoreError> {
+    fanout.wait_for_quorum(|fanout| fanout.committed).await?;
+    if fanout.is_overtaken {
+        return Err(StoreError::Contended);
+    }
+    let starts = fanout.starts.clone();
+    let (holders, pending) = fanout.release_stragglers().await;
+    Ok((ResolvedPart { info, holders, pending }, starts))
 }

@@ -11,17 +11,20 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{array, mem};
 
-use barrow_consensus::Tally;
+use barrow_consensus::{StartVector, Tally};
 use barrow_disk::DiskError;
 use barrow_erasure::ShardSegments;
 use barrow_topology::StragglerPolicy;
-use barrow_types::{DiskId, MemberIndex, MemberSet, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
+use barrow_types::{
+    DiskId, MemberIndex, MemberSet, PartInfo, PartVersion, SET_SIZE, SetId, WRITE_QUORUM,
+};
 use metrics::counter;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::budget::StragglerBudget;
 use super::messages::{CancelShard, Command, Progress, ShardTarget};
 use super::sender::ShardSender;
+use super::versions::{self, PartSurvey};
 use super::wakers::StreamWakers;
 use crate::{CallError, Store, StoreError};
 
@@ -47,8 +50,11 @@ pub(super) struct Fanout {
     pub staged: MemberSet,
     pub committed: MemberSet,
     commit_replies: Tally<()>,
+    /// The latest starts that the commit replies have reported.
+    pub starts: StartVector,
     /// The highest other version that the members in `opened` have.
     pub highest_other: Option<PartVersion>,
+    surveys: Vec<(MemberIndex, PartSurvey)>,
     pub is_overtaken: bool,
     is_version_final: bool,
     has_full_disk: bool,
@@ -74,7 +80,9 @@ impl Fanout {
             staged: MemberSet::EMPTY,
             committed: MemberSet::EMPTY,
             commit_replies: Tally::default(),
+            starts: StartVector::default(),
             highest_other: None,
+            surveys: Vec::new(),
             is_overtaken: false,
             is_version_final: false,
             has_full_disk: false,
@@ -94,6 +102,11 @@ impl Fanout {
         self.wait_for_quorum(|fanout| fanout.opened).await?;
         self.is_version_final = true;
         Ok(())
+    }
+
+    /// Returns whether `part` would undo a request that was signed later.
+    pub fn is_stale(&self, part: &PartInfo) -> bool {
+        versions::is_stale(part, &self.surveys)
     }
 
     /// Queues `command` on every stream, with that member's shard of `segments`.
@@ -222,17 +235,7 @@ impl Fanout {
     fn record_progress(&mut self, member: MemberIndex, progress: Progress) {
         self.time_without_progress = Duration::ZERO;
         match progress {
-            // A stream that opens late can meet an attempt that began after this one's version was
-            // chosen. Committing there could help this attempt to outrank its own retry.
-            Progress::Opened { highest_other: other @ Some(_) }
-                if self.is_version_final && other != self.highest_other =>
-            {
-                self.drop_streams(MemberSet::from_iter([member]));
-            }
-            Progress::Opened { highest_other } => {
-                self.opened.insert(member);
-                self.highest_other = self.highest_other.max(highest_other);
-            }
+            Progress::Opened(survey) => self.record_opening(member, *survey),
             Progress::Staged => self.staged.insert(member),
             Progress::Committed { is_overtaken, starts } => {
                 if self.committed.len() < WRITE_QUORUM {
@@ -243,10 +246,24 @@ impl Fanout {
                 } else {
                     self.committed.insert(member);
                 }
+                self.starts.merge(&starts);
                 self.is_overtaken |= is_overtaken;
                 self.senders[member] = None;
             }
         }
+    }
+
+    fn record_opening(&mut self, member: MemberIndex, survey: PartSurvey) {
+        let ShardTarget { number, version, .. } = self.target;
+        let other = versions::find_highest_other(&survey.inventory, number, version);
+        // A stream that opens late can meet an attempt that began after this one's version was
+        // chosen. Committing there could help this attempt to outrank its own retry.
+        if self.is_version_final && other.is_some() && other != self.highest_other {
+            return self.drop_streams(MemberSet::from_iter([member]));
+        }
+        self.opened.insert(member);
+        self.highest_other = self.highest_other.max(other);
+        self.surveys.push((member, survey));
     }
 
     fn record_failure(&mut self, member: MemberIndex, error: &CallError) {

@@ -101,7 +101,7 @@ impl<'a> HedgedWriter<'a> {
 
 impl Hedge<'_> {
     fn create_writer(&self) -> DiskResult<ShardWriter> {
-        let ShardTarget { upload, number, version, length } = self.target;
+        let ShardTarget { upload, number, version, length, .. } = self.target;
         let writer =
             self.disk.create_received_shard(upload, number, version, length, IoClass::Client)?;
         Ok(writer.with_creation_time(self.created_at))

@@ -2,8 +2,10 @@
 
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskReport};
-use barrow_types::{PartInfo, PartNumber, PartVersion, UploadRef};
+use barrow_types::{PartInfo, PartNumber, PartVersion, Timestamp, UploadRef};
 use serde::{Deserialize, Serialize};
+
+use super::versions::PartSurvey;
 
 /// The shard that a stream carries.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -12,6 +14,7 @@ pub(super) struct ShardTarget {
     pub number: PartNumber,
     pub version: PartVersion,
     pub length: u64,
+    pub signed_at: Option<Timestamp>,
 }
 
 /// The header of a stream's first frame. The header of each later frame is a [`Command`].
@@ -37,10 +40,7 @@ pub(super) enum Command {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Progress {
-    /// `highest_other` is the highest version of the part besides the stream's own.
-    Opened {
-        highest_other: Option<PartVersion>,
-    },
+    Opened(Box<PartSurvey>),
     Staged,
     /// `is_overtaken` tells whether the disk has a higher version with other content. `starts` is
     /// read after the commit, so a catch-up that it does not reveal has seen the commit.

@@ -1,4 +1,4 @@
-//! Writes one part: open, stage, commit, acknowledge. `docs/write-path.md` explains the protocol.
+//! Writes one part: open, stage, commit, mark, acknowledge, as `docs/write-path.md` explains.
 //!
 //! On the gateway, `attempt` runs the protocol's steps on a `fanout` of 12 `sender`s, whose
 //! stragglers draw on the node's `budget`. On each disk's node, a `receiver` writes the shard file.
@@ -11,12 +11,15 @@ mod fanout;
 mod hedge;
 mod messages;
 mod receiver;
+mod records;
+mod request;
 mod resolve;
 mod sender;
 pub mod versions;
 mod wakers;
 
 pub use body::{Body, BodyDigests, BodyError};
+pub use request::PartRequest;
 pub(crate) use resolve::ResolvedParts;
 pub(crate) use versions::ResolvedPart;
 
@@ -60,5 +63,6 @@ impl State {
 pub(crate) fn add_routes(router: &mut Router) {
     router.add_stream_call::<messages::WriteShard>();
     router.add_disk_call::<messages::CancelShard>();
+    router.add_disk_call::<records::StoreRecord>();
     router.add_disk_call::<resolve::ReadInventory>();
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use barrow_disk::{DiskError, StagedShard};
+use barrow_disk::{DiskError, Inventory, StagedShard};
 use barrow_rpc::{RpcError, Stream};
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{DiskId, PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
+use barrow_types::{DiskId, PartInfo, PartVersion, Timestamp, UploadRef, WRITE_QUORUM};
 use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::hedge::{DiskHedging, HedgedWriter};
 use super::messages::{CancelShard, Command, Progress, ShardReply, ShardTarget, WriteShard};
-use super::versions;
+use super::versions::{self, PartSurvey};
 use crate::local_disks::LocalDisk;
 use crate::routing::{DiskCall, StreamCall};
 use crate::{CallError, Store};
@@ -31,6 +31,7 @@ pub(super) struct IncomingShards(Mutex<BTreeMap<(DiskId, PartVersion), Arc<Incom
 
 struct IncomingShard {
     upload: UploadRef,
+    signed_at: Option<Timestamp>,
     handle: AbortHandle,
     is_awaited: AtomicBool,
 }
@@ -67,7 +68,8 @@ impl StreamCall for WriteShard {
         let key = (disk.id, self.target.version);
         let (handle, registration) = AbortHandle::new_pair();
         let is_awaited = AtomicBool::new(false);
-        let shard = Arc::new(IncomingShard { upload: self.target.upload, handle, is_awaited });
+        let ShardTarget { upload, signed_at, .. } = self.target;
+        let shard = Arc::new(IncomingShard { upload, signed_at, handle, is_awaited });
         store.write.incoming.0.lock().insert(key, shard.clone());
         store.record_shard_start(disk.id, self.target.length);
         let hedging = &store.write.hedging[usize::from(disk.id.index)];
@@ -104,15 +106,19 @@ impl ShardReceiver<'_> {
         mut command: Command,
         mut payload: Bytes,
     ) -> Result<(), CallError> {
-        let ShardTarget { upload, number, version, .. } = self.target;
+        let ShardTarget { number, version, .. } = self.target;
         // The shard is registered before the versions are read, so that of two concurrent attempts
         // at least one sees the other.
         let mut writer = HedgedWriter::new(self.disk, self.target, self.hedging, self.is_awaited)?;
         if let Command::Open = command {
-            let inventory = self.disk.get_part_inventory(upload, number).await?;
-            let highest_other = versions::find_highest_other(&inventory, number, version);
-            self.send_reply(Ok(Progress::Opened { highest_other })).await?;
+            let survey = self.survey_part().await?;
+            let highest_other = versions::find_highest_other(&survey.inventory, number, version);
+            self.send_reply(Ok(Progress::Opened(Box::new(survey)))).await?;
             (command, payload) = self.receive_command().await?;
+            // The gateway drops this stream too, but may have sent all of its frames already.
+            if !versions::may_commit(version, highest_other) {
+                return Ok(());
+            }
         }
         while let Command::Append = command {
             writer.append_chunk(payload).await?;
@@ -140,6 +146,25 @@ impl ShardReceiver<'_> {
             }
         };
         self.commit_shard(staged, part).await
+    }
+
+    async fn survey_part(&self) -> Result<PartSurvey, DiskError> {
+        let ShardTarget { upload, number, version, .. } = self.target;
+        let mut inventory = self.disk.get_part_inventory(upload, number).await?;
+        inventory.in_progress.retain(|(_, other)| other.attempt_id != version.attempt_id);
+        if inventory.in_progress.is_empty() {
+            return Ok(PartSurvey { inventory, signing_times: Vec::new() });
+        }
+        let find_signing_time = |&(_, other): &(_, PartVersion)| {
+            let incoming = self.store.write.incoming.0.lock();
+            Some((other, incoming.get(&(self.disk.id, other))?.signed_at?))
+        };
+        let signing_times = inventory.in_progress.iter().filter_map(find_signing_time).collect();
+        // An attempt that has committed in the meantime has left its time in its file name.
+        let in_progress = inventory.in_progress;
+        let inventory =
+            Inventory { in_progress, ..self.disk.get_part_inventory(upload, number).await? };
+        Ok(PartSurvey { inventory, signing_times })
     }
 
     async fn commit_shard(

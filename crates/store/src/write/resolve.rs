@@ -9,6 +9,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::records::Record;
 use super::versions::{Resolution, ResolvedPart, resolve_versions};
 use crate::local_disks::LocalDisk;
 use crate::routing::DiskCall;
@@ -107,7 +108,10 @@ impl Store {
             return Err(StoreError::NoQuorum { set, available_count, required_count: READ_QUORUM });
         }
         let inventories: Vec<_> = inventories.iter().map(|(member, it)| (*member, it)).collect();
-        let Resolution { winners, undecided } = resolve_versions(&inventories);
+        let Resolution { winners, undecided, unsettled } = resolve_versions(&inventories);
+        if !unsettled.is_empty() {
+            self.store_record(upload, Record::Markers(unsettled), READ_QUORUM, None).await?;
+        }
         Ok(ResolvedParts { respondents, parts: winners, undecided, set })
     }
 }

@@ -1,13 +1,17 @@
 //! The rules that order the attempts of a part, as pure functions of the members' inventories.
 //!
-//! An acknowledged attempt was committed on 9 members, of which up to 4 may have lost it unnoticed.
-//! So an attempt that 8 members lack was never acknowledged, and one on 5 members may have been.
-//! The highest version on 5 members wins. With all 12 inventories one of the two always applies;
-//! with fewer, a part can be undecided.
+//! An acknowledged attempt has left a vote on 9 members, of which up to 4 may have lost it
+//! unnoticed. So an attempt that 8 members have no vote for was never acknowledged, and one with 5
+//! votes may have been. The highest version with 5 votes wins.
 //!
-//! A marker records that its attempt once won. It keeps that attempt from looking absent after
-//! members lose their state one after another. Only winners get markers: otherwise catch-up could
-//! multiply a single commit until it hid an acknowledged attempt.
+//! The first attempt of a part has nothing to hide, so its committed shards are its votes. With
+//! fewer than 12 inventories it can be undecided. The votes of a later attempt are its markers,
+//! which its gateway stores after 9 commits. It therefore hides an earlier body only once it is
+//! readable itself, and it is never undecided: one marker shows that it may win.
+//!
+//! Catch-up also stores markers, which keep a winner from looking absent after members lose their
+//! state one after another. Only winners get those: otherwise catch-up could multiply a single
+//! commit until it hid an acknowledged attempt.
 
 #[cfg(test)]
 mod tests;
@@ -16,11 +20,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_disk::Inventory;
 use barrow_types::{
-    MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
+    MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp,
 };
+use serde::{Deserialize, Serialize};
 
-/// The fewest holders that leave fewer than 8 members without an attempt.
-const WINNING_HOLDER_COUNT: usize = SET_SIZE - READ_QUORUM + 1;
+/// The fewest votes that leave fewer than 8 members without one.
+const WINNING_VOTE_COUNT: usize = SET_SIZE - READ_QUORUM + 1;
+/// The counter of an attempt that found no other attempt of its part.
+const FIRST_COUNTER: u32 = 0;
+/// The lowest counter of an attempt that found another. The counters in between belong to disk
+/// format 1, whose attempts all win by their commits.
+const MIN_REPLACEMENT_COUNTER: u32 = 1_000_000_000;
 
 /// An attempt, and where its shards are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +48,17 @@ pub struct Resolution {
     pub winners: BTreeMap<PartNumber, ResolvedPart>,
     /// Parts whose winner depends on a member that did not answer.
     pub undecided: BTreeSet<PartNumber>,
+    /// Winners with under 5 markers. A reader stores those before it answers, so that no later
+    /// reader sees the previous body again.
+    pub unsettled: Vec<PartInfo>,
+}
+
+/// What a member knows about a part when a stream opens.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartSurvey {
+    pub inventory: Inventory,
+    /// The signing times of the other attempts in progress.
+    pub signing_times: Vec<(PartVersion, Timestamp)>,
 }
 
 struct Evidence<'a> {
@@ -46,23 +67,102 @@ struct Evidence<'a> {
     pending: MemberSet,
     /// `holders`, and the members whose committed shard turned out to be corrupt.
     committers: MemberSet,
-    has_marker: bool,
+    markers: MemberSet,
 }
 
 impl<'a> Evidence<'a> {
     fn new(info: &'a PartInfo) -> Self {
-        let [holders, pending, committers] = [MemberSet::EMPTY; 3];
-        Self { info, holders, pending, committers, has_marker: false }
+        let [holders, pending, committers, markers] = [MemberSet::EMPTY; 4];
+        Self { info, holders, pending, committers, markers }
     }
 
-    fn can_win(&self) -> bool {
-        self.has_marker || self.committers.len() >= WINNING_HOLDER_COUNT
+    fn can_win(&self, silent: MemberSet) -> bool {
+        if needs_markers(self.info.version) {
+            !self.markers.is_empty() && (self.markers | silent).len() >= WINNING_VOTE_COUNT
+        } else {
+            !self.markers.is_empty() || self.committers.len() >= WINNING_VOTE_COUNT
+        }
+    }
+
+    /// Returns whether this attempt, which is above `winner`, may have been acknowledged with other
+    /// content.
+    fn is_undecided(&self, winner: Option<&Self>, silent: MemberSet) -> bool {
+        // A member commits only one first attempt, so 8 commits of one rule out 9 of another.
+        let is_ruled_out = |winner: &Self| {
+            is_first(self.info.version) && winner.committers.len() >= READ_QUORUM
+                || has_same_content(winner.info, self.info)
+        };
+        !needs_markers(self.info.version)
+            && (self.committers | silent).len() >= WINNING_VOTE_COUNT
+            && !winner.is_some_and(is_ruled_out)
+    }
+}
+
+/// The attempts of one part, in ascending version.
+struct Attempts<'a> {
+    all: &'a [Evidence<'a>],
+    silent: MemberSet,
+}
+
+impl<'a> Attempts<'a> {
+    fn find_winner(&self) -> Option<&'a Evidence<'a>> {
+        self.all.iter().rfind(|attempt| attempt.can_win(self.silent))
+    }
+
+    fn is_undecided(&self) -> bool {
+        let winner = self.find_winner();
+        let mut higher = self.all.iter().rev().take_while(|it| !it.can_win(self.silent));
+        higher.any(|attempt| attempt.is_undecided(winner, self.silent))
+    }
+
+    /// Returns the attempt with the content of `winner` that is most certain to be readable, so
+    /// that a retry that lost its gateway in mid-commit does not cost the part its shards.
+    fn select_readable(&self, winner: &'a Evidence<'a>) -> ResolvedPart {
+        let equal = self.all.iter().filter(|it| has_same_content(it.info, winner.info));
+        let readable = equal.max_by_key(|it| {
+            let is_readable = |members: MemberSet| members.len() >= READ_QUORUM;
+            (
+                is_readable(it.holders),
+                is_readable(it.holders | self.silent),
+                it.can_win(self.silent),
+            )
+        });
+        let &Evidence { info, holders, pending, .. } = readable.unwrap_or(winner);
+        ResolvedPart { info: info.clone(), holders, pending }
+    }
+
+    /// Returns the attempts whose content is current or may become so: those above the winner,
+    /// and those that have written its content since the last other winner.
+    fn iterate_current(&self) -> impl Iterator<Item = &'a PartInfo> {
+        let winner = self.find_winner().map(|winner| winner.info);
+        let is_current = move |it: &&Evidence| {
+            winner.is_none_or(|winner| {
+                it.info.version > winner.version || has_same_content(it.info, winner)
+            })
+        };
+        let recent = self.all.iter().rev();
+        let recent = recent.take_while(move |it| is_current(it) || !it.can_win(self.silent));
+        recent.filter(is_current).map(|attempt| attempt.info)
     }
 }
 
 /// Returns the counter of an attempt that must outrank `highest`.
 pub fn get_next_counter(highest: Option<PartVersion>) -> u32 {
-    highest.map_or(1, |version| version.counter.saturating_add(1))
+    highest.map_or(FIRST_COUNTER, |it| it.counter.saturating_add(1).max(MIN_REPLACEMENT_COUNTER))
+}
+
+/// Returns whether the attempt `version` wins only once its gateway has stored a marker.
+pub fn needs_markers(version: PartVersion) -> bool {
+    version.counter >= MIN_REPLACEMENT_COUNTER
+}
+
+fn is_first(version: PartVersion) -> bool {
+    version.counter == FIRST_COUNTER
+}
+
+/// Returns whether the attempt `own` may commit where `highest_other` is the highest other version.
+pub fn may_commit(own: PartVersion, highest_other: Option<PartVersion>) -> bool {
+    highest_other.is_none_or(|other| other < own && !is_first(own))
 }
 
 /// Returns the highest version of part `number` that does not belong to the attempt `own`.
@@ -72,8 +172,8 @@ pub fn find_highest_other(
     number: PartNumber,
     own: PartVersion,
 ) -> Option<PartVersion> {
-    let durable = iterate_durable(inventory).map(|part| (part.number, part.version));
-    (durable.chain(inventory.in_progress.iter().copied()))
+    let durable = iterate_durable(inventory).chain(&inventory.refusals);
+    (durable.map(|part| (part.number, part.version)).chain(inventory.in_progress.iter().copied()))
         .filter(|&(other, version)| other == number && version.attempt_id != own.attempt_id)
         .map(|(_, version)| version)
         .max()
@@ -88,42 +188,83 @@ pub fn is_overtaken(inventory: &Inventory, part: &PartInfo) -> bool {
     })
 }
 
+/// Returns whether `part`, whose `modified` is its signing time, would undo a request that was
+/// signed later. `surveys` come from the 9 or more members that opened its streams.
+///
+/// A request that follows the refusal of the same content, and was signed after that one, is not
+/// stale: its client is still sending, and has a wrong clock.
+pub fn is_stale(part: &PartInfo, surveys: &[(MemberIndex, PartSurvey)]) -> bool {
+    let inventories: Vec<_> = surveys.iter().map(|(member, it)| (*member, &it.inventory)).collect();
+    let evidence = collect_evidence(&inventories);
+    let attempts = Attempts { all: &evidence, silent: find_silent(&inventories) };
+    let committed = attempts.iterate_current().filter(|other| !has_same_content(other, part));
+
+    // The content of an attempt that has not committed is unknown, so it counts as other content.
+    let winner = attempts.find_winner().map(|winner| winner.info.version);
+    let in_progress = surveys.iter().flat_map(|(_, it)| it.signing_times.iter().copied());
+    let in_progress = in_progress.filter(|&(version, _)| {
+        Some(version) > winner && evidence.iter().all(|it| it.info.version != version)
+    });
+
+    let last_refusal = (inventories.iter().flat_map(|(_, inventory)| &inventory.refusals))
+        .filter(|it| has_same_content(it, part) && is_earlier_second(it.modified, part.modified))
+        .map(|refusal| refusal.version)
+        .max();
+    (committed.map(|other| (other.version, other.modified)).chain(in_progress)).any(
+        |(version, time)| is_earlier_second(part.modified, time) && last_refusal < Some(version),
+    )
+}
+
+/// Signatures state whole seconds, so two requests of the same second have no order.
+fn is_earlier_second(left: Timestamp, right: Timestamp) -> bool {
+    left.0 / 1000 < right.0 / 1000
+}
+
 /// Decides every part of an upload from the inventories of at least 8 members.
 pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution {
-    let silent = !inventories.iter().map(|&(member, _)| member).collect::<MemberSet>();
     let evidence = collect_evidence(inventories);
     let mut resolution = Resolution::default();
-    for attempts in evidence.chunk_by(|left, right| left.info.number == right.info.number) {
-        let number = attempts[0].info.number;
-        let winner = attempts.iter().rfind(|attempt| attempt.can_win());
-        let is_like_winner = |attempt: &Evidence| {
-            winner.is_some_and(|winner| has_same_content(winner.info, attempt.info))
-        };
-        let is_undecided =
-            (attempts.iter().rev().take_while(|attempt| !attempt.can_win())).any(|it| {
-                (it.committers | silent).len() >= WINNING_HOLDER_COUNT && !is_like_winner(it)
-            });
-        if is_undecided {
+    for attempts in split_by_part(&evidence, find_silent(inventories)) {
+        let number = attempts.all[0].info.number;
+        if attempts.is_undecided() {
             resolution.undecided.insert(number);
-        } else if let Some(winner) = winner {
-            // A retry that lost its gateway in mid-commit must not cost the part its shards.
-            let readable = attempts.iter().rfind(|it| {
-                is_like_winner(it) && it.can_win() && (it.holders | silent).len() >= READ_QUORUM
-            });
-            let &Evidence { info, holders, pending, .. } = readable.unwrap_or(winner);
-            resolution
-                .winners
-                .insert(number, ResolvedPart { info: info.clone(), holders, pending });
+        } else if let Some(winner) = attempts.find_winner() {
+            resolution.winners.insert(number, attempts.select_readable(winner));
+            if needs_markers(winner.info.version) && winner.markers.len() < WINNING_VOTE_COUNT {
+                resolution.unsettled.push(winner.info.clone());
+            }
         }
     }
     resolution
 }
 
-/// Returns the markers that a member stores when it catches up, and whether every part is decided.
-/// If one is not, the member repeats the step later.
-pub fn select_markers(inventories: &[(MemberIndex, &Inventory)]) -> (Vec<PartInfo>, bool) {
-    let Resolution { winners, undecided } = resolve_versions(inventories);
-    (winners.into_values().map(|part| part.info).collect(), undecided.is_empty())
+/// Returns the markers that a member with the inventory `own` stores when it catches up, and
+/// whether every part is decided. If one is not, the member repeats the step later.
+pub fn select_markers(
+    inventories: &[(MemberIndex, &Inventory)],
+    own: &Inventory,
+) -> (Vec<PartInfo>, bool) {
+    let evidence = collect_evidence(inventories);
+    let (undecided, decided): (Vec<_>, Vec<_>) =
+        split_by_part(&evidence, find_silent(inventories)).partition(Attempts::is_undecided);
+    let has_vote = |part: &PartInfo| {
+        own.markers.binary_search(part).is_ok()
+            || !needs_markers(part.version) && own.committed.binary_search(part).is_ok()
+    };
+    let winners = decided.iter().filter_map(Attempts::find_winner).map(|winner| winner.info);
+    (winners.filter(|part| !has_vote(part)).cloned().collect(), undecided.is_empty())
+}
+
+fn find_silent(inventories: &[(MemberIndex, &Inventory)]) -> MemberSet {
+    !inventories.iter().map(|&(member, _)| member).collect::<MemberSet>()
+}
+
+fn split_by_part<'a>(
+    evidence: &'a [Evidence<'a>],
+    silent: MemberSet,
+) -> impl Iterator<Item = Attempts<'a>> {
+    let parts = evidence.chunk_by(|left, right| left.info.number == right.info.number);
+    parts.map(move |all| Attempts { all, silent })
 }
 
 /// Returns the committed and marked attempts in ascending part number and version.
@@ -144,7 +285,7 @@ fn collect_evidence<'a>(inventories: &[(MemberIndex, &'a Inventory)]) -> Vec<Evi
         for info in &inventory.markers {
             let attempt =
                 attempts.entry((info.number, info.version)).or_insert(Evidence::new(info));
-            attempt.has_marker = true;
+            attempt.markers.insert(member);
         }
     }
     for &(member, inventory) in inventories {

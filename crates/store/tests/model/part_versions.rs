@@ -6,7 +6,8 @@
 use barrow_consensus::{StartVector, Tally};
 use barrow_disk::Inventory;
 use barrow_store::write::versions::{
-    find_highest_other, get_next_counter, resolve_versions, select_markers,
+    Resolution, find_highest_other, get_next_counter, may_commit, needs_markers, resolve_versions,
+    select_markers,
 };
 use barrow_types::{
     MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp,
@@ -26,27 +27,48 @@ const ATTEMPT_IDS: [u64; 2] = [2, 1];
 
 #[test]
 fn paused_attempt_never_outranks_its_acknowledged_retry() {
-    let run = |protocol| run_checker(Scenario { protocol, attempt_count: 2, loss_count: 0 });
+    let run = |protocol| run_checker(Scenario::with_two_attempts(protocol, 0));
     assert_safe(run(Protocol::Real));
     assert_caught(run(Protocol::OpenIgnoresUncommittedVersions));
 }
 
 #[test]
+fn failed_replacement_leaves_one_body_usable() {
+    let run = |protocol| {
+        run_checker(Scenario { has_reader: true, ..Scenario::with_two_attempts(protocol, 0) })
+    };
+    assert_safe(run(Protocol::Real));
+    assert_caught(run(Protocol::ReplacementWinsByCommits));
+    assert_caught(run(Protocol::MarksAfterFiveCommits));
+    assert_caught(run(Protocol::ReaderStoresNoMarkers));
+}
+
+#[test]
 fn attempt_committed_on_few_disks_never_hides_the_acknowledged_one() {
-    let run = |protocol| run_checker(Scenario { protocol, attempt_count: 2, loss_count: 1 });
+    let run = |protocol| run_checker(Scenario::with_two_attempts(protocol, 1));
     assert_safe(run(Protocol::Real));
     assert_caught(run(Protocol::AnyCommitWins));
     assert_caught(run(Protocol::AnyCommitIsMarked));
+    assert_caught(run(Protocol::AcknowledgesAtEightVotes));
 }
 
 #[test]
 fn acknowledged_part_never_looks_absent_after_successive_rollbacks() {
-    let run = |protocol| run_checker(Scenario { protocol, attempt_count: 1, loss_count: 5 });
-    assert_safe(run(Protocol::Real));
-    assert_caught(run(Protocol::NoMarkers));
-    assert_caught(run(Protocol::CommitsIgnoreStarts));
-    assert_caught(run(Protocol::CommitsAfterSevenPeers));
-    assert_caught(run(Protocol::MarkerRetrySendsNoStarts));
+    for is_replacement in [false, true] {
+        let run = |protocol| {
+            let scenario = Scenario::with_two_attempts(protocol, 5);
+            run_checker(Scenario { attempt_count: 1, is_replacement, ..scenario })
+        };
+        assert_safe(run(Protocol::Real));
+        assert_caught(run(Protocol::NoMarkers));
+        assert_caught(run(Protocol::VotesIgnoreStarts));
+        if is_replacement {
+            assert_caught(run(Protocol::RestartedMembersVote));
+        } else {
+            assert_caught(run(Protocol::CommitsAfterSevenPeers));
+            assert_caught(run(Protocol::MarkerRetrySendsNoStarts));
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,7 +78,12 @@ enum Protocol {
     AnyCommitWins,
     AnyCommitIsMarked,
     NoMarkers,
-    CommitsIgnoreStarts,
+    ReplacementWinsByCommits,
+    MarksAfterFiveCommits,
+    ReaderStoresNoMarkers,
+    AcknowledgesAtEightVotes,
+    VotesIgnoreStarts,
+    RestartedMembersVote,
     CommitsAfterSevenPeers,
     MarkerRetrySendsNoStarts,
 }
@@ -65,9 +92,17 @@ struct Scenario {
     protocol: Protocol,
     attempt_count: usize,
     loss_count: usize,
+    /// Whether the only attempt starts as a replacement that all members have committed.
+    is_replacement: bool,
+    /// Whether a ListParts or Complete runs at some time.
+    has_reader: bool,
 }
 
 impl Scenario {
+    fn with_two_attempts(protocol: Protocol, loss_count: usize) -> Self {
+        Self { protocol, attempt_count: 2, loss_count, is_replacement: false, has_reader: false }
+    }
+
     fn is_acknowledged(&self, state: &State) -> bool {
         state.acknowledged_attempt == Some(self.attempt_count - 1)
     }
@@ -116,17 +151,35 @@ struct Attempt {
     may_commit: bool,
     /// The members that have committed at some time.
     committed: MemberSet,
+    /// The latest starts that the commits of a replacement have reported.
+    known_starts: StartVector,
+    /// The members that have stored its vote at some time: its commit, or its marker if it needs one.
+    voters: MemberSet,
     /// Indexed by group.
-    commit_replies: Tally<()>,
+    vote_replies: Tally<()>,
 }
 
 impl Attempt {
     fn new(index: usize, highest: Option<PartVersion>) -> Self {
         let (counter, attempt_id) = (get_next_counter(highest), ATTEMPT_IDS[index]);
-        let (opened, committed) = (MemberSet::EMPTY, MemberSet::EMPTY);
-        let version = PartVersion { counter, attempt_id };
-        let commit_replies = Tally::default();
-        Self { version, opened, highest_other: None, may_commit: false, committed, commit_replies }
+        Self {
+            version: PartVersion { counter, attempt_id },
+            opened: MemberSet::EMPTY,
+            highest_other: None,
+            may_commit: false,
+            committed: MemberSet::EMPTY,
+            known_starts: StartVector::default(),
+            voters: MemberSet::EMPTY,
+            vote_replies: Tally::default(),
+        }
+    }
+
+    fn may_store_markers(&self, protocol: Protocol) -> bool {
+        let commit_count = match protocol {
+            Protocol::MarksAfterFiveCommits => TOLERATED_LOSS_COUNT + 1,
+            _ => WRITE_QUORUM,
+        };
+        needs_markers(self.version) && self.committed.len() >= commit_count
     }
 }
 
@@ -141,6 +194,13 @@ enum Action {
     Commit {
         attempt: usize,
         group: usize,
+    },
+    Mark {
+        attempt: usize,
+        group: usize,
+    },
+    Read {
+        respondents: MemberSet,
     },
     LoseState {
         group: usize,
@@ -160,6 +220,8 @@ struct State {
     groups: [Group; GROUP_SIZES.len()],
     attempts: Vec<Attempt>,
     acknowledged_attempt: Option<usize>,
+    /// The attempt that a reader has reported.
+    read_attempt: Option<usize>,
     loss_count: usize,
 }
 
@@ -210,37 +272,76 @@ impl State {
         let attempt = &mut self.attempts[index];
         attempt.opened = attempt.opened | get_members(group);
         self.groups[group].in_progress[index] = Some(attempt.version);
-        if attempt.may_commit {
-            return;
-        }
         let mut inventory = self.groups[group].get_inventory();
         if protocol == Protocol::OpenIgnoresUncommittedVersions {
             inventory.in_progress.clear();
         }
         let highest_other = find_highest_other(&inventory, PART, attempt.version);
+        if attempt.may_commit {
+            self.groups[group].in_progress[index].take_if(|it| !may_commit(*it, highest_other));
+            return;
+        }
         attempt.highest_other = attempt.highest_other.max(highest_other);
         if attempt.opened.len() >= WRITE_QUORUM {
             let highest_other = attempt.highest_other.take();
             attempt.may_commit = is_connected;
-            if highest_other > Some(attempt.version) && is_connected {
+            if !may_commit(attempt.version, highest_other) && is_connected {
                 *attempt = Attempt::new(index, highest_other);
+                if protocol == Protocol::ReplacementWinsByCommits {
+                    attempt.version.counter = highest_other.unwrap().counter + 1;
+                }
             }
         }
     }
 
     fn commit_shard(&mut self, protocol: Protocol, index: usize, group: usize) {
         self.groups[group].committed[index] = self.groups[group].in_progress[index].take();
-        let Attempt { committed, commit_replies, .. } = &mut self.attempts[index];
-        *committed = *committed | get_members(group);
-        if !self.groups[group].is_read_only {
-            commit_replies.add_reply(group, &self.groups[group].starts, ());
+        let attempt = &mut self.attempts[index];
+        if needs_markers(attempt.version) && attempt.committed.len() < WRITE_QUORUM {
+            attempt.known_starts.merge(&self.groups[group].starts);
         }
-        let commit_count = match protocol {
-            Protocol::CommitsIgnoreStarts => committed.len(),
-            _ => commit_replies.list_members().map(|group| GROUP_SIZES[group]).sum(),
+        attempt.committed = attempt.committed | get_members(group);
+        if !needs_markers(attempt.version) {
+            self.count_vote(protocol, index, group);
+        }
+    }
+
+    fn count_vote(&mut self, protocol: Protocol, index: usize, group: usize) {
+        let Attempt { version, known_starts, voters, vote_replies, .. } = &mut self.attempts[index];
+        *voters = *voters | get_members(group);
+        let has_restarted = needs_markers(*version)
+            && protocol != Protocol::RestartedMembersVote
+            && self.groups[group].starts.get_start_number(group)
+                > known_starts.get_start_number(group);
+        if !self.groups[group].is_read_only && !has_restarted {
+            vote_replies.add_reply(group, &self.groups[group].starts, ());
+        }
+        let vote_count: usize = vote_replies.list_members().map(|group| GROUP_SIZES[group]).sum();
+        let has_quorum = match protocol {
+            Protocol::VotesIgnoreStarts => voters.len() >= WRITE_QUORUM,
+            Protocol::AcknowledgesAtEightVotes => vote_count >= READ_QUORUM,
+            _ => vote_count >= WRITE_QUORUM,
         };
-        if commit_count >= WRITE_QUORUM && index + 1 == self.attempts.len() {
+        if has_quorum && index + 1 == self.attempts.len() {
             self.acknowledged_attempt = Some(index);
+        }
+    }
+
+    fn resolve_part(&self, protocol: Protocol, respondents: MemberSet) -> Resolution {
+        let mut inventories = self.groups.each_ref().map(Group::get_inventory);
+        if protocol == Protocol::AnyCommitWins {
+            inventories.iter_mut().for_each(|it| it.markers.extend(it.committed.clone()));
+        }
+        resolve_versions(&select_replies(&inventories, respondents))
+    }
+
+    fn read_part(&mut self, protocol: Protocol, respondents: MemberSet) {
+        let Resolution { winners, unsettled, .. } = self.resolve_part(protocol, respondents);
+        self.read_attempt = winners.get(&PART).map(|winner| get_attempt_index(&winner.info));
+        for part in unsettled.iter().filter(|_| protocol != Protocol::ReaderStoresNoMarkers) {
+            for group in list_groups(respondents) {
+                self.groups[group].markers[get_attempt_index(part)] = Some(part.version);
+            }
         }
     }
 
@@ -256,7 +357,8 @@ impl State {
             self.send_starts(group, respondents);
         }
         let inventories = self.groups.each_ref().map(Group::get_inventory);
-        let (markers, is_decided) = select_markers(&select_replies(&inventories, respondents));
+        let (markers, is_decided) =
+            select_markers(&select_replies(&inventories, respondents), &inventories[group]);
         let markers = match protocol {
             Protocol::NoMarkers => Vec::new(),
             Protocol::AnyCommitIsMarked => inventories.map(|it| it.committed).concat(),
@@ -285,26 +387,30 @@ impl State {
         for group in &mut self.groups {
             (group.starts, group.is_read_only) = Default::default();
         }
-        self.attempts.iter_mut().for_each(|attempt| attempt.commit_replies = Tally::default());
+        for attempt in &mut self.attempts {
+            (attempt.vote_replies, attempt.known_starts) = Default::default();
+        }
     }
 
-    /// Any 8 serving disks must be undecided, or choose the acknowledged attempt, or choose a later
-    /// one that could have been acknowledged as far as they can tell.
+    /// Any 8 serving disks must choose the acknowledged attempt, or a later one that was committed
+    /// on 9 disks. They may be undecided only if under 8 of them have the acknowledged attempt.
     fn is_safe(&self, protocol: Protocol) -> bool {
         let Some(acknowledged) = self.acknowledged_attempt else { return true };
-        let mut inventories = self.groups.each_ref().map(Group::get_inventory);
-        if protocol == Protocol::AnyCommitWins {
-            inventories.iter_mut().for_each(|it| it.markers.extend(it.committed.clone()));
-        }
         let silent = self.select_members(Status::CatchingUp);
         list_read_quorums().filter(|&quorum| (quorum & silent).is_empty()).all(|quorum| {
-            let resolution = resolve_versions(&select_replies(&inventories, quorum));
+            let resolution = self.resolve_part(protocol, quorum);
             match resolution.winners.get(&PART).map(|winner| get_attempt_index(&winner.info)) {
-                Some(winner) => {
-                    winner >= acknowledged
-                        && self.attempts[winner].committed.len() > TOLERATED_LOSS_COUNT
+                Some(winner) if Some(winner) < self.read_attempt => false,
+                Some(winner) if winner > acknowledged => {
+                    self.attempts[winner].committed.len() >= WRITE_QUORUM
                 }
-                None => resolution.undecided.contains(&PART),
+                Some(winner) => winner == acknowledged,
+                None => {
+                    let holders = list_groups(quorum)
+                        .filter(|&group| self.groups[group].committed[acknowledged].is_some());
+                    resolution.undecided.contains(&PART)
+                        && holders.map(|group| GROUP_SIZES[group]).sum::<usize>() < READ_QUORUM
+                }
             }
         })
     }
@@ -315,12 +421,25 @@ impl Model for Scenario {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        let mut state = State::default();
+        if self.is_replacement {
+            let attempt = Attempt::new(0, Some(Attempt::new(1, None).version));
+            state.groups.iter_mut().for_each(|group| group.committed[0] = Some(attempt.version));
+            state.attempts.push(Attempt {
+                opened: MemberSet::ALL,
+                committed: MemberSet::ALL,
+                ..attempt
+            });
+        }
+        vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         if state.attempts.len() < self.attempt_count {
             actions.push(Action::StartAttempt);
+        }
+        if self.has_reader && state.read_attempt.is_none() {
+            actions.extend(list_read_quorums().map(|respondents| Action::Read { respondents }));
         }
         let max_loss_count = match self.is_acknowledged(state) {
             true => self.loss_count,
@@ -355,6 +474,10 @@ impl Model for Scenario {
                 } else if gateway.may_commit && disks.in_progress[attempt].is_some() {
                     actions.push(Action::Commit { attempt, group });
                 }
+                if gateway.may_store_markers(self.protocol) && (gateway.voters & members).is_empty()
+                {
+                    actions.push(Action::Mark { attempt, group });
+                }
             }
         }
     }
@@ -365,6 +488,11 @@ impl Model for Scenario {
             Action::StartAttempt => state.attempts.push(Attempt::new(state.attempts.len(), None)),
             Action::Open { attempt, group } => state.open_shard(self.protocol, attempt, group),
             Action::Commit { attempt, group } => state.commit_shard(self.protocol, attempt, group),
+            Action::Mark { attempt, group } => {
+                state.groups[group].markers[attempt] = Some(state.attempts[attempt].version);
+                state.count_vote(self.protocol, attempt, group);
+            }
+            Action::Read { respondents } => state.read_part(self.protocol, respondents),
             Action::LoseState { group } => {
                 state.groups[group] = Group { status: Status::CatchingUp, ..Group::default() };
                 state.loss_count += 1;
