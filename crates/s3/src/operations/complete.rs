@@ -1,46 +1,21 @@
 //! CompleteMultipartUpload.
 
 use barrow_signature::encode_path;
-use barrow_store::namespace::{CompleteRequest, ListedPart};
-use barrow_types::{Checksum, ChecksumAlgorithm, MAX_PART_COUNT, PartNumber};
-use hex::FromHex;
+use barrow_store::namespace::CompleteRequest;
+use barrow_types::ChecksumAlgorithm;
 use http::HeaderMap;
-use serde::Deserialize;
 
 use super::put::WriteGuard;
-use crate::error::{ErrorCode, Result};
+use crate::error::Result;
 use crate::payload::Payload;
 use crate::protocol::checksum::{
     ChecksumFields, find_checksum_header, get_names, parse_checksum, parse_type_header,
 };
-use crate::protocol::conditions::{format_etag, unquote_etag};
-use crate::protocol::xml::{XmlWriter, parse_document};
+use crate::protocol::conditions::format_etag;
+use crate::protocol::part_list::parse_part_list;
+use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, respond_with_keep_alive};
-
-#[derive(Deserialize)]
-struct CompleteMultipartUpload {
-    #[serde(default, rename = "Part")]
-    parts: Vec<PartElement>,
-}
-
-#[derive(Deserialize)]
-struct PartElement {
-    #[serde(rename = "PartNumber")]
-    number: i64,
-    #[serde(rename = "ETag")]
-    etag: String,
-    #[serde(rename = "ChecksumCRC32")]
-    crc32: Option<String>,
-    #[serde(rename = "ChecksumCRC32C")]
-    crc32c: Option<String>,
-    #[serde(rename = "ChecksumCRC64NVME")]
-    crc64nvme: Option<String>,
-    #[serde(rename = "ChecksumSHA1")]
-    sha1: Option<String>,
-    #[serde(rename = "ChecksumSHA256")]
-    sha256: Option<String>,
-}
 
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;
@@ -77,42 +52,4 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
 fn take_checksum_header(headers: &mut HeaderMap) -> Result<Option<(ChecksumAlgorithm, String)>> {
     let header = find_checksum_header(headers)?.map(|(algorithm, text)| (algorithm, text.into()));
     Ok(header.inspect(|&(algorithm, _)| drop(headers.remove(get_names(algorithm).header))))
-}
-
-fn parse_part_list(document: &[u8]) -> Result<Vec<ListedPart>> {
-    let CompleteMultipartUpload { parts } = parse_document(document)?;
-    parts.into_iter().map(PartElement::into_listed_part).collect()
-}
-
-impl PartElement {
-    fn into_listed_part(self) -> Result<ListedPart> {
-        let number = self.number;
-        let create_error =
-            |defect: &str| ErrorCode::InvalidPart.with_message(format!("Part {number} {defect}."));
-        if !(1..=MAX_PART_COUNT.into()).contains(&number) {
-            return Err(create_error(&format!("is not in the range 1 to {MAX_PART_COUNT}")));
-        }
-        let md5 = FromHex::from_hex(unquote_etag(&self.etag));
-        Ok(ListedPart {
-            number: number as PartNumber,
-            md5: md5.map_err(|_| create_error("has a malformed ETag"))?,
-            checksum: self
-                .parse_checksum()
-                .map_err(|_| create_error("has a malformed checksum"))?,
-        })
-    }
-
-    fn parse_checksum(self) -> Result<Option<Checksum>> {
-        let candidates = [
-            (ChecksumAlgorithm::Crc32, self.crc32),
-            (ChecksumAlgorithm::Crc32c, self.crc32c),
-            (ChecksumAlgorithm::Crc64Nvme, self.crc64nvme),
-            (ChecksumAlgorithm::Sha1, self.sha1),
-            (ChecksumAlgorithm::Sha256, self.sha256),
-        ];
-        let parse = |(algorithm, text): (_, Option<String>)| {
-            Some(parse_checksum(algorithm, &text.filter(|text| !text.is_empty())?))
-        };
-        candidates.into_iter().find_map(parse).transpose()
-    }
 }

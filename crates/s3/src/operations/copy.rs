@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use barrow_store::namespace::ETagPattern;
+use barrow_store::namespace::{ETagPattern, PublishedObject};
 use barrow_topology::Right;
 use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectInfo, ObjectKey};
 
@@ -14,6 +14,7 @@ use crate::protocol::checksum::{ALGORITHM_HEADER, ChecksumFields, parse_algorith
 use crate::protocol::conditions::{
     ReadDecision, evaluate_read_conditions, format_etag, format_part_etag,
 };
+use crate::protocol::invocation::compute_invocation_id;
 use crate::protocol::range::resolve_copy_range;
 use crate::protocol::target::parse_path;
 use crate::protocol::time::format_iso_date;
@@ -31,13 +32,30 @@ pub async fn copy_part(request: Request) -> Result<Response> {
 }
 
 async fn run_object_copy(request: Request) -> Result<XmlWriter> {
+    let invocation = compute_invocation_id(&request.access_key.id, &request.head);
+    let object = match (copy_source(&request).await, invocation) {
+        // The source may have changed or gone since an earlier attempt copied it.
+        (Err(error), Some(invocation)) if error.get_status().is_client_error() => {
+            let store = request.get_store();
+            store.find_published_object(&request.target, invocation).await?.ok_or(error)?
+        }
+        (result, _) => result?,
+    };
+    let mut xml = XmlWriter::new("CopyObjectResult");
+    xml.add_element("LastModified", format_iso_date(object.modified));
+    xml.add_element("ETag", format_etag(object.etag));
+    ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);
+    Ok(xml)
+}
+
+async fn copy_source(request: &Request) -> Result<PublishedObject> {
     let headers = &request.head.headers;
-    let source_key = parse_source(&request)?;
-    let mut guard = WriteGuard::from_request(&request)?;
+    let source_key = parse_source(request)?;
+    let mut guard = WriteGuard::from_request(request)?;
     let mut attributes = parse_attributes(headers)?;
     let algorithm = parse_algorithm_header(headers, ALGORITHM_HEADER)?;
-    let replaces_headers = parse_directive(&request, "x-amz-metadata-directive")?;
-    let replaces_tags = parse_directive(&request, "x-amz-tagging-directive")?;
+    let replaces_headers = parse_directive(request, "x-amz-metadata-directive")?;
+    let replaces_tags = parse_directive(request, "x-amz-tagging-directive")?;
     let is_in_place = source_key == request.target;
     if is_in_place && !replaces_headers && !replaces_tags && algorithm.is_none() {
         let message = "A copy of an object to itself must change its metadata, tags or checksum.";
@@ -45,7 +63,7 @@ async fn run_object_copy(request: Request) -> Result<XmlWriter> {
     }
 
     let _permit = request.acquire_body_permit(None).await?;
-    let source = find_source(&request, &source_key).await?;
+    let source = find_source(request, &source_key).await?;
     if !replaces_headers {
         attributes.headers = source.attributes.headers.clone();
     }
@@ -57,14 +75,8 @@ async fn run_object_copy(request: Request) -> Result<XmlWriter> {
         guard.conditions.if_match.get_or_insert(ETagPattern::OneOf(vec![source.etag.to_string()]));
     }
     let algorithm = algorithm.or(source.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
-    let body = open_source(&request, &source_key, &source, 0..source.size, algorithm).await?;
-    let object = store_object(&request, attributes, guard, body).await?;
-
-    let mut xml = XmlWriter::new("CopyObjectResult");
-    xml.add_element("LastModified", format_iso_date(object.modified));
-    xml.add_element("ETag", format_etag(object.etag));
-    ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);
-    Ok(xml)
+    let body = open_source(request, &source_key, &source, 0..source.size, algorithm).await?;
+    store_object(request, attributes, guard, body).await
 }
 
 async fn run_part_copy(request: Request) -> Result<XmlWriter> {

@@ -6,9 +6,11 @@ use futures::{StreamExt, stream};
 use http::StatusCode;
 use serde::Deserialize;
 
+use super::put::authorize_conditions;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
+use crate::protocol::invocation::compute_invocation_id;
 use crate::protocol::target::check_key_length;
 use crate::protocol::xml::{XmlWriter, parse_document};
 use crate::request::Request;
@@ -40,7 +42,7 @@ struct ObjectElement {
 
 pub async fn delete_object(request: &Request) -> Result<Response> {
     let conditions = parse_write_conditions(&request.head.headers)?;
-    request.get_store().delete_object(&request.target, &conditions).await?;
+    delete_key(request, &request.target, &conditions).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 
@@ -81,5 +83,15 @@ async fn delete_listed_object(request: &Request, object: &ObjectElement) -> Resu
     let key = ObjectKey::new(&request.target.bucket, &object.key);
     let if_match = object.etag.as_deref().map(parse_etag_pattern);
     let conditions = WriteConditions { if_match, if_none_match: None };
-    Ok(request.get_store().delete_object(&key, &conditions).await?)
+    delete_key(request, &key, &conditions).await
+}
+
+async fn delete_key(
+    request: &Request,
+    key: &ObjectKey,
+    conditions: &WriteConditions,
+) -> Result<()> {
+    authorize_conditions(request, conditions)?;
+    let invocation = compute_invocation_id(&request.access_key.id, &request.head);
+    Ok(request.get_store().delete_object(key, conditions, invocation).await?)
 }

@@ -10,6 +10,7 @@ use crate::payload::{Payload, VerifiedBody};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::ChecksumFields;
 use crate::protocol::conditions::{format_etag, parse_write_conditions};
+use crate::protocol::invocation::compute_invocation_id;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt};
 
@@ -24,6 +25,7 @@ pub struct WriteGuard {
 impl WriteGuard {
     pub fn from_request(request: &Request) -> Result<Self> {
         let mut conditions = parse_write_conditions(&request.head.headers)?;
+        authorize_conditions(request, &conditions)?;
         let denial = request.require_right(&request.target.bucket, Right::Overwrite).err();
         let denial = denial.filter(|_| conditions.if_none_match != Some(ETagPattern::Any));
         if denial.is_some() {
@@ -34,6 +36,14 @@ impl WriteGuard {
 
     pub fn explain_error(self, error: S3Error) -> S3Error {
         self.denial.filter(|_| error.code == ErrorCode::PreconditionFailed).unwrap_or(error)
+    }
+}
+
+/// A condition on the entity tag reveals the object's content, so it needs the read right.
+pub fn authorize_conditions(request: &Request, conditions: &WriteConditions) -> Result<()> {
+    match conditions {
+        WriteConditions { if_match: None, if_none_match: None | Some(ETagPattern::Any) } => Ok(()),
+        _ => request.require_right(&request.target.bucket, Right::Read),
     }
 }
 
@@ -57,7 +67,10 @@ pub async fn store_object(
     mut body: VerifiedBody,
 ) -> Result<PublishedObject> {
     let (key, conditions) = (request.target.clone(), guard.conditions.clone());
-    let put = PutRequest { key, attributes, conditions };
+    let invocation = compute_invocation_id(&request.access_key.id, &request.head);
+    // A key that cannot overwrite or read has no other way to learn that its first attempt succeeded.
+    let accepts_identical_object = guard.denial.is_some() && conditions.if_match.is_none();
+    let put = PutRequest { key, attributes, conditions, invocation, accepts_identical_object };
     let result = request.get_store().put_object(put, &mut body).await;
     result.map_err(|error| guard.explain_error(body.explain_error(error)))
 }

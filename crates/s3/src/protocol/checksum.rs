@@ -123,7 +123,7 @@ pub fn parse_algorithm_header(
     headers.get_text(name)?.filter(|text| !text.is_empty()).map(parse_algorithm).transpose()
 }
 
-fn parse_algorithm(name: &str) -> Result<ChecksumAlgorithm> {
+pub fn parse_algorithm(name: &str) -> Result<ChecksumAlgorithm> {
     let mut algorithms = [Crc32, Crc32c, Crc64Nvme, Sha1, Sha256].into_iter();
     algorithms.find(|&algorithm| get_names(algorithm).value.eq_ignore_ascii_case(name)).ok_or_else(
         || {

@@ -5,6 +5,8 @@ pub mod checksum;
 pub mod client;
 pub mod conditions;
 pub mod headers;
+pub mod invocation;
+pub mod part_list;
 pub mod query;
 pub mod range;
 pub mod target;

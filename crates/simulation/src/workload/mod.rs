@@ -2,6 +2,7 @@
 
 mod buckets;
 pub mod client;
+mod invocations;
 mod multipart;
 pub mod objects;
 

@@ -30,13 +30,24 @@ impl Workload<'_> {
         let etag = ETag { md5: payload.md5, part_count: None };
         let content =
             self.add_content(Content { etag, bytes: payload.bytes.clone(), start: Instant::now() });
-        let request = PutRequest { key: key.clone(), attributes: Default::default(), conditions };
         let call = self.advance_tick();
-        let result = send_request(self.world, async move |gateway| {
-            gateway.store.put_object(request, &mut gateway.open_body(payload, true)).await
-        })
-        .await;
-        self.record_reply(key, Effect::Write { content, required }, call, result.as_ref().err());
+        let request = PutRequest {
+            key: key.clone(),
+            attributes: Default::default(),
+            conditions,
+            invocation: self.choose_invocation(key, call),
+            accepts_identical_object: false,
+        };
+        let send_attempt = async || {
+            let (request, payload) = (request.clone(), payload.clone());
+            send_request(self.world, async move |gateway| {
+                gateway.store.put_object(request, &mut gateway.open_body(payload, true)).await
+            })
+            .await
+        };
+        let effect = Effect::Write { content, required };
+        let result =
+            self.run_invocation(key, effect, call, request.invocation, send_attempt).await?;
         match result {
             Err(StoreError::PreconditionFailed | StoreError::NoSuchKey) if required.is_some() => {
                 self.count_event("conditional writes refused", 1);
@@ -73,12 +84,17 @@ impl Workload<'_> {
     }
 
     pub async fn delete_object(&self, key: &ObjectKey) -> Result<()> {
-        let (call, name) = (self.advance_tick(), key.clone());
-        let result = send_request(self.world, async move |gateway| {
-            gateway.store.delete_object(&name, &WriteConditions::default()).await
-        })
-        .await;
-        self.record_reply(key, Effect::Delete, call, result.as_ref().err());
+        let call = self.advance_tick();
+        let invocation = self.choose_invocation(key, call);
+        let send_attempt = async || {
+            let name = key.clone();
+            send_request(self.world, async move |gateway| {
+                gateway.store.delete_object(&name, &WriteConditions::default(), invocation).await
+            })
+            .await
+        };
+        let result =
+            self.run_invocation(key, Effect::Delete, call, invocation, send_attempt).await?;
         self.accept_result(key, result).map(drop)
     }
 

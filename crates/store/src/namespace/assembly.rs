@@ -1,6 +1,7 @@
 //! Checks the part list of a Complete against the stored parts, and derives the object's summary.
 
 use barrow_hashing::{combine_checksums, combine_etags};
+use barrow_types::encoding::encode_value;
 use barrow_types::{Checksum, ChecksumAlgorithm, ChecksumType, PartInfo, Timestamp};
 use sha2::{Digest, Sha256};
 
@@ -23,7 +24,12 @@ impl CompleteRequest {
 
     pub(super) fn compute_digest(&self) -> PartListDigest {
         let hasher = self.parts.iter().fold(Sha256::new(), |hasher, part| {
-            hasher.chain_update(part.number.to_be_bytes()).chain_update(part.md5)
+            // Without checksums, this is the digest that key records of version 1 contain.
+            let checksum = part.checksum.as_ref().map(encode_value).unwrap_or_default();
+            hasher
+                .chain_update(part.number.to_be_bytes())
+                .chain_update(part.md5)
+                .chain_update(checksum)
         });
         PartListDigest(hasher.finalize().into())
     }
@@ -45,6 +51,18 @@ impl CompleteRequest {
             return Err(StoreError::PartTooSmall { number, size, minimum: self.min_part_size });
         }
         Ok(parts)
+    }
+
+    /// Fails unless the request lists exactly the `parts` with which its upload was published.
+    pub(super) fn check_published_parts(&self, parts: &[PartInfo]) -> Result<(), StoreError> {
+        let listed_etags = self.parts.iter().map(|listed| (listed.number, listed.md5));
+        if !listed_etags.eq(parts.iter().map(|part| (part.number, part.md5))) {
+            return Err(StoreError::NoSuchUpload);
+        }
+        self.parts.iter().zip(parts).try_for_each(|(listed, part)| {
+            check_checksum(listed, part)
+                .map_err(|defect| StoreError::InvalidPart { number: listed.number, defect })
+        })
     }
 
     /// Returns the summary of the object that consists of `parts`.
@@ -88,10 +106,15 @@ fn match_part(listed: &ListedPart, part: Option<ResolvedPart>) -> Result<Resolve
     if part.info.md5 != listed.md5 {
         return Err(PartDefect::WrongETag);
     }
-    if listed.checksum.is_some() && listed.checksum != part.info.checksum {
+    check_checksum(listed, &part.info)?;
+    Ok(part)
+}
+
+fn check_checksum(listed: &ListedPart, part: &PartInfo) -> Result<(), PartDefect> {
+    if listed.checksum.is_some() && listed.checksum != part.checksum {
         return Err(PartDefect::WrongChecksum);
     }
-    Ok(part)
+    Ok(())
 }
 
 fn derive_checksum(

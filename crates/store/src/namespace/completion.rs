@@ -65,6 +65,16 @@ impl Completion {
             self.run_epochs().await?
         } else if let Ok(object) = record.get_outcome(*upload_id, self.digest) {
             object
+        } else if let Some(object) = record.get_object()
+            && let ObjectData::Sharded { manifest, .. } = object.data
+            && object.upload_id == *upload_id
+            && object.etag.part_count.map(usize::from) == Some(self.request.parts.len())
+        {
+            // The publishing request may have listed the same parts with other or no checksums.
+            let upload = UploadRef::new(key, *upload_id);
+            let manifest = self.store.load_manifest(upload, manifest).await?;
+            self.request.check_published_parts(&manifest.parts)?;
+            object.into()
         } else {
             return Err(self.store.explain_absence(&key.bucket, StoreError::NoSuchUpload).await);
         };

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Each method is one compare-and-swap on the register. A method that returns an error leaves the
-//! record unchanged.
+//! object and the uploads unchanged.
 
 mod v1;
 
@@ -21,7 +21,8 @@ use barrow_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{BucketGeneration, WriteConditions};
+use super::invocations::InvocationLog;
+use super::{Answer, BucketGeneration, InvocationId, WriteConditions};
 
 /// Limit on the multipart uploads of one key and, separately, on its concurrent PutObjects. Every
 /// change transfers the whole record, so it must stay small.
@@ -33,7 +34,7 @@ const COMPLETION_LOG_LENGTH: usize = 16;
 /// Identifies one attempt to complete an upload.
 pub type CompletionEpoch = u32;
 
-/// SHA-256 of the part numbers and entity tags that a Complete lists.
+/// SHA-256 of the part numbers, entity tags and checksums that a Complete lists.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartListDigest(pub [u8; 32]);
 
@@ -50,6 +51,8 @@ pub enum KeyError {
     EpochEnded,
     /// The upload has ended, and the completion log no longer shows whether it was published.
     OutcomeForgotten,
+    /// An earlier attempt of the same invocation has published other content.
+    InvocationReused,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -154,6 +157,7 @@ pub struct KeyRecord {
     /// The highest number of an upload that has left `completions` or of an aborted PutObject.
     /// The record shows how every later upload ended.
     last_forgotten_number: u64,
+    invocations: InvocationLog,
 }
 
 impl Versioned for KeyRecord {
@@ -190,6 +194,26 @@ impl KeyRecord {
 
     pub fn find_upload_by_nonce(&self, nonce: u64) -> Option<&Upload> {
         self.uploads.iter().find(|upload| upload.id.nonce == nonce)
+    }
+
+    /// Returns the answer that `invocation` got, if it is one of the last.
+    pub fn find_answer(&self, invocation: Option<InvocationId>) -> Option<Answer> {
+        self.invocations.find_answer(invocation?)
+    }
+
+    /// Applies `change` and remembers its answer, even a refusal, unless `invocation` has one.
+    pub fn apply_once(
+        &mut self,
+        invocation: Option<InvocationId>,
+        change: impl FnOnce(&mut Self) -> Answer,
+    ) -> Answer {
+        self.find_answer(invocation).unwrap_or_else(|| {
+            let answer = change(self);
+            if let Some(id) = invocation {
+                self.invocations.record_answer(id, &answer);
+            }
+            answer
+        })
     }
 
     /// The deletion rule. It is valid only on a committed record, however old: a number is issued
@@ -265,11 +289,14 @@ impl KeyRecord {
 
     /// Ends the upload `object.upload_id` and makes `object` current, if `epoch` is still running.
     /// If a request with the same `digest` has published the upload, returns that result.
+    ///
+    /// The modification time becomes that of the upload's initiation, so that a file which changed
+    /// during its upload is newer than the object. It is never before that of the replaced object.
     pub fn publish_object(
         &mut self,
         epoch: CompletionEpoch,
         digest: PartListDigest,
-        object: ObjectInfo,
+        mut object: ObjectInfo,
         conditions: &WriteConditions,
     ) -> Result<PublishedObject, KeyError> {
         let id = object.upload_id;
@@ -280,6 +307,8 @@ impl KeyRecord {
             return Err(KeyError::EpochEnded);
         }
         self.check_conditions(conditions)?;
+        let replaced_time = self.object.as_ref().map(|replaced| replaced.modified);
+        object.modified = self.uploads[index].initiated.max(replaced_time.unwrap_or_default());
         let published = PublishedObject::from(&object);
         self.object = Some(object);
         if self.uploads.remove(index).get_settings().is_some() {
@@ -367,7 +396,7 @@ impl KeyRecord {
         upload.epoch
     }
 
-    fn check_conditions(&self, conditions: &WriteConditions) -> Result<(), KeyError> {
+    pub(super) fn check_conditions(&self, conditions: &WriteConditions) -> Result<(), KeyError> {
         conditions.check_etag(self.object.as_ref().map(|object| &object.etag))
     }
 

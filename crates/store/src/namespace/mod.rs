@@ -11,10 +11,12 @@ mod buckets;
 mod completion;
 mod conditions;
 mod holders;
+mod invocations;
 mod key_record;
 mod manifests;
 mod objects;
 mod put;
+mod put_rules;
 mod receipts;
 mod registers;
 mod requests;
@@ -25,6 +27,7 @@ mod uploads;
 pub use bucket_record::{BucketGeneration, BucketInfo, BucketRecord, DeletionEpoch};
 pub use buckets::BucketCreation;
 pub use conditions::{ETagPattern, WriteConditions};
+pub use invocations::{Answer, INVOCATION_LOG_LENGTH, InvocationId};
 pub use key_record::{
     CompletionEpoch, CompletionStart, KeyError, KeyRecord, MAX_UPLOADS_PER_KEY, MultipartSettings,
     PartListDigest, PublishedObject, Retention, Upload, UploadKind, UploadState,

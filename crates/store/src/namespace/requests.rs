@@ -5,13 +5,17 @@ use barrow_types::{
     PartNumber, UploadId,
 };
 
-use super::WriteConditions;
+use super::{InvocationId, WriteConditions};
 
 #[derive(Clone, Debug)]
 pub struct PutRequest {
     pub key: ObjectKey,
     pub attributes: ObjectAttributes,
     pub conditions: WriteConditions,
+    pub invocation: Option<InvocationId>,
+    /// If `conditions` fail but the current object has the same content and attributes, the request
+    /// succeeds without a change.
+    pub accepts_identical_object: bool,
 }
 
 /// One entry of the part list of a Complete.

@@ -13,12 +13,18 @@ use super::{build_request, get_code, start_small_cluster};
 use crate::{BUCKET, KIB};
 
 /// Adds a key that can only write to [`BUCKET`], and returns its client.
-async fn add_render_key(cluster: &Cluster) -> Result<Client> {
+pub(super) async fn add_render_key(cluster: &Cluster) -> Result<Client> {
+    add_key_with_rights(cluster, &["write"]).await
+}
+
+async fn add_key_with_rights(cluster: &Cluster, rights: &[&str]) -> Result<Client> {
     const SECRET: &str = "the-secret-of-a-render-machine";
     fs::write(cluster.config_path.with_file_name("render.secret"), SECRET)?;
-    let entry = "\n[[access_keys]]\nid = 'render'\nsecret = { file = 'render.secret' }\n\
-                 buckets = { 'masters*' = ['write'] }\n";
-    fs::write(&cluster.config_path, fs::read_to_string(&cluster.config_path)? + entry)?;
+    let entry = format!(
+        "\n[[access_keys]]\nid = 'render'\nsecret = {{ file = 'render.secret' }}\n\
+         buckets = {{ 'masters*' = {rights:?} }}\n"
+    );
+    fs::write(&cluster.config_path, fs::read_to_string(&cluster.config_path)? + &entry)?;
     let use_key = |client: Client| {
         client.with_options(|options| {
             options.credentials.access_key = "render".into();
@@ -107,6 +113,29 @@ async fn render_key_uploads_and_does_nothing_else() -> Result<()> {
     assert!(buckets.contains(BUCKET) && !buckets.contains("private"), "{buckets}");
     render.abort_upload(&late_upload).await?;
     Ok(admin.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn condition_on_an_etag_needs_the_read_right() -> Result<()> {
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    let writer = add_key_with_rights(&cluster, &["write", "overwrite", "delete"]).await?;
+    let etag = writer.put_object(BUCKET, "master", "original").await?;
+    let upload = writer.create_upload(BUCKET, "master").await?;
+    let list = format!("<Delete><Object><Key>master</Key><ETag>{etag}</ETag></Object></Delete>");
+
+    for request in [
+        build_request(Method::PUT, "master").with_header("if-match", &etag),
+        build_request(Method::PUT, "master").with_header("if-none-match", &etag),
+        upload.build_request(Method::POST).with_header("if-match", &etag),
+        build_request(Method::DELETE, "master").with_header("if-match", &etag),
+    ] {
+        assert_eq!(get_code(writer.send(&request).await), "AccessDenied", "{request:?}");
+    }
+    let deletion = build_request(Method::POST, "").with_query("delete", "").with_body(list);
+    assert!(writer.send(&deletion).await?.get_text().contains("<Code>AccessDenied<"));
+    assert_eq!(admin.get_object(BUCKET, "master").await?, "original");
+    writer.send(&build_request(Method::PUT, "new").with_header("if-none-match", "*")).await?;
+    Ok(())
 }
 
 #[tokio::test]

@@ -68,6 +68,7 @@ impl From<KeyRecord> for super::KeyRecord {
             uploads: record.uploads.into_iter().map(Into::into).collect(),
             completions: record.completions.into_iter().map(Into::into).collect(),
             last_forgotten_number: record.last_forgotten_number,
+            invocations: Default::default(),
         }
     }
 }

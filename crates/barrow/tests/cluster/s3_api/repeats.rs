@@ -1,0 +1,142 @@
+//! Requests that arrive again, or after later ones.
+
+use anyhow::Result;
+use barrow_client::{Client, Content, Method, Request};
+use barrow_testkit::wait_until;
+
+use super::access::add_render_key;
+use super::{build_request, get_code, start_small_cluster};
+use crate::{BUCKET, KIB};
+
+const INVOCATION_HEADER: &str = "amz-sdk-invocation-id";
+/// Of an inline object and of a sharded one.
+const OBJECT_SIZES: [u64; 2] = [100, 300 * KIB];
+
+fn build_put(key: &str, content: Content) -> Request {
+    build_request(Method::PUT, key).with_body(content)
+}
+
+#[tokio::test]
+async fn repeated_invocation_gets_its_answer_and_undoes_no_later_write() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let deletion_list = "<Delete><Object><Key>object</Key></Object></Delete>";
+    let requests = [
+        build_put("object", Content::new(1, OBJECT_SIZES[0])),
+        build_put("object", Content::new(1, OBJECT_SIZES[1])),
+        build_put("object", Content::new(1, KIB)).with_header("if-none-match", "*"),
+        build_request(Method::PUT, "object").with_header("x-amz-copy-source", "masters/source"),
+        build_request(Method::DELETE, "object"),
+        build_request(Method::POST, "").with_query("delete", "").with_body(deletion_list),
+    ];
+    for (index, request) in requests.into_iter().enumerate() {
+        let request = request.with_header(INVOCATION_HEADER, index);
+        client.put_object(BUCKET, "source", "source").await?;
+        client.delete_object(BUCKET, "object").await?;
+        let original = cluster.create_node_client(0).send(&request).await?;
+        let later = Content::new(100 + index as u64, KIB);
+        client.put_object(BUCKET, "object", later).await?;
+        client.delete_object(BUCKET, "source").await?;
+
+        let repeat = cluster.create_node_client(1).send(&request).await?;
+        assert_eq!(repeat.get_header("etag"), original.get_header("etag"), "{request:?}");
+        assert_eq!((repeat.status, repeat.body), (original.status, original.body));
+        client.verify_object(BUCKET, "object", later).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn reused_invocation_id_never_drops_a_request_silently() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    for size in OBJECT_SIZES {
+        let put = |seed| {
+            build_put("object", Content::new(seed, size)).with_header(INVOCATION_HEADER, size)
+        };
+        client.send(&put(1)).await?;
+        assert_eq!(get_code(client.send(&put(2)).await), "BadDigest");
+        client.verify_object(BUCKET, "object", Content::new(1, size)).await?;
+
+        let delete = build_request(Method::DELETE, "object").with_header(INVOCATION_HEADER, size);
+        client.send(&delete).await?;
+        assert_eq!(get_code(client.get_object(BUCKET, "object").await), "NoSuchKey");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn upload_only_key_can_repeat_a_put_but_change_nothing() -> Result<()> {
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    let render = add_render_key(&cluster).await?;
+    for size in OBJECT_SIZES {
+        let (key, content) = (&format!("object-{size}"), Content::new(1, size));
+        let put = || build_put(key, content);
+        render.send(&put().with_header(INVOCATION_HEADER, "first")).await?;
+        for (request, expected) in [
+            (put().with_header(INVOCATION_HEADER, "first"), "OK"),
+            (put().with_header(INVOCATION_HEADER, "second"), "OK"),
+            (put(), "OK"),
+            (put().with_header("if-none-match", "*"), "PreconditionFailed"),
+            (put().with_header("x-amz-meta-take", "2"), "AccessDenied"),
+            (build_put(key, Content::new(2, size)), "AccessDenied"),
+        ] {
+            assert_eq!(get_code(render.send(&request).await), expected, "{request:?}");
+        }
+        admin.verify_object(BUCKET, key, content).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn repeated_complete_verifies_its_listed_checksums() -> Result<()> {
+    const CRC32: &str = "y/Q5Jg==";
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let part = upload.build_request(Method::PUT).with_query("partNumber", 1).with_body("123456789");
+    let response = client.send(&part.with_header("x-amz-checksum-crc32", CRC32)).await?;
+    let etag = response.get_header("etag").unwrap();
+    let complete = async |algorithm: &str, value: &str| {
+        let document = format!(
+            "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag>\
+             <Checksum{algorithm}>{value}</Checksum{algorithm}></Part></CompleteMultipartUpload>"
+        );
+        get_code(client.send(&upload.build_request(Method::POST).with_body(document)).await)
+    };
+    for _ in ["open", "published"] {
+        assert_eq!(complete("SHA512", CRC32).await, "InvalidRequest");
+        assert_eq!(complete("CRC32", "AAAAAA==").await, "InvalidPart");
+        assert_eq!(complete("CRC32", CRC32).await, "OK");
+        assert_eq!(complete("CRC32", "").await, "OK");
+    }
+    Ok(())
+}
+
+/// Returns `Last-Modified`, after checking that a listing shows the same time.
+async fn get_modification_time(client: &Client, key: &str) -> Result<jiff::Timestamp> {
+    let head = client.send(&build_request(Method::HEAD, key)).await?;
+    let time = jiff::fmt::rfc2822::parse(head.get_header("last-modified").unwrap())?.timestamp();
+    let listing = client.send(&build_request(Method::GET, "").with_query("prefix", key)).await?;
+    assert!(listing.get_text().contains(&format!("<LastModified>{time:.3}<")), "{listing:?}");
+    Ok(time)
+}
+
+#[tokio::test]
+async fn last_modified_is_the_initiation_time_unless_the_replaced_object_is_newer() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    let new_key = client.create_upload(BUCKET, "new").await?;
+    let replacing = client.create_upload(BUCKET, "replaced").await?;
+    let initiated = jiff::Timestamp::now();
+    wait_until("an object has a later second", || async {
+        client.put_object(BUCKET, "replaced", "earlier").await?;
+        Ok(get_modification_time(&client, "replaced").await? > initiated)
+    })
+    .await?;
+    let replaced_time = get_modification_time(&client, "replaced").await?;
+
+    for upload in [new_key, replacing] {
+        let part = client.upload_part(&upload, 1, "part").await?;
+        client.complete_upload(&upload, &[part]).await?;
+    }
+    assert!(get_modification_time(&client, "new").await? <= initiated);
+    assert_eq!(get_modification_time(&client, "replaced").await?, replaced_time);
+    Ok(())
+}

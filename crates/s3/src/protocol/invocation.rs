@@ -1,0 +1,14 @@
+//! `amz-sdk-invocation-id`, which an SDK repeats in every attempt of one call.
+
+use barrow_store::namespace::InvocationId;
+use http::request::Parts;
+
+use super::headers::HeaderMapExt;
+
+/// Returns `None` if the client sends no id. The same id from another access key or in another
+/// operation is a different invocation, so it cannot suppress this request.
+pub fn compute_invocation_id(access_key_id: &str, head: &Parts) -> Option<InvocationId> {
+    let id = head.headers.join_values("amz-sdk-invocation-id");
+    let operation = (head.method.as_str(), head.headers.join_values("x-amz-copy-source"));
+    (!id.is_empty()).then(|| InvocationId::from_identity(&(access_key_id, operation, id)))
+}
