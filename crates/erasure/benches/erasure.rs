@@ -42,6 +42,18 @@ fn verify_data_shards(bencher: Bencher) {
     });
 }
 
+/// What the 12 disks together spend on a stripe that arrives without TLS.
+#[divan::bench]
+fn verify_received_shards(bencher: Bencher) {
+    let shards = encode_part(generate_stripe()).map(|segment| segment.concat());
+    let identity = get_identity();
+    bencher.bench(|| {
+        shards.iter().enumerate().try_for_each(|(index, shard)| {
+            ShardVerifier::new(identity, index, shard.len() as u64).verify_chunk(shard)
+        })
+    });
+}
+
 #[divan::bench]
 fn reconstruct_four_shards(bencher: Bencher) {
     let shards = encode_part(generate_stripe()).map(|segment| segment.concat());

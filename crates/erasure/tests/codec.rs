@@ -188,3 +188,25 @@ fn verification_rejects_intact_blocks_at_a_wrong_position() {
         assert!(other.verify_blocks(0, 0, &shard).is_err());
     }
 }
+
+#[test]
+fn the_verifier_accepts_any_chunking_and_names_the_first_damaged_block() {
+    for size in PART_SIZES.into_iter().filter(|&size| size > 0) {
+        let shard = &encode_part(&generate_part(size))[9];
+        let verify = |bytes: &[u8], shard_index, chunk_size| {
+            let mut verifier = ShardVerifier::new(get_identity(), shard_index, shard.len() as u64);
+            let result = bytes.chunks(chunk_size).try_for_each(|it| verifier.verify_chunk(it));
+            result.err().map(|block| block.stripe_index as usize)
+        };
+        for chunk_size in [3, 4097, STORED_BLOCK_SIZE - 3, usize::MAX] {
+            assert_eq!(verify(shard, 9, chunk_size), None);
+            assert_eq!(verify(shard, 8, chunk_size), Some(0));
+            assert!(verify(&[shard, &[0][..]].concat(), 9, chunk_size).is_some());
+            for offset in [0, shard.len() / 2, shard.len() - CHECKSUM_SIZE, shard.len() - 1] {
+                let mut damaged = shard.clone();
+                damaged[offset] ^= 1;
+                assert_eq!(verify(&damaged, 9, chunk_size), Some(offset / STORED_BLOCK_SIZE));
+            }
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! The framing of streams and calls: how the bytes arrive does not affect the result.
 
-use barrow_rpc::wire::{FrameReader, read_messages};
+use barrow_rpc::wire::{FrameReader, PREFIX_SIZE, encode_prefix, read_messages};
 use bytes::Bytes;
 use futures::executor::block_on;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -11,7 +11,10 @@ pub const FRAMES: Target = Target {
     name: "frames",
     check_input: check_frames,
     create_seeds: || {
-        vec![[encode_frame(b"header", &[7; 300]), encode_frame(b"", b""), vec![0xff; 8]].concat()]
+        vec![
+            [encode_frame(b"header", &[7; 300]), encode_frame(b"", b""), vec![0xff; PREFIX_SIZE]]
+                .concat(),
+        ]
     },
 };
 
@@ -28,12 +31,11 @@ fn split_input(input: &[u8]) -> impl AsyncRead + Unpin {
 }
 
 fn encode_frame(header: &[u8], payload: &[u8]) -> Vec<u8> {
-    let [header_size, payload_size] = [header, payload].map(|it| (it.len() as u32).to_be_bytes());
-    [&header_size, &payload_size, header, payload].concat()
+    [&encode_prefix(payload.len() as u64, header), header, payload].concat()
 }
 
 fn encode_call(call_id: u64, body: &[u8]) -> Vec<u8> {
-    [&(8 + body.len() as u32).to_be_bytes()[..], &call_id.to_be_bytes(), body].concat()
+    [&encode_prefix(call_id, body), body].concat()
 }
 
 /// The decoded frames, encoded again, are a prefix of the input.

@@ -20,4 +20,5 @@ pub use transport::{
 pub mod wire {
     pub use crate::tcp::control::read_messages;
     pub use crate::tcp::frame::FrameReader;
+    pub use crate::tcp::prefix::{PREFIX_SIZE, encode_prefix};
 }

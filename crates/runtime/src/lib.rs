@@ -20,6 +20,11 @@ pub trait Host: Send + Sync + 'static {
 
     /// Runs `task` until it finishes or the node stops.
     fn spawn_task(&self, task: BoxFuture<'static, ()>);
+
+    /// Returns whether a seed decides everything, so that tasks must not wait for other threads.
+    fn is_deterministic(&self) -> bool {
+        true
+    }
 }
 
 /// A shared handle to a [`Host`].
@@ -42,6 +47,10 @@ impl Environment {
 
     pub fn generate_u64(&self) -> u64 {
         self.0.generate_u64()
+    }
+
+    pub fn is_deterministic(&self) -> bool {
+        self.0.is_deterministic()
     }
 
     /// Returns a uniform random number in `0.0..1.0`.
@@ -84,5 +93,9 @@ impl Host for SystemHost {
 
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {
         self.0.spawn(task);
+    }
+
+    fn is_deterministic(&self) -> bool {
+        false
     }
 }

@@ -8,6 +8,7 @@ mod completion;
 mod devices;
 mod disks;
 mod garbage;
+mod integrity;
 mod isolation;
 mod listing;
 mod main_job;

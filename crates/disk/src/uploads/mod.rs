@@ -11,6 +11,7 @@ mod queries;
 mod reader;
 mod records;
 mod writer;
+mod wrong_shards;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,24 +1,21 @@
 //! Calls, multiplexed on one connection per peer.
 //!
-//! A message is a `u32` length, a `u64` call id and a body. Replies may come in any order. Messages
-//! that are queued while the connection's task waits for a CPU share one system call.
+//! A message is a [`Prefix`], whose tag is the call id, and a body. Replies may come in any order.
+//! Messages that are queued while the connection's task waits for a CPU share one system call.
 
 use std::collections::HashMap;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut, Bytes};
-use futures::StreamExt;
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio_util::codec::LengthDelimitedCodec;
 
 use super::connection::{Connection, write_slices};
+use super::prefix::{PREFIX_SIZE, Prefix, encode_prefix};
 use crate::{MAX_MESSAGE_SIZE, RpcError, Service};
 
-const CALL_ID_SIZE: usize = size_of::<u64>();
-const PREFIX_SIZE: usize = size_of::<u32>() + CALL_ID_SIZE;
 /// Set in the call id of a reply that exceeds the size limit. The body is then the reply's size.
 const TOO_LARGE_FLAG: u64 = 1 << 63;
 const MAX_BATCH_LENGTH: usize = 256;
@@ -35,11 +32,7 @@ struct Message {
 
 impl Message {
     fn new(call_id: u64, body: Bytes, queue_permit: Option<OwnedSemaphorePermit>) -> Self {
-        let mut prefix = [0; PREFIX_SIZE];
-        let mut unwritten = &mut prefix[..];
-        unwritten.put_u32((CALL_ID_SIZE + body.len()) as u32);
-        unwritten.put_u64(call_id);
-        Self { prefix, body, _queue_permit: queue_permit }
+        Self { prefix: encode_prefix(call_id, &body), body, _queue_permit: queue_permit }
     }
 
     fn for_reply(call_id: u64, reply: Bytes) -> Self {
@@ -180,13 +173,15 @@ pub async fn read_messages(
     reader: impl AsyncRead + Unpin,
     mut handle_message: impl FnMut(u64, Bytes),
 ) -> io::Result<()> {
-    let mut messages = LengthDelimitedCodec::builder()
-        .max_frame_length(CALL_ID_SIZE + MAX_MESSAGE_SIZE)
-        .new_read(reader);
+    let mut reader = BufReader::new(reader);
     loop {
-        let mut message = messages.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
-        let call_id = message.try_get_u64()?;
-        handle_message(call_id, message.freeze());
+        let mut prefix = [0; PREFIX_SIZE];
+        reader.read_exact(&mut prefix).await?;
+        let prefix = Prefix::from_bytes(&prefix)?;
+        let mut body = vec![0; prefix.body_size];
+        reader.read_exact(&mut body).await?;
+        prefix.verify_body(&body)?;
+        handle_message(prefix.tag, body.into());
     }
 }
 

@@ -1,7 +1,8 @@
 //! The wire format of a stream.
 //!
-//! A frame is the size of its header and of its payload, each a big-endian `u32`, followed by
-//! both. [`END_MARKER`] ends one direction, after which the connection can carry another stream.
+//! A frame is a [`Prefix`], whose body is the header and whose tag is the payload's size, followed
+//! by both. The payload has no checksum here, because shard blocks have their own. [`END_MARKER`]
+//! ends one direction, after which the connection can carry another stream.
 
 use std::io::{self, IoSlice};
 
@@ -11,45 +12,33 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use super::check_size;
 use super::connection::write_slices;
+use super::prefix::{PREFIX_SIZE, Prefix, encode_prefix};
 use crate::{Frame, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, RpcError};
 
-const PREFIX_SIZE: usize = 8;
 const END_MARKER: [u8; PREFIX_SIZE] = [0xff; PREFIX_SIZE];
 
+/// The encoded prefix of a frame whose sizes are within their limits.
 #[derive(Clone, Copy)]
-pub(super) struct FramePrefix {
-    header_size: usize,
-    payload_size: usize,
-}
+pub(super) struct FramePrefix([u8; PREFIX_SIZE]);
 
 impl FramePrefix {
     pub(super) fn for_frame(header: &[u8], payload: &[Bytes]) -> Result<Self, RpcError> {
-        Self::new(header.len(), payload.iter().map(Bytes::len).sum())
+        Self::new(header, payload.iter().map(Bytes::len).sum())
     }
 
-    pub(super) fn new(header_size: usize, payload_size: usize) -> Result<Self, RpcError> {
-        check_size(header_size, MAX_MESSAGE_SIZE)?;
+    pub(super) fn new(header: &[u8], payload_size: usize) -> Result<Self, RpcError> {
+        check_size(header.len(), MAX_MESSAGE_SIZE)?;
         check_size(payload_size, MAX_PAYLOAD_SIZE)?;
-        Ok(Self { header_size, payload_size })
-    }
-
-    fn from_bytes(bytes: [u8; PREFIX_SIZE]) -> Result<Self, RpcError> {
-        let sizes = u64::from_be_bytes(bytes);
-        Self::new((sizes >> 32) as usize, sizes as u32 as usize)
-    }
-
-    fn to_bytes(self) -> [u8; PREFIX_SIZE] {
-        ((self.header_size as u64) << 32 | self.payload_size as u64).to_be_bytes()
+        Ok(Self(encode_prefix(payload_size as u64, header)))
     }
 }
 
 pub(super) async fn write_frame(
     writer: &mut (impl AsyncWrite + Unpin),
-    prefix: FramePrefix,
+    FramePrefix(prefix): FramePrefix,
     header: &[u8],
     payload: &[Bytes],
 ) -> io::Result<()> {
-    let prefix = prefix.to_bytes();
     let chunks = [&prefix, header].into_iter().chain(payload.iter().map(Bytes::as_ref));
     let mut slices: Vec<_> = chunks.map(IoSlice::new).collect();
     write_slices(writer, &mut slices).await
@@ -77,13 +66,15 @@ impl FrameReader {
         if self.prefix.bytes == END_MARKER {
             return Ok(None);
         }
-        let prefix = FramePrefix::from_bytes(self.prefix.bytes).map_err(io::Error::other)?;
+        let prefix = Prefix::from_bytes(&self.prefix.bytes)?;
+        let payload_size = prefix.tag as usize;
+        check_size(payload_size, MAX_PAYLOAD_SIZE).map_err(io::Error::other)?;
         let header =
-            self.header.get_or_insert_with(|| PartialBuffer::new(vec![0; prefix.header_size]));
+            self.header.get_or_insert_with(|| PartialBuffer::new(vec![0; prefix.body_size]));
         fill_buffer(reader, &mut header.bytes, &mut header.filled_size).await?;
-        if prefix.payload_size > 0 {
-            let allocate_payload =
-                || PartialBuffer::new(AlignedBuffer::allocate(prefix.payload_size));
+        prefix.verify_body(&header.bytes)?;
+        if payload_size > 0 {
+            let allocate_payload = || PartialBuffer::new(AlignedBuffer::allocate(payload_size));
             let payload = self.payload.get_or_insert_with(allocate_payload);
             fill_buffer(reader, &mut payload.bytes, &mut payload.filled_size).await?;
         }

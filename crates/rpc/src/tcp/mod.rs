@@ -10,6 +10,7 @@
 //! | `server` | Accept connections |
 //! | `control` | Multiplex calls |
 //! | `stream`, `half`, `frame` | Carry a stream, and release its connection for reuse |
+//! | `prefix` | Checksum messages and frame headers |
 //! | `local` | Deliver a node's calls and streams to itself |
 
 mod connection;
@@ -19,6 +20,7 @@ mod half;
 mod handshake;
 mod local;
 mod peer;
+pub(crate) mod prefix;
 mod server;
 mod stream;
 #[cfg(test)]

@@ -88,7 +88,7 @@ impl FrameSender for TcpSender {
             FileBytes::Piped(pages) if self.half.as_ref().is_some_and(Half::is_plain) => pages,
             payload => return self.send_frame(header, &[copy_payload(payload)?]).await,
         };
-        let prefix = FramePrefix::new(header.len(), pages.len())?;
+        let prefix = FramePrefix::new(&header, pages.len())?;
         self.run_write(async |half| {
             write_frame(half, prefix, &header, &[]).await?;
             half.splice_pages(pages).await

@@ -5,6 +5,7 @@ use std::time::Duration;
 use barrow_disk::{DiskError, IoClass};
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, SetId};
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
@@ -46,6 +47,29 @@ impl Store {
             }
             result => result,
         }
+    }
+
+    /// Returns the verified shards of `window` that any of `reachable` has, and removes from
+    /// `reachable` the members that do not answer.
+    pub(crate) async fn fetch_all_shards(
+        &self,
+        window: &Window,
+        reachable: &mut MemberSet,
+        class: IoClass,
+    ) -> WindowShards {
+        let disks = self.map.get_members(self.map.get_set(window.upload.register));
+        let reads = reachable.iter().map(|member| {
+            self.read_verified_shard(disks[member], window, class).map(move |it| (member, it))
+        });
+        let mut shards = WindowShards::default();
+        for (member, result) in join_all(reads).await {
+            match result {
+                Ok(shard) => shards[member] = Some(shard),
+                Err(error) if is_bad_shard(&error) => {}
+                Err(_) => reachable.remove(member),
+            }
+        }
+        shards
     }
 
     /// Succeeds if each stripe has 8 intact blocks, even if fewer than 8 shards are wholly intact.

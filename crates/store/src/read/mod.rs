@@ -28,7 +28,7 @@ use crate::routing::Router;
 use crate::{Store, StoreError};
 pub(crate) use fetch::FetchRequest;
 use reader::ObjectReader;
-pub(crate) use window::Window;
+pub(crate) use window::{Window, WindowShards};
 
 /// Bytes that all readers of a node may fetch before their consumers ask for them.
 const NODE_READ_AHEAD_BYTES: usize = 256 << 20;

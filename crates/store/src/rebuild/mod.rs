@@ -1,8 +1,12 @@
 //! Rebuilds shards from 8 others, for Complete, backfill and repair.
 //!
 //! The node that rebuilds reads each window once, however many shards it computes from it, and
-//! streams the results to their disks while it reads the next window.
+//! streams the results to their disks while it reads the next window. It sends the last window
+//! only if the decoded part has its recorded MD5. Otherwise `diagnosis` finds the wrong shards.
 
+mod diagnosis;
+mod locator;
+mod recoder;
 mod shard_call;
 
 use std::time::Duration;
@@ -14,6 +18,7 @@ use futures::future::join_all;
 use crate::read::{FetchRequest, Window};
 use crate::routing::Router;
 use crate::{Store, StoreError};
+use recoder::PartRecoder;
 use shard_call::{RebuiltShardWriter, WriteRebuiltShard};
 
 /// Short, because every caller retries with a newer view of the sources.
@@ -30,6 +35,28 @@ impl Store {
         targets: MemberSet,
         class: IoClass,
     ) -> Result<MemberSet, StoreError> {
+        // A target with a corrupt block still has intact ones, which may be indispensable.
+        let mut committed =
+            self.write_shards(upload, part, sources | targets, targets, class).await?;
+        if committed.is_none()
+            && let Some(wrong) = Box::pin(self.discard_wrong_shards(upload, part, class)).await?
+        {
+            committed = self.write_shards(upload, part, !wrong, targets, class).await?;
+        }
+        committed.ok_or_else(|| StoreError::UnreadableRecord {
+            reason: format!("the shards of part {} do not decode to its MD5", part.number),
+        })
+    }
+
+    /// Returns `None`, and commits nothing, if the decoded part does not have its MD5.
+    async fn write_shards(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        sources: MemberSet,
+        targets: MemberSet,
+        class: IoClass,
+    ) -> Result<Option<MemberSet>, StoreError> {
         let disks = self.map.get_members(self.map.get_set(upload.register));
         let call = WriteRebuiltShard { upload, part: part.clone(), class };
         let open_stream = |member: MemberIndex| {
@@ -39,27 +66,40 @@ impl Store {
 
         let mut fetches = Window::split_range(upload, part.clone(), 0..part.size).map(|window| {
             let request = FetchRequest {
+                required: window.get_data_members(),
                 window,
-                required: targets,
-                // A target with a corrupt block still has intact ones, which may be indispensable.
-                sources: sources | targets,
+                sources,
                 holders: sources - targets,
                 class,
                 retry_timeout: RETRY_TIMEOUT,
             };
             let store = self.clone();
-            self.environment.spawn_scoped(async move { store.fetch_window(&request).await })
+            self.environment.spawn_scoped(async move {
+                store.fetch_window(&request).await.map(|shards| (request.window, shards))
+            })
         });
+        let mut recoder = PartRecoder::new(&self.environment, upload, part);
         let mut next_fetch = fetches.next();
-        while let Some(fetch) = next_fetch
-            && !writers.iter().all(RebuiltShardWriter::has_failed)
-        {
-            let shards = fetch.await?;
+        while let Some(fetch) = next_fetch {
+            if writers.iter().all(RebuiltShardWriter::has_failed) {
+                return Ok(Some(MemberSet::EMPTY));
+            }
+            let (window, shards) = fetch.await?;
             next_fetch = fetches.next();
+            let segments = recoder.recode_window(&window, &shards).await;
+            drop(shards);
             let sends = targets.iter().zip(&mut writers).map(|(member, writer)| {
-                writer.send_blocks(shards[member].clone().expect("required shards are present"))
+                writer.send_blocks(&segments[part.version.get_shard_index(member)])
             });
-            join_all(sends).await;
+            if next_fetch.is_some() {
+                join_all(sends).await;
+            } else if recoder.verify_md5().await {
+                // A disk commits its shard when the last byte arrives.
+                join_all(sends).await;
+                break;
+            } else {
+                return Ok(None);
+            }
         }
 
         let commits = targets.iter().zip(writers).map(|(member, writer)| async move {
@@ -67,10 +107,11 @@ impl Store {
         });
         let committed: MemberSet = join_all(commits).await.into_iter().flatten().collect();
         metrics::counter!("barrow_shards_rebuilt_total").increment(committed.len() as u64);
-        Ok(committed)
+        Ok(Some(committed))
     }
 }
 
 pub(crate) fn add_routes(router: &mut Router) {
     router.add_stream_call::<WriteRebuiltShard>();
+    router.add_disk_call::<diagnosis::DiscardWrongShard>();
 }

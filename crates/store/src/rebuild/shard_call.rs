@@ -81,9 +81,9 @@ impl<'a> RebuiltShardWriter<'a> {
         self.stream.is_err()
     }
 
-    pub async fn send_blocks(&mut self, blocks: Bytes) {
+    pub async fn send_blocks(&mut self, blocks: &[Bytes]) {
         let Ok(stream) = &mut self.stream else { return };
-        match timeout(SEND_TIMEOUT, stream.sender.send_frame(Bytes::new(), &[blocks])).await {
+        match timeout(SEND_TIMEOUT, stream.sender.send_frame(Bytes::new(), blocks)).await {
             Ok(Ok(())) => {}
             Ok(Err(error)) => self.stream = Err(error.into()),
             Err(_) => self.stream = Err(CallError::Timeout),

@@ -1,8 +1,9 @@
 //! Where one object or upload is stored, and whether its shards are intact.
 
+use barrow_disk::IoClass;
 use barrow_types::{
-    DiskId, Holders, Manifest, ManifestHash, MemberSet, ObjectData, ObjectKey, SET_SIZE, SetId,
-    UploadId, UploadRef, WRITE_QUORUM,
+    DiskId, Holders, Manifest, ManifestHash, MemberSet, ObjectData, ObjectKey, PartNumber,
+    READ_QUORUM, SET_SIZE, SetId, UploadId, UploadRef, WRITE_QUORUM,
 };
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -13,6 +14,8 @@ use crate::{Store, StoreError};
 
 /// Shards that each disk verifies at a time.
 const VERIFICATION_CONCURRENCY: usize = 2;
+/// Parts that are decoded at a time, which fills SIMD lanes with their MD5 computations.
+const DECODING_CONCURRENCY: usize = 8;
 
 impl Store {
     pub async fn inspect_object(&self, key: &ObjectKey) -> Result<Inspection, StoreError> {
@@ -54,7 +57,8 @@ impl Store {
         })
     }
 
-    /// Makes all 12 disks read their shards of an object. Repair replaces what is damaged.
+    /// Makes all 12 disks read their shards of an object, and checks each part against its MD5.
+    /// Repair replaces what is damaged.
     pub async fn verify_object(&self, key: &ObjectKey) -> Result<Verification, StoreError> {
         let object = self.get_object_info(key).await?;
         let upload = UploadRef::new(key, object.upload_id);
@@ -66,7 +70,12 @@ impl Store {
         };
         let manifest = manifest.as_ref().map(|(hash, manifest)| (*hash, &**manifest));
         let members = self.map.get_members(self.map.get_set(upload.register));
-        let disks = join_all(members.map(|disk| self.verify_disk(disk, upload, manifest))).await;
+        let mut disks =
+            join_all(members.map(|disk| self.verify_disk(disk, upload, manifest))).await;
+        let undecodable_parts = match manifest {
+            Some((_, manifest)) => self.decode_parts(upload, manifest, &mut disks).await?,
+            None => Vec::new(),
+        };
 
         let verified = disks.iter().filter(|disk| disk.error.is_none());
         let count_intact = |number| {
@@ -76,14 +85,49 @@ impl Store {
                 .count()
         };
         let damaged_parts = verified.clone().flat_map(|disk| &disk.damaged_parts);
-        let min_intact_shards =
-            damaged_parts.map(count_intact).min().unwrap_or(verified.clone().count());
+        let intact_counts =
+            damaged_parts.map(count_intact).chain(undecodable_parts.iter().map(|_| 0));
+        let min_intact_shards = intact_counts.min().unwrap_or(verified.clone().count());
         let health = match min_intact_shards {
             SET_SIZE => Health::Healthy,
             WRITE_QUORUM.. => Health::Degraded,
             _ => Health::AtRisk,
         };
         Ok(Verification { health, min_intact_shards, disks })
+    }
+
+    /// Adds each part to the `disks` whose shard of it is wrong. Returns the parts that have 8
+    /// shards, but not 8 that decode to their MD5.
+    async fn decode_parts(
+        &self,
+        upload: UploadRef,
+        manifest: &Manifest,
+        disks: &mut [DiskVerification],
+    ) -> Result<Vec<PartNumber>, StoreError> {
+        let is_readable = |number| {
+            let intact = disks.iter().filter(|disk| !disk.damaged_parts.contains(&number));
+            intact.filter(|disk| disk.error.is_none()).count() >= READ_QUORUM
+        };
+        let readable: Vec<_> =
+            manifest.parts.iter().filter(|part| is_readable(part.number)).cloned().collect();
+        let mut results = stream::iter(readable)
+            .map(|part| async move {
+                (part.number, self.discard_wrong_shards(upload, &part, IoClass::Repair).await)
+            })
+            .buffered(DECODING_CONCURRENCY);
+        let mut undecodable_parts = Vec::new();
+        while let Some((number, result)) = results.next().await {
+            let Some(wrong) = result? else {
+                undecodable_parts.push(number);
+                continue;
+            };
+            for member in wrong.iter() {
+                if let Err(index) = disks[member].damaged_parts.binary_search(&number) {
+                    disks[member].damaged_parts.insert(index, number);
+                }
+            }
+        }
+        Ok(undecodable_parts)
     }
 
     async fn verify_disk(

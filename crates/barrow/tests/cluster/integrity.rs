@@ -1,0 +1,126 @@
+//! Shards that match their block checksums but not their part, as after a memory error.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use barrow_client::Content;
+use barrow_testkit::{Cluster, Disk, wait_until};
+use serde_json::Value;
+
+use crate::{BUCKET, MIB, start_cluster};
+
+const KEY: &str = "master";
+/// One part of two windows.
+const SIZE: u64 = 12 * MIB + 5;
+const STORED_BLOCK_SIZE: usize = 64 << 10;
+/// The generator polynomial of CRC-64/NVME. Adding it to a block does not change the checksum.
+const CRC_POLYNOMIAL: u128 = 0x9a6c_9329_ac4b_c9b5 << 1 | 1;
+
+/// A cluster with one object of 12 holders.
+struct Fixture {
+    cluster: Cluster,
+    content: Content,
+    /// The path and original contents of each shard file, by shard index.
+    shards: Vec<(PathBuf, Vec<u8>)>,
+}
+
+fn find_shard_file(disk: &Disk) -> Option<PathBuf> {
+    let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+    paths.find(|path| path.extension().is_some_and(|extension| extension == "shard"))
+}
+
+impl Fixture {
+    async fn new() -> Result<Self> {
+        let (cluster, client) = start_cluster().await?;
+        let content = Content::new(1, SIZE);
+        client.upload_object(BUCKET, KEY, content, SIZE).await?;
+        wait_until("the master has 12 holders", || async {
+            Ok(cluster.get_holders(BUCKET, KEY).await?.len() == 12)
+        })
+        .await?;
+        let mut shards = Vec::new();
+        for disk in cluster.get_holders(BUCKET, KEY).await? {
+            let path = find_shard_file(disk).context("a holder has no shard file")?;
+            shards.push((path.clone(), fs::read(path)?));
+        }
+        let first_bytes = content.slice(0..64).to_bytes();
+        let first_index = shards.iter().position(|(_, bytes)| bytes.starts_with(&first_bytes));
+        shards.rotate_left(first_index.context("no shard starts with the part's first bytes")?);
+        Ok(Self { cluster, content, shards })
+    }
+
+    /// Changes one block and keeps its checksum valid.
+    fn falsify_block(&self, shard_index: usize, stripe_index: usize) -> Result<()> {
+        let path = &self.shards[shard_index].0;
+        let mut bytes = fs::read(path)?;
+        let block = &mut bytes[stripe_index * STORED_BLOCK_SIZE + 100 * shard_index..];
+        block.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        Ok(fs::write(path, bytes)?)
+    }
+
+    /// Removes the shards and starts their repair.
+    async fn remove_shards(&self, indexes: impl IntoIterator<Item = usize>) -> Result<()> {
+        indexes.into_iter().try_for_each(|index| fs::remove_file(&self.shards[index].0))?;
+        self.cluster.run_command(&["admin", "repair"]).await.map(drop)
+    }
+
+    async fn verify_object(&self) -> Result<Value> {
+        let name = format!("{BUCKET}/{KEY}");
+        let output = self.cluster.try_command(&["admin", "verify", &name, "--json"]).await?;
+        Ok(serde_json::from_slice(&output.stdout)?)
+    }
+
+    async fn wait_until_restored(&self) -> Result<()> {
+        wait_until("all shards have their original bytes", || async {
+            let is_restored =
+                |(path, bytes): &(_, Vec<u8>)| fs::read(path).is_ok_and(|it| it == *bytes);
+            Ok(self.shards.iter().all(is_restored))
+        })
+        .await?;
+        self.cluster.wait_until_healthy().await?;
+        assert_eq!(self.verify_object().await?["min_intact_shards"], 12);
+        Ok(self.cluster.create_client().verify_object(BUCKET, KEY, self.content).await?)
+    }
+}
+
+#[tokio::test]
+async fn repair_replaces_a_wrong_source_instead_of_copying_its_error() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    // With 3 shards missing, only the MD5 can tell which of the 9 others is wrong.
+    for missing_indexes in [&[0][..], &[1, 9, 11]] {
+        fixture.falsify_block(5, 2)?;
+        fixture.remove_shards(missing_indexes.iter().copied()).await?;
+        fixture.wait_until_restored().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_finds_wrong_data_and_parity_shards_and_has_them_repaired() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    for blocks in [&[(10, 20)][..], &[(0, 3), (4, 3), (8, 3)], &[(1, 0), (2, 7), (7, 17), (9, 24)]]
+    {
+        blocks.iter().try_for_each(|&(shard, stripe)| fixture.falsify_block(shard, stripe))?;
+        let verification = fixture.verify_object().await?;
+        assert_eq!(verification["min_intact_shards"], 12 - blocks.len(), "{verification}");
+        fixture.wait_until_restored().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_part_with_a_wrong_shard_and_no_spare_is_reported_and_not_rebuilt() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    fixture.falsify_block(5, 2)?;
+    fixture.remove_shards(0..4).await?;
+    wait_until("a rebuild has failed", || async {
+        Ok(fixture.cluster.get_metrics().await?.sum_values("barrow_undecodable_parts_total") > 0.0)
+    })
+    .await?;
+    let verification = fixture.verify_object().await?;
+    assert_eq!(verification["min_intact_shards"], 0);
+    let is_present: Vec<_> = fixture.shards.iter().map(|(path, _)| path.exists()).collect();
+    assert_eq!(is_present, Vec::from_iter((0..12).map(|index| index >= 4)));
+    Ok(())
+}
