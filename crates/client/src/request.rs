@@ -1,5 +1,7 @@
 //! A request before it is signed.
 
+use std::time::SystemTime;
+
 use http::Method;
 
 use crate::{BodyFault, Payload, PayloadMode};
@@ -15,6 +17,7 @@ pub struct Request {
     pub(crate) payload_mode: PayloadMode,
     pub(crate) expects_continue: bool,
     pub(crate) body_fault: Option<BodyFault>,
+    pub(crate) signing_time: Option<SystemTime>,
 }
 
 impl Request {
@@ -28,6 +31,7 @@ impl Request {
             payload_mode: PayloadMode::Signed,
             expects_continue: false,
             body_fault: None,
+            signing_time: None,
         }
     }
 
@@ -61,6 +65,11 @@ impl Request {
 
     pub fn with_body_fault(self, fault: BodyFault) -> Self {
         Self { body_fault: Some(fault), ..self }
+    }
+
+    /// Signs every attempt at `time`, like a delayed request or a client with a wrong clock.
+    pub fn with_signing_time(self, time: SystemTime) -> Self {
+        Self { signing_time: Some(time), ..self }
     }
 
     pub(crate) fn get_header(&self, name: &str) -> Option<&str> {

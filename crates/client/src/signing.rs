@@ -117,8 +117,8 @@ pub(crate) async fn sign_request(
     }
     let mut message = builder.body(())?;
     let payload_hash = compute_payload_hash(request).await;
-    let signer =
-        options.credentials.sign_request(&mut message, &payload_hash, SystemTime::now())?;
+    let time = request.signing_time.unwrap_or_else(SystemTime::now);
+    let signer = options.credentials.sign_request(&mut message, &payload_hash, time)?;
 
     let chunks = request.payload.clone().into_chunks(CHUNK_SIZE);
     let mode = request.payload_mode;

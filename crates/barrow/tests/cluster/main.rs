@@ -15,6 +15,7 @@ mod main_job;
 mod operations;
 mod reads;
 mod repair;
+mod replaced_parts;
 mod s3_api;
 mod setup;
 mod stored_formats;

@@ -6,6 +6,7 @@ use barrow_store::namespace::{ETagPattern, PublishedObject};
 use barrow_topology::Right;
 use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectInfo, ObjectKey};
 
+use super::multipart::create_part_request;
 use super::put::{WriteGuard, store_object};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::VerifiedBody;
@@ -92,7 +93,7 @@ async fn run_part_copy(request: Request) -> Result<XmlWriter> {
     };
     let mut body =
         open_source(&request, &source_key, &source, range, upload.checksum_algorithm).await?;
-    let part = upload.upload_part(number, &mut body).await;
+    let part = upload.write_part(&create_part_request(&request, number), &mut body).await;
     let part = part.map_err(|error| body.explain_error(error))?;
 
     let mut xml = XmlWriter::new("CopyPartResult");

@@ -13,16 +13,18 @@
 //! state one after another. Only winners get those: otherwise catch-up could multiply a single
 //! commit until it hid an acknowledged attempt.
 
+mod staleness;
 #[cfg(test)]
 mod tests;
+
+pub use staleness::{PartSurvey, is_stale};
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_disk::Inventory;
 use barrow_types::{
-    MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp,
+    MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
 };
-use serde::{Deserialize, Serialize};
 
 /// The fewest votes that leave fewer than 8 members without one.
 const WINNING_VOTE_COUNT: usize = SET_SIZE - READ_QUORUM + 1;
@@ -51,14 +53,6 @@ pub struct Resolution {
     /// Winners with under 5 markers. A reader stores those before it answers, so that no later
     /// reader sees the previous body again.
     pub unsettled: Vec<PartInfo>,
-}
-
-/// What a member knows about a part when a stream opens.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartSurvey {
-    pub inventory: Inventory,
-    /// The signing times of the other attempts in progress.
-    pub signing_times: Vec<(PartVersion, Timestamp)>,
 }
 
 struct Evidence<'a> {
@@ -130,20 +124,6 @@ impl<'a> Attempts<'a> {
         let &Evidence { info, holders, pending, .. } = readable.unwrap_or(winner);
         ResolvedPart { info: info.clone(), holders, pending }
     }
-
-    /// Returns the attempts whose content is current or may become so: those above the winner,
-    /// and those that have written its content since the last other winner.
-    fn iterate_current(&self) -> impl Iterator<Item = &'a PartInfo> {
-        let winner = self.find_winner().map(|winner| winner.info);
-        let is_current = move |it: &&Evidence| {
-            winner.is_none_or(|winner| {
-                it.info.version > winner.version || has_same_content(it.info, winner)
-            })
-        };
-        let recent = self.all.iter().rev();
-        let recent = recent.take_while(move |it| is_current(it) || !it.can_win(self.silent));
-        recent.filter(is_current).map(|attempt| attempt.info)
-    }
 }
 
 /// Returns the counter of an attempt that must outrank `highest`.
@@ -186,38 +166,6 @@ pub fn is_overtaken(inventory: &Inventory, part: &PartInfo) -> bool {
             && other.version > part.version
             && !has_same_content(other, part)
     })
-}
-
-/// Returns whether `part`, whose `modified` is its signing time, would undo a request that was
-/// signed later. `surveys` come from the 9 or more members that opened its streams.
-///
-/// A request that follows the refusal of the same content, and was signed after that one, is not
-/// stale: its client is still sending, and has a wrong clock.
-pub fn is_stale(part: &PartInfo, surveys: &[(MemberIndex, PartSurvey)]) -> bool {
-    let inventories: Vec<_> = surveys.iter().map(|(member, it)| (*member, &it.inventory)).collect();
-    let evidence = collect_evidence(&inventories);
-    let attempts = Attempts { all: &evidence, silent: find_silent(&inventories) };
-    let committed = attempts.iterate_current().filter(|other| !has_same_content(other, part));
-
-    // The content of an attempt that has not committed is unknown, so it counts as other content.
-    let winner = attempts.find_winner().map(|winner| winner.info.version);
-    let in_progress = surveys.iter().flat_map(|(_, it)| it.signing_times.iter().copied());
-    let in_progress = in_progress.filter(|&(version, _)| {
-        Some(version) > winner && evidence.iter().all(|it| it.info.version != version)
-    });
-
-    let last_refusal = (inventories.iter().flat_map(|(_, inventory)| &inventory.refusals))
-        .filter(|it| has_same_content(it, part) && is_earlier_second(it.modified, part.modified))
-        .map(|refusal| refusal.version)
-        .max();
-    (committed.map(|other| (other.version, other.modified)).chain(in_progress)).any(
-        |(version, time)| is_earlier_second(part.modified, time) && last_refusal < Some(version),
-    )
-}
-
-/// Signatures state whole seconds, so two requests of the same second have no order.
-fn is_earlier_second(left: Timestamp, right: Timestamp) -> bool {
-    left.0 / 1000 < right.0 / 1000
 }
 
 /// Decides every part of an upload from the inventories of at least 8 members.

@@ -1,0 +1,136 @@
+//! Parts that are uploaded again: which body wins after a failure or a delay.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use barrow_client::{Client, Content, StatusCode, Upload};
+use barrow_testkit::{Cluster, Network, wait_until};
+
+use crate::{BUCKET, KIB, start_cluster};
+
+const PART_SIZE: u64 = 64 * KIB;
+
+/// Waits until every disk has one file with `extension` that is not in `known`, and returns those
+/// in the order of the disks.
+async fn wait_for_new_files(
+    cluster: &Cluster,
+    extension: &str,
+    known: &[PathBuf],
+) -> Result<Vec<PathBuf>> {
+    let list_new = || list_files(cluster, extension).into_iter().filter(|it| !known.contains(it));
+    wait_until("every disk has the file", || async { Ok(list_new().count() == 12) }).await?;
+    Ok(list_new().collect())
+}
+
+fn list_files(cluster: &Cluster, extension: &str) -> Vec<PathBuf> {
+    let files = cluster.list_disks().into_iter().flat_map(|disk| disk.list_files());
+    files
+        .map(|(path, _)| path)
+        .filter(|it| it.extension().is_some_and(|it| it == extension))
+        .collect()
+}
+
+async fn send_signed_at(
+    client: &Client,
+    upload: &Upload,
+    content: Content,
+    time: SystemTime,
+) -> Result<StatusCode> {
+    let request = client.build_part_request(upload, 1, content).with_signing_time(time);
+    Ok(client.send_once(&request).await?.status)
+}
+
+#[tokio::test]
+async fn replacement_that_failed_in_mid_commit_leaves_the_acknowledged_body_usable() -> Result<()> {
+    let first = Content::new(1, PART_SIZE);
+    for second in [Content::new(2, PART_SIZE), first] {
+        let (cluster, client) = start_cluster().await?;
+        let upload = client.create_upload(BUCKET, "master").await?;
+        let part = client.upload_part(&upload, 1, first).await?;
+        let first_shards = wait_for_new_files(&cluster, "shard", &[]).await?;
+        assert!(list_files(&cluster, "marker").is_empty(), "a first attempt needs no markers");
+
+        // Leaves the files of a gateway whose Commit reached 7 disks.
+        client.upload_part(&upload, 1, second).await?;
+        let shards = wait_for_new_files(&cluster, "shard", &first_shards).await?;
+        let markers = wait_for_new_files(&cluster, "marker", &[]).await?;
+        markers.iter().chain(&shards[7..]).try_for_each(fs::remove_file)?;
+        cluster.kill_node(cluster.list_disks()[11].node_index).await?;
+
+        let client = cluster.create_node_client(cluster.list_disks()[0].node_index);
+        client.complete_upload(&upload, &[part]).await?;
+        client.verify_object(BUCKET, "master", first).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn acknowledged_replacement_survives_four_emptied_disks() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let replaced = client.upload_part(&upload, 1, Content::new(1, PART_SIZE)).await?;
+    let first_shards = wait_for_new_files(&cluster, "shard", &[]).await?;
+    let content = Content::new(2, PART_SIZE);
+    let part = client.upload_part(&upload, 1, content).await?;
+    wait_for_new_files(&cluster, "shard", &first_shards).await?;
+
+    let disks = &cluster.list_disks()[..4];
+    let nodes: Vec<_> = disks.iter().map(|disk| disk.node_index).collect();
+    cluster.kill_nodes(nodes.clone()).await?;
+    disks.iter().try_for_each(|disk| disk.wipe_files())?;
+    cluster.start_nodes(nodes).await?;
+    wait_for_new_files(&cluster, "marker", &[]).await?;
+
+    let error = client.complete_upload(&upload, &[replaced]).await.unwrap_err();
+    assert_eq!(error.get_code(), "InvalidPart");
+    client.complete_upload(&upload, &[part]).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn part_whose_node_is_cut_off_after_its_commit_gets_500() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    let client = cluster.create_node_client(0);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let other_disks = cluster.list_disks().into_iter().filter(|disk| disk.node_index >= 8);
+    for disk in other_disks {
+        cluster.set_fault(&disk.id, "--straggle-rate 1 --straggle-delay 1h").await?;
+    }
+    let request = client.build_part_request(&upload, 1, Content::new(1, PART_SIZE));
+    let cut_off_node = async {
+        let has_commit = || async { Ok(!list_files(&cluster, "shard").is_empty()) };
+        wait_until("a disk has committed", has_commit).await.map(|()| network.isolate_nodes(0..1))
+    };
+    let (response, result) = tokio::join!(client.send_once(&request), cut_off_node);
+    result?;
+    assert_eq!(response?.status, StatusCode::INTERNAL_SERVER_ERROR);
+    Ok(())
+}
+
+#[tokio::test]
+async fn delayed_part_is_refused_but_a_retry_with_a_wrong_clock_is_accepted() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let (current, other) = (Content::new(1, PART_SIZE), Content::new(2, PART_SIZE));
+    client.upload_part(&upload, 1, current).await?;
+    let parts = client.list_parts(&upload).await?;
+
+    let past = SystemTime::now() - Duration::from_mins(10);
+    for _ in 0..2 {
+        let status = send_signed_at(&client, &upload, other, past).await?;
+        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(client.list_parts(&upload).await?, parts);
+    }
+    let retry_time = past + Duration::from_secs(1);
+    let other_client = cluster.create_node_client(7);
+    assert_eq!(send_signed_at(&other_client, &upload, other, retry_time).await?, StatusCode::OK);
+    assert_ne!(client.list_parts(&upload).await?, parts);
+    // Neither equal content nor an equal second is stale.
+    assert_eq!(send_signed_at(&client, &upload, other, past).await?, StatusCode::OK);
+    assert_eq!(send_signed_at(&client, &upload, current, retry_time).await?, StatusCode::OK);
+    assert_eq!(client.list_parts(&upload).await?, parts);
+    Ok(())
+}
