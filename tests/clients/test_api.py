@@ -206,6 +206,15 @@ def test_presigned_url_permits_only_its_own_request(cluster, bucket, target, sig
     assert cluster.send_request("GET", get_url) == (200, b"master")
 
 
+@pytest.mark.parametrize("signature_version", [None, "s3v4"], ids=["default", "v4"])
+def test_presigned_url_lasts_at_most_seven_days(cluster, target, signature_version):
+    s3 = cluster.create_client(config=Config(signature_version=signature_version))
+    s3.put_object(**target, Body=b"master")
+    for day_count, expected_status in [(7, 200), (8, 400), (20 * 365, 400)]:
+        url = s3.generate_presigned_url("get_object", target, ExpiresIn=day_count * 86400)
+        assert cluster.send_request("GET", url)[0] == expected_status
+
+
 def test_bucket_is_deleted_only_without_objects(s3, bucket, target):
     assert s3.get_bucket_location(Bucket=bucket)["LocationConstraint"] is None
     s3.put_object(**target)

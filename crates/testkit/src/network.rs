@@ -1,8 +1,9 @@
-//! Partitions: a loopback relay for each ordered pair of nodes.
+//! Partitions and flipped bits: a loopback relay for each ordered pair of nodes.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use anyhow::{Context, Result};
@@ -19,10 +20,13 @@ use crate::Cluster;
 /// The sending and the receiving node.
 pub type Link = (usize, usize);
 type BlockedLinks = watch::Receiver<BTreeSet<Link>>;
+/// Byte sequences whose next occurrence on any link is damaged.
+type DamagePatterns = Arc<Mutex<Vec<Vec<u8>>>>;
 
 pub struct Network {
     node_count: usize,
     blocked_links: watch::Sender<BTreeSet<Link>>,
+    damage_patterns: DamagePatterns,
     _relays: JoinSet<()>,
 }
 
@@ -33,6 +37,7 @@ impl Network {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let blocked_links = watch::Sender::default();
+        let damage_patterns = DamagePatterns::default();
         let mut relays = JoinSet::new();
         let original: DocumentMut = fs::read_to_string(&cluster.config_path)?.parse()?;
         let node_count = cluster.nodes.len();
@@ -48,6 +53,7 @@ impl Network {
                     port,
                     (source, target),
                     blocked_links.subscribe(),
+                    damage_patterns.clone(),
                 ));
             }
             let path = cluster.config_path.with_file_name(format!("{}.toml", node.name));
@@ -59,7 +65,12 @@ impl Network {
         cluster.kill_nodes(0..node_count).await?;
         cluster.start_nodes(0..node_count).await?;
         cluster.wait_until_healthy().await?;
-        Ok(Self { node_count, blocked_links, _relays: relays })
+        Ok(Self { node_count, blocked_links, damage_patterns, _relays: relays })
+    }
+
+    /// Flips one bit of `pattern` the next time that a relay receives it within one read.
+    pub fn damage_next_occurrence(&self, pattern: &[u8]) {
+        self.damage_patterns.lock().expect("no relay panics").push(pattern.to_vec());
     }
 
     /// Blocks both directions between `nodes` and all other nodes.
@@ -75,10 +86,16 @@ impl Network {
     }
 }
 
-async fn run_relay(listener: TcpListener, port: u16, link: Link, blocked: BlockedLinks) {
+async fn run_relay(
+    listener: TcpListener,
+    port: u16,
+    link: Link,
+    blocked: BlockedLinks,
+    patterns: DamagePatterns,
+) {
     loop {
         let (socket, _) = listener.accept().await.expect("the relay can accept connections");
-        tokio::spawn(relay_connection(socket, port, link, blocked.clone()));
+        tokio::spawn(relay_connection(socket, port, link, blocked.clone(), patterns.clone()));
     }
 }
 
@@ -87,13 +104,14 @@ async fn relay_connection(
     port: u16,
     link: Link,
     blocked: BlockedLinks,
+    patterns: DamagePatterns,
 ) -> io::Result<()> {
     let mut target = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
     source.set_nodelay(true)?;
     target.set_nodelay(true)?;
     let (source, target) = (source.split(), target.split());
-    let requests = forward_bytes(source.0, target.1, link, blocked.clone());
-    let replies = forward_bytes(target.0, source.1, (link.1, link.0), blocked);
+    let requests = forward_bytes(source.0, target.1, link, blocked.clone(), &patterns);
+    let replies = forward_bytes(target.0, source.1, (link.1, link.0), blocked, &patterns);
     tokio::try_join!(requests, replies).map(drop)
 }
 
@@ -102,6 +120,7 @@ async fn forward_bytes(
     mut writer: WriteHalf<'_>,
     link: Link,
     mut blocked: BlockedLinks,
+    patterns: &DamagePatterns,
 ) -> io::Result<()> {
     let mut buffer = Vec::with_capacity(64 << 10);
     loop {
@@ -111,6 +130,10 @@ async fn forward_bytes(
         if buffer.is_empty() {
             return writer.shutdown().await;
         }
+        patterns.lock().expect("no relay panics").retain(|pattern| {
+            let offset = buffer.windows(pattern.len()).position(|bytes| bytes == pattern);
+            offset.inspect(|&offset| buffer[offset] ^= 1).is_none()
+        });
         writer.write_all(&buffer).await?;
     }
 }

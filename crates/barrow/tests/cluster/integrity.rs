@@ -1,14 +1,14 @@
-//! Shards that match their block checksums but not their part, as after a memory error.
+//! Bits that flip between nodes, and shards that match their block checksums but not their part.
 
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use barrow_client::Content;
-use barrow_testkit::{Cluster, Disk, wait_until};
+use barrow_testkit::{Cluster, Disk, Network, wait_until};
 use serde_json::Value;
 
-use crate::{BUCKET, MIB, start_cluster};
+use crate::{BUCKET, KIB, MIB, start_cluster};
 
 const KEY: &str = "master";
 /// One part of two windows.
@@ -122,5 +122,45 @@ async fn a_part_with_a_wrong_shard_and_no_spare_is_reported_and_not_rebuilt() ->
     assert_eq!(verification["min_intact_shards"], 0);
     let is_present: Vec<_> = fixture.shards.iter().map(|(path, _)| path.exists()).collect();
     assert_eq!(is_present, Vec::from_iter((0..12).map(|index| index >= 4)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_register_message_that_is_damaged_in_transit_is_refused() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    // An object of this size is stored in its register.
+    let content = Content::new(1, KIB);
+    network.damage_next_occurrence(&content.slice(0..16).to_bytes());
+    cluster.create_client().put_object(BUCKET, KEY, content).await?;
+    wait_until("a node has counted the mismatch", || async {
+        Ok(cluster.get_metrics().await?.sum_values("barrow_rpc_checksum_mismatches_total") == 1.0)
+    })
+    .await?;
+    cluster.wait_until_healthy().await?;
+    for index in 0..12 {
+        cluster.create_node_client(index).verify_object(BUCKET, KEY, content).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_shard_that_is_damaged_in_transit_is_never_committed() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    let content = Content::new(1, MIB);
+    // Two shards, because that of the gateway's own disk passes no relay.
+    for offset in [100, 100 + STORED_BLOCK_SIZE as u64] {
+        network.damage_next_occurrence(&content.slice(offset..offset + 16).to_bytes());
+    }
+    cluster.create_client().upload_object(BUCKET, KEY, content, MIB).await?;
+    wait_until("the master has 12 holders", || async {
+        Ok(cluster.get_holders(BUCKET, KEY).await?.len() == 12)
+    })
+    .await?;
+    cluster.run_command(&["admin", "verify", &format!("{BUCKET}/{KEY}")]).await?;
+    let metrics = cluster.get_metrics().await?;
+    assert!(metrics.sum_values("barrow_disk_corrupt_received_shards_total") >= 1.0);
+    assert_eq!(metrics.sum_values("barrow_disk_corrupt_shards_total"), 0.0);
     Ok(())
 }

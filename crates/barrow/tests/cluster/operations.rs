@@ -188,3 +188,24 @@ async fn a_changed_layout_is_refused_without_changing_any_file() -> Result<()> {
     cluster.wait_until_healthy().await?;
     Ok(client.verify_object(BUCKET, "reel", content).await?)
 }
+
+#[tokio::test]
+async fn a_node_without_faults_enabled_refuses_those_that_another_node_forwards() -> Result<()> {
+    let mut cluster = configure_small_cluster().start().await?;
+    let mut document: toml_edit::DocumentMut = fs::read_to_string(&cluster.config_path)?.parse()?;
+    document["faults"]["enabled"] = toml_edit::value(false);
+    let path = cluster.config_path.with_file_name("protected.toml");
+    fs::write(&path, document.to_string())?;
+    let arguments = cluster.nodes[2].command.iter_mut().filter(|it| it.starts_with("--config="));
+    arguments.for_each(|argument| *argument = format!("--config={}", path.display()));
+    cluster.kill_node(2).await?;
+    cluster.start_node(2).await?;
+
+    // The command uses the node that answers first, which is usually another one.
+    for _ in 0..5 {
+        let (exit_code, text) =
+            run_command(&cluster, "fault set --disk node2/disk0 --stall").await?;
+        assert!(exit_code != 0 && text.contains("faults.enabled"), "{exit_code}: {text}");
+    }
+    Ok(())
+}

@@ -11,6 +11,7 @@ use hmac::{Hmac, KeyInit, Mac};
 use http::request::Parts;
 use sha1::Sha1;
 
+use super::v4::{MAX_CLOCK_SKEW, MAX_PRESIGNED_LIFETIME};
 use super::{Authentication, create_algorithm_error, find_access_key};
 use crate::error::{ErrorCode, Result};
 use crate::payload::PayloadSigning;
@@ -36,8 +37,15 @@ pub(super) fn verify_presigned_url(
     let get_field = |name| query.get_value(name).unwrap_or_default();
     let access_key = find_access_key(access_keys, get_field("AWSAccessKeyId"))?;
     let now_seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-    if get_field("Expires").parse().unwrap_or(0) < now_seconds {
+    let expiry_seconds: u64 = get_field("Expires").parse().unwrap_or(0);
+    let Some(remaining_seconds) = expiry_seconds.checked_sub(now_seconds) else {
         return Err(ErrorCode::AccessDenied.with_message("Request has expired."));
+    };
+    // The URL does not state when it was signed, so the limit applies to the time that remains.
+    if remaining_seconds > (MAX_PRESIGNED_LIFETIME + MAX_CLOCK_SKEW).as_secs() {
+        return Err(ErrorCode::AuthorizationQueryParametersError.with_message(format!(
+            "Expires is {remaining_seconds}s from now, above {MAX_PRESIGNED_LIFETIME:?}."
+        )));
     }
     Hmac::<Sha1>::new_from_slice(access_key.secret.expose_value().as_bytes())
         .expect("HMAC accepts a key of any length")

@@ -17,8 +17,8 @@ use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::query::Query;
 use crate::protocol::time::parse_http_date;
 
-const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
-const MAX_PRESIGNED_LIFETIME: Duration = Duration::from_hours(7 * 24);
+pub(super) const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
+pub(super) const MAX_PRESIGNED_LIFETIME: Duration = Duration::from_hours(7 * 24);
 const PAYLOAD_HASH_HEADER: &str = "x-amz-content-sha256";
 
 /// What a request states about its own signature.
