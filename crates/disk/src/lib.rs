@@ -4,6 +4,7 @@
 //! is one opening of a labelled volume. It stores shards through a [`ShardWriter`], lists them in
 //! an [`Inventory`], and describes its own health in a [`DiskReport`].
 
+mod activity;
 mod disk;
 mod error;
 mod files;
@@ -20,6 +21,7 @@ mod tests;
 mod uploads;
 mod volume;
 
+pub use activity::{ActivityRecord, UploadActivity};
 pub use disk::Disk;
 pub use error::{DiskError, DiskResult};
 pub use format::{Label, ScrubProgress, ShardFooter, UploadFile, parse_upload_name};

@@ -12,11 +12,13 @@ use barrow_types::encoding::{DecodeError, Versioned};
 
 use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
 use crate::format::{
-    LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
+    ACTIVITY_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
     UPLOADS_DIRECTORY, decode_sealed,
 };
 use crate::registers::{DATABASE_PATH, check_register_formats};
-use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock};
+use crate::{
+    ActivityRecord, DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock,
+};
 
 const ORPHAN_SUFFIX: &str = ".orphaned";
 
@@ -58,6 +60,7 @@ fn inspect_volume(file_system: &dyn FileSystem) -> DiskResult<VolumeContents> {
 fn read_label_and_check_formats(file_system: &dyn FileSystem) -> DiskResult<Option<Label>> {
     let label = read_root_record(file_system, LABEL_FILE)?;
     read_root_record::<ScrubProgress>(file_system, SCRUB_FILE)?;
+    read_root_record::<ActivityRecord>(file_system, ACTIVITY_FILE)?;
     check_register_formats(file_system)?;
     Ok(label)
 }

@@ -175,6 +175,24 @@ async fn idle_upload_expires_but_an_active_one_does_not() -> Result<()> {
 }
 
 #[tokio::test]
+async fn idle_upload_expires_although_nodes_restart_more_often() -> Result<()> {
+    const UPTIME: Duration = Duration::from_secs(2);
+    let builder = configure_garbage("200ms").with_setting("garbage.upload_expiry", "6s");
+    let (cluster, client) =
+        start_cluster_with(builder.with_nodes(3).with_disks_per_node(4)).await?;
+    let idle = client.create_upload(BUCKET, "idle").await?;
+    client.upload_part(&idle, 1, Content::new(1, PART_SIZE)).await?;
+
+    wait_until("the idle upload expires", || async {
+        cluster.kill_nodes(0..3).await?;
+        cluster.start_nodes(0..3).await?;
+        tokio::time::sleep(UPTIME).await;
+        Ok(client.list_parts(&idle).await.is_err_and(|error| error.get_code() == "NoSuchUpload"))
+    })
+    .await
+}
+
+#[tokio::test]
 async fn slow_get_survives_an_overwrite_and_a_delete() -> Result<()> {
     let (cluster, client) = start_cluster_with(configure_garbage("500ms")).await?;
     // Larger than the gateway's read-ahead and the socket buffers together.

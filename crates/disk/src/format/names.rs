@@ -13,6 +13,7 @@ use crate::registers::DATABASE_PATH;
 pub const LABEL_FILE: &str = "label";
 /// Starts the name of an empty file that identifies the current opening of the disk.
 pub const TOKEN_PREFIX: &str = "opened-";
+pub const ACTIVITY_FILE: &str = "activity";
 pub const SCRUB_FILE: &str = "scrub";
 pub const TEMPORARY_DIRECTORY: &str = "tmp";
 pub const UPLOADS_DIRECTORY: &str = "uploads";
@@ -27,7 +28,14 @@ const CHECKSUM_NAMES: [(ChecksumAlgorithm, &str); 5] = [
 
 /// Returns whether `name` belongs in the root directory of a disk.
 pub fn is_root_name(name: &str) -> bool {
-    let names = [LABEL_FILE, SCRUB_FILE, TEMPORARY_DIRECTORY, UPLOADS_DIRECTORY, "lost+found"];
+    let names = [
+        LABEL_FILE,
+        ACTIVITY_FILE,
+        SCRUB_FILE,
+        TEMPORARY_DIRECTORY,
+        UPLOADS_DIRECTORY,
+        "lost+found",
+    ];
     names.contains(&name)
         || [TOKEN_PREFIX, DATABASE_PATH].iter().any(|prefix| name.starts_with(prefix))
 }

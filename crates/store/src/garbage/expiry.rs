@@ -1,9 +1,10 @@
 //! Aborts uploads that nobody will finish.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_disk::DiskError;
-use barrow_types::{MemberSet, NodeId, ObjectKey, READ_QUORUM, Timestamp, UploadRef};
+use barrow_types::{MemberSet, NodeId, ObjectKey, READ_QUORUM, UploadRef};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
@@ -15,39 +16,33 @@ use crate::namespace::{BucketGeneration, IsPutRunning, Upload, UploadKind};
 use crate::routing::DiskCall;
 use crate::{Store, StoreError};
 
-/// Asks a disk whether an upload has had no activity for `duration`, by that disk's own clock.
+/// Asks a disk whether an upload has had no activity for `duration`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct IsUploadIdle {
     upload: UploadRef,
-    initiated: Timestamp,
     duration: Duration,
 }
 
 impl DiskCall for IsUploadIdle {
-    const METHOD: &str = "garbage.is_idle";
+    const METHOD: &str = "garbage.is_idle_for";
     type Reply = bool;
 
     async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<bool, DiskError> {
-        // A time far in the future is no recent activity either: it came from a wrong clock.
-        let now = store.get_timestamp();
-        let is_old = |time| now.duration_since(time).max(time.duration_since(now)) >= self.duration;
-        if !is_old(self.initiated) {
-            return Ok(false);
-        }
-        let inventory = disk.get_inventory(self.upload).await?;
-        let mut parts = inventory.committed.iter().chain(&inventory.markers);
-        Ok(inventory.in_progress.is_empty() && parts.all(|part| is_old(part.modified)))
+        let idle_time = store.garbage.idle_times.measure_idle_time(disk, self.upload).await?;
+        Ok(idle_time.is_some_and(|time| time >= self.duration))
     }
 }
 
 impl Store {
     pub(super) async fn expire_uploads(&self, disk: &LocalDisk) -> Result<(), SweepError> {
-        for upload in list_open_uploads(disk.get_registers()).await? {
+        let uploads: BTreeSet<_> =
+            list_open_uploads(disk.get_registers()).await?.into_iter().collect();
+        for &upload in &uploads {
             if let Err(error) = self.expire_upload(disk, upload).await {
                 tracing::debug!(?upload, %error, "expiry skips an upload");
             }
         }
-        Ok(())
+        Ok(self.garbage.idle_times.store_idle_times(disk, &uploads).await?)
     }
 
     async fn expire_upload(&self, disk: &LocalDisk, upload: UploadRef) -> Result<(), SweepError> {
@@ -72,7 +67,6 @@ impl Store {
         let config = &self.config.garbage;
         let idle_since_last_sweep = IsUploadIdle {
             upload: UploadRef::new(key, upload.id),
-            initiated: upload.initiated,
             duration: config.sweep_interval.min(config.upload_expiry),
         };
         // An active upload causes no message.
@@ -102,7 +96,7 @@ impl Store {
         }
     }
 
-    /// One disk is not enough: its clock may be wrong, or it may have missed the recent parts.
+    /// One disk is not enough: it may have missed the recent parts.
     async fn is_idle_on_quorum(&self, call: IsUploadIdle) -> bool {
         let set = self.map.get_set(call.upload.register);
         let replies: Vec<_> = self.call_members(set, MemberSet::ALL, &call).collect().await;

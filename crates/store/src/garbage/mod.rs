@@ -8,6 +8,7 @@
 //! [`KeyRecord::get_retention`]: crate::namespace::KeyRecord::get_retention
 
 mod expiry;
+mod idleness;
 mod release;
 mod sweep;
 
@@ -35,6 +36,7 @@ enum SweepError {
 pub(crate) struct State {
     /// Deletions that are waiting for a grace period or for leases.
     pending_deletions: Mutex<BTreeSet<(DiskId, UploadRef)>>,
+    idle_times: idleness::IdleTimes,
 }
 
 pub(crate) fn add_routes(router: &mut Router) {
