@@ -174,6 +174,8 @@ impl From<StoreError> for S3Error {
             StoreError::PartTooSmall { .. } => EntityTooSmall,
             StoreError::TooManyUploads { .. } | StoreError::SizeMismatch { .. } => InvalidRequest,
             StoreError::ChecksumMismatch => BadDigest,
+            StoreError::InvocationReused => InvalidRequest,
+            StoreError::OtherCreator => AccessDenied,
         };
         code.with_message(format!("The request failed because {error}."))
     }

@@ -49,6 +49,10 @@ pub enum StoreError {
     SizeMismatch { expected: u64, actual: u64 },
     #[error("the object's checksum or checksum type differs from that in the request")]
     ChecksumMismatch,
+    #[error("an earlier request with the same amz-sdk-invocation-id has stored other content")]
+    InvocationReused,
+    #[error("another access key created the upload, and this one lacks the overwrite right")]
+    OtherCreator,
 }
 
 impl StoreError {

@@ -2,6 +2,7 @@
 
 use barrow_signature::encode_path;
 use barrow_store::namespace::CompleteRequest;
+use barrow_topology::Right;
 use barrow_types::ChecksumAlgorithm;
 use http::HeaderMap;
 
@@ -25,6 +26,8 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
     let parse_object_checksum = |(algorithm, text): (_, String)| {
         parse_checksum(algorithm, text.trim_end_matches(&format!("-{}", parts.len())))
     };
+    // Completing another key's upload early would publish a truncated object instead of the whole.
+    let can_overwrite = request.access_key.has_right(&request.target.bucket, Right::Overwrite);
     let completion = CompleteRequest {
         key: request.target.clone(),
         upload_id,
@@ -32,6 +35,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         expected_checksum: object_checksum.map(parse_object_checksum).transpose()?,
         expected_checksum_type: parse_type_header(&request.head.headers)?,
         conditions: guard.conditions.clone(),
+        required_creator: (!can_overwrite).then(|| request.access_key.id.clone()),
         min_part_size: request.service.config.min_part_size.as_u64(),
         parts,
     };

@@ -38,7 +38,7 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
             Err(error) => return Err(error.into()),
         }
     }
-    let upload_id = store.create_upload(key, attributes, checksum).await?;
+    let upload_id = store.create_upload(key, attributes, checksum, &request.access_key.id).await?;
 
     let mut xml = XmlWriter::new("InitiateMultipartUploadResult");
     xml.add_object_key(key);

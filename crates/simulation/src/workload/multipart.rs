@@ -55,7 +55,7 @@ impl Workload<'_> {
         let result = retry_request(async || {
             let key = key.clone();
             send_request(self.world, async move |gateway| {
-                gateway.store.create_upload(&key, Default::default(), None).await
+                gateway.store.create_upload(&key, Default::default(), None, "client").await
             })
             .await
         })

@@ -61,7 +61,9 @@ impl Completion {
         // Reading first answers a repeated request, or one for an unknown key, without a write.
         // That answer acknowledges the publication, so 9 disks must have it.
         let record: KeyRecord = self.store.read_durable_register(RegisterId::for_key(key)).await?;
-        let object = if record.find_upload(*upload_id).and_then(Upload::get_settings).is_some() {
+        let settings = record.find_upload(*upload_id).and_then(Upload::get_settings);
+        let object = if let Some(settings) = settings {
+            self.request.check_creator(settings)?;
             self.run_epochs().await?
         } else if let Ok(object) = record.get_outcome(*upload_id, self.digest) {
             object

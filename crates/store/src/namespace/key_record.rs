@@ -70,6 +70,8 @@ pub struct MultipartSettings {
     pub bucket_generation: BucketGeneration,
     pub attributes: ObjectAttributes,
     pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+    /// The id of the access key that created the upload. Version 1 did not record it.
+    pub creator: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

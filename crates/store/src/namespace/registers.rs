@@ -21,7 +21,7 @@ impl From<KeyError> for StoreError {
             KeyError::PreconditionFailed => Self::PreconditionFailed,
             KeyError::TooManyUploads => Self::TooManyUploads { limit: MAX_UPLOADS_PER_KEY },
             KeyError::OtherCompletion(_) | KeyError::EpochEnded => Self::Contended,
-            KeyError::InvocationReused => Self::ChecksumMismatch,
+            KeyError::InvocationReused => Self::InvocationReused,
             KeyError::OutcomeForgotten => Self::OutcomeUnknown,
         }
     }

@@ -44,6 +44,8 @@ pub struct CompleteRequest {
     pub expected_checksum: Option<Checksum>,
     pub expected_checksum_type: Option<ChecksumType>,
     pub conditions: WriteConditions,
+    /// Refuses an upload that is recorded as created by another access key than this one.
+    pub required_creator: Option<String>,
 }
 
 impl CompleteRequest {
@@ -58,6 +60,7 @@ impl CompleteRequest {
             expected_checksum: None,
             expected_checksum_type: None,
             conditions: WriteConditions::default(),
+            required_creator: None,
         }
     }
 }

@@ -66,9 +66,11 @@ impl Store {
         key: &ObjectKey,
         attributes: ObjectAttributes,
         checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+        creator: &str,
     ) -> Result<UploadId, StoreError> {
         let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
-        let settings = MultipartSettings { bucket_generation, attributes, checksum };
+        let creator = Some(creator.into());
+        let settings = MultipartSettings { bucket_generation, attributes, checksum, creator };
         let initiated = self.get_timestamp();
         let nonce = UploadId::build_nonce(initiated, self.environment.generate_u64());
         let creation = self.change_key_idempotently(key, |record| {

@@ -116,6 +116,22 @@ async fn render_key_uploads_and_does_nothing_else() -> Result<()> {
 }
 
 #[tokio::test]
+async fn only_a_key_with_the_overwrite_right_completes_the_upload_of_another() -> Result<()> {
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    let render = add_render_key(&cluster).await?;
+    for (creator, completer, expected) in
+        [(&render, &admin, "OK"), (&admin, &render, "AccessDenied")]
+    {
+        let upload = creator.create_upload(BUCKET, expected).await?;
+        let parts = [creator.upload_part(&upload, 1, "part").await?];
+        assert_eq!(get_code(completer.complete_upload(&upload, &parts).await), expected);
+        assert_eq!(admin.head_object(BUCKET, expected).await.is_ok(), expected == "OK");
+        creator.complete_upload(&upload, &parts).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn condition_on_an_etag_needs_the_read_right() -> Result<()> {
     let (cluster, admin) = start_small_cluster(&[]).await?;
     let writer = add_key_with_rights(&cluster, &["write", "overwrite", "delete"]).await?;

@@ -53,7 +53,7 @@ async fn reused_invocation_id_never_drops_a_request_silently() -> Result<()> {
             build_put("object", Content::new(seed, size)).with_header(INVOCATION_HEADER, size)
         };
         client.send(&put(1)).await?;
-        assert_eq!(get_code(client.send(&put(2)).await), "BadDigest");
+        assert_eq!(get_code(client.send(&put(2)).await), "InvalidRequest");
         client.verify_object(BUCKET, "object", Content::new(1, size)).await?;
 
         let delete = build_request(Method::DELETE, "object").with_header(INVOCATION_HEADER, size);

@@ -88,6 +88,7 @@ impl From<UploadKind> for super::UploadKind {
                     bucket_generation,
                     attributes,
                     checksum,
+                    creator: None,
                 })
             }
             UploadKind::Put { gateway } => Self::Put { gateway },
