@@ -214,3 +214,19 @@ async fn unrepairable_object_is_named_and_does_not_stop_the_others() -> Result<(
     assert_eq!(get_exit_code(&cluster, &["admin", "status"]).await?, Some(2));
     verify_master(&client, 1).await
 }
+
+#[tokio::test]
+async fn unlabelled_disks_in_other_slots_get_their_own_shards() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    upload_master(&client, 0).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..2).await?;
+    let [first, second] = [0, 1].map(|index| &cluster.nodes[index].disks[0].path);
+    let temporary = cluster.get_directory().join("moved");
+    for (source, destination) in [(first, &temporary), (second, first), (&temporary, second)] {
+        fs::rename(source, destination)?;
+    }
+    [first, second].iter().try_for_each(|path| fs::remove_file(path.join("label")))?;
+    cluster.start_nodes(0..2).await?;
+    verify_repair(&cluster, 1).await
+}

@@ -1,8 +1,9 @@
 use std::fs;
+use std::ops::Range;
 use std::time::Duration;
 
 use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ObjectKey, PartInfo, RegisterId, UploadRef};
+use barrow_types::{Manifest, ObjectKey, PartInfo, RegisterId, SET_SIZE, UploadRef};
 
 use super::fixture::*;
 use crate::*;
@@ -47,6 +48,75 @@ async fn audit_finds_missing_and_truncated_files() {
         if is_removed { fs::remove_file(path) } else { fs::write(path, "x") }.unwrap();
         assert_eq!(fixture.disk.audit_object(UPLOAD, hash).await, Ok(false));
     }
+}
+
+/// Commits `count` parts, and gives those at `foreign_indexes` the footer of another member.
+async fn commit_parts(
+    fixture: &Fixture,
+    count: u16,
+    foreign_indexes: Range<usize>,
+) -> Vec<PartInfo> {
+    let commits = (1..=count).map(|number| fixture.commit_part(number, 1, 100));
+    let parts = futures::future::try_join_all(commits).await.unwrap();
+    for part in &parts[foreign_indexes] {
+        let mut footer = read_footer(fixture, part);
+        footer.shard_index = (footer.shard_index + 1) % SET_SIZE;
+        write_footer(fixture, part, &footer);
+    }
+    parts
+}
+
+fn read_footer(fixture: &Fixture, part: &PartInfo) -> ShardFooter {
+    ShardFooter::from_file_tail(&fs::read(fixture.get_shard_path(part)).unwrap()).unwrap()
+}
+
+fn write_footer(fixture: &Fixture, part: &PartInfo, footer: &ShardFooter) {
+    let blocks = encode_part(part.number, 1, 100).1;
+    fs::write(fixture.get_shard_path(part), [&blocks[..], &footer.to_file_tail()].concat())
+        .unwrap();
+}
+
+#[tokio::test]
+async fn manifest_is_refused_for_a_truncated_shard_or_the_footer_of_another_shard() {
+    let fixture = Fixture::new().await;
+    let edits: [Option<fn(&mut ShardFooter)>; 4] = [
+        None,
+        Some(|footer| footer.shard_index += 1),
+        Some(|footer| footer.upload.id.number += 1),
+        Some(|footer| footer.part.number += 1),
+    ];
+    for edit in edits {
+        let parts = commit_parts(&fixture, 3, 0..0).await;
+        let mut footer = read_footer(&fixture, &parts[1]);
+        match edit {
+            None => fs::write(fixture.get_shard_path(&parts[1]), "").unwrap(),
+            Some(edit) => {
+                edit(&mut footer);
+                write_footer(&fixture, &parts[1], &footer);
+            }
+        }
+        let result = fixture.disk.store_manifest(UPLOAD, create_manifest(&parts).to_bytes()).await;
+        assert_eq!(result, Err(DiskError::MissingShards { count: 1 }));
+        assert_eq!(fixture.get_inventory().await.corrupt, parts[1..2]);
+    }
+}
+
+#[tokio::test]
+async fn one_foreign_footer_in_the_sample_causes_a_check_of_all() {
+    let fixture = Fixture::new().await;
+    let parts = commit_parts(&fixture, 300, 5..290).await;
+    assert_eq!(fixture.disk.audit_shards(UPLOAD, parts.clone()).await, Ok(Vec::new()));
+    assert_eq!(fixture.get_inventory().await.corrupt, parts[5..290]);
+}
+
+#[tokio::test]
+async fn first_commit_discards_the_shards_of_another_member() {
+    let mut fixture = Fixture::new().await;
+    let foreign = commit_parts(&fixture, 3, 0..3).await;
+    fixture.reopen_disk().await;
+    let own = fixture.commit_part(4, 1, 100).await.unwrap();
+    let expected = Inventory { committed: vec![own], corrupt: foreign, ..Inventory::default() };
+    assert_eq!(fixture.get_inventory().await, expected);
 }
 
 #[tokio::test]

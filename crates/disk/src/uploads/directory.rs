@@ -36,6 +36,8 @@ pub struct DirectoryState {
     is_loaded: bool,
     /// Whether the directory exists, and it and its entries other than `unsynced` are durable.
     is_durable: bool,
+    /// Whether the directory is known to hold no shards that another member wrote.
+    has_only_own_shards: bool,
     /// Entries whose fsync failed and that could not be removed. They are never reported.
     unsynced: BTreeSet<UploadFile>,
 }
@@ -132,6 +134,11 @@ impl DirectoryAccess<'_> {
         mut create_entry: impl FnMut(usize, &str) -> std::io::Result<()>,
     ) -> DiskResult<()> {
         self.create_directory()?;
+        let adds_shard = files.iter().any(|file| matches!(file, UploadFile::Shard(_)));
+        if adds_shard && !self.directory.state.lock().has_only_own_shards {
+            self.discard_foreign_shards()?;
+            self.directory.state.lock().has_only_own_shards = true;
+        }
         let paths = files.iter().map(|file| file.get_path(self.directory.upload));
         let created = paths.enumerate().try_for_each(|(index, path)| create_entry(index, &path));
         if let Err(error) = created.and_then(|()| self.sync_entries()) {

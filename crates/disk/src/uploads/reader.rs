@@ -1,15 +1,17 @@
 //! Reads and verifies shards.
 
+mod audit;
+
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use barrow_buffer::{AlignedBuffer, FileBytes};
 use barrow_erasure::{PartIdentity, PartLayout, STORED_BLOCK_SIZE};
-use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
+use barrow_types::{PartInfo, UploadRef};
 
-use super::records::read_manifest;
+use super::directory::DirectoryAccess;
+use crate::disk::OpenDisk;
 use crate::files::ignore_error;
 use crate::format::{ShardFooter, UploadFile};
 use crate::io::{Request, Transfer};
@@ -17,8 +19,6 @@ use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
 const MAX_READ_SIZE: u64 = 64 << 20;
 const VERIFICATION_READ_SIZE: u64 = 64 * STORED_BLOCK_SIZE as u64;
-/// Shards whose size one job checks.
-const AUDIT_BATCH_SIZE: usize = 256;
 
 impl Disk {
     /// Reads `range` of the appended byte stream. The caller verifies the block checksums.
@@ -81,58 +81,13 @@ impl Disk {
     /// Stops counting a shard as committed. It is renamed and not removed, because its intact
     /// blocks may be needed if other shards of the part are damaged too.
     pub async fn discard_shard(&self, upload: UploadRef, part: &PartInfo) -> DiskResult<()> {
-        let [shard, corrupt] = [UploadFile::Shard, UploadFile::Corrupt]
-            .map(|kind| kind(part.clone()).get_path(upload));
-        tracing::warn!(
-            disk_index = self.0.label.disk.index,
-            path = shard,
-            "discarding a corrupt shard"
-        );
-        self.0.uploads.corrupt_shard_count.fetch_add(1, Ordering::Relaxed);
-        metrics::counter!("barrow_disk_corrupt_shards_total").increment(1);
-        self.access_directory(upload, move |access| {
-            ignore_error(ErrorKind::NotFound, access.file_system.rename_file(&shard, &corrupt))?;
-            access.record_change();
-            access.load_files().map(drop)
-        })
-        .await
+        let parts = [part.clone()];
+        self.access_directory(upload, move |access| access.discard_shards(&parts)).await
     }
 
     /// Returns the number of shards discarded since the disk was opened.
     pub fn get_corrupt_shard_count(&self) -> u64 {
         self.0.uploads.corrupt_shard_count.load(Ordering::Relaxed)
-    }
-
-    /// Returns whether the disk has an intact manifest `hash`, and a file of the right size for
-    /// each of its parts. A shard of another size is discarded. No shard is read.
-    pub async fn audit_object(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<bool> {
-        let first_batch = self.run_job(IoClass::Metadata, move |disk, file_system| {
-            let encoded_manifest = match read_manifest(file_system, upload, hash) {
-                Err(DiskError::NotFound | DiskError::Corrupt(_)) => return Ok(Audit::default()),
-                result => result?,
-            };
-            let mut unchecked = Manifest::from_bytes(&encoded_manifest)?.parts;
-            let part_count = unchecked.len();
-            let files = disk.list_files(file_system, upload)?.unwrap_or_default();
-            unchecked.retain(|part| files.contains(&UploadFile::Shard(part.clone())));
-            let audit = Audit {
-                has_all_files: unchecked.len() == part_count,
-                unchecked,
-                corrupt: Vec::new(),
-            };
-            audit.check_batch(disk, file_system, upload)
-        });
-        let mut audit = first_batch.await?;
-        while !audit.unchecked.is_empty() {
-            let batch = self.run_job(IoClass::Metadata, move |disk, file_system| {
-                audit.check_batch(disk, file_system, upload)
-            });
-            audit = batch.await?;
-        }
-        for part in &audit.corrupt {
-            self.discard_shard(upload, part).await?;
-        }
-        Ok(audit.has_all_files && audit.corrupt.is_empty())
     }
 
     pub(super) fn build_footer(&self, upload: UploadRef, part: &PartInfo) -> ShardFooter {
@@ -141,31 +96,26 @@ impl Disk {
     }
 }
 
-/// The progress of [`Disk::audit_object`].
-#[derive(Default)]
-struct Audit {
-    has_all_files: bool,
-    unchecked: Vec<PartInfo>,
-    corrupt: Vec<PartInfo>,
-}
-
-impl Audit {
-    fn check_batch(
-        mut self,
-        disk: &Disk,
-        file_system: &dyn FileSystem,
-        upload: UploadRef,
-    ) -> DiskResult<Self> {
-        for part in self.unchecked.split_off(self.unchecked.len().saturating_sub(AUDIT_BATCH_SIZE))
-        {
-            let size = file_system.get_file_size(&UploadFile::Shard(part.clone()).get_path(upload));
-            match ignore_error(ErrorKind::NotFound, size)? {
-                Some(size) if disk.build_footer(upload, &part).is_valid_file_size(size) => {}
-                Some(_) => self.corrupt.push(part),
-                None => self.has_all_files = false,
-            }
-        }
-        Ok(self)
+impl DirectoryAccess<'_> {
+    /// Does for each of `parts` what [`Disk::discard_shard`] describes.
+    pub fn discard_shards(&self, parts: &[PartInfo]) -> DiskResult<()> {
+        let OpenDisk { label, uploads, .. } = &*self.disk.0;
+        let renames = parts.iter().try_for_each(|part| {
+            let [shard, corrupt] = [UploadFile::Shard, UploadFile::Corrupt]
+                .map(|kind| kind(part.clone()).get_path(self.directory.upload));
+            tracing::warn!(
+                disk_index = label.disk.index,
+                path = shard,
+                "discarding a corrupt shard"
+            );
+            uploads.corrupt_shard_count.fetch_add(1, Ordering::Relaxed);
+            metrics::counter!("barrow_disk_corrupt_shards_total").increment(1);
+            ignore_error(ErrorKind::NotFound, self.file_system.rename_file(&shard, &corrupt))
+                .map(drop)
+        });
+        self.record_change();
+        self.load_files()?;
+        Ok(renames?)
     }
 }
 

@@ -35,8 +35,8 @@ impl Disk {
     }
 
     /// Stores a manifest, which makes this disk a holder. Fails with [`DiskError::MissingShards`]
-    /// unless every shard that it lists is in the upload's directory. It first waits for the listed
-    /// shards that are still being written.
+    /// unless every shard that it lists is in the upload's directory and passes
+    /// [`Self::audit_shards`]. It waits for the listed shards that are still being written.
     pub async fn store_manifest(
         &self,
         upload: UploadRef,
@@ -44,6 +44,9 @@ impl Disk {
     ) -> DiskResult<ManifestHash> {
         let manifest = Manifest::from_bytes(&encoded_manifest)
             .map_err(|error| DiskError::InvalidArgument(error.to_string()))?;
+        if let Some(part) = self.audit_shards(upload, manifest.parts.clone()).await?.first() {
+            return Err(DiskError::Io(format!("the shard of part {} is unreadable", part.number)));
+        }
         let directory = self.0.uploads.get_directory(upload);
         let _ =
             tokio::time::timeout(WRITER_TIMEOUT, directory.wait_for_writers(&manifest.parts)).await;

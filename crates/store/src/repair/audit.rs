@@ -1,7 +1,8 @@
 //! Keeps a disk's [`Ledger`](super::Ledger) true.
 //!
-//! A register is checked whenever it changes or its object is found damaged. An inventory pass
-//! checks all of them, after each start and then periodically.
+//! A register is checked whenever it changes or its object is found damaged. The files are
+//! checked when a record first names the disk as a holder. An inventory pass checks all registers
+//! and files, after each start and then periodically.
 
 use std::time::Duration;
 
@@ -77,13 +78,11 @@ fn is_known_healthy(disk: &LocalDisk, register: RegisterId) -> bool {
     let Ok(record) = KeyRecord::from_bytes(&state.accepted.value.payload.body) else {
         return false;
     };
-    match record.get_object().map(|object| &object.data) {
-        Some(ObjectData::Sharded { holders, .. }) => {
-            holders.get_members() == MemberSet::ALL
-                && holders.0[disk.member] == Some(disk.get_incarnation())
-        }
-        Some(ObjectData::Inline(_)) | None => true,
-    }
+    let Some(object) = record.get_object() else { return true };
+    let ObjectData::Sharded { manifest, holders, .. } = &object.data else { return true };
+    holders.0[disk.member] == Some(disk.get_incarnation())
+        && disk.ledger.checked_objects.confirm_holder(register, *manifest, object.size)
+        && holders.get_members() == MemberSet::ALL
 }
 
 pub(super) async fn maintain_ledger(store: &Store, disk: &LocalDisk) {
@@ -167,9 +166,18 @@ async fn check_register(
     let ObjectData::Sharded { manifest, holders, .. } = object.data else { return Ok(None) };
     let upload = UploadRef { register, id: object.upload_id };
     let mut is_holder = holders.0[disk.member] == Some(disk.get_incarnation());
-    if is_holder && (check == Check::Files || disk.ledger.has_task(register)) {
+    let checked_objects = &disk.ledger.checked_objects;
+    let is_trusted = || {
+        check == Check::Record
+            && !disk.ledger.has_task(register)
+            && checked_objects.confirm_holder(register, manifest, object.size)
+    };
+    if is_holder && !is_trusted() {
         // Files that cannot be checked do not count. Repair rewrites only what is really missing.
         is_holder = disk.audit_object(upload, manifest).await.unwrap_or(false);
+        if is_holder {
+            checked_objects.record_check(register, manifest);
+        }
     }
     let lacking =
         !holders.get_members() | MemberSet::from_iter((!is_holder).then_some(disk.member));

@@ -1,4 +1,6 @@
-//! What one disk knows about the objects that lack holders. Healthy objects take no memory.
+//! What one disk knows about the objects that lack holders. Healthy objects have no entry.
+
+mod checked;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -12,6 +14,7 @@ use tokio::time::Instant;
 
 use super::claims::Claims;
 use crate::status::RepairStatus;
+use checked::CheckedObjects;
 
 /// How long a new object is left to the gateway that published it, which records late holders.
 const SETTLE_DELAY: Duration = Duration::from_secs(2);
@@ -25,7 +28,8 @@ const RATE_WINDOW: Duration = Duration::from_secs(15);
 /// How thoroughly a register's object is compared with the disk's files.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Check {
-    /// A disk that the register records as a holder is taken to be one.
+    /// A disk that the register records as a holder is taken to be one, if it has checked the
+    /// files for that manifest before.
     Record,
     Files,
 }
@@ -85,6 +89,7 @@ struct LedgerState {
 #[derive(Default)]
 pub(crate) struct Ledger {
     state: Mutex<LedgerState>,
+    pub checked_objects: CheckedObjects,
     pub(super) claims: Claims,
     pub(super) check_added: Notify,
     pub(super) check_is_urgent: Notify,

@@ -1,6 +1,6 @@
 //! Makes one disk a holder of one object: shards, then the manifest, then the register.
 
-use barrow_disk::{DiskError, IoClass};
+use barrow_disk::{DiskError, DiskResult, Inventory, IoClass};
 use barrow_erasure::PartLayout;
 use barrow_types::encoding::Versioned;
 use barrow_types::{
@@ -75,7 +75,7 @@ impl<'a> ObjectRepair<'a> {
     /// A part that cannot be rebuilt does not stop the others.
     async fn rebuild_missing_shards(&self, manifest: &Manifest) -> Result<Outcome, RepairError> {
         let disk = self.round.disk;
-        let inventory = disk.get_inventory(self.upload).await?;
+        let inventory = self.audit_existing_shards(manifest).await?;
         let is_missing = |part: &&PartInfo| inventory.committed.binary_search(part).is_err();
         let missing: Vec<_> = manifest.parts.iter().filter(is_missing).cloned().collect();
         disk.ledger
@@ -89,6 +89,21 @@ impl<'a> ObjectRepair<'a> {
             combined = combined.and_then(|outcome| Ok(outcome.max(result?)));
         }
         combined
+    }
+
+    /// Discards the listed shards that cannot be reused, and returns what the disk has then.
+    async fn audit_existing_shards(&self, manifest: &Manifest) -> DiskResult<Inventory> {
+        let (disk, upload) = (self.round.disk, self.upload);
+        let inventory = disk.get_inventory(upload).await?;
+        let mut existing = manifest.parts.clone();
+        existing.retain(|part| inventory.committed.binary_search(part).is_ok());
+        if existing.is_empty() {
+            return Ok(inventory);
+        }
+        for unreadable in disk.audit_shards(upload, existing).await? {
+            disk.scrub_shard(upload, &unreadable, IoClass::Repair).await?;
+        }
+        disk.get_inventory(upload).await
     }
 
     async fn rebuild_shard(&self, part: PartInfo) -> Result<Outcome, RepairError> {
