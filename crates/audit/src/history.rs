@@ -40,6 +40,13 @@ pub enum Event {
         key: ObjectKey,
         shard_indexes: BTreeSet<usize>,
     },
+    /// The holders in the register of an object. No disk has lost files since its publication, and
+    /// the disks that lost state before had caught up by then.
+    Holders {
+        key: ObjectKey,
+        recorded: Nodes,
+        files: Files,
+    },
     /// A part of a current object has fewer than 8 shards left.
     ObjectLoss(ObjectFiles),
     /// A Complete and its competitor overlapped in time.
@@ -261,7 +268,7 @@ pub struct Files {
     pub end: Time,
     /// For each part, the disks with a shard file of full length.
     pub part_holders: Vec<Nodes>,
-    /// The disks with every part and a manifest.
+    /// The disks with every part and the same manifest.
     pub object_holders: Nodes,
 }
 

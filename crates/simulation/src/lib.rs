@@ -7,6 +7,7 @@
 mod convergence;
 mod faults;
 mod files;
+mod holders;
 mod workload;
 mod world;
 
@@ -43,7 +44,14 @@ pub fn run_seed(seed: u64) -> Result<Report> {
         .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
         .unhandled_panic(UnhandledPanic::ShutdownRuntime)
         .build()?;
-    runtime.block_on(async { run_rounds(&World::start_cluster(seed)?).await })
+    runtime.block_on(async {
+        let world = &World::start_cluster(seed)?;
+        tokio::select! {
+            biased;
+            report = run_rounds(world) => report,
+            never = holders::observe_recoveries(world) => never,
+        }
+    })
 }
 
 async fn run_rounds(world: &World) -> Result<Report> {

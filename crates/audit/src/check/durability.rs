@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use barrow_types::ObjectKey;
+
 use super::{Promise, Report};
 use crate::history::{Call, Event, Files, GRACE_PERIOD, Nodes, ObjectFiles, Request, Status, Time};
 use crate::{READ_QUORUM, TOLERATED_LOSSES, WRITE_QUORUM};
@@ -32,6 +34,16 @@ pub fn check_files(events: &[Event], calls: &[&Call], report: &mut Report) {
             });
         report.check_rule(promise, rule, is_durable, call);
     }
+}
+
+/// Unlike [`check_files`], this excuses no disk that lost its state during the request.
+pub fn check_holders(key: &ObjectKey, recorded: &Nodes, files: &Files, report: &mut Report) {
+    report.check_rule(
+        Promise::P3,
+        "9 holders are recorded, and each has the object's files",
+        recorded.len() >= WRITE_QUORUM && recorded.is_subset(&files.object_holders),
+        (key, recorded, files),
+    );
 }
 
 /// An object may be lost only if, before its first repair, fewer than 8 of its holders survived.

@@ -53,6 +53,9 @@ fn check_events(events: &[Event]) -> Report {
     for event in events {
         match event {
             Event::Call(call) => durability::check_availability(call, &mut report),
+            Event::Holders { key, recorded, files } => {
+                durability::check_holders(key, recorded, files, &mut report)
+            }
             Event::ObjectLoss(object) => {
                 durability::check_object_loss(events, &calls, object, &mut report)
             }

@@ -80,7 +80,7 @@ impl DiskReader {
     fn scan_disks(&self, key: &ObjectKey, request: &Request) -> Files {
         let parts = request.get_parts();
         let mut attempt_holders = vec![BTreeMap::<u64, Nodes>::new(); parts.len()];
-        let mut object_holders = Nodes::new();
+        let mut manifest_holders = BTreeMap::<_, Nodes>::new();
         for (node, entries) in self.list_directories(key, request.get_upload_id()) {
             let shards: Vec<_> = entries.iter().filter_map(ShardFile::from_entry).collect();
             let has_part = |part| shards.iter().any(|shard| shard.is_shard_of(part));
@@ -89,12 +89,15 @@ impl DiskReader {
                     holders.entry(shard.attempt_id).or_default().insert(node);
                 }
             }
-            let is_manifest =
-                |it: &DirEntry| it.file_name().to_string_lossy().ends_with(".manifest");
-            if entries.iter().any(is_manifest) && parts.iter().all(has_part) {
-                object_holders.insert(node);
+            if parts.iter().all(has_part) {
+                let names = entries.iter().map(DirEntry::file_name);
+                for name in names.filter(|name| name.to_string_lossy().ends_with(".manifest")) {
+                    manifest_holders.entry(name).or_default().insert(node);
+                }
             }
         }
+        let object_holders =
+            manifest_holders.into_values().max_by_key(Nodes::len).unwrap_or_default();
         // The store does not combine shards of different attempts, even with equal bodies.
         let part_holders = attempt_holders
             .into_iter()

@@ -2,6 +2,7 @@
 
 mod faults;
 mod files;
+mod holders;
 mod overload;
 mod races;
 mod recorder;
@@ -61,6 +62,8 @@ pub async fn record_history(options: &RunOptions) -> Result<()> {
 
     let session = Session::start(builder, recorder.clone()).await?;
     stale_parts::abandon_parts(&session, &mut random).await?;
+    recorder.log_progress("holders");
+    holders::lose_files_before_publication(&session, &mut random).await?;
     let workload = Workload::new(&session, options.max_fault_duration / 2);
     for round in 1..=options.round_count {
         recorder.log_progress(&format!("round {round}: faults"));

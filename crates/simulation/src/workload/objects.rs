@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::client::{Payload, send_request};
 use super::{Content, Workload};
+use crate::holders::check_holders;
 
 pub enum ReadOutcome {
     Unavailable,
@@ -100,6 +101,7 @@ impl Workload<'_> {
 
     pub async fn head_object(&self, key: &ObjectKey) -> Result<ReadOutcome> {
         let (call, name) = (self.advance_tick(), key.clone());
+        let start = Instant::now();
         let result = send_request(self.world, async move |gateway| {
             gateway.store.get_object_info(&name).await
         })
@@ -116,6 +118,7 @@ impl Workload<'_> {
             return Ok(ReadOutcome::Unavailable);
         };
         self.record_reply(key, Effect::Read(Some(self.find_content(object.etag)?.0)), call, None);
+        check_holders(self.world, key, &object, start)?;
         Ok(ReadOutcome::Found(Box::new(object)))
     }
 

@@ -36,7 +36,9 @@ struct DriveState {
     /// Increases when the tree is replaced, which invalidates open files.
     generation: u64,
     faults: DriveFaults,
+    /// Since the latest state loss.
     synced_paths: BTreeSet<String>,
+    earlier_synced_paths: BTreeSet<String>,
 }
 
 #[derive(Clone)]
@@ -56,6 +58,17 @@ impl Snapshot {
     pub fn list_files(&self) -> Vec<String> {
         self.0.list_files("")
     }
+
+    pub fn read_file(&self, path: &str) -> Option<Vec<u8>> {
+        read_file(&self.0, path)
+    }
+}
+
+fn read_file(root: &Inode, path: &str) -> Option<Vec<u8>> {
+    let file = root.resolve_path(path).ok()?.into_file().ok()?;
+    let content = &file.lock().current;
+    let mut bytes = vec![0; content.size];
+    content.read_bytes(&mut bytes, 0).ok().map(|()| bytes)
 }
 
 impl Drive {
@@ -66,6 +79,7 @@ impl Drive {
             generation: 0,
             faults: DriveFaults::default(),
             synced_paths: BTreeSet::new(),
+            earlier_synced_paths: BTreeSet::new(),
         };
         Self { random, state: Arc::new(Mutex::new(state)) }
     }
@@ -88,7 +102,32 @@ impl Drive {
 
     /// Returns every file that has been durable as a whole at some time, even if it is gone now.
     pub fn list_synced_paths(&self) -> BTreeSet<String> {
-        self.state.lock().synced_paths.clone()
+        let state = self.state.lock();
+        &state.synced_paths | &state.earlier_synced_paths
+    }
+
+    /// Returns whether the file at `path` has been durable since the drive last lost state.
+    pub fn has_synced_since_state_loss(&self, path: &str) -> bool {
+        self.state.lock().synced_paths.contains(&format!("/{path}"))
+    }
+
+    /// Reads a file without faults, latency or random numbers.
+    pub fn read_file(&self, path: &str) -> Option<Vec<u8>> {
+        read_file(&self.state.lock().root, path)
+    }
+
+    /// Returns the files as a running process sees them, and uses no random numbers.
+    pub fn copy_files(&self) -> Snapshot {
+        Snapshot(self.state.lock().root.copy_tree(&|| true))
+    }
+
+    /// Replaces the files, as a wipe or a rollback does.
+    pub fn lose_state(&self, snapshot: Snapshot) {
+        let mut state = self.state.lock();
+        let DriveState { synced_paths, earlier_synced_paths, .. } = &mut *state;
+        earlier_synced_paths.append(synced_paths);
+        drop(state);
+        self.restore_snapshot(snapshot);
     }
 
     fn record_synced_paths(&self) {

@@ -19,6 +19,7 @@ use barrow_types::{ClusterId, MemberIndex, MemberSet, NodeId, SET_SIZE, SetId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::holders::StateLoss;
 pub use drive::{Drive, DriveFaults, Snapshot};
 pub use network::{Endpoint, Network, NetworkFaults};
 pub use process::Process;
@@ -33,7 +34,7 @@ pub struct World {
     pub drives: Vec<Drive>,
     pub start: Instant,
     /// When each member lost state, since the cluster last converged.
-    pub state_losses: Mutex<Vec<(Instant, MemberIndex)>>,
+    pub state_losses: Mutex<Vec<StateLoss>>,
     /// The latest state loss that left more than 4 members not caught up with theirs.
     pub last_excess_loss: Mutex<Option<Instant>>,
     map: Arc<ClusterMap>,
@@ -132,14 +133,14 @@ impl World {
 
     /// Replaces the files of `member`, as a wipe or a rollback does.
     pub fn replace_files(&self, member: MemberIndex, snapshot: Snapshot) {
-        self.drives[member].restore_snapshot(snapshot);
-        self.state_losses.lock().push((Instant::now(), member));
+        self.drives[member].lose_state(snapshot);
+        self.state_losses.lock().push(StateLoss { time: Instant::now(), member, recovery: None });
     }
 
     /// Returns the members that have lost state at `time` or later.
     pub fn find_state_losses(&self, time: Instant) -> MemberSet {
         let losses = self.state_losses.lock();
-        losses.iter().filter(|loss| loss.0 >= time).map(|loss| loss.1).collect()
+        losses.iter().filter(|loss| loss.time >= time).map(|loss| loss.member).collect()
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! The upload has one part with two attempts of equal content, so the two Completes can build
 //! different manifests. Every disk applies the same deletion rule, so one disk stands for all.
+//! `holders` tells the disks apart.
+
+mod holders;
 
 use std::collections::BTreeSet;
 
