@@ -16,11 +16,15 @@ import sys
 from typing import Any
 
 import run
+from disks import FaultDisk
+from processes import start_process
+from profiles import CPU_LOAD, DATA_SHARD_COUNT, NODE_COUNT, Variant
+from systems import Cluster
 
 Report = dict[str, Any]
 
 PAYLOAD_MODES = ("unsigned", "signed", "unsigned-trailer", "signed-chunks", "signed-trailer")
-DEAD_NODE_COUNT = run.NODE_COUNT - run.DATA_SHARD_COUNT
+DEAD_NODE_COUNT = NODE_COUNT - DATA_SHARD_COUNT
 UPLOAD_LOAD = "--clients 24 --parts-in-flight 8 --part-size 64MiB --parts 8"
 # Four downloads by the AWS CLI. `barrow bench` always uploads too, here as little as it can.
 RANGE_LOAD = (
@@ -28,30 +32,30 @@ RANGE_LOAD = (
     " --clients 1 --parts-in-flight 1 --part-size 64MiB --parts 8"
 )
 WORKLOADS = [
-    *(run.Variant(mode, f"{UPLOAD_LOAD} --payload {mode}", "tmpfs") for mode in PAYLOAD_MODES),
-    run.Variant("ranges", RANGE_LOAD, "tmpfs"),
-    run.Variant("four-dead", f"{run.CPU_LOAD} --part-size 64MiB", "tmpfs"),
+    *(Variant(mode, f"{UPLOAD_LOAD} --payload {mode}", "tmpfs") for mode in PAYLOAD_MODES),
+    Variant("ranges", RANGE_LOAD, "tmpfs"),
+    Variant("four-dead", f"{CPU_LOAD} --part-size 64MiB", "tmpfs"),
 ]
 
 
 def run_bench(
-    stack: contextlib.ExitStack, options: argparse.Namespace, cluster: run.Cluster, load: list[str]
+    stack: contextlib.ExitStack, options: argparse.Namespace, cluster: Cluster, load: list[str]
 ) -> tuple[Report, int]:
     """Return the report and the exit status of `barrow bench`."""
     endpoints = (f"http://{endpoint.removeprefix('http://')}" for endpoint in cluster.endpoints)
     command = [os.environ["BARROW_BIN"], "bench", "--json", "--keep", *load]
     command += ["--endpoints", ",".join(endpoints)]
-    process = run.start_process(stack, options.load_cpus, command, stdout=subprocess.PIPE)
+    process = start_process(stack, options.load_cpus, command, stdout=subprocess.PIPE)
     return json.load(process.stdout), process.wait()
 
 
 def read_with_dead_nodes(
-    stack: contextlib.ExitStack, options: argparse.Namespace, cluster: run.Cluster, load: list[str]
+    stack: contextlib.ExitStack, options: argparse.Namespace, cluster: Cluster, load: list[str]
 ) -> tuple[Report, int]:
     """Run s3load through 8 nodes, and kill the other 4 before its read phase."""
     command = [options.binary_directory / "s3load", "--sync-phases", *load]
     command += ["--endpoints", ",".join(cluster.endpoints[DEAD_NODE_COUNT:])]
-    process = run.start_process(
+    process = start_process(
         stack, options.load_cpus, command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
     )
     while (line := process.stdout.readline()).startswith("phase "):
@@ -65,9 +69,9 @@ def read_with_dead_nodes(
 def run_workload(
     stack: contextlib.ExitStack,
     options: argparse.Namespace,
-    variant: run.Variant,
-    cluster: run.Cluster,
-    _disks: list[run.FaultDisk],
+    variant: Variant,
+    cluster: Cluster,
+    _disks: list[FaultDisk],
     _seed: int,
 ) -> Report:
     load = [f"--access-key={cluster.access_key}", f"--secret-key={cluster.secret_key}"]

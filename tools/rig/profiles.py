@@ -1,0 +1,63 @@
+"""The workloads of run.py."""
+
+import dataclasses
+from typing import Any
+
+NODE_COUNT = 12
+DATA_SHARD_COUNT = 8
+MIB = 1 << 20
+
+
+@dataclasses.dataclass(frozen=True)
+class Variant:
+    """One workload of a profile. `storage` is "tmpfs", "disk", "faultfs" or "hddsim"."""
+
+    name: str
+    load_arguments: str
+    storage: str = "faultfs"
+    part_size: int = 8 * MIB
+    faults: tuple = ()
+    # Permits per node to run with; 0 selects the system's default admission.
+    permits: tuple = (0,)
+    # Arguments of a second s3load, which uploads first and reads during the ingest phase.
+    reader_arguments: str = ""
+
+
+CPU_LOAD = "--clients 24 --parts-in-flight 8 --parts 16"
+STEADY_LOAD = "--clients 12 --parts 24-40 --masters-per-client 3"
+PEAK_OPTIONS: dict[str, Any] = {"part_size": 5 * MIB, "permits": (0, 32)}
+PEAK_4X_LOAD = "--clients 96 --parts 16-32"
+HDD_LOAD = "--clients 8 --parts-in-flight 4 --parts 24 --deadline 240 --read-window 25"
+HDD_LOAD += " --verify-deadline 180"
+PROFILES = {
+    "cpu": [
+        Variant(payload, f"{CPU_LOAD} --payload {payload}", "tmpfs", 64 * MIB)
+        for payload in ("unsigned", "signed")
+    ],
+    "disk": [Variant("default", "--clients 12 --parts 18", "disk", 64 * MIB)],
+    "healthy": [Variant("default", STEADY_LOAD)],
+    "straggle": [Variant("default", STEADY_LOAD, faults=("straggle",))],
+    "trickle": [Variant("default", STEADY_LOAD, faults=("trickle",))],
+    "degraded-peak": [
+        Variant("4x", PEAK_4X_LOAD, faults=("straggle", "trickle", "dead"), **PEAK_OPTIONS)
+    ],
+    "overload": [
+        Variant("4x", PEAK_4X_LOAD, **PEAK_OPTIONS),
+        Variant("12x", "--clients 288 --parts 16 --deadline 80", **PEAK_OPTIONS),
+    ],
+    "hdd": [Variant("default", HDD_LOAD, "hddsim", 64 * MIB)],
+    "hdd-degraded": [
+        Variant(
+            "default",
+            f"{HDD_LOAD} --deadline 120",
+            "hddsim",
+            64 * MIB,
+            faults=("trickle", "dead"),
+            reader_arguments="--clients 8 --parts 4 --readers 3 --read-window 40",
+        )
+    ],
+    "small": [
+        Variant(size, f"--clients 96 --object-size {size} --objects-per-client {count}", "tmpfs")
+        for size, count in (("4KiB", 300), ("1MiB", 100))
+    ],
+}

@@ -1,0 +1,87 @@
+"""Starts a 12-node cluster of each system under test."""
+
+import contextlib
+import dataclasses
+import http.client
+import json
+import os
+import secrets
+
+from processes import start_process, terminate_process, wait_until
+from profiles import DATA_SHARD_COUNT, NODE_COUNT
+
+
+@dataclasses.dataclass
+class Cluster:
+    endpoints: list
+    pids: list
+    access_key: str
+    secret_key: str
+
+
+def is_minio_ready(endpoint):
+    """Return whether the node at `endpoint` is initialized and has write quorum."""
+    connection = http.client.HTTPConnection(endpoint, timeout=5)
+    try:
+        connection.request("GET", "/minio/health/cluster")
+        return connection.getresponse().status == 200
+    except (OSError, http.client.HTTPException):
+        return False
+    finally:
+        connection.close()
+
+
+def start_minio(stack, options, directory, permits, log_file):
+    endpoints = [f"127.0.0.1:{options.base_port + index}" for index in range(NODE_COUNT)]
+    drives = [
+        f"http://{endpoint}{directory}/node{index}/disk0"
+        for index, endpoint in enumerate(endpoints)
+    ]
+    access_key, secret_key = "benchmark", secrets.token_hex(16)
+    environment = os.environ | {
+        "MINIO_ROOT_USER": access_key,
+        "MINIO_ROOT_PASSWORD": secret_key,
+        "MINIO_CI_CD": "1",
+        "MINIO_UPDATE": "off",
+        "MINIO_BROWSER": "off",
+        "MINIO_CALLHOME_ENABLE": "off",
+        "MINIO_STORAGE_CLASS_STANDARD": f"EC:{NODE_COUNT - DATA_SHARD_COUNT}",
+    }
+    if permits:
+        # MinIO divides this value by the number of distinct host names, which is 1 here.
+        environment["MINIO_API_REQUESTS_MAX"] = str(permits)
+    popen_options = {"env": environment, "stdout": log_file, "stderr": log_file}
+    processes = []
+    for endpoint in endpoints:
+        # In a container, MinIO does not infer which loopback endpoint is its own.
+        environment["_MINIO_SERVER_LOCAL"] = endpoint
+        command = [options.server_binary, "server", "--address", endpoint]
+        command += ["--certs-dir", directory / "certs", *drives]
+        processes.append(start_process(stack, options.server_cpus, command, **popen_options))
+    wait_until(lambda: all(map(is_minio_ready, endpoints)), "MinIO readiness", processes)
+    return Cluster(endpoints, [process.pid for process in processes], access_key, secret_key)
+
+
+def start_barrow(stack, options, directory, permits, log_file):
+    command = [options.server_binary, "cluster", "up", "--dir", directory, "--nodes", NODE_COUNT]
+    command += ["--disks-per-node", 1, "--base-port", options.base_port]
+    if permits:
+        command += ["--set", f"admission.permits={permits}"]
+    if options.maintenance:
+        command += ["--set", "storage.require_mount_point=true"]
+    process = start_process(stack, options.server_cpus, command, stdout=log_file, stderr=log_file)
+    stack.callback(terminate_process, process)
+    manifest = {}
+
+    def load_manifest():
+        with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):
+            manifest.update(json.loads((directory / "cluster.json").read_text()))
+        return manifest
+
+    wait_until(load_manifest, "cluster.json", [process])
+    endpoints = [node["endpoint"] for node in manifest["nodes"]]
+    pids = [node["pid"] for node in manifest["nodes"]]
+    return Cluster(endpoints, pids, manifest["access_key"], manifest["secret_key"])
+
+
+SYSTEMS = {"minio": start_minio, "barrow": start_barrow}
