@@ -93,7 +93,7 @@ async fn run_part_copy(request: Request) -> Result<XmlWriter> {
     };
     let mut body =
         open_source(&request, &source_key, &source, range, upload.checksum_algorithm).await?;
-    let part = upload.write_part(&create_part_request(&request, number), &mut body).await;
+    let part = upload.upload_part(&create_part_request(&request, number), &mut body).await;
     let part = part.map_err(|error| body.explain_error(error))?;
 
     let mut xml = XmlWriter::new("CopyPartResult");

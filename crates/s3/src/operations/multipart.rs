@@ -62,7 +62,10 @@ pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response
             require_checksum(request, algorithm)?;
         }
         let mut body = pending_body.open_body(&permit).await?;
-        upload.write_part(&part_request, &mut body).await.map_err(|error| body.explain_error(error))
+        upload
+            .upload_part(&part_request, &mut body)
+            .await
+            .map_err(|error| body.explain_error(error))
     };
     let part = match request.run_unless_isolated(pin!(write_part)).await {
         Err(_) if part_request.may_take_effect() => Err(StoreError::OutcomeUnknown.into()),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, MAX_PART_COUNT, ObjectAttributes, ObjectKey, PartInfo,
-    PartNumber, UploadId, UploadRef,
+    UploadId, UploadRef,
 };
 use tokio::time::{Instant, sleep};
 
@@ -27,18 +27,9 @@ pub struct OpenUpload<'a> {
 }
 
 impl OpenUpload<'_> {
-    /// Like [`Self::write_part`], for a request without a signing time.
-    pub async fn upload_part(
-        self,
-        number: PartNumber,
-        body: &mut dyn Body,
-    ) -> Result<PartInfo, StoreError> {
-        self.write_part(&PartRequest::new(number, None), body).await
-    }
-
     /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
     /// After any error but [`StoreError::OutcomeUnknown`], the attempt never changes an open upload.
-    pub async fn write_part(
+    pub async fn upload_part(
         self,
         request: &PartRequest,
         body: &mut dyn Body,
@@ -89,7 +80,7 @@ impl Store {
         request: &PartRequest,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
-        self.wait_until_open(key, id).await?.write_part(request, body).await
+        self.wait_until_open(key, id).await?.upload_part(request, body).await
     }
 
     pub async fn list_parts(
