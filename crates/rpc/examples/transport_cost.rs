@@ -75,6 +75,7 @@ fn start_server() -> TcpOptions {
     let host = address.ip().to_string();
     let options = TcpOptions {
         local_node: SERVER,
+        versions: Default::default(),
         map: Arc::new(ClusterMap::new_uniform(ClusterId([0; 16]), 3, 4).unwrap()),
         secret: Secret::new(rand::random::<u128>().to_string()),
         tls: env::args().any(|argument| argument == "tls").then(|| create_identity(&host)),

@@ -3,6 +3,7 @@
 use async_trait::async_trait;
 use barrow_buffer::FileBytes;
 use barrow_types::NodeId;
+use barrow_types::version::NodeVersions;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
@@ -35,6 +36,11 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Opens a stream. The peer's [`Service`] receives it no later than its first frame.
     async fn open_stream(&self, node: NodeId) -> Result<Stream, RpcError>;
+
+    /// Returns the versions that the transport accepts from peers. The store raises them.
+    fn get_versions(&self) -> NodeVersions {
+        NodeVersions::default()
+    }
 
     /// Returns whether damage to a frame's payload in transit ends its stream. Otherwise the
     /// receiver has to verify the payload. Calls and frame headers are always protected.

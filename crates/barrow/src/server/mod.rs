@@ -145,6 +145,7 @@ fn create_transport(
         addresses: addresses.collect(),
         secret: config.load_cluster_secret()?,
         tls,
+        versions: Default::default(),
     }))
 }
 

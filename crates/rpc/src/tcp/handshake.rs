@@ -9,8 +9,12 @@
 //! A proof is an HMAC, keyed with the cluster secret, of the prover's role and both hellos. The
 //! hellos contain fresh nonces, so a proof cannot be replayed. Under TLS it also covers a value
 //! exported from the session, so it cannot be relayed through another session.
+//!
+//! A hello names the range of cluster versions that its node accepts, and the two ranges must
+//! overlap. The layout of a hello is the same in all versions from 2.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use barrow_types::{ClusterId, NodeId};
@@ -28,8 +32,8 @@ use super::TcpOptions;
 use super::connection::{Connection, ConnectionKind, connect_socket};
 
 const MAGIC: [u8; 6] = *b"barrow";
-/// Covers the handshake, the framing and the messages of `barrow-store`.
-const PROTOCOL_VERSION: u16 = 1;
+/// The protocol of release 0.1.0, whose hello names one version instead of a range.
+const UNNEGOTIATED_VERSION: u16 = 1;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROOF_SIZE: usize = 32;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
@@ -44,15 +48,20 @@ pub(super) enum HandshakeError {
     Timeout,
     #[error("the peer does not speak the node-to-node protocol, or its tls.rpc setting differs")]
     Protocol,
-    #[error("the peer has protocol version {0}, but this node has version {PROTOCOL_VERSION}")]
-    Version(u16),
+    #[error("the peer has protocol version 1 (release 0.1.0), and must be upgraded")]
+    UnnegotiatedVersion,
+    #[error("the peer accepts protocol versions {peer:?}, but this node accepts {local:?}")]
+    Version { peer: RangeInclusive<u16>, local: RangeInclusive<u16> },
     #[error("the peer's configuration has a different {0}")]
     Mismatch(&'static str),
 }
 
-/// What each side states about itself. On the wire it follows the magic and the version.
+/// What each side states about itself. On the wire it follows the magic.
 #[derive(Clone, Copy)]
 pub(super) struct Hello {
+    /// The node's write version. A peer without it could not read what the node sends.
+    oldest_version: u16,
+    newest_version: u16,
     pub(super) kind: ConnectionKind,
     pub(super) node: NodeId,
     /// Changes each time the node's process starts.
@@ -63,11 +72,13 @@ pub(super) struct Hello {
 }
 
 impl Hello {
-    const SIZE: usize = 1 + 4 + 8 + 16 + 32 + 16;
+    /// Without the magic and `oldest_version`.
+    const SIZE: usize = 2 + 1 + 4 + 8 + 16 + 32 + 16;
 
     fn to_bytes(self) -> Vec<u8> {
         let mut bytes = MAGIC.to_vec();
-        bytes.put_u16(PROTOCOL_VERSION);
+        bytes.put_u16(self.oldest_version);
+        bytes.put_u16(self.newest_version);
         bytes.put_u8(self.kind as u8);
         bytes.put_u32(self.node.0);
         bytes.put_u64(self.instance_id);
@@ -79,19 +90,22 @@ impl Hello {
 
     async fn read_from(socket: &mut PendingSocket) -> Result<Self, HandshakeError> {
         let [magic @ .., version_high, version_low] = read_array::<8>(socket).await?;
-        let version = u16::from_be_bytes([version_high, version_low]);
+        let oldest_version = u16::from_be_bytes([version_high, version_low]);
         if magic != MAGIC {
             return Err(HandshakeError::Protocol);
-        } else if version != PROTOCOL_VERSION {
-            return Err(HandshakeError::Version(version));
+        } else if oldest_version == UNNEGOTIATED_VERSION {
+            return Err(HandshakeError::UnnegotiatedVersion);
         }
         let mut bytes = &read_array::<{ Self::SIZE }>(socket).await?[..];
+        let newest_version = bytes.get_u16();
         let kind = match bytes.get_u8() {
             0 => ConnectionKind::Control,
             1 => ConnectionKind::Stream,
             _ => return Err(HandshakeError::Protocol),
         };
         Ok(Self {
+            oldest_version,
+            newest_version,
             kind,
             node: NodeId(bytes.get_u32()),
             instance_id: bytes.get_u64(),
@@ -204,6 +218,8 @@ impl Authenticator {
 
     fn create_hello(&self, kind: ConnectionKind) -> Hello {
         Hello {
+            oldest_version: self.options.versions.get_write_version(),
+            newest_version: self.options.versions.get_newest_version(),
             kind,
             node: self.options.local_node,
             instance_id: self.instance_id,
@@ -214,7 +230,12 @@ impl Authenticator {
     }
 
     fn check_hello(&self, hello: &Hello) -> Result<(), HandshakeError> {
-        if hello.cluster_id != self.options.map.cluster_id {
+        let versions = &self.options.versions;
+        let local = versions.get_write_version()..=versions.get_newest_version();
+        let peer = hello.oldest_version..=hello.newest_version;
+        if peer.start().max(local.start()) > peer.end().min(local.end()) {
+            Err(HandshakeError::Version { peer, local })
+        } else if hello.cluster_id != self.options.map.cluster_id {
             Err(HandshakeError::Mismatch("cluster.id"))
         } else if hello.map_digest != self.map_digest
             || hello.node.0 as usize >= self.options.addresses.len()

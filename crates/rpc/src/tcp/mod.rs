@@ -32,6 +32,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use barrow_topology::{ClusterMap, Secret};
 use barrow_types::NodeId;
+use barrow_types::version::NodeVersions;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
@@ -63,6 +64,7 @@ pub struct TcpOptions {
     pub addresses: Vec<NodeAddress>,
     pub secret: Secret,
     pub tls: Option<TlsIdentity>,
+    pub versions: NodeVersions,
 }
 
 pub struct TcpTransport {
@@ -127,6 +129,10 @@ impl Transport for TcpTransport {
         }
         let pending_reply = self.get_peer(node).start_call(request);
         async move { pending_reply?.receive_reply().await }.boxed()
+    }
+
+    fn get_versions(&self) -> NodeVersions {
+        self.authenticator.options.versions.clone()
     }
 
     async fn open_stream(&self, node: NodeId) -> Result<Stream, RpcError> {

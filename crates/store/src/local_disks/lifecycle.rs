@@ -73,7 +73,7 @@ async fn open_disk(store: &Store, id: DiskId) -> Result<LocalDisk, ClosedDisk> {
     let slot = store.local_disks.get_slot(id);
     let _transition = slot.transition.lock().await;
     let (set, member) = store.map.locate_disk(id);
-    let label = match slot.io.inspect_volume().await? {
+    let mut label = match slot.io.inspect_volume().await? {
         VolumeContents::Labelled(label) => match find_label_conflict(store, id, &label) {
             Some(conflict) => return Err(ClosedDisk::new(DiskState::Foreign, conflict)),
             None => label,
@@ -92,6 +92,9 @@ async fn open_disk(store: &Store, id: DiskId) -> Result<LocalDisk, ClosedDisk> {
             Label { disk: id, member, incarnation, cluster_map, cluster_version }
         }
     };
+    let merged = store.local_disks.versions.merge_version(label.cluster_version);
+    merged.map_err(|error| ClosedDisk::new(DiskState::Foreign, error))?;
+    label.cluster_version = store.local_disks.versions.get_cluster_version();
     let disk = Disk::open(slot.io.clone(), store.environment.clone(), label).await?;
     let verifies_received_blocks = !store.transport.protects_payloads();
     let (ledger, scrubber) = (Arc::default(), Arc::default());

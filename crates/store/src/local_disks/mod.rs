@@ -6,11 +6,13 @@
 mod faults;
 mod formatting;
 mod lifecycle;
+mod upgrade;
 
 use std::ops::Deref;
 use std::sync::Arc;
 
 use barrow_disk::{Disk, DiskIo, DiskResult, DiskState, IoClass, ShardWriter};
+use barrow_types::version::NodeVersions;
 use barrow_types::{DiskId, MemberIndex, PartNumber, PartVersion, SetId, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -82,6 +84,7 @@ struct Slot {
 pub(crate) struct State {
     slots: Vec<Slot>,
     layout_conflict: SetOnce<String>,
+    versions: NodeVersions,
 }
 
 impl State {
@@ -92,7 +95,11 @@ impl State {
             catch_up_error: Mutex::default(),
             transition: tokio::sync::Mutex::default(),
         });
-        Self { slots: slots.collect(), layout_conflict: SetOnce::new() }
+        Self {
+            slots: slots.collect(),
+            layout_conflict: SetOnce::new(),
+            versions: options.transport.get_versions(),
+        }
     }
 
     fn get_slot(&self, disk: DiskId) -> &Slot {
@@ -147,9 +154,11 @@ pub(crate) fn add_routes(router: &mut Router) {
     router.add_node_call::<faults::ChangeFaults>();
     router.add_disk_call::<formatting::SurveyDisk>();
     router.add_node_call::<formatting::FormatDisk>();
+    router.add_node_call::<upgrade::ReportVersion>();
 }
 
 pub(crate) fn start_tasks(store: &Store) {
+    store.environment.spawn_task(upgrade::raise_cluster_version(store.clone()));
     for id in store.map.list_disks(store.node) {
         store.environment.spawn_task(lifecycle::run_slot(store.clone(), id));
     }

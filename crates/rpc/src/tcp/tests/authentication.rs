@@ -1,3 +1,4 @@
+use barrow_types::version::ClusterVersion;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -27,6 +28,26 @@ async fn a_different_configuration_is_refused_by_name() {
 }
 
 #[tokio::test]
+async fn peers_connect_only_if_their_version_ranges_overlap() {
+    let create_versions = |write, newest| {
+        let versions = NodeVersions::with_newest(newest);
+        versions.merge_version(ClusterVersion { required: write, write }).unwrap();
+        versions
+    };
+    let server =
+        TestServer::start(TcpOptions { versions: create_versions(3, 4), ..create_options() });
+    let get_options = |write, newest| TcpOptions {
+        versions: create_versions(write, newest),
+        ..server.get_options(CLIENT)
+    };
+    for (write, newest) in [(2, 3), (3, 4), (4, 5), (2, 9)] {
+        TcpTransport::new(get_options(write, newest)).call(SERVER, "request".into()).await.unwrap();
+    }
+    assert_refused(get_options(2, 2), SERVER, "versions 3..=4, but this node accepts 2..=2").await;
+    assert_refused(get_options(5, 6), SERVER, "versions 3..=4, but this node accepts 5..=6").await;
+}
+
+#[tokio::test]
 async fn an_untrusted_or_misnamed_certificate_is_refused() {
     let server =
         TestServer::start(TcpOptions { tls: Some(create_identity("other")), ..create_options() });
@@ -43,7 +64,7 @@ async fn a_client_without_the_secret_gets_no_reply() {
     let port = options.addresses[SERVER.0 as usize].port;
     let mut socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.unwrap();
     let (cluster_id, digest) = (options.map.cluster_id.0, options.map.compute_digest());
-    let hello = [b"barrow\0\x01", &[0; 13][..], &cluster_id, &digest, &[0; 16]].concat();
+    let hello = [b"barrow\0\x02\0\x02", &[0; 13][..], &cluster_id, &digest, &[0; 16]].concat();
     socket.write_all(&hello).await.unwrap();
     let mut reply = vec![0; hello.len() + 32];
     socket.read_exact(&mut reply).await.unwrap();

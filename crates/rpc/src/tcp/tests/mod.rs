@@ -101,6 +101,7 @@ fn create_options() -> TcpOptions {
         addresses: vec![NodeAddress { host: Ipv4Addr::LOCALHOST.to_string(), port: 0 }; 3],
         secret: Secret::new("the cluster secret"),
         tls: None,
+        versions: NodeVersions::default(),
     }
 }
 
