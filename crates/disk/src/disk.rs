@@ -46,7 +46,7 @@ pub(crate) struct OpenDisk {
     pub label: Label,
     pub cluster_version: Mutex<ClusterVersion>,
     probes: Probes,
-    pub space: SpaceAccount,
+    pub space: Arc<SpaceAccount>,
     pub uploads: Uploads,
     pub temporary_files: TemporaryFiles,
     registers: Registers,
@@ -81,14 +81,15 @@ impl Disk {
             Ok((token, file_system.get_space()?))
         });
         let (token, space) = preparation.await?;
+        let space = Arc::new(SpaceAccount::new(space));
         Ok(Self(Arc::new(OpenDisk {
-            registers: Registers::open(io.clone(), environment.clone()).await?,
+            registers: Registers::open(io.clone(), environment.clone(), space.clone()).await?,
             io,
             environment,
             cluster_version: Mutex::new(label.cluster_version),
             label,
             probes: Probes::default(),
-            space: SpaceAccount::new(space),
+            space,
             uploads: Uploads::new(),
             temporary_files: TemporaryFiles::new(opening_id),
             token,

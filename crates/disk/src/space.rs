@@ -1,35 +1,81 @@
-//! Keeps shards out of the space that registers and manifests need.
+//! Divides the end of a disk's space, so that nothing can use up what deleting needs.
+//!
+//! | Free part of the reserve | What is refused below it |
+//! |---|---|
+//! | All | Shards; gateways also refuse new uploads, buckets and tags |
+//! | 3/4 | Gateways refuse inline objects of running requests, and registers of absent keys |
+//! | 1/4 | Manifests, and the growth of this disk's registers |
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{DiskError, DiskResult, Space};
+use crate::{DiskError, DiskReport, DiskResult, Space};
 
+const MIN_RESERVE_BYTES: u64 = 2 << 20;
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// A small disk reserves this fraction of its capacity.
 const RESERVE_DIVISOR: u64 = 16;
+/// More than the shard of the largest PutObject, or the register changes of one second.
+const AMPLE_BYTES: u64 = 1 << 30;
+/// What the registers may still grow by in the last quarter of the reserve. It fits into their
+/// preallocated blocks, so disks that another program has filled still catch up and settle reads.
+const FINAL_GROWTH_BYTES: u64 = 256 << 10;
+
+fn get_reserve(space: Space) -> u64 {
+    let reserve = (space.total_bytes / RESERVE_DIVISOR).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
+    reserve.min(space.total_bytes / 4)
+}
+
+impl DiskReport {
+    /// Whether the disk is so far from full that the answer may be reused for a second.
+    pub fn has_ample_space(&self) -> bool {
+        self.has_room(AMPLE_BYTES)
+    }
+
+    /// Whether the disk would accept a shard of `size` bytes.
+    pub fn has_room(&self, size: u64) -> bool {
+        !self.is_full && self.space.available_bytes > get_reserve(self.space) + size
+    }
+
+    /// Whether what is left of the reserve is needed to complete, abort and delete.
+    pub fn is_reserve_low(&self) -> bool {
+        self.space.available_bytes < get_reserve(self.space) / 4 * 3
+    }
+}
 
 pub struct SpaceAccount(Mutex<State>);
 
+#[derive(Default)]
 struct State {
-    /// The last measurement, less the shard bytes written since.
+    /// The last measurement, less the bytes charged since.
     space: Space,
     /// The size of the last write that was refused, until there is room for it. Smaller writes are
     /// refused meanwhile, so that a disk is either full or not.
     refused_size: u64,
     /// Bytes of the running writes, which a measurement may not include yet.
     writing_bytes: u64,
+    /// The part of [`FINAL_GROWTH_BYTES`] that has been used.
+    final_growth_bytes: u64,
 }
 
 impl State {
     fn has_room(&self, size: u64) -> bool {
-        let reserve = (self.space.total_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
-        self.space.available_bytes > reserve + self.writing_bytes + size.max(self.refused_size)
+        let required_bytes = self.writing_bytes + size.max(self.refused_size);
+        self.space.available_bytes > get_reserve(self.space) + required_bytes
+    }
+
+    /// Charges `size` bytes of metadata, unless they would reach the last quarter of the reserve.
+    fn charge_reserve(&mut self, size: u64) -> DiskResult<()> {
+        if self.space.available_bytes < get_reserve(self.space) / 4 + size {
+            return Err(DiskError::Full);
+        }
+        self.space.available_bytes -= size;
+        Ok(())
     }
 }
 
 impl SpaceAccount {
     pub fn new(space: Space) -> Self {
-        Self(Mutex::new(State { space, refused_size: 0, writing_bytes: 0 }))
+        Self(Mutex::new(State { space, ..State::default() }))
     }
 
     /// Returns the space, and whether the disk is full.
@@ -42,7 +88,7 @@ impl SpaceAccount {
         let mut state = self.0.lock();
         state.space = space;
         if state.has_room(0) {
-            state.refused_size = 0;
+            (state.refused_size, state.final_growth_bytes) = (0, 0);
         }
     }
 
@@ -62,5 +108,22 @@ impl SpaceAccount {
         state.writing_bytes -= size;
         state.space.available_bytes = state.space.available_bytes.saturating_sub(size);
         result
+    }
+
+    /// Fails unless there is room for a manifest or another record file of `size` bytes.
+    pub fn charge_record_file(&self, size: u64) -> DiskResult<()> {
+        self.0.lock().charge_reserve(size.next_multiple_of(barrow_buffer::ALIGNMENT as u64))
+    }
+
+    /// Fails unless there is room for the registers to grow by `size` bytes.
+    pub fn charge_register_growth(&self, size: u64) -> DiskResult<()> {
+        let mut state = self.0.lock();
+        state.charge_reserve(size).or_else(|error| {
+            if state.final_growth_bytes + size > FINAL_GROWTH_BYTES {
+                return Err(error);
+            }
+            state.final_growth_bytes += size;
+            Ok(())
+        })
     }
 }

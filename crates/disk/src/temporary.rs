@@ -39,6 +39,8 @@ impl Disk {
         path: &str,
         contents: &[u8],
     ) -> io::Result<()> {
+        let charge = self.0.space.charge_record_file(contents.len() as u64);
+        charge.map_err(|_| io::ErrorKind::StorageFull)?;
         let temporary_path = self.0.temporary_files.generate_path();
         file_system
             .open_file(&temporary_path, OpenMode::Create)

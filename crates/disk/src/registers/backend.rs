@@ -6,7 +6,7 @@
 //! leaves torn writes to redb's own recovery.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ struct Shared {
     checksums: Mutex<Vec<Option<u32>>>,
     failure: SetOnce<DiskError>,
     has_failed_sync: AtomicBool,
+    /// Bytes written to the database file.
+    written_bytes: AtomicU64,
 }
 
 impl CheckedFile {
@@ -45,6 +47,7 @@ impl CheckedFile {
             checksums: Mutex::default(),
             failure: SetOnce::new(),
             has_failed_sync: AtomicBool::new(false),
+            written_bytes: AtomicU64::new(0),
         }))
     }
 
@@ -67,6 +70,10 @@ impl CheckedFile {
 
     pub fn access_log<T>(&self, access: impl FnOnce(&dyn File) -> io::Result<T>) -> DiskResult<T> {
         self.run_operation(|_| Ok(access(&*self.0.log)?))
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.0.written_bytes.load(Ordering::Relaxed)
     }
 
     pub fn has_failed_sync(&self) -> bool {
@@ -164,6 +171,7 @@ impl StorageBackend for CheckedFile {
             let page_count = data.len().div_ceil(PAGE_SIZE);
             self.access_checksums(offset, page_count, |checksums| checksums.fill(None));
             file.write_all_at(data, offset)?;
+            self.0.written_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
             let written = compute_checksums(data);
             self.access_checksums(offset, written.len(), |checksums| {
                 checksums.iter_mut().zip(written).for_each(|(slot, crc)| *slot = Some(crc));

@@ -11,6 +11,7 @@ mod compatibility;
 mod database;
 mod digests;
 mod format;
+mod growth;
 mod log;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
+use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass};
 pub(crate) use compatibility::check_register_formats;
 use database::Database;
@@ -44,6 +46,7 @@ pub struct Registers(Arc<Shared>);
 struct Shared {
     io: DiskIo,
     environment: Environment,
+    space: Arc<SpaceAccount>,
     changes: broadcast::Sender<RegisterId>,
     /// The writer of the current opening.
     writer: Mutex<Writer>,
@@ -62,15 +65,26 @@ impl Registers {
     }
 
     /// Verifies the whole file. Do not cancel this and then open the same disk again.
-    pub async fn open(io: DiskIo, environment: Environment) -> DiskResult<Self> {
+    pub(crate) async fn open(
+        io: DiskIo,
+        environment: Environment,
+        space: Arc<SpaceAccount>,
+    ) -> DiskResult<Self> {
         let database = io.run_job(IoClass::Metadata, Database::open).await?;
         let changes = broadcast::Sender::new(CHANGE_CHANNEL_CAPACITY);
-        let writer = Mutex::new(Writer::spawn(database, &io, &environment, &changes));
-        Ok(Self(Arc::new(Shared { io, environment, changes, writer, is_closed: Arc::default() })))
+        let writer = Mutex::new(Writer::spawn(database, &io, &environment, &space, &changes));
+        Ok(Self(Arc::new(Shared {
+            io,
+            environment,
+            space,
+            changes,
+            writer,
+            is_closed: Arc::default(),
+        })))
     }
 
     pub async fn reopen_if_failed(&self) -> DiskResult<()> {
-        let Shared { io, environment, changes, writer, is_closed } = &*self.0;
+        let Shared { io, environment, space, changes, writer, is_closed } = &*self.0;
         let is_closed = is_closed.clone().lock_owned().await;
         let previous = self.get_database();
         let health = previous.file.check_health();
@@ -82,7 +96,7 @@ impl Registers {
         let reopen =
             move |file_system: &dyn FileSystem| Ok((previous.reopen(file_system)?, is_closed));
         let (database, _is_closed) = io.run_job(IoClass::Metadata, reopen).await?;
-        *writer.lock() = Writer::spawn(database, io, environment, changes);
+        *writer.lock() = Writer::spawn(database, io, environment, space, changes);
         Ok(())
     }
 
@@ -179,11 +193,15 @@ impl Registers {
     ) -> DiskResult<(Reply, StartVector)> {
         let writer = self.get_writer();
         writer.database.check_voting()?;
+        let space = self.0.space.clone();
         let reply = writer.submit_operation(move |batch| {
-            let reply = batch.update_register(id, |state| state.handle_request(request))?;
-            Ok((reply, batch.member_state.starts.clone()))
+            let reply = batch.update_register(id, |state| {
+                growth::charge_request(&space, state, &request)
+                    .map(|()| state.handle_request(request))
+            })?;
+            Ok(reply.map(|reply| (reply, batch.member_state.starts.clone())))
         });
-        reply.await
+        reply.await?
     }
 
     pub fn get_starts(&self) -> DiskResult<StartVector> {
@@ -315,11 +333,20 @@ impl Registers {
 
     pub async fn merge_copies(&self, copies: Vec<(RegisterId, AcceptorState)>) -> DiskResult<()> {
         let writer = self.get_writer();
+        let space = self.0.space.clone();
         let merged = writer.submit_operation(move |batch| {
-            let mut copies = copies.into_iter();
-            copies.try_for_each(|(id, copy)| batch.update_register(id, |state| state.merge(copy)))
+            // The copies that fit are merged in any case, because deletions are among them.
+            let mut result = Ok(());
+            for (id, copy) in copies {
+                result = result.and(batch.update_register(id, |state| {
+                    let charge =
+                        growth::charge_payload(&space, state, &copy.accepted.value.payload);
+                    charge.map(|()| state.merge(copy))
+                })?);
+            }
+            Ok(result)
         });
-        merged.await
+        merged.await?
     }
 }
 

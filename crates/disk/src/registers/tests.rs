@@ -10,7 +10,8 @@ use crate::Volume;
 
 async fn open_registers(directory: &TempDir) -> Registers {
     let io = DiskIo::new(Volume::from_directory(directory.path()));
-    Registers::open(io, Environment::from_system()).await.unwrap()
+    let space = SpaceAccount::new(crate::Space { total_bytes: 1 << 40, available_bytes: 1 << 40 });
+    Registers::open(io, Environment::from_system(), Arc::new(space)).await.unwrap()
 }
 
 async fn create_voting_registers(register_count: usize, body_size: usize) -> (TempDir, Registers) {

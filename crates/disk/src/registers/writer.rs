@@ -8,6 +8,7 @@ use tokio::sync::{broadcast, mpsc, oneshot};
 
 use super::batch::Batch;
 use super::database::{Database, Failure};
+use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, IoClass};
 
 /// Bounds the memory that waits for a stalled disk.
@@ -30,11 +31,13 @@ impl Writer {
         database: Database,
         io: &DiskIo,
         environment: &Environment,
+        space: &Arc<SpaceAccount>,
         changes: &broadcast::Sender<RegisterId>,
     ) -> Self {
         let database = Arc::new(database);
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        environment.spawn_task(run_writer(database.clone(), io.clone(), receiver, changes.clone()));
+        let (io, space, changes) = (io.clone(), space.clone(), changes.clone());
+        environment.spawn_task(run_writer(database.clone(), io, space, receiver, changes));
         Self { database, queue }
     }
 
@@ -62,6 +65,7 @@ impl Writer {
 async fn run_writer(
     database: Arc<Database>,
     io: DiskIo,
+    space: Arc<SpaceAccount>,
     mut queue: mpsc::Receiver<Operation>,
     changes: broadcast::Sender<RegisterId>,
 ) {
@@ -70,13 +74,21 @@ async fn run_writer(
         if queue.recv_many(&mut operations, MAX_BATCH_SIZE).await == 0 {
             return;
         }
-        let database = database.clone();
-        let commit = io.run_job(IoClass::Metadata, move |_| {
-            database.write_batch(|batch| {
+        let (database, space) = (database.clone(), space.clone());
+        let commit = io.run_job(IoClass::Metadata, move |file_system| {
+            let written_bytes = database.file.get_written_bytes();
+            let result = database.write_batch(|batch| {
                 let results = operations.into_iter().map(|operation| operation(batch));
                 let completions = results.collect::<Result<Vec<_>, _>>()?;
                 Ok((completions, std::mem::take(&mut batch.changed_registers)))
-            })
+            });
+            // Only the file system knows how many of a checkpoint's pages were new.
+            if database.file.get_written_bytes() != written_bytes
+                && let Ok(measured) = file_system.get_space()
+            {
+                space.set_space(measured);
+            }
+            result
         });
         if let Ok((completions, changed_registers)) = commit.await {
             completions.into_iter().for_each(|complete| complete());

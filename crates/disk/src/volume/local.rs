@@ -9,11 +9,17 @@ use std::sync::{Arc, Once, Weak};
 use barrow_buffer::{ALIGNMENT, AlignedBuffer, FileBytes};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
+use rustix::fs::{
+    Advice, AtFlags, CWD, FallocateFlags, OFlags, StatVfs, StatxAttributes, StatxFlags,
+};
 
-use super::{File, FileSystem, OpenMode, RootLock, Space};
+use super::{File, FileSystem, OpenMode, PREALLOCATED_BYTES, RootLock, Space};
 
-const GROWTH_RESERVE_BYTES: u64 = 512 << 10;
+/// A file is preallocated only if that takes at most this fraction of the free space.
+const MAX_GROWTH_DIVISOR: u64 = 16;
+/// Free inodes limit the free space once their share is this many times smaller than that of bytes.
+const INODE_SCARCITY_FACTOR: u128 = 16;
+const STAT_BLOCK_SIZE: u64 = 512;
 
 pub struct LocalFileSystem {
     root: PathBuf,
@@ -40,13 +46,12 @@ impl FileSystem for LocalFileSystem {
             .create(mode != OpenMode::Read)
             .truncate(mode == OpenMode::Create)
             .open(self.root.join(path))?;
-        let file =
-            LocalFile { file, requested_direct_io: Once::new(), allocated_size: Mutex::new(0) };
+        let file = LocalFile { file, requested_direct_io: Once::new() };
         if mode == OpenMode::ReadWrite {
             // After a failed fsync, also by an earlier process, the page cache may hold clean pages
             // that the device lacks. Recovery must see the device.
             rustix::fs::fadvise(&file.file, 0, None, Advice::DontNeed)?;
-            file.reserve_growth(file.get_size()?);
+            file.reserve_growth(file.get_size()?)?;
         }
         Ok(Box::new(file))
     }
@@ -82,11 +87,7 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn get_space(&self) -> io::Result<Space> {
-        let statistics = rustix::fs::statvfs(&self.root)?;
-        Ok(Space {
-            total_bytes: statistics.f_blocks * statistics.f_frsize,
-            available_bytes: statistics.f_bavail * statistics.f_frsize,
-        })
+        Ok(convert_space(&rustix::fs::statvfs(&self.root)?))
     }
 
     fn is_mount_point(&self) -> io::Result<bool> {
@@ -109,11 +110,21 @@ impl FileSystem for LocalFileSystem {
     }
 }
 
+/// A file system that runs out of inodes is full too, and needs a reserve of them.
+fn convert_space(statistics: &StatVfs) -> Space {
+    let total_bytes = statistics.f_blocks * statistics.f_frsize;
+    let free_bytes = statistics.f_bavail * statistics.f_frsize;
+    let inode_limit = (u128::from(total_bytes) * INODE_SCARCITY_FACTOR)
+        .saturating_mul(statistics.f_favail.into())
+        .checked_div(statistics.f_files.into());
+    let available_bytes =
+        inode_limit.map_or(free_bytes, |limit| limit.min(free_bytes.into()) as u64);
+    Space { total_bytes, available_bytes }
+}
+
 struct LocalFile {
     file: fs::File,
     requested_direct_io: Once,
-    /// The file is known to have no hole below this offset.
-    allocated_size: Mutex<u64>,
 }
 
 impl LocalFile {
@@ -126,12 +137,16 @@ impl LocalFile {
 
     /// Allocates blocks up to and beyond `size`, so that the register database can record deletions
     /// after another program has filled the file system. A failure only forgoes that.
-    fn reserve_growth(&self, size: u64) {
-        let mut allocated_size = self.allocated_size.lock();
-        let offset = size.min(*allocated_size);
-        let length = size - offset + GROWTH_RESERVE_BYTES;
-        let result = rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
-        *allocated_size = if result.is_ok() { size } else { offset };
+    ///
+    /// redb doubles its file. Where that would take much of the free space, the new part stays
+    /// sparse, so that the database uses the reserve only as fast as it really grows.
+    fn reserve_growth(&self, size: u64) -> io::Result<()> {
+        let missing_bytes = size.saturating_sub(self.file.metadata()?.blocks() * STAT_BLOCK_SIZE);
+        let available_bytes = convert_space(&rustix::fs::fstatvfs(&self.file)?).available_bytes;
+        let offset = if missing_bytes > available_bytes / MAX_GROWTH_DIVISOR { size } else { 0 };
+        let length = size - offset + PREALLOCATED_BYTES;
+        let _ = rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
+        Ok(())
     }
 }
 
@@ -173,7 +188,7 @@ impl File for LocalFile {
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size).inspect(|()| self.reserve_growth(size))
+        self.file.set_len(size).and_then(|()| self.reserve_growth(size))
     }
 
     fn sync_data(&self) -> io::Result<()> {

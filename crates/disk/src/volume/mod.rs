@@ -21,6 +21,9 @@ use faults::{FaultInjector, FaultyFileSystem};
 use local::LocalFileSystem;
 use thread_pool::ThreadPool;
 
+/// What a file of [`OpenMode::ReadWrite`] keeps allocated beyond its end.
+const PREALLOCATED_BYTES: u64 = 512 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     /// Reads an existing file.

@@ -43,6 +43,8 @@ pub(super) struct ReleaseFiles {
 
 impl DiskCall for ReleaseFiles {
     const METHOD: &str = "garbage.release";
+    /// A full disk may need the space to catch up.
+    const ALLOWS_CATCHING_UP: bool = true;
     type Reply = ();
 
     async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<(), DiskError> {

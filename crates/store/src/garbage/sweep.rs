@@ -24,6 +24,13 @@ impl Store {
                 if let Err(error) = self.sweep_files(&disk).await.and(expiry) {
                     tracing::debug!(disk_index, %error, "a garbage sweep ended early");
                 }
+            } else if let Some(disk) = self.get_open_disk(disk_index)
+                && disk.get_report().is_full
+            {
+                // The disk may be unable to catch up until it has deleted something.
+                if let Err(error) = self.sweep_files(&disk).await {
+                    tracing::debug!(disk_index, %error, "the sweep of a full disk ended early");
+                }
             }
             sleep(interval).await;
         }
@@ -62,6 +69,9 @@ impl Store {
 
 /// Decides from the disk's own state, so that a sweep that finds nothing sends no message.
 async fn may_have_garbage(disk: &LocalDisk, upload: UploadRef) -> Result<bool, SweepError> {
+    if disk.check_serving().is_err() {
+        return Ok(true);
+    }
     let record = read_local_record(disk, upload.register).await?;
     let part_count = record.get_object().map(|object| object.etag.part_count.unwrap_or(1));
     Ok(match (record.get_retention(upload.id), part_count) {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::summary::{IndexedUploads, encode_summary};
 use super::{ObjectSummary, UploadSummary};
 use crate::namespace::{BucketGeneration, BucketRecord, CompletionEpoch, KeyRecord, Upload};
-use crate::register::RegisterRecord;
+use crate::register::{RegisterRecord, SpaceDemand};
 
 pub(super) const BUCKET_SCOPE: &str = "b";
 pub(crate) const ALL_OBJECTS_SCOPE: &str = "o";
@@ -74,12 +74,20 @@ impl RegisterRecord for KeyRecord {
         }
         entries
     }
+
+    fn get_space_demand(&self, previous: &Self) -> SpaceDemand {
+        SpaceDemand::from_key_change(previous, self)
+    }
 }
 
 impl RegisterRecord for BucketRecord {
     fn get_index_entries(&self) -> Vec<IndexEntry> {
         let buckets = self.get_bucket().into_iter();
         buckets.map(|bucket| create_entry(BUCKET_SCOPE.to_owned() + &bucket.name, bucket)).collect()
+    }
+
+    fn get_space_demand(&self, previous: &Self) -> SpaceDemand {
+        SpaceDemand::from_bucket_change(previous, self)
     }
 }
 

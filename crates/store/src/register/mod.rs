@@ -2,11 +2,14 @@
 //!
 //! This module drives `barrow_consensus` over the network. `phases` sends one message to a set and
 //! waits for a quorum, `contention` chooses ballots and backoff, and `locks` serializes this node's
-//! proposers per register and lets them skip the prepare phase.
+//! proposers per register and lets them skip the prepare phase. `space` refuses what `demand` says
+//! a full set has no room for.
 
 mod contention;
+mod demand;
 mod locks;
 mod phases;
+mod space;
 
 use std::time::Duration;
 
@@ -19,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::routing::Router;
 use crate::{Store, StoreError};
 use contention::Contention;
+pub use demand::SpaceDemand;
 use locks::ProposerLocks;
 use phases::PhaseError;
 
@@ -37,6 +41,11 @@ const PARTIAL_READ_TIMEOUT: Duration = Duration::from_millis(100);
 pub trait RegisterRecord: Versioned + Clone + Default + PartialEq + Send + Sync + 'static {
     /// Returns the rows that this value contributes to the listing index.
     fn get_index_entries(&self) -> Vec<IndexEntry>;
+
+    /// Classifies the change from `previous` to this value, for a set that is full.
+    fn get_space_demand(&self, _previous: &Self) -> SpaceDemand {
+        SpaceDemand::Essential
+    }
 }
 
 impl Store {
@@ -85,6 +94,8 @@ impl Store {
         fence: Option<StartVector>,
         mut change: impl FnMut(&mut R, &StartVector) -> Result<T, StoreError> + Send,
     ) -> Result<T, StoreError> {
+        let starts = fence.clone().unwrap_or_default();
+        self.check_space(id, |record| change(record, &starts)).await?;
         let mut results = Vec::new();
         let mut change_payload = |payload: &Payload, starts: &StartVector| {
             let (payload, result) = match apply_change(payload, |record| change(record, starts)) {
@@ -209,6 +220,7 @@ fn apply_change<R: RegisterRecord, T>(
 #[derive(Default)]
 pub(crate) struct State {
     locks: ProposerLocks,
+    ample_sets: space::AmpleSets,
 }
 
 pub(crate) fn add_routes(router: &mut Router) {

@@ -22,7 +22,8 @@ impl FaultyFileSystem {
     /// Returns the size of the files at or below `path`, ignoring those that vanish meanwhile.
     fn measure_usage(&self, path: &str) -> u64 {
         let Ok(names) = self.inner.list_directory(path) else {
-            return self.inner.get_file_size(path).unwrap_or(0);
+            let size = self.inner.get_file_size(path).unwrap_or(0);
+            return size.saturating_sub(self.injector.state.lock().usage.count_hole_bytes(path));
         };
         let paths = names.iter().map(|name| format!("{path}/{name}"));
         paths.map(|path| self.measure_usage(path.trim_start_matches('/'))).sum()
@@ -32,7 +33,12 @@ impl FaultyFileSystem {
 impl FileSystem for FaultyFileSystem {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let inner = self.begin_operation(Operation::Lookup)?.open_file(path, mode)?;
-        Ok(Box::new(FaultyFile { inner, injector: self.injector.clone() }))
+        Ok(Box::new(FaultyFile {
+            inner,
+            injector: self.injector.clone(),
+            path: path.to_owned(),
+            mode,
+        }))
     }
 
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
@@ -67,7 +73,7 @@ impl FileSystem for FaultyFileSystem {
         let space = self.begin_operation(Operation::Lookup)?.get_space()?;
         let Some(total_bytes) = self.injector.get_faults().capacity else { return Ok(space) };
         let used_bytes = self.measure_usage("");
-        self.injector.state.lock().used_bytes = used_bytes;
+        self.injector.state.lock().usage.used_bytes = used_bytes;
         let available_bytes = total_bytes.saturating_sub(used_bytes).min(space.available_bytes);
         Ok(Space { total_bytes, available_bytes })
     }
@@ -84,6 +90,8 @@ impl FileSystem for FaultyFileSystem {
 struct FaultyFile {
     inner: Box<dyn File>,
     injector: Arc<FaultInjector>,
+    path: String,
+    mode: OpenMode,
 }
 
 impl FaultyFile {
@@ -92,8 +100,11 @@ impl FaultyFile {
     }
 
     fn begin_write(&self, offset: u64, size: u64, starts_shard: bool) -> io::Result<&dyn File> {
-        if self.injector.get_faults().capacity.is_some() {
-            self.injector.allocate_bytes((offset + size).saturating_sub(self.inner.get_size()?))?;
+        if let Some(capacity) = self.injector.get_faults().capacity {
+            let (file_size, range) = (self.inner.get_size()?, offset..offset + size);
+            let is_preallocated = self.mode == OpenMode::ReadWrite;
+            let usage = &mut self.injector.state.lock().usage;
+            usage.charge_write(capacity, &self.path, is_preallocated, file_size, range)?;
         }
         self.begin_operation(Operation::Transfer { size, starts_shard })
     }
@@ -129,7 +140,12 @@ impl File for FaultyFile {
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.begin_operation(Operation::Lookup)?.set_size(size)
+        let file = self.begin_operation(Operation::Lookup)?;
+        if self.injector.get_faults().capacity.is_some() {
+            let old_size = file.get_size()?;
+            self.injector.state.lock().usage.record_resize(&self.path, old_size, size);
+        }
+        file.set_size(size)
     }
 
     fn sync_data(&self) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! Fault injection under all I/O of a volume. Delays block the job's thread, as a real disk does.
 
+mod capacity;
 mod file_system;
 
 use std::io;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use file_system::FaultyFileSystem;
 
+use self::capacity::Usage;
 use crate::{DiskError, DiskResult};
 
 /// A transfer up to this size uses bandwidth, but is interleaved with larger ones.
@@ -101,8 +103,8 @@ struct State {
     /// When the operations that have reserved time on the disk end.
     busy_until: Option<Instant>,
     small_transfers_end: Option<Instant>,
-    /// The size of all files, if `faults.capacity` is set.
-    used_bytes: u64,
+    /// Maintained while `faults.capacity` is set.
+    usage: Usage,
 }
 
 #[derive(Default)]
@@ -129,6 +131,9 @@ impl FaultInjector {
             FaultChange::Clear => Faults::default(),
         };
         faults.validate_values()?;
+        if faults.capacity.is_none() {
+            state.usage = Usage::default();
+        }
         if faults != state.faults {
             (state.faults, state.busy_until, state.small_transfers_end) = (faults, None, None);
             self.is_active.store(faults != Faults::default(), Ordering::Relaxed);
@@ -154,16 +159,6 @@ impl FaultInjector {
                 return Ok(());
             }
         }
-    }
-
-    /// Accounts for a file that grows by `size` bytes.
-    fn allocate_bytes(&self, size: u64) -> io::Result<()> {
-        let mut state = self.state.lock();
-        if size > 0 && state.faults.capacity.is_some_and(|limit| state.used_bytes + size > limit) {
-            return Err(Errno::NOSPC.into());
-        }
-        state.used_bytes += size;
-        Ok(())
     }
 }
 

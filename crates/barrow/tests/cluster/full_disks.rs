@@ -1,0 +1,124 @@
+//! What a set with full disks accepts and refuses.
+
+use anyhow::Result;
+use barrow_client::{Client, Content};
+use barrow_testkit::{Cluster, wait_until};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::repair::{upload_master, verify_master, wait_for_status};
+use crate::{BUCKET, KIB, MIB, start_cluster};
+
+const CAPACITY: u64 = 32 * MIB;
+const INSUFFICIENT_STORAGE: Option<u16> = Some(507);
+
+fn get_error_status<T>(result: barrow_client::Result<T>) -> Option<u16> {
+    result.err()?.get_status().map(u16::from)
+}
+
+async fn limit_capacity(cluster: &Cluster, disk_count: usize, capacity: u64) -> Result<()> {
+    for disk in &cluster.list_disks()[..disk_count] {
+        cluster.set_fault(&disk.id, &format!("--capacity {capacity}")).await?;
+    }
+    wait_for_status(cluster, "the capacity applies", |status| {
+        (0..disk_count).all(|index| status["nodes"][index]["disks"][0]["total_bytes"] == capacity)
+    })
+    .await
+}
+
+/// Stores objects until `disk_count` disks are full, and returns their keys.
+async fn fill_disks(cluster: &Cluster, client: &Client, disk_count: usize) -> Result<Vec<String>> {
+    limit_capacity(cluster, disk_count, CAPACITY).await?;
+    let mut keys = Vec::new();
+    loop {
+        let status = cluster.get_status().await?;
+        if (0..disk_count).all(|index| status["nodes"][index]["disks"][0]["is_full"] == true) {
+            return Ok(keys);
+        }
+        // Large objects first; small ones then leave no gap above the reserve.
+        let size = if keys.len() < 3 { 72 * MIB } else { MIB };
+        let key = format!("filler{}", keys.len());
+        let status = get_error_status(client.put_object(BUCKET, &key, Content::new(1, size)).await);
+        assert!([None, INSUFFICIENT_STORAGE].contains(&status), "{status:?}");
+        keys.push(key);
+    }
+}
+
+async fn delete_objects(client: &Client, keys: &[String]) -> Result<()> {
+    for key in keys {
+        // A key whose PutObject was refused has no register.
+        if client.head_object(BUCKET, key).await.is_ok() {
+            client.delete_object(BUCKET, key).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn full_set_refuses_growth_but_reads_completes_aborts_and_deletes() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    upload_master(&client, 0).await?;
+    let content = Content::new(2, 64 * KIB);
+    let completed = client.create_upload(BUCKET, "completed").await?;
+    let part = client.upload_part(&completed, 1, content).await?;
+    let aborted = client.create_upload(BUCKET, "aborted").await?;
+    let keys = fill_disks(&cluster, &client, 12).await?;
+
+    let statuses = [
+        get_error_status(client.put_object(BUCKET, "small", "inline").await),
+        get_error_status(client.put_object(BUCKET, "master0", "inline").await),
+        get_error_status(client.create_upload(BUCKET, "new").await),
+        get_error_status(client.create_bucket("new").await),
+    ];
+    assert_eq!(statuses, [INSUFFICIENT_STORAGE; 4]);
+
+    // Each of these deletions leaves a register, until the reserve is low.
+    let client = &client;
+    let deletions = stream::iter(0..50_000)
+        .map(|index| async move { client.delete_object(BUCKET, &format!("absent{index}")).await });
+    let flood = deletions.buffer_unordered(32).try_collect::<()>().await;
+    assert_eq!(get_error_status(flood), INSUFFICIENT_STORAGE);
+
+    verify_master(client, 0).await?;
+    client.complete_upload(&completed, &[part]).await?;
+    client.verify_object(BUCKET, "completed", content).await?;
+    client.abort_upload(&aborted).await?;
+    delete_objects(client, &keys).await?;
+    wait_until("uploads resume", || async { upload_master(client, 1).await.map(|()| true) }).await
+}
+
+#[tokio::test]
+async fn set_with_two_full_disks_takes_no_new_upload() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    limit_capacity(&cluster, 2, CAPACITY).await?;
+    // This object starts with room on every disk, but its shards exceed the small ones.
+    let put = client.put_object(BUCKET, "large", Content::new(1, 8 * CAPACITY)).await;
+    assert_eq!(get_error_status(put), INSUFFICIENT_STORAGE);
+
+    limit_capacity(&cluster, 2, KIB).await?;
+    for index in 0..12 {
+        let client = cluster.create_node_client(index);
+        let put = client.put_object(BUCKET, "new", Content::new(1, MIB)).await;
+        assert_eq!(get_error_status(put), INSUFFICIENT_STORAGE);
+        let creation = client.create_upload(BUCKET, "new").await;
+        assert_eq!(get_error_status(creation), INSUFFICIENT_STORAGE);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn single_full_disk_survives_small_objects_and_recovers_after_deletions() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let keys = fill_disks(&cluster, &client, 1).await?;
+    upload_master(&client, 0).await?;
+
+    // Together these are several times the size of the reserve.
+    let client = &client;
+    let puts = stream::iter(0..600).map(|index| async move {
+        client.put_object(BUCKET, &format!("small{index}"), Content::new(index, 12_000)).await
+    });
+    puts.buffer_unordered(8).try_for_each(|_| async { Ok(()) }).await?;
+    assert_eq!(cluster.get_status().await?["nodes"][0]["disks"][0]["state"], "serving");
+
+    delete_objects(client, &keys).await?;
+    cluster.wait_until_healthy().await
+}
