@@ -71,6 +71,7 @@ pub struct StoreState {
     namespace: namespace::State,
     write: write::State,
     read: read::State,
+    backfill: backfill::State,
     repair: repair::State,
     garbage: garbage::State,
     status: status::State,
@@ -91,6 +92,7 @@ impl Store {
         write::add_routes(&mut router);
         read::add_routes(&mut router);
         rebuild::add_routes(&mut router);
+        backfill::add_routes(&mut router);
         repair::add_routes(&mut router);
         scrub::add_routes(&mut router);
         garbage::add_routes(&mut router);
@@ -105,6 +107,7 @@ impl Store {
             namespace: namespace::State::default(),
             write: write::State::new(&options),
             read: read::State::default(),
+            backfill: backfill::State::new(&options),
             repair: repair::State::default(),
             garbage: garbage::State::default(),
             status: status::State::default(),

@@ -11,8 +11,10 @@ use clap::Args;
 use indicatif::ProgressBar;
 use tokio::time::sleep;
 
-use super::output::{escape_name, summarize_lines};
-use super::status::{describe_repair, describe_scrub, list_disks, print_status};
+use super::output::{escape_name, summarize_first_lines, summarize_lines};
+use super::status::{
+    count_pending_uploads, describe_repair, describe_scrub, list_disks, print_status,
+};
 use super::{AdminClient, warn_of_failures};
 use crate::ConfigArgument;
 use crate::cluster::has_settled;
@@ -61,10 +63,10 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
         status.named_objects.iter().map(|object| escape_name(&object.name)).collect();
     println!("Formatted these disks of set {}:{}", set.0, summarize_lines(&report.formatted_disks));
     println!(
-        "The set held {} objects. Those with fewer than 8 holders are lost, and `barrow admin \
-         status` reports them until they are deleted or uploaded again:{}",
+        "The set held {} objects. Those with fewer than 8 holders are lost, unless old disks \
+         return. `barrow admin at-risk` lists them all:{}",
         status.object_count,
-        summarize_lines(&names)
+        summarize_first_lines(&names, status.problem_object_count)
     );
     Ok(())
 }
@@ -101,17 +103,11 @@ fn get_repair_progress(status: &ClusterStatus) -> Option<String> {
         return Some(format!("Repair: {} is catching up", disk.id));
     }
     // Repairs that keep failing stay pending, so waiting for them would never end.
-    let named_objects = status
-        .sets
-        .iter()
-        .flat_map(|set| set.named_objects.iter().map(move |object| (set, object)));
-    let failing_count: usize = named_objects
-        .filter(|(_, object)| object.repair_error.is_some())
-        .map(|(set, object)| set.live_disk_count.saturating_sub(object.live_holders))
-        .sum();
-    let is_running =
-        status.repair.is_auditing || status.repair.pending_objects > failing_count as u64;
-    is_running.then(|| format!("Repair: {}", describe_repair(&status.repair)))
+    let failing_count: u64 = status.sets.iter().map(|set| set.failing_repair_count).sum();
+    let is_running = status.repair.is_auditing
+        || status.repair.pending_objects > failing_count
+        || count_pending_uploads(status) > 0;
+    is_running.then(|| format!("Repair: {}", describe_repair(status)))
 }
 
 fn get_scrub_progress(status: &ClusterStatus) -> Option<String> {

@@ -7,6 +7,7 @@ mod maintenance;
 mod objects;
 mod output;
 mod probe;
+mod risks;
 mod status;
 
 use std::process::ExitCode;
@@ -52,6 +53,10 @@ pub enum AdminCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// List every object and upload that is lost or has fewer than 9 live holders. Exits 2 if there is one
+    AtRisk(risks::AtRiskArguments),
+    /// Delete the objects of an `at-risk` list that are still lost and unchanged, so that a sync uploads them again
+    DeleteLost(risks::DeleteLostArguments),
     /// Look for missing shards now and rebuild them. Repair also runs by itself
     Repair(maintenance::MaintenanceArguments),
     /// Read and check every shard of the cluster now. Scrub also runs by itself
@@ -107,6 +112,8 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
             let uploads = client.call_cluster(&ListUploads { limit }).await?;
             print_report(&uploads, report.json, objects::write_uploads)?;
         }
+        AdminCommand::AtRisk(arguments) => return risks::print_keys_at_risk(arguments).await,
+        AdminCommand::DeleteLost(arguments) => return risks::delete_lost_objects(arguments).await,
         AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,
         AdminCommand::Scrub(arguments) => return maintenance::run_scrub(arguments).await,
         AdminCommand::RevokeKey(arguments) => access::revoke_key(arguments).await?,

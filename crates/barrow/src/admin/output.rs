@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use console::{StyledObject, style};
 use serde::Serialize;
 
-/// Longer lists are cut off in text. JSON always has all entries.
+/// Longer lists are cut off in text.
 const MAX_LINE_COUNT: usize = 24;
 
 /// Prints `report` as JSON if `is_json`, and otherwise with `write_text`.
@@ -28,10 +28,16 @@ pub fn print_report<T: Serialize>(
 
 /// Formats `lines` as an indented list to follow a colon.
 pub fn summarize_lines(lines: &[String]) -> String {
+    summarize_first_lines(lines, lines.len() as u64)
+}
+
+/// Like [`summarize_lines`], if `lines` are only the first of `total_count`.
+pub fn summarize_first_lines(lines: &[String], total_count: u64) -> String {
     let mut text: String =
         lines.iter().take(MAX_LINE_COUNT).flat_map(|line| ["\n  ", line]).collect();
-    if lines.len() > MAX_LINE_COUNT {
-        text += &format!("\n  and {} more", lines.len() - MAX_LINE_COUNT);
+    let omitted_count = total_count.saturating_sub(lines.len().min(MAX_LINE_COUNT) as u64);
+    if omitted_count > 0 {
+        text += &format!("\n  and {omitted_count} more");
     }
     text
 }

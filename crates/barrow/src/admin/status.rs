@@ -9,15 +9,19 @@ use anyhow::Result;
 use barrow_admission::AdmissionStatus;
 use barrow_disk::DiskState;
 use barrow_s3::admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
-use barrow_store::status::{ClusterStatus, DiskStatus, Health, NodeStatus, RepairStatus};
-use barrow_types::SET_SIZE;
+use barrow_store::status::{
+    ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, NodeStatus,
+};
+use barrow_types::{READ_QUORUM, SET_SIZE};
 use futures::future::{TryFutureExt, join_all};
 use serde::Serialize;
 use serde_json::json;
 
 use super::AdminClient;
 use super::access::{list_configuration_differences, list_configured_revoked_keys};
-use super::output::{escape_name, format_bytes, format_health, print_report, summarize_lines};
+use super::output::{
+    escape_name, format_bytes, format_health, print_report, summarize_first_lines, summarize_lines,
+};
 
 #[derive(Serialize)]
 pub struct StatusReport {
@@ -63,9 +67,10 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     writeln!(output, "Nodes    {up_count} of {} up, version {versions}", cluster.nodes.len())?;
     writeln!(output, "Disks    {}", describe_disks(cluster))?;
     writeln!(output, "Sets     {healthy_set_count} of {} healthy", cluster.sets.len())?;
-    writeln!(output, "Objects  {}", describe_objects(cluster))?;
+    writeln!(output, "Objects  {}", describe_holders(cluster.objects_by_live_holders))?;
+    writeln!(output, "Uploads  {}", describe_holders(cluster.uploads_by_live_holders))?;
     writeln!(output, "Queues   {}", describe_queues(gateways))?;
-    writeln!(output, "Repair   {}", describe_repair(&cluster.repair))?;
+    writeln!(output, "Repair   {}", describe_repair(cluster))?;
     writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
     for (heading, lines) in [
         ("Nodes and disks with problems", list_hardware_problems(cluster)),
@@ -75,11 +80,31 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
             list_configured_revoked_keys(&cluster.configuration),
         ),
         ("Sets at risk or unknown", list_set_problems(cluster)),
-        ("Objects at risk or failing repair", list_object_problems(cluster)),
     ] {
         if !lines.is_empty() {
             writeln!(output, "\n{heading}:{}", summarize_lines(&lines))?;
         }
+    }
+    write_key_problems(output, cluster)
+}
+
+fn write_key_problems(output: &mut dyn Write, status: &ClusterStatus) -> io::Result<()> {
+    let sets = status.sets.iter();
+    let objects = sets.clone().flat_map(|set| &set.named_objects);
+    let uploads = sets.clone().flat_map(|set| &set.uploads.named).map(|upload| &upload.object);
+    let object_count = sets.clone().map(|set| set.problem_object_count).sum();
+    let upload_count = sets.map(|set| set.uploads.problem_count).sum();
+    for (kind, lines, total_count) in [
+        ("Objects", describe_problems(objects.collect()), object_count),
+        ("Uploads", describe_problems(uploads.collect()), upload_count),
+    ] {
+        if total_count > 0 {
+            let lines = summarize_first_lines(&lines, total_count);
+            writeln!(output, "\n{kind} at risk or failing repair:{lines}")?;
+        }
+    }
+    if status.at_risk_objects + status.at_risk_uploads > 0 {
+        writeln!(output, "\n`barrow admin at-risk` lists every key that is lost or at risk.")?;
     }
     Ok(())
 }
@@ -96,8 +121,8 @@ fn describe_disks(status: &ClusterStatus) -> String {
     format!("{serving_count} of {} serving, {available} free of {total}{faults}", disks.count())
 }
 
-fn describe_objects(status: &ClusterStatus) -> String {
-    let counts = status.objects_by_live_holders.into_iter().enumerate().rev();
+fn describe_holders(histogram: HolderHistogram) -> String {
+    let counts = histogram.into_iter().enumerate().rev();
     let groups: Vec<_> = counts
         .filter(|&(_, object_count)| object_count > 0)
         .map(|(holder_count, object_count)| {
@@ -120,7 +145,18 @@ fn describe_queues(gateways: &[GatewayStatus]) -> String {
     )
 }
 
-pub fn describe_repair(repair: &RepairStatus) -> String {
+/// Returns the open uploads that backfill is examining or repairing.
+pub fn count_pending_uploads(status: &ClusterStatus) -> u64 {
+    let sets = status.sets.iter().filter(|set| set.live_disk_count >= READ_QUORUM);
+    sets.map(|set| set.uploads.pending_count).sum()
+}
+
+pub fn describe_repair(status: &ClusterStatus) -> String {
+    let repair = &status.repair;
+    let upload_count = count_pending_uploads(status);
+    if repair.pending_objects == 0 && upload_count > 0 {
+        return format!("{upload_count} uploads to check or restore");
+    }
     if repair.pending_objects == 0 {
         return if repair.is_auditing { "looking for missing shards" } else { "idle" }.to_owned();
     }
@@ -191,8 +227,7 @@ fn list_set_problems(status: &ClusterStatus) -> Vec<String> {
     .collect()
 }
 
-fn list_object_problems(status: &ClusterStatus) -> Vec<String> {
-    let mut objects: Vec<_> = status.sets.iter().flat_map(|set| &set.named_objects).collect();
+fn describe_problems(mut objects: Vec<&DegradedObject>) -> Vec<String> {
     objects.sort_by_key(|object| object.live_holders);
     let lines = objects.into_iter().map(|object| {
         let error = object.repair_error.as_ref().map(|error| format!("; repair failed: {error}"));

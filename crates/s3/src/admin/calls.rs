@@ -5,7 +5,9 @@ use std::time::Duration;
 use barrow_admission::AdmissionStatus;
 use barrow_disk::FaultChange;
 use barrow_store::local_disks::{FormatReport, ResetReport};
-use barrow_store::status::{ClusterStatus, DiskStatus, Inspection, Verification};
+use barrow_store::status::{
+    ClusterStatus, DiskStatus, Inspection, LostObjectDeletion, RiskCursor, RiskPage, Verification,
+};
 use barrow_types::{ObjectKey, SetId};
 use http::Method;
 use serde::de::DeserializeOwned;
@@ -111,6 +113,33 @@ impl AdminCall for ListUploads {
     const NAME: &str = "uploads";
     const METHOD: Method = Method::GET;
     type Reply = UploadList;
+}
+
+/// Returns one page of the objects and uploads of `set` that have fewer than 9 live holders.
+#[derive(Serialize, Deserialize)]
+pub struct ListKeysAtRisk {
+    pub set: SetId,
+    pub start: RiskCursor,
+}
+
+impl AdminCall for ListKeysAtRisk {
+    const NAME: &str = "at-risk";
+    const METHOD: Method = Method::GET;
+    const TIMEOUT: Duration = Duration::from_hours(24);
+    type Reply = RiskPage;
+}
+
+/// Deletes the object that `upload_id` published, if it is lost and still current.
+#[derive(Serialize, Deserialize)]
+pub struct DeleteLostObject {
+    pub key: ObjectKey,
+    pub upload_id: String,
+}
+
+impl AdminCall for DeleteLostObject {
+    const NAME: &str = "delete-lost";
+    const TIMEOUT: Duration = Duration::from_hours(24);
+    type Reply = LostObjectDeletion;
 }
 
 /// The reply to a call that goes to several nodes: one message for each node on which it failed.

@@ -9,7 +9,7 @@ use barrow_store::local_disks::FormatError;
 use barrow_store::status::Inspection;
 use barrow_store::{CallError, Store};
 use barrow_topology::FaultsConfig;
-use barrow_types::NodeId;
+use barrow_types::{NodeId, UploadId};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
@@ -74,6 +74,18 @@ impl AdminApi {
                 let ListUploads { limit } = decode_call(body)?;
                 encode_reply::<ListUploads>(uploads::list_uploads(store, limit).await?)
             }
+            ListKeysAtRisk::NAME => {
+                let ListKeysAtRisk { set, start } = decode_call(body)?;
+                if !store.map.list_sets().any(|known| known == set) {
+                    return Err(FormatError::UnknownSet { set: set.0 }.into());
+                }
+                encode_reply::<ListKeysAtRisk>(store.list_keys_at_risk(set, start).await?)
+            }
+            DeleteLostObject::NAME => {
+                let DeleteLostObject { key, upload_id } = decode_call(body)?;
+                let upload_id = parse_upload_id(&upload_id)?;
+                encode_reply::<DeleteLostObject>(store.delete_lost_object(&key, upload_id).await?)
+            }
             StartRepair::NAME => {
                 encode_reply::<StartRepair>(self.describe_failures(store.start_repair().await))
             }
@@ -114,9 +126,7 @@ impl AdminApi {
 
     async fn inspect_key(&self, InspectKey { key, upload_id }: InspectKey) -> Result<Inspection> {
         let Some(text) = upload_id else { return Ok(self.store.inspect_object(&key).await?) };
-        let upload_id =
-            text.parse().map_err(|_| S3Error::from_invalid_value("upload_id", &text))?;
-        Ok(self.store.inspect_upload(&key, upload_id).await?)
+        Ok(self.store.inspect_upload(&key, parse_upload_id(&text)?).await?)
     }
 
     async fn change_faults(&self, call: ChangeFaults) -> Result<NodeFailures> {
@@ -149,6 +159,10 @@ impl From<FormatError> for S3Error {
         };
         code.with_message(error.to_string())
     }
+}
+
+fn parse_upload_id(text: &str) -> Result<UploadId> {
+    text.parse().map_err(|_| S3Error::from_invalid_value("upload_id", text))
 }
 
 fn decode_call<C: AdminCall>(body: &[u8]) -> Result<C> {

@@ -171,6 +171,6 @@ impl Store {
     }
 }
 
-fn is_bad_shard(error: &CallError) -> bool {
+pub(super) fn is_bad_shard(error: &CallError) -> bool {
     matches!(error, CallError::Disk(DiskError::NotFound | DiskError::Corrupt(_)))
 }

@@ -7,6 +7,7 @@
 
 mod fetch;
 mod lease;
+mod loss;
 mod manifest;
 mod plan;
 mod reader;
@@ -27,6 +28,7 @@ use tokio::sync::Semaphore;
 use crate::routing::Router;
 use crate::{Store, StoreError};
 pub(crate) use fetch::FetchRequest;
+pub use loss::Availability;
 use reader::ObjectReader;
 pub(crate) use window::{Window, WindowShards};
 
@@ -88,4 +90,5 @@ pub(crate) fn add_routes(router: &mut Router) {
     router.add_stream_call::<shard_call::ReadShard>();
     router.add_disk_call::<manifest::ReadManifest>();
     router.add_disk_call::<lease::RenewLease>();
+    router.add_disk_call::<loss::ListFiles>();
 }

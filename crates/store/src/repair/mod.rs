@@ -63,6 +63,7 @@ impl NodeCall for StartRepair {
 
     async fn execute(self, store: &Store) {
         store.list_ready_disks().for_each(|disk| disk.ledger.request_audit());
+        store.request_upload_audit();
     }
 }
 

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use metrics::gauge;
 use tokio::time::{sleep, timeout};
 
-use super::{DiskStatus, HolderHistogram, STALL_THRESHOLD, SetStatus};
+use super::{DiskStatus, STALL_THRESHOLD, SetStatus};
 use crate::Store;
 use crate::local_disks::LocalDisk;
 use crate::shard_calls::Ping;
@@ -51,11 +51,9 @@ async fn export_sets(store: &Store) {
         let summaries: Vec<_> = join_all(summaries).await.into_iter().flatten().flatten().collect();
         let sets: BTreeSet<_> = summaries.iter().map(|status| SetId(status.set)).collect();
         for &set in exported_sets.difference(&sets) {
-            export_histogram(set, HolderHistogram::default());
+            export_histograms(&SetStatus { set: set.0, ..SetStatus::default() });
         }
-        for status in summaries {
-            export_histogram(SetId(status.set), status.objects_by_live_holders);
-        }
+        summaries.iter().for_each(export_histograms);
         exported_sets = sets;
     }
 }
@@ -72,9 +70,10 @@ async fn summarize_if_first(store: &Store, disk: LocalDisk) -> Option<SetStatus>
     store.summarize_set(&disk).await.ok()
 }
 
-fn export_histogram(set: SetId, histogram: HolderHistogram) {
-    for (holder_count, object_count) in histogram.into_iter().enumerate() {
-        let labels = [("set", set.0.to_string()), ("live_holders", holder_count.to_string())];
+fn export_histograms(status: &SetStatus) {
+    for (holder_count, object_count) in status.objects_by_live_holders.into_iter().enumerate() {
+        let labels = [("set", status.set.to_string()), ("live_holders", holder_count.to_string())];
         gauge!("barrow_objects", &labels).set(object_count as f64);
+        gauge!("barrow_uploads", &labels).set(status.uploads.by_live_holders[holder_count] as f64);
     }
 }

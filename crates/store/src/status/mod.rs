@@ -3,7 +3,9 @@
 mod gauges;
 mod inspection;
 mod report;
+mod risks;
 mod sets;
+mod uploads;
 
 use std::time::Duration;
 
@@ -16,6 +18,8 @@ pub use report::{
     ClusterStatus, DegradedObject, DiskStatus, DiskVerification, Health, HolderHistogram,
     Inspection, NodeStatus, PartInspection, RepairStatus, ScrubStatus, SetStatus, Verification,
 };
+pub use risks::{KeyAtRisk, LostObjectDeletion, RiskCursor, RiskPage};
+pub use uploads::{DegradedUpload, UploadStatus};
 
 use crate::routing::{NodeCall, Router};
 use crate::{CallError, Store};
@@ -49,6 +53,9 @@ impl Store {
         let histogram: HolderHistogram = std::array::from_fn(|count| {
             sets.iter().map(|set| set.objects_by_live_holders[count]).sum()
         });
+        let upload_histogram: HolderHistogram = std::array::from_fn(|count| {
+            sets.iter().map(|set| set.uploads.by_live_holders[count]).sum()
+        });
         let disks = nodes.iter().flat_map(|node| &node.disks);
         let is_degraded = disks
             .clone()
@@ -61,6 +68,9 @@ impl Store {
             degraded_objects: histogram[..SET_SIZE].iter().sum(),
             at_risk_objects: histogram[..WRITE_QUORUM].iter().sum(),
             objects_by_live_holders: histogram,
+            degraded_uploads: upload_histogram[..SET_SIZE].iter().sum(),
+            at_risk_uploads: upload_histogram[..WRITE_QUORUM].iter().sum(),
+            uploads_by_live_holders: upload_histogram,
             repair: combine_repair_statuses(disks),
             configuration,
             nodes,
@@ -133,6 +143,7 @@ pub(crate) struct State {
 pub(crate) fn add_routes(router: &mut Router) {
     router.add_node_call::<ListDiskStatuses>();
     router.add_disk_call::<sets::SummarizeSet>();
+    router.add_disk_call::<risks::ListKeysAtRisk>();
 }
 
 pub(crate) fn start_tasks(store: &Store) {

@@ -5,7 +5,7 @@ use barrow_topology::ClusterMap;
 use barrow_types::{DiskId, PartNumber, SET_SIZE};
 use serde::{Deserialize, Serialize};
 
-use super::STALL_THRESHOLD;
+use super::{STALL_THRESHOLD, UploadStatus};
 use crate::access::ConfigurationStatus;
 use crate::local_disks::LocalDisk;
 
@@ -13,17 +13,18 @@ use crate::local_disks::LocalDisk;
 pub type HolderHistogram = [u64; SET_SIZE + 1];
 
 /// In ascending severity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// Every disk serves, and every object has 12 live holders.
+    /// Every disk serves, and every object and open upload has 12 live holders.
     Healthy,
     /// A disk is out of service or full, an object lacks holders, or the nodes' configurations
     /// differ. One more disk may be lost.
     Degraded,
     /// Too many disks are still checking their files to tell.
+    #[default]
     Unknown,
-    /// An object has fewer than 9 live holders, or a set has fewer than 9 live disks.
+    /// An object or upload has fewer than 9 live holders, or a set has fewer than 9 live disks.
     AtRisk,
 }
 
@@ -46,6 +47,11 @@ pub struct ClusterStatus {
     /// Objects with fewer than 9 live holders. Each set names some of them.
     pub at_risk_objects: u64,
     pub objects_by_live_holders: HolderHistogram,
+    /// Open uploads with a part that has fewer than 12 live holders.
+    pub degraded_uploads: u64,
+    /// The same with fewer than 9.
+    pub at_risk_uploads: u64,
+    pub uploads_by_live_holders: HolderHistogram,
     pub repair: RepairStatus,
     pub configuration: ConfigurationStatus,
     pub nodes: Vec<NodeStatus>,
@@ -160,7 +166,7 @@ pub struct ScrubStatus {
     pub corrupt_shards: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SetStatus {
     pub set: u32,
     pub health: Health,
@@ -168,8 +174,13 @@ pub struct SetStatus {
     pub live_disk_count: usize,
     pub object_count: u64,
     pub objects_by_live_holders: HolderHistogram,
-    /// The first objects that have fewer than 9 live holders, or whose repair keeps failing.
+    /// Objects that have fewer than 9 live holders, or whose repair keeps failing.
+    pub problem_object_count: u64,
+    /// The first of those.
     pub named_objects: Vec<DegradedObject>,
+    /// The pending repairs that keep failing. An object counts once for each disk that lacks it.
+    pub failing_repair_count: u64,
+    pub uploads: UploadStatus,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

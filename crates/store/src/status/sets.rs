@@ -9,14 +9,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{DegradedObject, Health, SetStatus};
+use super::{DegradedObject, Health, SetStatus, UploadStatus};
 use crate::Store;
 use crate::listing::ALL_OBJECTS_SCOPE;
 use crate::local_disks::LocalDisk;
 use crate::repair::{Deficit, SetSurvey};
 use crate::routing::DiskCall;
 
-const MAX_NAMED_OBJECTS: usize = 100;
+pub(super) const MAX_NAMED_OBJECTS: usize = 100;
 /// An object count of at least this size is reused for `REUSE_FACTOR` times as long as its index
 /// scan took, so that polling cannot occupy a core. Health never depends on that count.
 const MIN_OBJECT_COUNT_FOR_REUSE: u64 = 50_000;
@@ -41,7 +41,20 @@ impl Store {
     }
 
     pub(super) async fn summarize_set(&self, disk: &LocalDisk) -> DiskResult<SetStatus> {
-        let survey = self.survey_deficits(disk.set, MemberSet::ALL).await;
+        let survey = self.survey_deficits(disk.set, MemberSet::ALL);
+        let (survey, polled) = tokio::join!(biased; survey, self.refresh_uploads(disk));
+        let uploads = self.list_upload_redundancies(disk, survey.live & polled?);
+        let mut status = self.summarize_objects(disk, survey).await?;
+        status.health = uploads.iter().map(|it| it.get_health()).fold(status.health, Health::max);
+        status.uploads = UploadStatus::from_uploads(uploads);
+        Ok(status)
+    }
+
+    async fn summarize_objects(
+        &self,
+        disk: &LocalDisk,
+        survey: SetSurvey,
+    ) -> DiskResult<SetStatus> {
         let mut tally = Tally { status: self.create_set_status(disk.set), survey };
         let cached_count = self.status.object_counts.lock().get(&disk.set).copied();
         if let Some((object_count, expires_at)) = cached_count
@@ -66,12 +79,20 @@ impl Store {
     fn create_set_status(&self, set: SetId) -> SetStatus {
         SetStatus {
             set: set.0,
-            health: Health::Unknown,
             disks: self.list_member_names(set, MemberSet::ALL),
-            live_disk_count: 0,
-            object_count: 0,
-            objects_by_live_holders: Default::default(),
-            named_objects: Vec::new(),
+            ..SetStatus::default()
+        }
+    }
+}
+
+impl Health {
+    /// `unknown_count` further live members may turn out to be holders.
+    pub(super) fn from_holders(live_holders: usize, unknown_count: usize) -> Self {
+        match live_holders {
+            SET_SIZE => Self::Healthy,
+            WRITE_QUORUM.. => Self::Degraded,
+            count if count + unknown_count >= WRITE_QUORUM => Self::Unknown,
+            _ => Self::AtRisk,
         }
     }
 }
@@ -106,7 +127,11 @@ impl Tally {
         let deficit = self.survey.deficits.remove(&row.register).unwrap_or_default();
         let live_holders = (self.survey.audited - deficit.lacking).len();
         self.status.objects_by_live_holders[live_holders] += 1;
+        if deficit.repair_error.is_some() {
+            self.status.failing_repair_count += (self.survey.live.len() - live_holders) as u64;
+        }
         if self.is_named(&deficit) {
+            self.status.problem_object_count += 1;
             let named = &mut self.status.named_objects;
             let index = named.partition_point(|object| object.live_holders <= live_holders);
             if index < MAX_NAMED_OBJECTS {
@@ -133,14 +158,7 @@ impl Tally {
             histogram.iter().position(|&count| count > 0).unwrap_or(survey.audited.len());
         status.object_count = histogram.iter().sum();
         status.live_disk_count = survey.live.len();
-        status.health = match fewest_holders {
-            SET_SIZE => Health::Healthy,
-            WRITE_QUORUM.. => Health::Degraded,
-            count if count + (survey.live - survey.audited).len() >= WRITE_QUORUM => {
-                Health::Unknown
-            }
-            _ => Health::AtRisk,
-        };
+        status.health = Health::from_holders(fewest_holders, (survey.live - survey.audited).len());
         status
     }
 }
@@ -175,16 +193,7 @@ mod tests {
             let deficit = Deficit { lacking: (0..lacking_count).collect(), repair_error: None };
             survey.deficits.insert(RegisterId([1; 32]), deficit);
         }
-        let status = SetStatus {
-            set: 0,
-            health: Health::Unknown,
-            disks: Vec::new(),
-            live_disk_count: 0,
-            object_count: 0,
-            objects_by_live_holders: Default::default(),
-            named_objects: Vec::new(),
-        };
-        Tally { status, survey }
+        Tally { status: SetStatus::default(), survey }
     }
 
     #[test]

@@ -1,0 +1,137 @@
+//! Tells an object that is lost from one whose disks are only unavailable.
+//!
+//! A member that does not answer is assumed to have its files, so a loss is always proven by
+//! members that serve and lack them. Only the return of an old disk can undo it.
+
+use std::collections::BTreeMap;
+
+use barrow_disk::{DiskResult, Inventory, IoClass};
+use barrow_types::{
+    MemberIndex, MemberSet, ObjectData, ObjectInfo, ObjectKey, PartInfo, READ_QUORUM, UploadRef,
+};
+use futures::StreamExt;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::Window;
+use super::fetch::is_bad_shard;
+use crate::Store;
+use crate::local_disks::LocalDisk;
+use crate::routing::DiskCall;
+
+/// In ascending severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Availability {
+    Readable,
+    /// Too few of the disks that answer have the data, but the others may have it.
+    Unavailable,
+    /// Too few of the set's present disks have the data, whatever those that do not answer have.
+    Lost,
+}
+
+impl Availability {
+    fn from_members(holders: MemberSet, possible_holders: MemberSet) -> Self {
+        match (holders.len(), (holders | possible_holders).len()) {
+            (READ_QUORUM.., _) => Self::Readable,
+            (_, READ_QUORUM..) => Self::Unavailable,
+            _ => Self::Lost,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ListFiles(UploadRef);
+
+impl DiskCall for ListFiles {
+    const METHOD: &str = "read.list_files";
+    type Reply = Inventory;
+
+    async fn execute(self, _: &Store, disk: &LocalDisk) -> DiskResult<Inventory> {
+        disk.get_inventory(self.0).await
+    }
+}
+
+impl Store {
+    /// Compares `object` with the files of its set. The files of an object that has been replaced
+    /// are garbage, so [`Availability::Lost`] holds only if `object` is still current afterwards.
+    pub(crate) async fn check_availability(
+        &self,
+        key: &ObjectKey,
+        object: &ObjectInfo,
+    ) -> Availability {
+        let ObjectData::Sharded { manifest: hash, .. } = object.data else {
+            return Availability::Readable;
+        };
+        let upload = UploadRef::new(key, object.upload_id);
+        let set = self.map.get_set(upload.register);
+        let members = !self.get_set_health(set).failed;
+        let replies: Vec<_> = self.call_members(set, members, &ListFiles(upload)).collect().await;
+        let inventories: BTreeMap<MemberIndex, Inventory> = (replies.into_iter())
+            .filter_map(|(member, reply)| Some((member, reply.ok()?.value)))
+            .collect();
+        let silent = !inventories.keys().copied().collect::<MemberSet>();
+        let select_members = |has_file: &dyn Fn(&Inventory) -> bool| -> MemberSet {
+            inventories.iter().filter(|(_, it)| has_file(it)).map(|(&member, _)| member).collect()
+        };
+
+        let Ok(manifest) = self.load_manifest(upload, hash).await else {
+            let holders = select_members(&|inventory| inventory.manifests.contains(&hash));
+            let is_lost = (holders | silent).is_empty();
+            return if is_lost { Availability::Lost } else { Availability::Unavailable };
+        };
+        let (mut worst, mut damaged_parts) = (Availability::Readable, Vec::new());
+        for part in manifest.parts.iter().filter(|part| part.size > 0) {
+            let holders = select_members(&|it| it.committed.binary_search(part).is_ok());
+            let corrupt = select_members(&|it| it.corrupt.binary_search(part).is_ok());
+            let writers =
+                select_members(&|it| it.in_progress.contains(&(part.number, part.version)));
+            match Availability::from_members(holders, corrupt | writers | silent) {
+                Availability::Unavailable if !corrupt.is_empty() => {
+                    damaged_parts.push((part, holders, corrupt - holders, writers | silent));
+                }
+                availability => worst = worst.max(availability),
+            }
+        }
+        for (part, holders, corrupt, unknown) in damaged_parts {
+            if worst < Availability::Lost {
+                worst =
+                    worst.max(self.check_stripes(upload, part, holders, corrupt, unknown).await);
+            }
+        }
+        worst
+    }
+
+    /// A corrupt shard may have intact blocks, so each stripe is judged by reading them.
+    async fn check_stripes(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        holders: MemberSet,
+        corrupt: MemberSet,
+        unknown: MemberSet,
+    ) -> Availability {
+        let disks = self.map.get_members(self.map.get_set(upload.register));
+        let mut worst = Availability::Readable;
+        for stripe in (Window { upload, part: part.clone(), range: 0..part.size }).split_stripes() {
+            let read_block = |member: MemberIndex| {
+                self.read_verified_shard(disks[member], &stripe, IoClass::Repair)
+            };
+            let (mut holders, mut unknown) = (holders, unknown);
+            for (member, result) in
+                corrupt.iter().zip(join_all(corrupt.iter().map(read_block)).await)
+            {
+                match result {
+                    Ok(_) => holders.insert(member),
+                    Err(error) if is_bad_shard(&error) => {}
+                    Err(_) => unknown.insert(member),
+                }
+            }
+            worst = worst.max(Availability::from_members(holders, unknown));
+            if worst == Availability::Lost {
+                break;
+            }
+        }
+        worst
+    }
+}
