@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use crate::{FileSystem, OpenMode};
 
 /// Far above the size of a manifest or a label. It bounds the memory that a damaged one takes.
-const MAX_RECORD_FILE_SIZE: u64 = 16 << 20;
+pub const MAX_RECORD_FILE_SIZE: u64 = 16 << 20;
 
 pub fn read_record_file(file_system: &dyn FileSystem, path: &str) -> io::Result<Vec<u8>> {
     let file = file_system.open_file(path, OpenMode::Read)?;

@@ -22,6 +22,31 @@ pub struct Interceptor {
     pub directory_sync_count: AtomicUsize,
     pub fails_directory_syncs: AtomicBool,
     pub fails_removals: AtomicBool,
+    /// Makes the device return zeros, while the page cache still has the data.
+    pub has_erased_device: AtomicBool,
+}
+
+struct ErasedFile(Box<dyn File>);
+
+impl File for ErasedFile {
+    fn read_from_device(&self, _: u64, length: usize) -> io::Result<Bytes> {
+        Ok(vec![0; length].into())
+    }
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(data, offset)
+    }
+    fn get_size(&self) -> io::Result<u64> {
+        self.0.get_size()
+    }
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.0.set_size(size)
+    }
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
 }
 
 fn fail_if(flag: &AtomicBool) -> io::Result<()> {
@@ -39,7 +64,9 @@ impl FileSystem for Interceptor {
         self.inner.remove_file(path)
     }
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        self.inner.open_file(path, mode)
+        let file = self.inner.open_file(path, mode)?;
+        let is_erased = self.has_erased_device.load(Ordering::SeqCst);
+        Ok(if is_erased { Box::new(ErasedFile(file)) } else { file })
     }
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
         self.inner.get_file_size(path)
@@ -124,6 +151,7 @@ impl Fixture {
             directory_sync_count: AtomicUsize::default(),
             fails_directory_syncs: AtomicBool::default(),
             fails_removals: AtomicBool::default(),
+            has_erased_device: AtomicBool::default(),
         });
         let io =
             DiskIo::new(Volume::new(interceptor.clone(), volume.executor).with_fault_injection());

@@ -171,3 +171,30 @@ async fn uploads_are_listed_in_pages() {
         after = page.last().copied();
     }
 }
+
+#[tokio::test]
+async fn scrub_and_probes_find_damage_that_the_page_cache_hides() {
+    use std::os::unix::fs::MetadataExt;
+    use std::sync::atomic::Ordering;
+
+    let fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 1, 100_000).await.unwrap();
+    let manifest = create_manifest(std::slice::from_ref(&part)).to_bytes();
+    let hash = fixture.disk.store_manifest(UPLOAD, manifest).await.unwrap();
+    let path = fixture.root.path().join(UploadFile::Manifest(hash).get_path(UPLOAD));
+    let get_inode = || path.metadata().unwrap().ino();
+    let inode = get_inode();
+    fixture.disk.scrub_manifest(UPLOAD, hash).await.unwrap();
+    assert_eq!(get_inode(), inode);
+
+    fixture.interceptor.has_erased_device.store(true, Ordering::SeqCst);
+    fixture.disk.scrub_manifest(UPLOAD, hash).await.unwrap();
+    assert_ne!(get_inode(), inode, "the manifest is rewritten");
+    assert_eq!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(false));
+    assert!(fixture.disk.get_registers().verify_file().await.is_err());
+    wait_until(|| {
+        fixture.disk.start_probes();
+        fixture.disk.describe_fault().is_some_and(|fault| fault.contains("read back differs"))
+    })
+    .await;
+}

@@ -1,12 +1,13 @@
 //! Reads and verifies shards.
 
 mod audit;
+mod manifests;
 
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use barrow_buffer::{AlignedBuffer, FileBytes};
+use barrow_buffer::FileBytes;
 use barrow_erasure::{PartIdentity, PartLayout, STORED_BLOCK_SIZE};
 use barrow_types::{PartInfo, UploadRef};
 
@@ -135,8 +136,7 @@ fn verify_range(
     let is_last = range.end == footer.get_offset();
     let read_end = if is_last { file_size } else { range.end };
     let blocks_length = (range.end - range.start) as usize;
-    let mut buffer = AlignedBuffer::allocate((read_end - range.start) as usize);
-    file.read_exact_at(&mut buffer, range.start)?;
+    let buffer = file.read_from_device(range.start, (read_end - range.start) as usize)?;
 
     let (blocks, tail) = buffer.split_at(blocks_length);
     let identity = PartIdentity::new(upload.id, part.number, part.version);

@@ -1,4 +1,4 @@
-//! Re-reads every shard and the register database of a disk, to find silent damage.
+//! Re-reads every shard, manifest and the register database from the device, to find silent damage.
 //!
 //! A pass visits uploads in the order of their names and stores its position, so that a disk that
 //! restarts more often than a pass takes is still covered.
@@ -130,7 +130,6 @@ impl Scrub {
         self.disk.scrubber.status.lock().is_running = true;
         if after.is_none() {
             self.disk.get_registers().verify_file().await?;
-            // The inventory pass verifies the manifests.
             self.disk.ledger.request_audit();
         }
         let (mut verified_count, upload_count) = self.count_uploads(after).await?;
@@ -178,7 +177,13 @@ impl Scrub {
     /// Returns whether a request for a new pass has interrupted it.
     async fn scrub_upload(&self, upload: UploadRef) -> DiskResult<bool> {
         let scrubber = &self.disk.scrubber;
-        for part in self.disk.get_unsynced_inventory(upload).await?.committed {
+        let inventory = self.disk.get_unsynced_inventory(upload).await?;
+        for hash in inventory.manifests {
+            if self.disk.scrub_manifest(upload, hash).await.is_err() {
+                self.disk.ledger.add_suspect(upload.register);
+            }
+        }
+        for part in inventory.committed {
             let started_at = Instant::now();
             self.disk.scrub_shard(upload, &part, IoClass::Scrub).await?;
             let length = PartLayout::new(part.size).get_shard_length();
