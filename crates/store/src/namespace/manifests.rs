@@ -44,8 +44,7 @@ impl DiskCall for StoreManifest {
 
     async fn execute(self, store: &Store, disk: &LocalDisk) -> Result<StartVector, DiskError> {
         store.expedite_shards(disk.id, self.upload);
-        let hash = disk.store_manifest(self.upload, self.encoded_manifest).await?;
-        disk.ledger.checked_objects.record_stored_manifest(self.upload.register, hash);
+        disk.store_manifest(self.upload, self.encoded_manifest).await?;
         disk.get_registers().get_starts()
     }
 }

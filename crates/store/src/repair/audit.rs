@@ -81,7 +81,7 @@ fn is_known_healthy(disk: &LocalDisk, register: RegisterId) -> bool {
     let Some(object) = record.get_object() else { return true };
     let ObjectData::Sharded { manifest, holders, .. } = &object.data else { return true };
     holders.0[disk.member] == Some(disk.get_incarnation())
-        && disk.ledger.checked_objects.confirm_holder(register, *manifest, object.size)
+        && disk.ledger.checked_objects.is_checked(*manifest)
         && holders.get_members() == MemberSet::ALL
 }
 
@@ -167,16 +167,14 @@ async fn check_register(
     let upload = UploadRef { register, id: object.upload_id };
     let mut is_holder = holders.0[disk.member] == Some(disk.get_incarnation());
     let checked_objects = &disk.ledger.checked_objects;
-    let is_trusted = || {
-        check == Check::Record
-            && !disk.ledger.has_task(register)
-            && checked_objects.confirm_holder(register, manifest, object.size)
-    };
-    if is_holder && !is_trusted() {
+    let is_trusted = check == Check::Record
+        && !disk.ledger.has_task(register)
+        && checked_objects.is_checked(manifest);
+    if is_holder && !is_trusted {
         // Files that cannot be checked do not count. Repair rewrites only what is really missing.
         is_holder = disk.audit_object(upload, manifest).await.unwrap_or(false);
         if is_holder {
-            checked_objects.record_check(register, manifest);
+            checked_objects.record_check(manifest);
         }
     }
     let lacking =

@@ -89,7 +89,7 @@ struct LedgerState {
 #[derive(Default)]
 pub(crate) struct Ledger {
     state: Mutex<LedgerState>,
-    pub checked_objects: CheckedObjects,
+    pub(super) checked_objects: CheckedObjects,
     pub(super) claims: Claims,
     pub(super) check_added: Notify,
     pub(super) check_is_urgent: Notify,
