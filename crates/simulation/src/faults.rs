@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use barrow_types::{MemberIndex, MemberSet, NodeId, SET_SIZE};
 use futures::future::{OptionFuture, join_all};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::world::{DriveFaults, NetworkFaults, Snapshot, World};
 
@@ -13,6 +13,8 @@ const MAX_STATE_LOSS_COUNT: usize = 4;
 const ROLLING_STATE_LOSS_RATE: f64 = 0.15;
 const MAX_FAULT_COUNT: usize = 24;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(40);
+/// A healthy drive has stored a manifest this long after it was sent.
+const MANIFEST_WRITE_DURATION: Duration = Duration::from_millis(50);
 const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,8 @@ enum Fault {
     SyncErrors,
     Wipe,
     Rollback,
+    /// A gateway that has sent a manifest is paused while the member is rolled back.
+    RollbackBeforePublication,
 }
 
 const FAULTS: [Fault; 14] = [
@@ -52,7 +56,7 @@ const FAULTS: [Fault; 14] = [
     Fault::FailingDrive,
     Fault::SyncErrors,
 ];
-const STATE_LOSSES: [Fault; 2] = [Fault::Wipe, Fault::Rollback];
+const STATE_LOSSES: [Fault; 3] = [Fault::Wipe, Fault::Rollback, Fault::RollbackBeforePublication];
 
 /// Starts overlapping faults within `window`, and returns their count once all have ended.
 ///
@@ -69,7 +73,9 @@ pub async fn inject_faults(world: &World, window: Duration) -> usize {
         sleep(random.generate_offset(window)).await;
         let fault = choices[random.choose_item(&kinds)];
         let member = match fault {
-            Fault::Wipe | Fault::Rollback => random.choose_item(&loss_members),
+            Fault::Wipe | Fault::Rollback | Fault::RollbackBeforePublication => {
+                random.choose_item(&loss_members)
+            }
             _ => random.generate_in(..SET_SIZE),
         };
         let duration = random.generate_delay(MAX_FAULT_DURATION / 20) * 20;
@@ -180,6 +186,18 @@ async fn inject_fault(world: &World, fault: Fault, member: MemberIndex, duration
             let snapshot = drive.take_snapshot(1.0);
             sleep(duration).await;
             restart_with_files(world, member, snapshot);
+        }
+        Fault::RollbackBeforePublication => {
+            let snapshot = drive.take_snapshot(1.0);
+            let mut sender = world.network.manifest_sender.subscribe();
+            if timeout(MAX_FAULT_DURATION, sender.changed()).await.is_ok() {
+                let gateway = world.get_endpoint(*sender.borrow()).process;
+                gateway.pause();
+                sleep(MANIFEST_WRITE_DURATION).await;
+                restart_with_files(world, member, snapshot);
+                sleep(duration).await;
+                gateway.resume();
+            }
         }
     }
 }

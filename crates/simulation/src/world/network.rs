@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use super::{Process, Random};
@@ -22,6 +22,8 @@ const MAX_HEALTHY_DELAY: Duration = Duration::from_millis(4);
 const MAX_LONG_DELAY: Duration = Duration::from_secs(20);
 /// The longest time until a connection notices that a message was lost.
 const MAX_RESET_DELAY: Duration = Duration::from_secs(30);
+/// A request starts with the length and the name of its method.
+const STORE_MANIFEST_PREFIX: &[u8] = b"\x17complete.store_manifest";
 const STREAM_WINDOW_FRAMES: usize = 2;
 
 /// The default value is a healthy network.
@@ -44,11 +46,18 @@ pub struct Network {
     random: Random,
     pub faults: Mutex<NetworkFaults>,
     pub endpoints: Mutex<BTreeMap<NodeId, Endpoint>>,
+    /// The node that last sent a manifest to a disk.
+    pub manifest_sender: watch::Sender<NodeId>,
 }
 
 impl Network {
     pub fn new(random: Random) -> Arc<Self> {
-        Arc::new(Self { random, faults: Mutex::default(), endpoints: Mutex::default() })
+        Arc::new(Self {
+            random,
+            faults: Mutex::default(),
+            endpoints: Mutex::default(),
+            manifest_sender: watch::Sender::new(NodeId(0)),
+        })
     }
 
     pub fn create_transport(
@@ -152,6 +161,9 @@ impl NodeTransport {
 #[async_trait]
 impl Transport for NodeTransport {
     fn call(&self, node: NodeId, request: Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> {
+        if request.starts_with(STORE_MANIFEST_PREFIX) {
+            self.network.manifest_sender.send_replace(self.node);
+        }
         let connection = self.connect_to(node);
         // The exchange is not a task of the caller: a message in flight outlives its sender.
         let exchange = tokio::spawn(async move {
