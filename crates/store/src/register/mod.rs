@@ -84,10 +84,9 @@ impl Store {
     /// Like [`change_register`](Self::change_register), for a change that depends on which members
     /// have started again.
     ///
-    /// `change` gets the starts in `fence` and all that the members have reported since. A member
-    /// that knows of a later start rejects the result, and `change` runs again. So however long this
-    /// node pauses, no quorum accepts a result that ignores a finished catch-up. Without a `fence`,
-    /// `change` gets no starts.
+    /// `change` gets the starts in `fence` and all that the members have reported since, up to the
+    /// prepare phase. A member that knows of a later start rejects the result, and `change` runs
+    /// again unless another member has accepted it. Without a `fence`, `change` gets no starts.
     pub(crate) async fn change_register_with_fence<R: RegisterRecord, T: Send>(
         &self,
         id: RegisterId,
@@ -107,7 +106,9 @@ impl Store {
         };
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         let lock = self.register.locks.acquire_lock(id, deadline).await?;
-        let previous = lock.take_committed_round();
+        // Only a prepare phase learns of starts before anything is sent. A member that has missed
+        // one would accept an outdated result, and the next round would have to adopt it.
+        let previous = lock.take_committed_round().filter(|_| fence.is_none());
         let commit = self
             .run_proposer(id, WRITE_QUORUM, previous, fence, deadline, &mut change_payload)
             .await?;
