@@ -1,0 +1,79 @@
+# Binding holders to their files
+
+## The problem
+
+Four interleavings, found by reading the code and then reproduced, recorded 12 holders with a healthy
+status while 7 to 9 disks had the object. 36,543 requests under random faults had shown none of them.
+
+| Interleaving | Cause |
+|---|---|
+| Two identical Completes choose different attempts; the loser adds its late disks | `update_holders` compared only the upload id |
+| Disks are rolled back and catch up while Complete waits for its ninth reply | Manifest replies had no start numbers, and a disk trusted the record |
+| Shards are truncated before Complete | Storing a manifest only listed the directory |
+| Disks without labels return in each other's slots | Repair reused files by name |
+
+## Start numbers
+
+| Option | Result |
+|---|---|
+| Compare the start numbers of the manifest replies with each other | Not enough: all 12 replies can predate the rollback. Kept, because `Tally` does it anyway |
+| Ask the holders again before publishing | Not built. It costs a round, and the gateway can pause after it |
+| Acceptors reject a change that ignores a start; the prepare phase may still be skipped | Built first. 1 of 600 seeds failed |
+| The same, always with a prepare phase | Chosen. A sharded PutObject takes 4 register rounds instead of 3 |
+
+The wrong guess was that a member which misses a start is rare. The disk of a paused gateway always
+is one. It accepted the outdated holders that the other 11 rejected, and Paxos made the retry adopt
+them. The model has atomic registers and cannot see this; the simulation did.
+
+One interval remains. If a holder is rolled back and catches up between the prepare and accept
+phases, and a member that missed its start accepts, the holder is recorded. A proposer cannot take an
+accept back, since anti-entropy may spread it. The holder's own check then reports the loss. The
+simulation's check would flag such a seed.
+
+## Which footers are read
+
+The times are estimates at 8 ms per seek; no hard disk was measured.
+
+| Option | Complete of 10,000 parts | Cold inventory pass |
+|---|---|---|
+| Every footer | 80 s per disk, above the 30 s timeout | One seek per shard |
+| Every footer when a disk without a label opens | Nothing | Nothing, but a full disk would not serve for hours |
+| Every size, a sample of footers, and all after a mismatch (chosen) | 0.3 s and the inodes | One more seek per object |
+
+A sample suffices if a directory never mixes two members' shards, so the first commit to an existing
+directory reads one footer. A single file that someone copies between disks can escape the sample of
+an object with over 32 parts. Reads and scrub find it, as they find a flipped bit.
+
+## The check when a record first names a disk
+
+To spare small PUTs a database read and a disk job, the first version trusted the check that had
+stored the manifest for 1 s if the object was below 1 MiB. The new audit phase deleted the shards of a
+7 KB object within 0.8 s, and status stayed healthy. The exception was removed. Its cost to small
+sharded PUTs, and that of the prepare phase, were not measured.
+
+## The checks against the old behaviour
+
+| Check | Reverted | Result |
+|---|---|---|
+| Completion model | The hash in `update_holders` | Counterexample of 6 steps |
+| Completion model | Start numbers | Counterexample of 5 steps |
+| Simulation, earlier faults | Both | 0 of 300 seeds fail, so a directed fault was added |
+| Simulation, with a rollback before the publication | Start numbers | 3 of 300 seeds fail |
+| Audit | Release 0.1.0 | 12 recorded and 8 real holders in 3 of 3 cases; status exits with 0 |
+
+No simulated seed reached two Completes with different manifests; only the model covers that. Under
+random faults the audit still excuses a disk that lost state during a request, because it cannot
+tell whether the publication came first. Its directed phase excuses none.
+
+## Suspicions
+
+- **Repair from an uncommitted record with another manifest.** Real: it is the model's 6-step
+  counterexample. The hash in `update_holders` closes it.
+- **Every shard but no manifest, after successive wipes and backfill.** By reasoning, it was real: the
+  replies of all wiped disks counted. Each wipe is a start, so Complete now stores the manifest again.
+  It still needs the remaining interval above to cover the loss of every holder.
+- **A publication on 8 disks that is read, and then lost for good.** By reasoning, real, and it cannot
+  be closed. A reader that reaches only those 8 must serve the object, which may be acknowledged with
+  its ninth disk down. After 4 of them roll back, a reader of those 4 and the other 4 sees exactly the
+  state of an unpublished upload, and must serve that too. A write-back by these 8 then outranks the
+  publication, and Abort succeeds. The Complete got 500, so no acknowledged object is lost.
