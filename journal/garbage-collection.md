@@ -30,7 +30,11 @@ rests 19 times as long as it works, which bounds it at 5% of a disk of any speed
   and the 7 days of multipart expiry would let such entries fill a key's limit of 256. The upload
   records its gateway, and the sweep asks that gateway whether the request still runs.
 - **An idle multipart upload.** If one node decided, a clock a week ahead would abort every upload of
-  its sets. Now 8 disks must each find the upload idle by their own clock.
+  its sets. So 8 disks must each find the upload idle. They first compared the parts' timestamps with
+  their wall clocks, and two of three nodes that were 8 days behind aborted an active upload after 52 s.
+  A monotonic timer in memory would never expire an upload on nodes that restart weekly. So each disk
+  stores its total uptime, and the uptime at which each upload's attempts last changed. That costs one
+  small file per sweep, and only while uploads are open.
 
 ## Mistakes
 
@@ -38,4 +42,4 @@ rests 19 times as long as it works, which bounds it at 5% of a disk of any speed
   add a version marker to an upload that is published right afterwards. The simulation found the
   leaked markers.
 - A timestamp from a clock far ahead counted as recent activity until that time arrived. Idleness
-  now uses the distance in either direction.
+  then used the distance in either direction, which let a clock that was behind abort uploads too.

@@ -4,6 +4,8 @@
 //! time, drives and network (`world`). In each round, clients (`workload`) race with `faults`; then
 //! the cluster must converge. The seed decides everything, so a failure repeats exactly.
 
+#[cfg(test)]
+mod clock_tests;
 mod convergence;
 mod faults;
 mod files;
