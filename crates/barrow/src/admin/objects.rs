@@ -52,6 +52,9 @@ pub fn write_verification(output: &mut dyn Write, verification: &Verification) -
         };
         writeln!(output, "{:width$}  {outcome}", disk.id)?;
     }
+    for number in &verification.undecodable_parts {
+        writeln!(output, "\nPart {number} cannot be decoded to the MD5 that its upload recorded.")?;
+    }
     writeln!(
         output,
         "\nThe object is {}: every part has at least {} intact shards, and a read needs {READ_QUORUM}.",

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use barrow_client::Content;
 use barrow_testkit::{Cluster, Disk, Network, wait_until};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{BUCKET, KIB, MIB, start_cluster};
 
@@ -119,6 +119,7 @@ async fn a_part_with_a_wrong_shard_and_no_spare_is_reported_and_not_rebuilt() ->
     })
     .await?;
     let verification = fixture.verify_object().await?;
+    assert_eq!(verification["undecodable_parts"], json!([1]), "{verification}");
     assert_eq!(verification["min_intact_shards"], 0);
     let is_present: Vec<_> = fixture.shards.iter().map(|(path, _)| path.exists()).collect();
     assert_eq!(is_present, Vec::from_iter((0..12).map(|index| index >= 4)));

@@ -93,7 +93,7 @@ impl Store {
             WRITE_QUORUM.. => Health::Degraded,
             _ => Health::AtRisk,
         };
-        Ok(Verification { health, min_intact_shards, disks })
+        Ok(Verification { health, min_intact_shards, undecodable_parts, disks })
     }
 
     /// Adds each part to the `disks` whose shard of it is wrong. Returns the parts that have 8

@@ -224,13 +224,16 @@ pub struct Verification {
     pub health: Health,
     /// The fewest intact shards that any part has. A read needs 8.
     pub min_intact_shards: usize,
+    /// The parts that could not be decoded to their MD5. They count as having no intact shard.
+    #[serde(default)]
+    pub undecodable_parts: Vec<PartNumber>,
     pub disks: Vec<DiskVerification>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DiskVerification {
     pub id: String,
-    /// The parts whose shard is missing or corrupt.
+    /// The parts whose shard is missing, corrupt or wrong.
     pub damaged_parts: Vec<PartNumber>,
     /// Why the disk could not be verified.
     pub error: Option<String>,
