@@ -161,6 +161,8 @@ impl From<StoreError> for S3Error {
                 ServiceUnavailable
             }
             StoreError::OutcomeUnknown | StoreError::UnreadableRecord { .. } => InternalError,
+            // An old disk can still recover the object, and a 404 would tell a client to forget it.
+            StoreError::ObjectLost { .. } => ServiceUnavailable,
             StoreError::StorageFull { .. } => InsufficientStorage,
             StoreError::Body => IncompleteBody,
             StoreError::NoSuchBucket => NoSuchBucket,

@@ -11,6 +11,12 @@ use serde::{Deserialize, Serialize};
 pub enum StoreError {
     #[error("set {} has {available_count} usable disks, but {required_count} are required", set.0)]
     NoQuorum { set: SetId, available_count: usize, required_count: usize },
+    #[error(
+        "the object is lost: the disks of set {} have too few of its shards. Return the set's old \
+         disks or upload the object again; `barrow admin at-risk` lists all lost objects",
+        set.0
+    )]
+    ObjectLost { set: SetId },
     #[error("a concurrent request on the same key interfered")]
     Contended,
     #[error("the change was proposed, but its outcome is unknown")]

@@ -4,6 +4,7 @@
 //! members that serve and lack them. Only the return of an old disk can undo it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use barrow_disk::{DiskResult, Inventory, IoClass};
 use barrow_types::{
@@ -12,12 +13,18 @@ use barrow_types::{
 use futures::StreamExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::Window;
 use super::fetch::is_bad_shard;
-use crate::Store;
 use crate::local_disks::LocalDisk;
 use crate::routing::DiskCall;
+use crate::{Store, StoreError};
+
+/// The longest time by which the search for a loss delays the error of a read.
+const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long to wait for another reply when only failed members have not answered.
+const FAILED_MEMBER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// In ascending severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +60,24 @@ impl DiskCall for ListFiles {
 }
 
 impl Store {
+    /// Returns [`StoreError::ObjectLost`] if that is why `object` was not read, and else `error`.
+    pub(super) async fn explain_read_error(
+        &self,
+        key: &ObjectKey,
+        object: &ObjectInfo,
+        error: StoreError,
+    ) -> StoreError {
+        let StoreError::NoQuorum { set, .. } = error else { return error };
+        let is_lost = async {
+            self.check_availability(key, object).await == Availability::Lost
+                && self.get_object_info(key).await.is_ok_and(|it| it.upload_id == object.upload_id)
+        };
+        match timeout(EXPLANATION_TIMEOUT, is_lost).await {
+            Ok(true) => StoreError::ObjectLost { set },
+            _ => error,
+        }
+    }
+
     /// Compares `object` with the files of its set. The files of an object that has been replaced
     /// are garbage, so [`Availability::Lost`] holds only if `object` is still current afterwards.
     pub(crate) async fn check_availability(
@@ -64,12 +89,7 @@ impl Store {
             return Availability::Readable;
         };
         let upload = UploadRef::new(key, object.upload_id);
-        let set = self.map.get_set(upload.register);
-        let members = !self.get_set_health(set).failed;
-        let replies: Vec<_> = self.call_members(set, members, &ListFiles(upload)).collect().await;
-        let inventories: BTreeMap<MemberIndex, Inventory> = (replies.into_iter())
-            .filter_map(|(member, reply)| Some((member, reply.ok()?.value)))
-            .collect();
+        let inventories = self.list_member_files(upload).await;
         let silent = !inventories.keys().copied().collect::<MemberSet>();
         let select_members = |has_file: &dyn Fn(&Inventory) -> bool| -> MemberSet {
             inventories.iter().filter(|(_, it)| has_file(it)).map(|(&member, _)| member).collect()
@@ -100,6 +120,22 @@ impl Store {
             }
         }
         worst
+    }
+
+    /// Members that this node believes failed are asked too, because they may have recovered.
+    async fn list_member_files(&self, upload: UploadRef) -> BTreeMap<MemberIndex, Inventory> {
+        let set = self.map.get_set(upload.register);
+        let mut required = !self.get_set_health(set).failed;
+        let mut replies = self.call_members(set, MemberSet::ALL, &ListFiles(upload));
+        let mut inventories = BTreeMap::new();
+        loop {
+            let wait = if required.is_empty() { FAILED_MEMBER_TIMEOUT } else { ListFiles::TIMEOUT };
+            let Ok(Some((member, reply))) = timeout(wait, replies.next()).await else {
+                return inventories;
+            };
+            required.remove(member);
+            inventories.extend(reply.map(|reply| (member, reply.value)));
+        }
     }
 
     /// A corrupt shard may have intact blocks, so each stripe is judged by reading them.

@@ -58,9 +58,15 @@ impl Store {
             ObjectData::Sharded { manifest, holders, .. } => (*manifest, holders.get_members()),
         };
         let upload = UploadRef::new(key, object.upload_id);
-        let manifest = self.load_manifest(upload, manifest_hash).await?;
-        let mut reader = ObjectReader::new(self.clone(), upload, holders, manifest, range);
-        let first_chunks = reader.read_window().await?;
+        let start_reader = async {
+            let manifest = self.load_manifest(upload, manifest_hash).await?;
+            let mut reader = ObjectReader::new(self.clone(), upload, holders, manifest, range);
+            Ok((reader.read_window().await?, reader))
+        };
+        let (first_chunks, reader) = match start_reader.await {
+            Ok(started) => started,
+            Err(error) => return Err(Box::pin(self.explain_read_error(key, object, error)).await),
+        };
         let later_chunks = stream::try_unfold(reader, |mut reader| async move {
             Ok::<_, StoreError>(reader.read_window().await?.map(|chunks| (chunks, reader)))
         });

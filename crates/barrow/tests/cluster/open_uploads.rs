@@ -1,0 +1,90 @@
+//! The parts of open uploads count in status, and are repaired.
+
+use std::fs;
+
+use anyhow::Result;
+use barrow_client::Content;
+use barrow_testkit::{Cluster, wait_until};
+
+use crate::repair::wait_for_status;
+use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
+
+fn list_shards(cluster: &Cluster) -> Vec<std::path::PathBuf> {
+    let paths = cluster.list_disks().into_iter().flat_map(|disk| disk.list_files());
+    let paths = paths.map(|(path, _)| path);
+    paths.filter(|path| path.extension().is_some_and(|actual| actual == "shard")).collect()
+}
+
+#[tokio::test]
+async fn idle_upload_survives_emptied_disks_whenever_status_is_healthy() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let content = Content::new(1, MIB);
+    let part = client.upload_part(&upload, 1, content).await?;
+    wait_for_status(&cluster, "the upload counts", |it| it["uploads_by_live_holders"][12] == 1)
+        .await?;
+
+    // One of the groups has the member that watches the uploads.
+    for nodes in [4..8, 0..4, 8..12] {
+        cluster.kill_nodes(nodes.clone()).await?;
+        assert_eq!(cluster.get_status().await?["at_risk_uploads"], 1);
+        cluster.list_disks()[nodes.clone()].iter().try_for_each(|disk| disk.wipe_files())?;
+        cluster.start_nodes(nodes).await?;
+        cluster.wait_until_healthy().await?;
+        assert_eq!(list_shards(&cluster).len(), 12);
+    }
+    client.complete_upload(&upload, &[part]).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn part_returns_to_twelve_shards_while_clients_write() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let client = cluster.create_node_client(0);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.kill_nodes(9..12).await?;
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    let write_objects = async {
+        loop {
+            client.put_object(BUCKET, "load", Content::new(2, 64 * KIB)).await?;
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    let wait_for_shards = async {
+        cluster.start_nodes(9..12).await?;
+        wait_until("the part has 12 holders", || async {
+            Ok(cluster.inspect_upload(&upload).await?["parts"][0]["holders"].get(11).is_some())
+        })
+        .await
+    };
+    tokio::select! {
+        result = write_objects => result,
+        result = wait_for_shards => result,
+    }
+}
+
+#[tokio::test]
+async fn removed_shards_are_rebuilt_and_a_lost_part_is_named() -> Result<()> {
+    let builder = configure_cluster().with_setting("repair.inventory_interval", "1s");
+    let (cluster, client) = start_cluster_with(builder).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    let has_all_shards = || async { Ok(list_shards(&cluster).len() == 12) };
+    wait_until("the stragglers have finished", has_all_shards).await?;
+    list_shards(&cluster)[..2].iter().try_for_each(fs::remove_file)?;
+    wait_until("the shards are rebuilt", has_all_shards).await?;
+
+    cluster.kill_nodes(0..5).await?;
+    list_shards(&cluster)[..5].iter().try_for_each(fs::remove_file)?;
+    cluster.start_nodes(0..5).await?;
+    wait_for_status(&cluster, "the upload is named", |status| {
+        status["health"] == "at_risk"
+            && status["sets"][0]["live_disk_count"] == 12
+            && status["sets"][0]["uploads"]["named"][0]["object"]["name"] == "masters/master"
+    })
+    .await?;
+    let listing = String::from_utf8(cluster.try_command(&["admin", "at-risk"]).await?.stdout)?;
+    assert!(listing.contains(&upload.id) && listing.contains("Uploads: 1 lost"), "{listing}");
+    client.abort_upload(&upload).await?;
+    cluster.wait_until_healthy().await
+}
