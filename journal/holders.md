@@ -19,7 +19,8 @@ status while 7 to 9 disks had the object. 36,543 requests under random faults ha
 | Compare the start numbers of the manifest replies with each other | Not enough: all 12 replies can predate the rollback. Kept, because `Tally` does it anyway |
 | Ask the holders again before publishing | Not built. It costs a round, and the gateway can pause after it |
 | Acceptors reject a change that ignores a start; the prepare phase may still be skipped | Built first. 1 of 600 seeds failed |
-| The same, always with a prepare phase | Chosen. A sharded PutObject takes 4 register rounds instead of 3 |
+| The same, always with a prepare phase | 2 of 1,500 seeds failed. A sharded PutObject takes 4 register rounds instead of 3 |
+| The same, and the gateway's own disks get the accept only after another member has accepted | Chosen. 1 of 2,000 seeds failed |
 
 The wrong guess was that a member which misses a start is rare. The disk of a paused gateway always
 is one. It accepted the outdated holders that the other 11 rejected, and Paxos made the retry adopt
@@ -28,7 +29,9 @@ them. The model has atomic registers and cannot see this; the simulation did.
 One interval remains. If a holder is rolled back and catches up between the prepare and accept
 phases, and a member that missed its start accepts, the holder is recorded. A proposer cannot take an
 accept back, since anti-entropy may spread it. The holder's own check then reports the loss. The
-simulation's check would flag such a seed.
+simulation's check flags such a seed, although `docs/promises.md` lists the limit. The one that still
+failed had 4 stalled drives, which probably checked the fence while the start was in their queue;
+that was not traced. Checking it inside the register writer would close that case, but not a partition.
 
 ## Which footers are read
 

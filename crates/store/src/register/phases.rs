@@ -104,10 +104,23 @@ impl Store {
         let mut highest_ballot = request.get_ballot();
         let is_accept = matches!(request, Request::Accept(_));
         let call = Propose { id, quorum, request, fence: fence.clone().filter(|_| is_accept) };
-        let mut phase = self.start_phase(id, quorum, MemberSet::ALL, &call);
+        // While this node is paused its own disks miss starts too, so they cannot enforce a fence.
+        // They get the request once another member has accepted it.
+        let disks = self.map.get_members(self.map.get_set(id));
+        let is_deferred = |&member: &usize| call.fence.is_some() && disks[member].node == self.node;
+        let mut deferred: MemberSet = MemberSet::ALL.iter().filter(is_deferred).collect();
+        if deferred == MemberSet::ALL {
+            deferred = MemberSet::EMPTY;
+        }
+        let mut phase = self.start_phase(id, quorum, !deferred, &call);
+        phase.failure_count -= deferred.len();
         while let Some((member, (reply, starts))) =
             phase.receive_reply().await.map_err(PhaseError::Failed)?
         {
+            if matches!(reply, Reply::Accepted) && !deferred.is_empty() {
+                phase.replies.extend(self.call_members(phase.set, deferred, &call));
+                deferred = MemberSet::EMPTY;
+            }
             if let Some(fence) = fence {
                 fence.merge(&starts);
             }
