@@ -13,7 +13,7 @@ use barrow_types::{
 use futures::StreamExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Window;
 use super::fetch::is_bad_shard;
@@ -25,6 +25,9 @@ use crate::{Store, StoreError};
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long to wait for another reply when only failed members have not answered.
 const FAILED_MEMBER_TIMEOUT: Duration = Duration::from_millis(500);
+const WRITER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Repair starts no shard of an object after 20 s of a round, and pauses after a failure.
+const WRITER_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// In ascending severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -104,22 +107,49 @@ impl Store {
         for part in manifest.parts.iter().filter(|part| part.size > 0) {
             let holders = select_members(&|it| it.committed.binary_search(part).is_ok());
             let corrupt = select_members(&|it| it.corrupt.binary_search(part).is_ok());
-            let writers =
-                select_members(&|it| it.in_progress.contains(&(part.number, part.version)));
-            match Availability::from_members(holders, corrupt | writers | silent) {
+            match Availability::from_members(holders, corrupt | silent) {
                 Availability::Unavailable if !corrupt.is_empty() => {
-                    damaged_parts.push((part, holders, corrupt - holders, writers | silent));
+                    damaged_parts.push((part, holders, corrupt - holders));
                 }
                 availability => worst = worst.max(availability),
             }
         }
-        for (part, holders, corrupt, unknown) in damaged_parts {
+        for (part, holders, corrupt) in damaged_parts {
             if worst < Availability::Lost {
-                worst =
-                    worst.max(self.check_stripes(upload, part, holders, corrupt, unknown).await);
+                worst = worst.max(self.check_stripes(upload, part, holders, corrupt, silent).await);
             }
         }
         worst
+    }
+
+    /// Like [`Self::check_availability`], but a loss must outlast the rebuilds that are running.
+    /// One of those may have read its sources before they were lost; later ones have too few.
+    pub(crate) async fn confirm_availability(
+        &self,
+        key: &ObjectKey,
+        object: &ObjectInfo,
+    ) -> Availability {
+        let availability = self.check_availability(key, object).await;
+        if availability != Availability::Lost {
+            return availability;
+        }
+        let wait_for_writers = async {
+            let mut writers = MemberSet::ALL;
+            loop {
+                let inventories =
+                    self.list_member_files(UploadRef::new(key, object.upload_id)).await;
+                let active = inventories.iter().filter(|(_, it)| !it.in_progress.is_empty());
+                writers = writers & active.map(|(&member, _)| member).collect();
+                if writers.is_empty() {
+                    break;
+                }
+                sleep(WRITER_POLL_INTERVAL).await;
+            }
+        };
+        match timeout(WRITER_TIMEOUT, wait_for_writers).await {
+            Ok(()) => self.check_availability(key, object).await,
+            Err(_) => Availability::Unavailable,
+        }
     }
 
     /// Members that this node believes failed are asked too, because they may have recovered.

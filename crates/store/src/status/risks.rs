@@ -103,7 +103,7 @@ impl Store {
         let Some(object) = record.get_object().filter(|_| is_current(&record)) else {
             return Ok(LostObjectDeletion::Changed);
         };
-        match self.check_availability(key, object).await {
+        match self.confirm_availability(key, object).await {
             Availability::Readable => return Ok(LostObjectDeletion::Readable),
             Availability::Unavailable => return Ok(LostObjectDeletion::Unproven),
             Availability::Lost => {}
