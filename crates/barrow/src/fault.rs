@@ -52,9 +52,9 @@ pub struct FaultOptions {
     /// Delay of such a write
     #[arg(long, value_name = "T", value_parser = parse_duration)]
     straggle_delay: Option<Duration>,
-    /// Block every operation until the faults are cleared
-    #[arg(long)]
-    stall: bool,
+    /// Block every operation until the faults are cleared, or until --stall=false
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    stall: Option<bool>,
     /// Share of operations that fail, from 0 to 1
     #[arg(long, value_name = "R")]
     error_rate: Option<f64>,
@@ -90,7 +90,7 @@ fn build_faults(options: FaultOptions) -> Result<Faults> {
         sync_time: options.sync_time,
         straggle_rate: options.straggle_rate,
         straggle_delay: options.straggle_delay,
-        stall: options.stall.then_some(true),
+        stall: options.stall,
         error_rate: options.error_rate,
         capacity: options.capacity.map(|size| size.as_u64()),
     };

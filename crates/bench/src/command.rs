@@ -18,6 +18,7 @@ use crate::metadata::{MetadataArguments, run_metadata};
 use crate::recording::Recording;
 use crate::report::Report;
 use crate::scenario::{ScenarioArguments, run_scenarios};
+use crate::sweep::{SweepArguments, run_sweep};
 use crate::target::TargetArguments;
 use crate::workload::Workload;
 
@@ -59,6 +60,8 @@ enum BenchCommand {
     Metadata(MetadataArguments),
     /// Run fault scenarios on a local cluster and compare the results with their targets
     Scenario(ScenarioArguments),
+    /// Run random loads and disk faults on local clusters, and compare each with its roofline
+    Sweep(SweepArguments),
 }
 
 #[derive(Args, Debug)]
@@ -91,6 +94,7 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
         Some(BenchCommand::Scenario(arguments)) => {
             run_until_interrupt(run_scenarios(arguments)).await
         }
+        Some(BenchCommand::Sweep(arguments)) => run_until_interrupt(run_sweep(arguments)).await,
         Some(BenchCommand::Merge { paths, report }) => {
             let mut recording = Recording::load_file(&paths[0])?;
             for path in &paths[1..] {

@@ -3,6 +3,7 @@
 //! A `Load` applies a `Workload` to any S3 endpoint and writes what happens into a `Recording`.
 //! Recordings of several machines merge into one, and a `Report` summarizes it. A scenario runs a
 //! load against a local cluster while it injects faults, and compares the figures with targets.
+//! The sweep does the same with random loads and faults.
 
 mod command;
 mod demo;
@@ -13,6 +14,7 @@ mod metadata;
 mod recording;
 mod report;
 mod scenario;
+mod sweep;
 mod target;
 mod workload;
 mod zipf;

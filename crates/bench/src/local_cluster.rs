@@ -1,5 +1,6 @@
 //! What the demo and the scenarios need to run a cluster of this executable and to clean it up.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
@@ -23,6 +24,13 @@ fn parse_setting(text: &str) -> Result<(String, String), &'static str> {
 }
 
 impl LocalClusterArguments {
+    /// Returns the command-line arguments that parse to `self`.
+    pub fn list_arguments(&self) -> impl Iterator<Item = OsString> {
+        let directory = self.dir.iter().flat_map(|path| ["--dir".into(), path.into()]);
+        let settings = self.settings.iter().map(|(key, value)| format!("--set={key}={value}"));
+        directory.chain(settings.map(OsString::from))
+    }
+
     /// Describes a cluster with default settings, except that it accepts scaled-down parts.
     pub fn configure_cluster(&self) -> Result<ClusterBuilder> {
         let builder = ClusterBuilder::new(std::env::current_exe()?)
