@@ -82,8 +82,8 @@ impl Body for ClientBody {
 
 /// Returns whether an S3 client gets a 5xx status, which says nothing about the outcome.
 pub fn is_retryable(error: &StoreError) -> bool {
-    use StoreError::{Contended, NoQuorum, OutcomeUnknown};
-    matches!(error, NoQuorum { .. } | Contended | OutcomeUnknown)
+    use StoreError::{Contended, NoQuorum, ObjectLost, OutcomeUnknown};
+    matches!(error, NoQuorum { .. } | ObjectLost { .. } | Contended | OutcomeUnknown)
 }
 
 /// Runs `request` on a random gateway.
