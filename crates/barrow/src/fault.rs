@@ -1,8 +1,8 @@
 //! `barrow fault`: injects faults under the I/O of a running cluster's disks.
 
 use anyhow::{Result, bail};
+use barrow_admin::calls::ChangeFaults;
 use barrow_disk::{FaultChange, Faults};
-use barrow_s3::admin::calls::ChangeFaults;
 use barrow_types::{DiskId, NodeId};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use barrow_topology::Config;
+use barrow_config::Config;
 use clap::{Args, CommandFactory, Parser, Subcommand, ValueHint};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 

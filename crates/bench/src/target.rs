@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use barrow_client::{Client, ClientOptions, Credentials, Endpoint, PayloadMode};
-use barrow_topology::{ClusterMap, Config};
+use barrow_config::Config;
+use barrow_placement::ClusterMap;
 use clap::Args;
 
 use crate::workload::{build_count_parser, parse_skew};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use barrow_topology::Config;
+use barrow_config::Config;
 use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};

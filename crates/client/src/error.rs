@@ -26,7 +26,7 @@ pub enum Error {
     #[error("{0}")]
     InvalidOption(String),
     #[error(transparent)]
-    InvalidConfig(#[from] Box<barrow_topology::ConfigError>),
+    InvalidConfig(#[from] Box<barrow_config::ConfigError>),
 }
 
 impl Error {

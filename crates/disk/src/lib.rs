@@ -28,7 +28,7 @@ pub use format::{Label, ScrubProgress, ShardFooter, UploadFile, parse_upload_nam
 pub use inventory::Inventory;
 pub use io::{DiskIo, IoClass};
 pub use opening::VolumeContents;
-pub use report::{DiskLoad, DiskReport, DiskState, ServiceRate};
+pub use report::{DiskLoad, DiskReport, DiskState, STALL_THRESHOLD, ServiceRate};
 pub use uploads::{Deletion, ShardWriter, StagedShard};
 pub use volume::{
     Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, Space, Volume,

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Space;
 
+/// A disk that completes no I/O, or a node that answers nothing, for this long is not live.
+pub const STALL_THRESHOLD: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DiskState {
@@ -63,6 +66,12 @@ pub struct DiskLoad {
     pub client_idle_time: Option<Duration>,
 }
 
+impl DiskLoad {
+    pub fn is_stalled(&self) -> bool {
+        self.stall_age >= STALL_THRESHOLD
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
     pub incarnation: Incarnation,
@@ -71,6 +80,6 @@ pub struct DiskReport {
     pub space: Space,
     /// Whether the disk refuses new shards to protect its reserve for metadata.
     pub is_full: bool,
-    /// The verdict of the disk's own node that it is far slower than the others of its set.
+    /// Whether the disk's own node has measured it as far slower than the others of its set.
     pub is_slow: bool,
 }

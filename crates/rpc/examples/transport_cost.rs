@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use async_trait::async_trait;
+use barrow_config::Secret;
+use barrow_placement::ClusterMap;
 use barrow_rpc::{
     NodeAddress, Service, Stream, TcpOptions, TcpTransport, TlsIdentity, Transport, bind_listener,
 };
-use barrow_topology::{ClusterMap, Secret};
 use barrow_types::{ClusterId, NodeId};
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};

@@ -1,12 +1,13 @@
 //! Clock, random numbers and task spawning behind one seam.
 //!
-//! The `disk` and `store` crates reach all three through an [`Environment`], so that the same code
+//! The crates of a node reach all three through an [`Environment`], so that the same code
 //! runs in production and in a seeded simulation. Monotonic time and timers come from
 //! `tokio::time`, which the simulation pauses and advances.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use barrow_types::Timestamp;
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 
@@ -43,6 +44,10 @@ impl Environment {
 
     pub fn get_unix_time_ms(&self) -> u64 {
         self.0.get_unix_time_ms()
+    }
+
+    pub fn get_timestamp(&self) -> Timestamp {
+        Timestamp(self.get_unix_time_ms())
     }
 
     pub fn generate_u64(&self) -> u64 {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use barrow_admission::{Admission, Limits, Permit, Pool, PoolPermit, Refusal};
-use barrow_topology::S3Config;
-use barrow_types::{PartNumber, RegisterId, SetId, UploadId};
+use barrow_config::S3Config;
+use barrow_types::{PartNumber, SetId, UploadId};
 use tokio::time::Instant;
 
 use crate::error::{ErrorCode, Result};
@@ -135,7 +135,7 @@ impl Request {
     }
 
     pub fn get_set(&self) -> SetId {
-        self.get_store().map.get_set(RegisterId::for_key(&self.target))
+        self.get_gateway().locate_key(&self.target).set.id
     }
 }
 

@@ -1,7 +1,7 @@
 //! S3's error codes, and the mapping of the other crates' errors to them.
 
 use barrow_admission::Refusal;
-use barrow_store::StoreError;
+use barrow_protocol::StoreError;
 use http::header::RETRY_AFTER;
 use http::{HeaderName, StatusCode};
 
@@ -10,11 +10,11 @@ use crate::protocol::xml::XmlWriter;
 use crate::request::RequestId;
 use crate::response::{Response, ResponseExt, respond_with_xml};
 
-pub(crate) type Result<T, E = S3Error> = std::result::Result<T, E>;
+pub type Result<T, E = S3Error> = std::result::Result<T, E>;
 
 /// Each name is the `<Code>` that the client receives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
-pub(crate) enum ErrorCode {
+pub enum ErrorCode {
     AccessControlListNotSupported,
     AccessDenied,
     AuthorizationHeaderMalformed,
@@ -76,7 +76,7 @@ impl ErrorCode {
 
 #[derive(Debug, thiserror::Error)]
 #[error("{code}: {message}")]
-pub(crate) struct S3Error {
+pub struct S3Error {
     pub code: ErrorCode,
     pub message: String,
     headers: Vec<(HeaderName, String)>,
@@ -133,14 +133,14 @@ impl S3Error {
         xml.add_element("Message", &self.message);
     }
 
-    pub fn to_document(&self, request_id: RequestId) -> XmlWriter {
+    pub(crate) fn to_document(&self, request_id: RequestId) -> XmlWriter {
         let mut xml = XmlWriter::without_namespace("Error");
         self.add_elements(&mut xml);
         xml.add_element("RequestId", request_id);
         xml
     }
 
-    pub fn into_response(self, request_id: RequestId) -> Response {
+    pub(crate) fn into_response(self, request_id: RequestId) -> Response {
         let mut response = respond_with_xml(self.to_document(request_id));
         *response.status_mut() = self.get_status();
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {

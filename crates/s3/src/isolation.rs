@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::{Admission, Refusal};
-use barrow_store::Store;
+use barrow_gateway::Gateway;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const ISOLATED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Whether this node is isolated, according to the latest [`Store::probe_isolation`].
+/// Whether this node is isolated, according to the latest [`Cluster::probe_isolation`].
 #[derive(Default)]
 pub(crate) struct IsolationMonitor {
     /// Each request in progress holds a receiver.
@@ -24,7 +24,7 @@ pub(crate) struct IsolationMonitor {
 
 impl IsolationMonitor {
     /// Probes while there are requests or the node is isolated, so an idle cluster sends nothing.
-    pub async fn run_probes(self: Arc<Self>, store: Store, admission: Admission) {
+    pub async fn run_probes(self: Arc<Self>, gateway: Arc<Gateway>, admission: Admission) {
         let gauge = metrics::gauge!("barrow_node_isolated");
         loop {
             let was_isolated = self.is_isolated();
@@ -32,7 +32,7 @@ impl IsolationMonitor {
                 self.request_started.notified().await;
             }
             sleep(if was_isolated { ISOLATED_PROBE_INTERVAL } else { PROBE_INTERVAL }).await;
-            let is_isolated = store.probe_isolation().await;
+            let is_isolated = gateway.cluster.probe_isolation().await;
             match (was_isolated, is_isolated) {
                 (false, true) => tracing::warn!("this node is cut off from the cluster"),
                 (true, false) => tracing::info!("this node reaches the cluster again"),

@@ -1,4 +1,4 @@
-//! The S3 and admin HTTP API.
+//! The S3 HTTP API.
 //!
 //! [`serve`] runs a listener. Each request passes through these modules in order:
 //!
@@ -14,7 +14,6 @@
 //!
 //! `protocol` holds the text formats of headers and documents, and does no I/O.
 
-pub mod admin;
 mod admission;
 mod authentication;
 mod connection;
@@ -30,5 +29,8 @@ mod routing;
 mod server;
 mod service;
 
+pub use error::{ErrorCode, Result, S3Error};
 pub use payload::chunked;
+pub use response::{Response, ResponseExt, create_body};
 pub use server::{ServerOptions, bind_listener, serve};
+pub use service::{AdminHandler, QuorumRequirement};

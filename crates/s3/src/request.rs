@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use barrow_store::Store;
-use barrow_topology::{AccessKey, Right};
+use barrow_config::{AccessKey, Right};
+use barrow_gateway::Gateway;
 use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, UploadId};
 use http::request::Parts;
 use tokio::time::Instant;
@@ -47,8 +47,8 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    pub fn get_store(&self) -> &Store {
-        &self.service.store
+    pub fn get_gateway(&self) -> &Arc<Gateway> {
+        &self.service.gateway
     }
 
     pub fn get_header(&self, name: &str) -> Result<Option<&str>> {

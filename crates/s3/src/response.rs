@@ -24,10 +24,10 @@ const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(25);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An error in a body breaks the connection.
-pub(crate) type ResponseBody = UnsyncBoxBody<Bytes, S3Error>;
-pub(crate) type Response = http::Response<ResponseBody>;
+pub type ResponseBody = UnsyncBoxBody<Bytes, S3Error>;
+pub type Response = http::Response<ResponseBody>;
 
-pub(crate) trait ResponseExt {
+pub trait ResponseExt {
     /// `value` must come from the server, since a control character in it is a bug.
     fn set_header(&mut self, name: impl IntoHeaderName, value: impl Display);
 
@@ -50,7 +50,7 @@ impl ResponseExt for Response {
     }
 }
 
-pub(crate) fn create_body(content: impl Into<Bytes>) -> ResponseBody {
+pub fn create_body(content: impl Into<Bytes>) -> ResponseBody {
     Full::new(content.into()).map_err(|never| match never {}).boxed_unsync()
 }
 

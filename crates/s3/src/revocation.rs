@@ -1,23 +1,22 @@
 //! Refuses the requests of revoked access keys.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_store::Store;
-use barrow_store::access::RevocationError;
+use barrow_gateway::Gateway;
+use barrow_gateway::RevocationError;
 use tokio::time::timeout;
 
-use crate::admin::calls::{
-    AdminCall, ChangeFaults, FormatCluster, GetClusterStatus, GetNodeReport, PATH_PREFIX, ResetSet,
-};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::request::Request;
+use crate::service::QuorumRequirement;
 
 /// How long a diagnostic call waits for the revocations.
 const DIAGNOSTIC_REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Checks only against the revocations that this node has learned.
-pub(crate) fn check_known_revocations(store: &Store, key_id: &str) -> Result<()> {
-    if store.is_key_revoked(key_id) {
+pub(crate) fn check_known_revocations(gateway: &Arc<Gateway>, key_id: &str) -> Result<()> {
+    if gateway.is_key_revoked(key_id) {
         let message = format!("The access key {key_id} is revoked.");
         return Err(ErrorCode::InvalidAccessKeyId.with_message(message));
     }
@@ -29,23 +28,23 @@ impl Request {
     /// asks only that object's set. The caller holds a permit, which bounds how many requests wait.
     pub async fn check_revocations(&self) -> Result<()> {
         let set = (!self.target.key.is_empty()).then(|| self.get_set());
-        let refresh = self.get_store().refresh_revocations(set).await;
-        check_known_revocations(self.get_store(), &self.access_key.id)?;
+        let refresh = self.get_gateway().refresh_revocations(set).await;
+        check_known_revocations(self.get_gateway(), &self.access_key.id)?;
         Ok(refresh?)
     }
 
     /// Like [`Self::check_revocations`], but the calls that an operator needs while no set has a
     /// quorum are checked against the disks that answer.
     pub async fn check_admin_revocations(&self) -> Result<()> {
-        let refresh = self.get_store().refresh_revocations(None);
-        match self.head.uri.path().strip_prefix(PATH_PREFIX) {
-            Some(GetNodeReport::NAME | GetClusterStatus::NAME | ChangeFaults::NAME) => {
+        let refresh = self.get_gateway().refresh_revocations(None);
+        match self.service.admin.get_quorum_requirement(self.head.uri.path()) {
+            QuorumRequirement::Diagnostic => {
                 _ = timeout(DIAGNOSTIC_REFRESH_TIMEOUT, refresh).await;
             }
-            Some(FormatCluster::NAME | ResetSet::NAME) => _ = refresh.await,
-            _ => refresh.await?,
+            QuorumRequirement::Recovery => _ = refresh.await,
+            QuorumRequirement::Required => refresh.await?,
         }
-        check_known_revocations(self.get_store(), &self.access_key.id)
+        check_known_revocations(self.get_gateway(), &self.access_key.id)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Selects the operation of a request, and refuses what would otherwise be silently ignored.
 
-use barrow_topology::Right;
+use barrow_config::Right;
 use http::Method;
 
 use crate::error::{ErrorCode, Result, S3Error};

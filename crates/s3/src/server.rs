@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::Admission;
-use barrow_store::Store;
-use barrow_topology::{AccessKey, S3Config};
+use barrow_config::{AccessKey, S3Config};
+use barrow_gateway::Gateway;
 use metrics::{counter, gauge};
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
@@ -16,11 +16,10 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::admin::AdminApi;
 use crate::admission::Pools;
 use crate::connection::{Connection, ReceiveBuffer};
 use crate::isolation::IsolationMonitor;
-use crate::service::Service;
+use crate::service::{AdminHandler, Service};
 
 /// Clients open their connections in bursts, and a dropped SYN costs a second.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -28,14 +27,14 @@ const LISTEN_BACKLOG: i32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct ServerOptions {
-    pub store: Store,
+    pub gateway: Arc<Gateway>,
     pub config: S3Config,
     /// `None` serves plain HTTP.
     pub tls: Option<Arc<rustls::ServerConfig>>,
     /// Each request is checked against the latest value.
     pub access_keys: watch::Receiver<Vec<AccessKey>>,
     pub admission: Admission,
-    pub admin: AdminApi,
+    pub admin: Arc<dyn AdminHandler>,
 }
 
 /// Returns a listener whose connections inherit the socket options that [`serve`] relies on.
@@ -55,12 +54,12 @@ pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpLi
 
 /// Serves `listener` until `shutdown`, and returns when the requests in progress have finished.
 pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: CancellationToken) {
-    let ServerOptions { store, config, tls, access_keys, admission, admin } = options;
+    let ServerOptions { gateway, config, tls, access_keys, admission, admin } = options;
     let tls = tls.map(TlsAcceptor::from);
     let (pools, isolation) = (Pools::new(admission.clone()), Arc::<IsolationMonitor>::default());
-    let probes = isolation.clone().run_probes(store.clone(), admission);
+    let probes = isolation.clone().run_probes(gateway.clone(), admission);
     let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
-    let service = Arc::new(Service { store, config, access_keys, pools, isolation, admin });
+    let service = Arc::new(Service { gateway, config, access_keys, pools, isolation, admin });
     let connections = TaskTracker::new();
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         let next_buffer = ReceiveBuffer::for_queue_depth(service.pools.get_queue_depth());

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
-use barrow_store::Store;
-use barrow_topology::{AccessKey, S3Config};
+use async_trait::async_trait;
+use barrow_config::{AccessKey, S3Config};
+use barrow_gateway::Gateway;
 use http::header::{CONNECTION, SERVER};
 use http::request::Parts;
 use http::{Method, StatusCode};
@@ -16,7 +17,6 @@ use tokio::time::Instant;
 use tracing::field::Empty;
 use tracing::{Instrument, Span, debug, info, info_span, warn};
 
-use crate::admin::AdminApi;
 use crate::admission::Pools;
 use crate::authentication::{Authentication, authenticate_request};
 use crate::connection::ConnectionState;
@@ -35,14 +35,32 @@ use crate::routing::select_operation;
 const ADMIN_PATH_PREFIX: &str = "/_barrow/";
 const UNSIGNED_PATHS: [&str; 2] = ["/_barrow/health", "/_barrow/metrics"];
 
+/// Whether an admin call needs a set with a quorum to learn the revoked keys from.
+pub enum QuorumRequirement {
+    Required,
+    /// The call restores a quorum, so it is checked against the disks that answer.
+    Recovery,
+    /// Like `Recovery`, and the call must not wait for the disks that do not answer.
+    Diagnostic,
+}
+
+/// Answers the paths under `/_barrow/`.
+#[async_trait]
+pub trait AdminHandler: Send + Sync {
+    fn get_quorum_requirement(&self, path: &str) -> QuorumRequirement;
+
+    /// The caller has verified the admin key `signer_id`, except for the health and metrics paths.
+    async fn handle_request(&self, head: &Parts, body: &[u8], signer_id: &str) -> Result<Response>;
+}
+
 /// What all requests of a node share.
 pub(crate) struct Service {
-    pub store: Store,
+    pub gateway: Arc<Gateway>,
     pub config: S3Config,
     pub access_keys: watch::Receiver<Vec<AccessKey>>,
     pub pools: Pools,
     pub isolation: Arc<IsolationMonitor>,
-    pub admin: AdminApi,
+    pub admin: Arc<dyn AdminHandler>,
 }
 
 /// What is recorded about a request, however far it got.
@@ -113,7 +131,7 @@ impl Service {
             SystemTime::now(),
         )?;
         Span::current().record("access_key", &access_key.id);
-        check_known_revocations(&self.store, &access_key.id)?;
+        check_known_revocations(&self.gateway, &access_key.id)?;
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
         let isolation = self.isolation.start_watch();

@@ -1,8 +1,8 @@
 //! `barrow admin revoke-key`, and what `status` says about keys and configurations.
 
 use anyhow::{Context, Result, ensure};
-use barrow_s3::admin::RevokeKey;
-use barrow_store::access::{ConfigurationDifference, ConfigurationStatus};
+use barrow_admin::RevokeKey;
+use barrow_protocol::reports::{ConfigurationDifference, ConfigurationStatus};
 use clap::Args;
 
 use super::AdminClient;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use barrow_admin::calls::{AdminCall, GetNodeReport, PATH_PREFIX};
 use barrow_client::{Client, ClientOptions, Error, Request, Response};
-use barrow_s3::admin::calls::{AdminCall, GetNodeReport, PATH_PREFIX};
-use barrow_topology::{AccessKey, ClusterMap, Config};
+use barrow_config::{AccessKey, Config};
+use barrow_placement::ClusterMap;
 use barrow_types::NodeId;
 use bytes::Bytes;
 use futures::TryFutureExt;

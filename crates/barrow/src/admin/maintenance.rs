@@ -4,8 +4,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_s3::admin::calls::{GetClusterStatus, ResetSet, StartRepair, StartScrub};
-use barrow_store::status::{ClusterStatus, Health};
+use barrow_admin::calls::{GetClusterStatus, ResetSet, StartRepair, StartScrub};
+use barrow_protocol::reports::{ClusterStatus, Health};
 use barrow_types::{READ_QUORUM, SetId};
 use clap::Args;
 use indicatif::ProgressBar;

@@ -13,7 +13,7 @@ mod status;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use barrow_s3::admin::calls::{InspectKey, ListUploads, VerifyObject};
+use barrow_admin::calls::{InspectKey, ListUploads, VerifyObject};
 use barrow_types::{ObjectKey, SetId};
 use clap::{Args, Subcommand};
 

@@ -2,8 +2,8 @@
 
 use std::io::{self, Write};
 
-use barrow_s3::admin::calls::UploadList;
-use barrow_store::status::{Inspection, Verification};
+use barrow_admin::calls::UploadList;
+use barrow_protocol::reports::{Inspection, Verification};
 use barrow_types::{READ_QUORUM, SET_SIZE};
 
 use super::output::{escape_name, format_bytes, format_health};

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use barrow_store::status::Health;
+use barrow_protocol::reports::Health;
 use bytesize::ByteSize;
 use console::{StyledObject, style};
 use serde::Serialize;

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use barrow_s3::admin::calls::{DeleteLostObject, ListKeysAtRisk};
-use barrow_store::read::Availability;
-use barrow_store::status::{Health, KeyAtRisk, LostObjectDeletion, RiskCursor};
+use barrow_admin::calls::{DeleteLostObject, ListKeysAtRisk};
+use barrow_maintenance::LostObjectDeletion;
+use barrow_protocol::messages::RiskCursor;
+use barrow_protocol::reports::Availability;
+use barrow_protocol::reports::{Health, KeyAtRisk};
 use barrow_types::{ObjectKey, SetId};
 use clap::Args;
 use futures::{StreamExt, stream};

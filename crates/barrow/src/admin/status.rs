@@ -6,10 +6,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use barrow_admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
 use barrow_admission::AdmissionStatus;
 use barrow_disk::DiskState;
-use barrow_s3::admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
-use barrow_store::status::{
+use barrow_protocol::reports::{
     ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, NodeStatus,
 };
 use barrow_types::{READ_QUORUM, SET_SIZE};

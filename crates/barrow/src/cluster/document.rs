@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use anyhow::{Context, Result, ensure};
-use barrow_topology::{DEFAULT_RPC_PORT, DEFAULT_S3_PORT, NodeConfig};
+use barrow_config::{DEFAULT_RPC_PORT, DEFAULT_S3_PORT, NodeConfig};
 use toml_edit::{Array, DocumentMut, Item, Table, Value, table, value};
 
 pub const CLUSTER_SECRET_PATH: &str = "secrets/cluster.key";

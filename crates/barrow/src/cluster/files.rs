@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use barrow_topology::Config;
+use barrow_config::Config;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::certificates::Authority;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use barrow_admin::calls::{FormatCluster, GetNodeReport};
 use barrow_disk::DiskState;
-use barrow_s3::admin::calls::{FormatCluster, GetNodeReport};
 use clap::Args;
 use tokio::time::{Instant, sleep};
 

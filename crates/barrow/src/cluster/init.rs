@@ -5,7 +5,8 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use barrow_topology::{ClusterMap, Config, DEFAULT_S3_PORT, NodeConfig, NodeLayout};
+use barrow_config::{Config, DEFAULT_S3_PORT, NodeConfig};
+use barrow_placement::{ClusterMap, NodeLayout};
 use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 use clap::{Args, value_parser};
 

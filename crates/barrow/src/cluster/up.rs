@@ -8,8 +8,8 @@ use std::time::Duration;
 use std::{env, path, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use barrow_s3::admin::calls::FormatCluster;
-use barrow_topology::{
+use barrow_admin::calls::FormatCluster;
+use barrow_config::{
     ClusterDescription, Config, DEFAULT_S3_PORT, DiskDescription, NodeConfig, NodeDescription,
 };
 use barrow_types::{NodeId, SET_SIZE};

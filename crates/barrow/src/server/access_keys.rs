@@ -1,10 +1,11 @@
 //! Loads the access keys, and again at each SIGHUP.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
-use barrow_store::Store;
-use barrow_topology::{AccessKey, Config};
+use barrow_config::{AccessKey, Config};
+use barrow_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -31,19 +32,19 @@ pub fn watch_access_keys(config: &Config) -> Result<AccessKeys> {
     Ok(receiver)
 }
 
-/// Keeps `store` informed of what this node runs with: `config`, and the latest `access_keys`.
+/// Keeps `node` informed of what this node runs with: `config`, and the latest `access_keys`.
 pub fn publish_config_summary(
     config: &Config,
     mut access_keys: AccessKeys,
-    store: &Store,
+    node: &Arc<Node>,
 ) -> Result<()> {
-    let (cluster_secret, config, store) =
-        (config.load_cluster_secret()?, config.clone(), store.clone());
+    let (cluster_secret, config, node) =
+        (config.load_cluster_secret()?, config.clone(), node.clone());
     tokio::spawn(async move {
         access_keys.mark_changed();
         while access_keys.changed().await.is_ok() {
             let summary = config.create_summary(&access_keys.borrow_and_update(), &cluster_secret);
-            store.set_config_summary(summary);
+            *node.config_summary.lock() = summary;
         }
     });
     Ok(())

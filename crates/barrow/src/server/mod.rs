@@ -8,14 +8,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use barrow_admin::AdminApi;
 use barrow_admission::{Admission, Limits};
+use barrow_config::{AdmissionConfig, Config};
 use barrow_disk::Volume;
+use barrow_node::{Node, create_service};
 use barrow_rpc::{NodeAddress, TcpOptions, TcpTransport, TlsIdentity};
 use barrow_runtime::Environment;
 use barrow_s3::ServerOptions;
-use barrow_s3::admin::AdminApi;
-use barrow_store::{Store, StoreOptions};
-use barrow_topology::{AdmissionConfig, Config};
+use barrow_set_client::ClusterOptions;
 use barrow_types::NodeId;
 use clap::Args;
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -57,7 +58,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     }
     let mut stop_signals = StopSignals::new()?;
     let config = arguments.config.load_config()?;
-    let node = config.map.find_node(&arguments.node).with_context(|| {
+    let node_id = config.map.find_node(&arguments.node).with_context(|| {
         format!("--node {:?}: {} has no node of that name", arguments.node, config.path.display())
     })?;
     telemetry::install_logger(arguments.log_format)?;
@@ -66,33 +67,33 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let access_keys = watch_access_keys(&config)?;
 
     // Binding comes first, so that a second process for the same node never opens its disks.
-    let (s3_listener, rpc_listener) = bind_listeners(&config, node)?;
-    let transport = create_transport(&config, node, config.get_rpc_tls().and(tls.clone()))?;
-    let store = start_store(&config, node, &transport, rpc_listener);
-    publish_config_summary(&config, access_keys.clone(), &store)?;
+    let (s3_listener, rpc_listener) = bind_listeners(&config, node_id)?;
+    let transport = create_transport(&config, node_id, config.get_rpc_tls().and(tls.clone()))?;
+    let node = start_node(&config, node_id, &transport, rpc_listener);
+    publish_config_summary(&config, access_keys.clone(), &node)?;
     let AdmissionConfig { permits, queue_limit, queue_timeout, order } = config.admission;
     let admission = Admission::new(Limits { permits, queue_limit, queue_timeout }, order);
     let options = ServerOptions {
-        admin: AdminApi {
-            store: store.clone(),
+        admin: Arc::new(AdminApi {
+            node: node.clone(),
             admission: admission.clone(),
             faults: config.faults.clone(),
             metrics,
-        },
+        }),
         config: config.s3.clone(),
         tls: config.get_s3_tls().and(tls).map(|identity| identity.server_config),
-        store: store.clone(),
+        gateway: node.gateway.clone(),
         access_keys,
         admission,
     };
     let shutdown = CancellationToken::new();
     let s3_server = tokio::spawn(barrow_s3::serve(s3_listener, options, shutdown.clone()));
-    let (endpoint, version) = (config.get_endpoint(node), env!("CARGO_PKG_VERSION"));
+    let (endpoint, version) = (config.get_endpoint(node_id), env!("CARGO_PKG_VERSION"));
     tracing::info!(node = arguments.node, endpoint, version, "started");
 
     tokio::select! {
         () = stop_signals.receive_signal() => {}
-        conflict = store.wait_for_layout_conflict() => {
+        conflict = node.wait_for_layout_conflict() => {
             bail!("{}: a cluster's layout cannot change: {conflict}", config.path.display());
         }
     }
@@ -101,7 +102,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     shutdown.cancel();
     let drain = async {
         _ = s3_server.await;
-        store.finish_background_writes().await;
+        node.cluster.finish_background_writes().await;
     };
     tokio::select! {
         () = drain => tracing::info!("stopped after draining"),
@@ -149,25 +150,26 @@ fn create_transport(
     }))
 }
 
-fn start_store(
+fn start_node(
     config: &Config,
     node: NodeId,
     transport: &Arc<TcpTransport>,
     listener: TcpListener,
-) -> Store {
+) -> Arc<Node> {
     let create_volume = |directory| {
         let volume = Volume::from_directory(directory);
         if config.faults.enabled { volume.with_fault_injection() } else { volume }
     };
-    let store = Store::new(StoreOptions {
+    let volumes = config.get_node(node).disks.iter().map(create_volume).collect();
+    let options = ClusterOptions {
         node,
         map: config.map.clone(),
         config: config.store.clone(),
         environment: Environment::from_system(),
         transport: transport.clone(),
-        volumes: config.get_node(node).disks.iter().map(create_volume).collect(),
-    });
-    transport.start_server(listener, Arc::new(store.clone()));
-    store.start_background_tasks();
-    store
+    };
+    let node = Node::new(options, volumes);
+    transport.start_server(listener, create_service(node.clone()));
+    node.start_background_tasks();
+    node
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use barrow_topology::Config;
+use barrow_config::Config;
 
 use crate::configure_cluster;
 

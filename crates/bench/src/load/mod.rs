@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use barrow_client::{Client, Error, Method, Request};
-use barrow_topology::ClusterMap;
+use barrow_placement::ClusterMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};

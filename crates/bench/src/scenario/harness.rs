@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use anyhow::Result;
 use barrow_client::{Client, ClientOptions, Method, Request};
+use barrow_config::Config;
 use barrow_testkit::{Cluster, wait_until};
-use barrow_topology::Config;
 use barrow_types::{READ_QUORUM, SET_SIZE};
 use futures::future::try_join_all;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use barrow_client::{Client, ClientOptions};
+use barrow_config::Config;
 use barrow_testkit::{Cluster, Disk, wait_until};
-use barrow_topology::Config;
 use barrow_types::{MAX_PART_COUNT, SET_SIZE, SetId};
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};

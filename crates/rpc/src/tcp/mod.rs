@@ -30,7 +30,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_topology::{ClusterMap, Secret};
+use barrow_config::Secret;
+use barrow_placement::ClusterMap;
 use barrow_types::NodeId;
 use barrow_types::version::NodeVersions;
 use bytes::Bytes;

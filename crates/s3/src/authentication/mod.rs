@@ -5,8 +5,8 @@ mod v4;
 
 use std::time::SystemTime;
 
+use barrow_config::AccessKey;
 use barrow_signature::ALGORITHM;
-use barrow_topology::AccessKey;
 use barrow_types::ObjectKey;
 use http::HeaderMap;
 use http::request::Parts;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
+use barrow_config::AccessKey;
 use barrow_signature::encode_path;
-use barrow_topology::AccessKey;
 use barrow_types::ObjectKey;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};

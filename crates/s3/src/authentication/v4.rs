@@ -2,11 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
+use barrow_config::AccessKey;
 use barrow_signature::{
     ALGORITHM, CanonicalRequest, ChunkSigner, Signature, Signer, format_timestamp, parse_timestamp,
     payload,
 };
-use barrow_topology::AccessKey;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName};
 

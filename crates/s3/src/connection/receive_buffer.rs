@@ -7,7 +7,7 @@
 use std::io;
 use std::os::fd::AsFd;
 
-use barrow_topology::S3Config;
+use barrow_config::S3Config;
 use socket2::SockRef;
 
 /// Linux doubles it, which gives a window of about 60 kB.

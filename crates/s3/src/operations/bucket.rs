@@ -1,7 +1,7 @@
 //! Buckets, and the fixed answers about their settings that clients ask for.
 
-use barrow_store::StoreError;
-use barrow_topology::Right;
+use barrow_config::Right;
+use barrow_protocol::StoreError;
 use http::StatusCode;
 use http::header::LOCATION;
 use serde::Deserialize;
@@ -30,7 +30,7 @@ pub async fn list_buckets(request: &Request) -> Result<Response> {
     let prefix = query.get_value("prefix");
     let start_after = query.get_value("continuation-token").unwrap_or_default();
     let limit = parse_count("max-buckets", query.get_value("max-buckets"))?.unwrap_or(usize::MAX);
-    let mut buckets = request.get_store().list_buckets().await?;
+    let mut buckets = request.get_gateway().list_buckets().await?;
     buckets.retain(|bucket| {
         request.access_key.has_any_right(&bucket.name)
             && bucket.name.starts_with(prefix.unwrap_or_default())
@@ -59,7 +59,7 @@ pub async fn list_buckets(request: &Request) -> Result<Response> {
 
 /// Succeeds if the bucket exists already, as S3 does in `us-east-1`.
 pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Response> {
-    let (store, name) = (request.get_store(), &request.target.bucket);
+    let (gateway, name) = (request.get_gateway(), &request.target.bucket);
     check_bucket_name(name)?;
     let document = payload.read_document(request).await?;
     if !document.is_empty() {
@@ -74,8 +74,8 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
         }
     }
     match request.require_right(name, Right::Manage) {
-        Ok(()) => drop(store.create_bucket(name, &request.access_key.id).await?),
-        Err(denial) => match store.get_bucket(name).await {
+        Ok(()) => drop(gateway.create_bucket(name, &request.access_key.id).await?),
+        Err(denial) => match gateway.get_bucket(name).await {
             Err(StoreError::NoSuchBucket) => return Err(denial),
             result => drop(result?),
         },
@@ -93,7 +93,7 @@ pub async fn head_bucket(request: &Request) -> Result<Response> {
 }
 
 pub async fn delete_bucket(request: &Request) -> Result<Response> {
-    request.get_store().delete_bucket(&request.target.bucket).await?;
+    request.get_gateway().delete_bucket(&request.target.bucket).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 
@@ -121,7 +121,7 @@ pub async fn get_acl(request: &Request) -> Result<Response> {
     if request.target.key.is_empty() {
         require_bucket(request).await?;
     } else {
-        request.get_store().get_object_info(&request.target).await?;
+        request.get_gateway().get_object_info(&request.target).await?;
     }
     let mut xml = XmlWriter::new("AccessControlPolicy");
     xml.add_account("Owner");
@@ -140,6 +140,6 @@ pub async fn get_absent_setting(request: &Request, code: ErrorCode) -> Result<Re
 }
 
 async fn require_bucket(request: &Request) -> Result<()> {
-    request.get_store().get_bucket(&request.target.bucket).await?;
+    request.get_gateway().get_bucket(&request.target.bucket).await?;
     Ok(())
 }

@@ -1,8 +1,8 @@
 //! CompleteMultipartUpload.
 
+use barrow_config::Right;
+use barrow_gateway::CompleteRequest;
 use barrow_signature::encode_path;
-use barrow_store::namespace::CompleteRequest;
-use barrow_topology::Right;
 use barrow_types::ChecksumAlgorithm;
 use http::HeaderMap;
 
@@ -40,7 +40,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         parts,
     };
     respond_with_keep_alive(request, |request| async move {
-        let object = request.get_store().complete_upload(completion).await;
+        let object = request.get_gateway().complete_upload(completion).await;
         let object = object.map_err(|error| guard.explain_error(error.into()))?;
         let mut xml = XmlWriter::new("CompleteMultipartUploadResult");
         xml.add_element("Location", encode_path(format!("/{}", request.target)));

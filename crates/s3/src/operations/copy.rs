@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use barrow_store::namespace::{ETagPattern, PublishedObject};
-use barrow_topology::Right;
-use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectInfo, ObjectKey};
+use barrow_config::Right;
+use barrow_gateway::OpenObject;
+use barrow_protocol::records::{ETagPattern, PublishedObject};
+use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey};
 
 use super::multipart::create_part_request;
 use super::put::{WriteGuard, store_object};
@@ -37,8 +38,8 @@ async fn run_object_copy(request: Request) -> Result<XmlWriter> {
     let object = match (copy_source(&request).await, invocation) {
         // The source may have changed or gone since an earlier attempt copied it.
         (Err(error), Some(invocation)) if error.get_status().is_client_error() => {
-            let store = request.get_store();
-            store.find_published_object(&request.target, invocation).await?.ok_or(error)?
+            let gateway = request.get_gateway();
+            gateway.find_published_object(&request.target, invocation).await?.ok_or(error)?
         }
         (result, _) => result?,
     };
@@ -66,17 +67,21 @@ async fn copy_source(request: &Request) -> Result<PublishedObject> {
     let _permit = request.acquire_body_permit(None).await?;
     let source = find_source(request, &source_key).await?;
     if !replaces_headers {
-        attributes.headers = source.attributes.headers.clone();
+        attributes.headers = source.info.attributes.headers.clone();
     }
     if !replaces_tags {
-        attributes.tags = source.attributes.tags.clone();
+        attributes.tags = source.info.attributes.tags.clone();
     }
     if is_in_place {
         // A change of metadata must not bring back content that was overwritten meanwhile.
-        guard.conditions.if_match.get_or_insert(ETagPattern::OneOf(vec![source.etag.to_string()]));
+        guard
+            .conditions
+            .if_match
+            .get_or_insert(ETagPattern::OneOf(vec![source.info.etag.to_string()]));
     }
-    let algorithm = algorithm.or(source.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
-    let body = open_source(request, &source_key, &source, 0..source.size, algorithm).await?;
+    let algorithm =
+        algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
+    let body = open_source(&source, 0..source.info.size, algorithm).await?;
     store_object(request, attributes, guard, body).await
 }
 
@@ -85,14 +90,13 @@ async fn run_part_copy(request: Request) -> Result<XmlWriter> {
     let source_key = parse_source(&request)?;
 
     let _permit = request.acquire_body_permit(Some((upload_id, number))).await?;
-    let upload = request.get_store().wait_until_open(&request.target, upload_id).await?;
+    let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
     let source = find_source(&request, &source_key).await?;
     let range = match request.get_header("x-amz-copy-source-range")? {
-        Some(header) => resolve_copy_range(header, source.size)?,
-        None => 0..source.size,
+        Some(header) => resolve_copy_range(header, source.info.size)?,
+        None => 0..source.info.size,
     };
-    let mut body =
-        open_source(&request, &source_key, &source, range, upload.checksum_algorithm).await?;
+    let mut body = open_source(&source, range, upload.checksum_algorithm).await?;
     let part = upload.upload_part(&create_part_request(&request, number), &mut body).await;
     let part = part.map_err(|error| body.explain_error(error))?;
 
@@ -126,9 +130,9 @@ fn parse_directive(request: &Request, name: &str) -> Result<bool> {
     }
 }
 
-async fn find_source(request: &Request, key: &ObjectKey) -> Result<ObjectInfo> {
-    let source = request.get_store().get_object_info(key).await?;
-    match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source)? {
+async fn find_source(request: &Request, key: &ObjectKey) -> Result<OpenObject> {
+    let source = request.get_gateway().open_object(key).await?;
+    match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source.info)? {
         ReadDecision::Proceed => Ok(source),
         ReadDecision::NotModified => {
             Err(ErrorCode::PreconditionFailed.with_message("The source has not been modified."))
@@ -137,9 +141,7 @@ async fn find_source(request: &Request, key: &ObjectKey) -> Result<ObjectInfo> {
 }
 
 async fn open_source(
-    request: &Request,
-    key: &ObjectKey,
-    source: &ObjectInfo,
+    source: &OpenObject,
     range: Range<u64>,
     algorithm: Option<ChecksumAlgorithm>,
 ) -> Result<VerifiedBody> {
@@ -149,6 +151,6 @@ async fn open_source(
             "The source has {length} bytes, but one request can copy at most {MAX_PART_SIZE}."
         )));
     }
-    let chunks = request.get_store().read_object(key, source, range).await?;
+    let chunks = source.read_range(range).await?;
     Ok(VerifiedBody::from_stream(chunks, length, algorithm))
 }

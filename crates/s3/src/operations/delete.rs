@@ -1,6 +1,6 @@
 //! DeleteObject and DeleteObjects.
 
-use barrow_store::namespace::WriteConditions;
+use barrow_protocol::records::WriteConditions;
 use barrow_types::ObjectKey;
 use futures::{StreamExt, stream};
 use http::StatusCode;
@@ -54,7 +54,7 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
     }
     respond_with_keep_alive(request, |request| async move {
         let request = &request;
-        request.get_store().get_bucket(&request.target.bucket).await?;
+        request.get_gateway().get_bucket(&request.target.bucket).await?;
         let mut outcomes = stream::iter(objects)
             .map(|object| async move { (delete_listed_object(request, &object).await, object) })
             .buffered(CONCURRENT_DELETIONS);
@@ -93,5 +93,5 @@ async fn delete_key(
 ) -> Result<()> {
     authorize_conditions(request, conditions)?;
     let invocation = compute_invocation_id(&request.access_key.id, &request.head);
-    Ok(request.get_store().delete_object(key, conditions, invocation).await?)
+    Ok(request.get_gateway().delete_object(key, conditions, invocation).await?)
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use barrow_types::{Manifest, ObjectData, ObjectInfo, UploadRef};
+use barrow_gateway::OpenObject;
+use barrow_types::Manifest;
 use futures::TryStreamExt;
 use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, LAST_MODIFIED};
 use http::{Method, StatusCode};
@@ -38,17 +39,18 @@ struct Selection {
 
 /// Serves GetObject and HeadObject. Headers and body come from one version of the object.
 pub async fn get_object(request: &Request) -> Result<Response> {
-    let object = request.get_store().get_object_info(&request.target).await?;
+    let opened = request.get_gateway().open_object(&request.target).await?;
+    let object = &opened.info;
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
     response.set_header(LAST_MODIFIED, format_http_date(object.modified));
     add_stored_headers(&object.attributes.headers, &request.query, response.headers_mut())?;
-    if evaluate_read_conditions(&request.head.headers, "", &object)? == ReadDecision::NotModified {
+    if evaluate_read_conditions(&request.head.headers, "", object)? == ReadDecision::NotModified {
         *response.status_mut() = StatusCode::NOT_MODIFIED;
         return Ok(response);
     }
 
-    let Selection { range, checksum, part_count } = select_bytes(request, &object).await?;
+    let Selection { range, checksum, part_count } = select_bytes(request, &opened).await?;
     if let Some(Range { start, end }) = range.as_ref().filter(|range| !range.is_empty()) {
         *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         response.set_header(CONTENT_RANGE, format!("bytes {start}-{}/{}", end - 1, object.size));
@@ -66,29 +68,30 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     response.set_header(ACCEPT_RANGES, "bytes");
     response.set_header(CONTENT_LENGTH, range.end - range.start);
     if request.head.method == Method::GET {
-        *response.body_mut() = open_body(request, &object, range).await?;
+        *response.body_mut() = open_body(request, &opened, range).await?;
     }
     Ok(response)
 }
 
 async fn open_body(
     request: &Request,
-    object: &ObjectInfo,
+    opened: &OpenObject,
     range: Range<u64>,
 ) -> Result<ResponseBody> {
     let (request_id, sent_bytes) = (request.id, counter!("barrow_s3_sent_bytes_total"));
-    let chunks = request.get_store().read_object(&request.target, object, range).await?;
+    let chunks = opened.read_range(range).await?;
     let chunks = chunks
         .inspect_ok(move |chunk| sent_bytes.increment(chunk.len() as u64))
         .inspect_err(move |error| tracing::warn!(%request_id, %error, "aborted a response body"));
     Ok(create_streaming_body(chunks.err_into()))
 }
 
-async fn select_bytes(request: &Request, object: &ObjectInfo) -> Result<Selection> {
+async fn select_bytes(request: &Request, opened: &OpenObject) -> Result<Selection> {
+    let object = &opened.info;
     let checksum = ChecksumFields::from_object(&object.checksum, object.etag);
     let whole = Selection { checksum, ..Default::default() };
     let range = match (request.get_header("range")?, request.query.contains("partNumber")) {
-        (None, true) => return select_part(request, object, whole).await,
+        (None, true) => return select_part(request, opened, whole).await,
         (Some(_), true) => {
             let message = "A request cannot have both Range and partNumber.";
             return Err(ErrorCode::InvalidRequest.with_message(message));
@@ -104,15 +107,16 @@ async fn select_bytes(request: &Request, object: &ObjectInfo) -> Result<Selectio
 /// `partNumber` counts the object's parts from 1, even if the upload skipped numbers.
 async fn select_part(
     request: &Request,
-    object: &ObjectInfo,
+    opened: &OpenObject,
     whole: Selection,
 ) -> Result<Selection> {
+    let object = &opened.info;
     let number = usize::from(request.get_part_number()?);
     let create_error = |part_count: usize| {
         let message = format!("partNumber is {number}, but the object has {part_count} parts.");
         ErrorCode::InvalidPart.with_message(message)
     };
-    let Some(manifest) = load_multipart_manifest(request, object).await? else {
+    let Some(manifest) = load_multipart_manifest(opened).await? else {
         let range = Some(0..object.size);
         return if number == 1 { Ok(Selection { range, ..whole }) } else { Err(create_error(1)) };
     };
@@ -127,7 +131,8 @@ async fn select_part(
 pub async fn get_object_attributes(request: &Request) -> Result<Response> {
     const NAMES_HEADER: &str = "x-amz-object-attributes";
     let page = PartPage::parse(|name| request.get_header(&format!("x-amz-{name}")))?;
-    let object = request.get_store().get_object_info(&request.target).await?;
+    let opened = request.get_gateway().open_object(&request.target).await?;
+    let object = &opened.info;
     let values = request.head.headers.get_all(NAMES_HEADER).iter();
     let values: Vec<_> = values.map(|value| String::from_utf8_lossy(value.as_bytes())).collect();
 
@@ -142,7 +147,7 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
                 ChecksumFields::from_object(&object.checksum, object.etag).add_elements(xml);
             }),
             "ObjectParts" => {
-                if let Some(manifest) = load_multipart_manifest(request, &object).await? {
+                if let Some(manifest) = load_multipart_manifest(&opened).await? {
                     xml.add_parent("ObjectParts", |xml| {
                         xml.add_element("PartsCount", manifest.parts.len());
                         page.add_parts(xml, &manifest.parts, |_, _| {});
@@ -158,14 +163,9 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
 }
 
 /// Returns `None` for an object that was not uploaded in parts.
-async fn load_multipart_manifest(
-    request: &Request,
-    object: &ObjectInfo,
-) -> Result<Option<Arc<Manifest>>> {
-    let (ObjectData::Sharded { manifest, .. }, Some(_)) = (&object.data, object.etag.part_count)
-    else {
+async fn load_multipart_manifest(opened: &OpenObject) -> Result<Option<Arc<Manifest>>> {
+    if opened.info.etag.part_count.is_none() {
         return Ok(None);
-    };
-    let upload = UploadRef::new(&request.target, object.upload_id);
-    Ok(Some(request.get_store().load_manifest(upload, *manifest).await?))
+    }
+    Ok(opened.load_manifest().await?)
 }

@@ -1,7 +1,8 @@
 //! ListObjects, ListObjectsV2, ListObjectVersions and ListMultipartUploads.
 
+use barrow_gateway::{ListEntry, ListPage, ListRequest};
+use barrow_protocol::records::ObjectSummary;
 use barrow_signature::encode_path;
-use barrow_store::listing::{ListEntry, ListPage, ListRequest, ObjectSummary};
 use barrow_types::UploadId;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 
@@ -16,7 +17,7 @@ use crate::response::{Response, respond_with_xml};
 
 pub async fn list_objects(request: &Request) -> Result<Response> {
     let listing = Listing::parse(request, "marker", "max-keys")?;
-    let page = request.get_store().list_objects(&listing.request).await?;
+    let page = request.get_gateway().list_objects(&listing.request).await?;
     let ListRequest { bucket, prefix, start_after, limit, .. } = &listing.request;
 
     let mut xml = XmlWriter::new("ListBucketResult");
@@ -47,7 +48,7 @@ pub async fn list_objects_v2(request: &Request) -> Result<Response> {
         listing.request.start_after =
             name.ok_or_else(|| S3Error::from_invalid_value("continuation-token", token))?;
     }
-    let page = request.get_store().list_objects(&listing.request).await?;
+    let page = request.get_gateway().list_objects(&listing.request).await?;
 
     let mut xml = XmlWriter::new("ListBucketResult");
     xml.add_element("Name", &listing.request.bucket);
@@ -74,7 +75,7 @@ pub async fn list_objects_v2(request: &Request) -> Result<Response> {
 /// Lists every object as its only version, with the id `null`.
 pub async fn list_object_versions(request: &Request) -> Result<Response> {
     let listing = Listing::parse(request, "key-marker", "max-keys")?;
-    let page = request.get_store().list_objects(&listing.request).await?;
+    let page = request.get_gateway().list_objects(&listing.request).await?;
 
     let mut xml = XmlWriter::new("ListVersionsResult");
     xml.add_element("Name", &listing.request.bucket);
@@ -100,7 +101,7 @@ pub async fn list_uploads(request: &Request) -> Result<Response> {
     let id_text = request.query.get_value("upload-id-marker").unwrap_or_default();
     let id_marker = (!id_text.is_empty()).then(|| id_text.parse::<UploadId>()).transpose();
     let id_marker = id_marker.map_err(|_| S3Error::from_invalid_value("upload-id-marker", id_text));
-    let page = request.get_store().list_uploads(&listing.request, id_marker?).await?;
+    let page = request.get_gateway().list_uploads(&listing.request, id_marker?).await?;
 
     let mut xml = XmlWriter::new("ListMultipartUploadsResult");
     xml.add_element("Bucket", &listing.request.bucket);

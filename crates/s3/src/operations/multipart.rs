@@ -3,8 +3,8 @@
 use std::pin::pin;
 use std::time::UNIX_EPOCH;
 
-use barrow_store::StoreError;
-use barrow_store::write::PartRequest;
+use barrow_protocol::StoreError;
+use barrow_set_client::PartRequest;
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp};
 use http::StatusCode;
 use http::header::ETAG;
@@ -26,19 +26,20 @@ use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
 
 pub async fn create_upload(request: &Request) -> Result<Response> {
-    let (store, key) = (request.get_store(), &request.target);
+    let (gateway, key) = (request.get_gateway(), &request.target);
     let attributes = parse_attributes(&request.head.headers)?;
     let checksum = parse_upload_checksum(&request.head.headers)?;
     request.admit_new_upload()?;
     // Complete enforces the overwrite right. This check only fails the upload earlier.
     if let Some(denial) = WriteGuard::from_request(request)?.denial {
-        match store.get_object_info(key).await {
+        match gateway.get_object_info(key).await {
             Ok(_) => return Err(denial),
             Err(StoreError::NoSuchKey) => {}
             Err(error) => return Err(error.into()),
         }
     }
-    let upload_id = store.create_upload(key, attributes, checksum, &request.access_key.id).await?;
+    let upload_id =
+        gateway.create_upload(key, attributes, checksum, &request.access_key.id).await?;
 
     let mut xml = XmlWriter::new("InitiateMultipartUploadResult");
     xml.add_object_key(key);
@@ -57,7 +58,7 @@ pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response
     let permit = request.acquire_body_permit(Some((upload_id, number))).await?;
     let part_request = create_part_request(request, number);
     let write_part = async {
-        let upload = request.get_store().wait_until_open(&request.target, upload_id).await?;
+        let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
         if let Some(algorithm) = upload.checksum_algorithm {
             require_checksum(request, algorithm)?;
         }
@@ -101,7 +102,7 @@ fn require_checksum(request: &Request, expected: ChecksumAlgorithm) -> Result<()
 pub async fn list_parts(request: &Request) -> Result<Response> {
     let page = PartPage::parse(|name| Ok(request.query.get_value(name)))?;
     let upload_id = request.get_upload_id()?;
-    let upload = request.get_store().list_parts(&request.target, upload_id).await?;
+    let upload = request.get_gateway().list_parts(&request.target, upload_id).await?;
 
     let mut xml = XmlWriter::new("ListPartsResult");
     xml.add_object_key(&request.target);
@@ -115,7 +116,7 @@ pub async fn list_parts(request: &Request) -> Result<Response> {
 }
 
 pub async fn abort_upload(request: &Request) -> Result<Response> {
-    request.get_store().abort_upload(&request.target, request.get_upload_id()?).await?;
+    request.get_gateway().abort_upload(&request.target, request.get_upload_id()?).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 

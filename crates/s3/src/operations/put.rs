@@ -1,7 +1,8 @@
 //! PutObject, and the conditions that every operation which publishes an object shares.
 
-use barrow_store::namespace::{ETagPattern, PublishedObject, PutRequest, WriteConditions};
-use barrow_topology::Right;
+use barrow_config::Right;
+use barrow_gateway::PutRequest;
+use barrow_protocol::records::{ETagPattern, PublishedObject, WriteConditions};
 use barrow_types::ObjectAttributes;
 use http::header::ETAG;
 
@@ -71,6 +72,6 @@ pub async fn store_object(
     // A key that cannot overwrite or read has no other way to learn that its first attempt succeeded.
     let accepts_identical_object = guard.denial.is_some() && conditions.if_match.is_none();
     let put = PutRequest { key, attributes, conditions, invocation, accepts_identical_object };
-    let result = request.get_store().put_object(put, &mut body).await;
+    let result = request.get_gateway().put_object(put, &mut body).await;
     result.map_err(|error| guard.explain_error(body.explain_error(error)))
 }

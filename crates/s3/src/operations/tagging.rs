@@ -30,7 +30,7 @@ struct Tag {
 }
 
 pub async fn get_tags(request: &Request) -> Result<Response> {
-    let object = request.get_store().get_object_info(&request.target).await?;
+    let object = request.get_gateway().get_object_info(&request.target).await?;
     let mut xml = XmlWriter::new("Tagging");
     xml.add_parent("TagSet", |xml| {
         for (key, value) in &object.attributes.tags {
@@ -46,11 +46,11 @@ pub async fn get_tags(request: &Request) -> Result<Response> {
 pub async fn put_tags(request: &Request, payload: Payload) -> Result<Response> {
     let Tagging { tag_set } = parse_document(&payload.read_document(request).await?)?;
     let tags = collect_tags(tag_set.tags.iter().map(|tag| (&*tag.key, &*tag.value)))?;
-    request.get_store().set_object_tags(&request.target, tags).await?;
+    request.get_gateway().set_object_tags(&request.target, tags).await?;
     Ok(Response::default())
 }
 
 pub async fn delete_tags(request: &Request) -> Result<Response> {
-    request.get_store().set_object_tags(&request.target, Tags::new()).await?;
+    request.get_gateway().set_object_tags(&request.target, Tags::new()).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }

@@ -2,8 +2,9 @@
 
 use async_trait::async_trait;
 use barrow_hashing::{BodyHasher, HashOptions, Sha256Digest};
-use barrow_store::read::ObjectStream;
-use barrow_store::{Body, BodyDigests, BodyError, StoreError};
+use barrow_protocol::StoreError;
+use barrow_set_client::ObjectStream;
+use barrow_set_client::{Body, BodyDigests, BodyError};
 use barrow_types::{ChecksumAlgorithm, Md5Digest};
 use bytes::Bytes;
 use futures::TryStreamExt;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use barrow_store::namespace::{ETagPattern, WriteConditions};
+use barrow_protocol::records::{ETagPattern, WriteConditions};
 use barrow_types::{ETag, ObjectInfo, PartInfo};
 use http::HeaderMap;
 

@@ -1,6 +1,6 @@
 //! `amz-sdk-invocation-id`, which an SDK repeats in every attempt of one call.
 
-use barrow_store::namespace::InvocationId;
+use barrow_protocol::records::InvocationId;
 use http::request::Parts;
 
 use super::headers::HeaderMapExt;

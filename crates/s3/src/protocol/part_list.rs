@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use barrow_store::namespace::ListedPart;
+use barrow_gateway::ListedPart;
 use barrow_types::{Checksum, MAX_PART_COUNT, PartNumber};
 use hex::FromHex;
 use serde::de::{self, IgnoredAny, MapAccess, Visitor};

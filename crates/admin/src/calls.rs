@@ -1,0 +1,192 @@
+//! The admin calls. Each is a signed request for `/_barrow/admin/NAME`, with JSON both ways.
+
+use std::time::Duration;
+
+use barrow_admission::AdmissionStatus;
+use barrow_disk::FaultChange;
+use barrow_maintenance::LostObjectDeletion;
+use barrow_maintenance::{FormatReport, ResetReport};
+use barrow_protocol::messages::{RiskCursor, RiskPage};
+use barrow_protocol::reports::{ClusterStatus, DiskStatus, Inspection, Verification};
+use barrow_types::{ObjectKey, SetId};
+use http::Method;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub const PATH_PREFIX: &str = "/_barrow/admin/";
+
+pub trait AdminCall: Serialize + DeserializeOwned {
+    const NAME: &str;
+    /// The calls that a dashboard repeats use GET, which a node does not log by default.
+    const METHOD: Method = Method::POST;
+    /// How long a client waits for the reply.
+    const TIMEOUT: Duration = Duration::from_mins(2);
+    type Reply: Serialize + DeserializeOwned;
+}
+
+/// Describes only the node that receives it, without any I/O.
+#[derive(Serialize, Deserialize)]
+pub struct GetNodeReport;
+
+#[derive(Serialize, Deserialize)]
+pub struct NodeReport {
+    pub gateway: GatewayStatus,
+    pub disks: Vec<DiskStatus>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GatewayStatus {
+    pub node: String,
+    pub version: String,
+    #[serde(flatten)]
+    pub admission: AdmissionStatus,
+    /// Body bytes exchanged with clients since the node started.
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+impl AdminCall for GetNodeReport {
+    const NAME: &str = "node";
+    const METHOD: Method = Method::GET;
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    type Reply = NodeReport;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GetClusterStatus;
+
+impl AdminCall for GetClusterStatus {
+    const NAME: &str = "status";
+    const METHOD: Method = Method::GET;
+    type Reply = ClusterStatus;
+}
+
+/// Inspects the object of `key`, or one of its uploads.
+#[derive(Serialize, Deserialize)]
+pub struct InspectKey {
+    pub key: ObjectKey,
+    pub upload_id: Option<String>,
+}
+
+impl AdminCall for InspectKey {
+    const NAME: &str = "inspect";
+    type Reply = Inspection;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct VerifyObject {
+    pub key: ObjectKey,
+}
+
+impl AdminCall for VerifyObject {
+    const NAME: &str = "verify";
+    const TIMEOUT: Duration = Duration::from_hours(24);
+    type Reply = Verification;
+}
+
+/// Describes the `limit` oldest multipart uploads in progress.
+#[derive(Serialize, Deserialize)]
+pub struct ListUploads {
+    pub limit: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct UploadList {
+    /// Includes the uploads past the limit.
+    pub upload_count: usize,
+    pub uploads: Vec<UploadProgress>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct UploadProgress {
+    /// `bucket/key`.
+    pub name: String,
+    pub upload_id: String,
+    pub initiated_unix_ms: u64,
+    pub part_count: usize,
+    pub size: u64,
+    /// Disks that hold or are writing every part. `None` if the set did not answer.
+    pub common_holder_count: Option<usize>,
+}
+
+impl AdminCall for ListUploads {
+    const NAME: &str = "uploads";
+    const METHOD: Method = Method::GET;
+    type Reply = UploadList;
+}
+
+/// Returns one page of the objects and uploads of `set` that have fewer than 9 live holders.
+#[derive(Serialize, Deserialize)]
+pub struct ListKeysAtRisk {
+    pub set: SetId,
+    pub start: RiskCursor,
+}
+
+impl AdminCall for ListKeysAtRisk {
+    const NAME: &str = "at-risk";
+    const METHOD: Method = Method::GET;
+    const TIMEOUT: Duration = Duration::from_hours(24);
+    type Reply = RiskPage;
+}
+
+/// Deletes the object that `upload_id` published, if it is lost and still current.
+#[derive(Serialize, Deserialize)]
+pub struct DeleteLostObject {
+    pub key: ObjectKey,
+    pub upload_id: String,
+}
+
+impl AdminCall for DeleteLostObject {
+    const NAME: &str = "delete-lost";
+    const TIMEOUT: Duration = Duration::from_hours(24);
+    type Reply = LostObjectDeletion;
+}
+
+/// The reply to a call that goes to several nodes: one message for each node on which it failed.
+pub type NodeFailures = Vec<String>;
+
+#[derive(Serialize, Deserialize)]
+pub struct StartRepair;
+
+impl AdminCall for StartRepair {
+    const NAME: &str = "repair";
+    type Reply = NodeFailures;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StartScrub;
+
+impl AdminCall for StartScrub {
+    const NAME: &str = "scrub";
+    type Reply = NodeFailures;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChangeFaults {
+    /// `None` selects all disks.
+    pub disk: Option<String>,
+    pub change: FaultChange,
+}
+
+impl AdminCall for ChangeFaults {
+    const NAME: &str = "faults";
+    type Reply = NodeFailures;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FormatCluster;
+
+impl AdminCall for FormatCluster {
+    const NAME: &str = "format";
+    type Reply = FormatReport;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ResetSet {
+    pub set: SetId,
+}
+
+impl AdminCall for ResetSet {
+    const NAME: &str = "reset-set";
+    type Reply = ResetReport;
+}

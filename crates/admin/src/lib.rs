@@ -1,0 +1,205 @@
+//! The paths under `/_barrow/`: health, metrics and the admin [`calls`].
+
+pub mod calls;
+mod revoke_key;
+mod uploads;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use barrow_admission::{Admission, Refusal};
+use barrow_config::FaultsConfig;
+use barrow_maintenance::FormatError;
+use barrow_node::Node;
+use barrow_protocol::reports::Inspection;
+use barrow_set_client::CallError;
+use barrow_types::{NodeId, UploadId};
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::request::Parts;
+use metrics_exporter_prometheus::PrometheusHandle;
+
+use crate::calls::*;
+pub use crate::revoke_key::RevokeKey;
+use barrow_s3::{AdminHandler, ErrorCode, QuorumRequirement, Result, S3Error};
+use barrow_s3::{Response, ResponseExt, create_body};
+
+pub struct AdminApi {
+    pub node: Arc<Node>,
+    pub admission: Admission,
+    pub faults: FaultsConfig,
+    pub metrics: PrometheusHandle,
+}
+
+#[async_trait]
+impl AdminHandler for AdminApi {
+    fn get_quorum_requirement(&self, path: &str) -> QuorumRequirement {
+        match path.strip_prefix(PATH_PREFIX) {
+            Some(GetNodeReport::NAME | GetClusterStatus::NAME | ChangeFaults::NAME) => {
+                QuorumRequirement::Diagnostic
+            }
+            Some(FormatCluster::NAME | ResetSet::NAME) => QuorumRequirement::Recovery,
+            _ => QuorumRequirement::Required,
+        }
+    }
+
+    async fn handle_request(&self, head: &Parts, body: &[u8], signer_id: &str) -> Result<Response> {
+        match head.uri.path() {
+            "/_barrow/health" => self.check_health().await,
+            "/_barrow/metrics" => {
+                Ok(create_response("text/plain; version=0.0.4", self.metrics.render()))
+            }
+            path => match path.strip_prefix(PATH_PREFIX) {
+                Some(name) => self.route_call(name, body, signer_id).await,
+                _ => Err(S3Error::from_unsupported(path)),
+            },
+        }
+    }
+}
+
+impl AdminApi {
+    /// A node can serve clients without its own disks, but not without the other nodes.
+    async fn check_health(&self) -> Result<Response> {
+        if self.node.cluster.probe_isolation().await {
+            return Err(Refusal::Isolated.into());
+        }
+        Ok(create_response("text/plain", "ok\n"))
+    }
+
+    async fn route_call(&self, name: &str, body: &[u8], signer_id: &str) -> Result<Response> {
+        let administration = &self.node.administration;
+        match name {
+            GetNodeReport::NAME => encode_reply::<GetNodeReport>(self.get_node_report()),
+            GetClusterStatus::NAME => {
+                encode_reply::<GetClusterStatus>(administration.get_cluster_status().await)
+            }
+            InspectKey::NAME => {
+                encode_reply::<InspectKey>(self.inspect_key(decode_call(body)?).await?)
+            }
+            VerifyObject::NAME => {
+                let VerifyObject { key } = decode_call(body)?;
+                encode_reply::<VerifyObject>(administration.verify_object(&key).await?)
+            }
+            ListUploads::NAME => {
+                let ListUploads { limit } = decode_call(body)?;
+                encode_reply::<ListUploads>(uploads::list_uploads(&self.node, limit).await?)
+            }
+            ListKeysAtRisk::NAME => {
+                let ListKeysAtRisk { set, start } = decode_call(body)?;
+                if !self.node.cluster.map.list_sets().any(|known| known == set) {
+                    return Err(convert_format_error(FormatError::UnknownSet { set: set.0 }));
+                }
+                encode_reply::<ListKeysAtRisk>(administration.list_keys_at_risk(set, start).await?)
+            }
+            DeleteLostObject::NAME => {
+                let DeleteLostObject { key, upload_id } = decode_call(body)?;
+                let upload_id = parse_upload_id(&upload_id)?;
+                encode_reply::<DeleteLostObject>(
+                    administration.delete_lost_object(&key, upload_id).await?,
+                )
+            }
+            StartRepair::NAME => encode_reply::<StartRepair>(
+                self.describe_failures(administration.start_repair().await),
+            ),
+            StartScrub::NAME => encode_reply::<StartScrub>(
+                self.describe_failures(administration.start_scrub().await),
+            ),
+            ChangeFaults::NAME => {
+                encode_reply::<ChangeFaults>(self.change_faults(decode_call(body)?).await?)
+            }
+            FormatCluster::NAME => encode_reply::<FormatCluster>(
+                administration.format_cluster().await.map_err(convert_format_error)?,
+            ),
+            ResetSet::NAME => {
+                let ResetSet { set } = decode_call(body)?;
+                encode_reply::<ResetSet>(
+                    administration.reset_set(set).await.map_err(convert_format_error)?,
+                )
+            }
+            RevokeKey::NAME => {
+                let call: RevokeKey = decode_call(body)?;
+                encode_reply::<RevokeKey>(call.execute(&self.node, signer_id).await?)
+            }
+            _ => Err(S3Error::from_unsupported(format!("The admin call {name:?}"))),
+        }
+    }
+
+    fn get_node_report(&self) -> NodeReport {
+        let metrics = self.metrics.render();
+        let get_counter = |name| {
+            let parse_line = |line: &str| line.strip_prefix(name)?.trim().parse().ok();
+            metrics.lines().find_map(parse_line).unwrap_or(0)
+        };
+        let gateway = GatewayStatus {
+            node: self.node.cluster.map.get_node(self.node.cluster.node).name.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            admission: self.admission.get_status(),
+            received_bytes: get_counter("barrow_s3_received_bytes_total"),
+            sent_bytes: get_counter("barrow_s3_sent_bytes_total"),
+        };
+        NodeReport { gateway, disks: self.node.list_disk_statuses() }
+    }
+
+    async fn inspect_key(&self, InspectKey { key, upload_id }: InspectKey) -> Result<Inspection> {
+        let Some(text) = upload_id else {
+            return Ok(self.node.administration.inspect_object(&key).await?);
+        };
+        Ok(self.node.administration.inspect_upload(&key, parse_upload_id(&text)?).await?)
+    }
+
+    async fn change_faults(&self, call: ChangeFaults) -> Result<NodeFailures> {
+        if !self.faults.enabled {
+            let message =
+                "Fault injection needs faults.enabled = true in the nodes' configuration.";
+            return Err(ErrorCode::AccessDenied.with_message(message));
+        }
+        let find_disk = |name| {
+            self.node
+                .cluster
+                .map
+                .find_disk(name)
+                .ok_or_else(|| S3Error::from_invalid_value("disk", name))
+        };
+        let disk = call.disk.as_deref().map(find_disk).transpose()?;
+        Ok(self.describe_failures(self.node.administration.change_faults(disk, call.change).await))
+    }
+
+    fn describe_failures(&self, failures: Vec<(NodeId, CallError)>) -> NodeFailures {
+        let describe_failure =
+            |(node, error)| format!("{}: {error}", self.node.cluster.map.get_node(node).name);
+        failures.into_iter().map(describe_failure).collect()
+    }
+}
+
+fn convert_format_error(error: FormatError) -> S3Error {
+    let code = match error {
+        FormatError::DisksUnavailable { .. } | FormatError::Disk { .. } => {
+            ErrorCode::ServiceUnavailable
+        }
+        _ => ErrorCode::InvalidRequest,
+    };
+    code.with_message(error.to_string())
+}
+
+fn parse_upload_id(text: &str) -> Result<UploadId> {
+    text.parse().map_err(|_| S3Error::from_invalid_value("upload_id", text))
+}
+
+fn decode_call<C: AdminCall>(body: &[u8]) -> Result<C> {
+    serde_json::from_slice(body).map_err(|error| {
+        ErrorCode::InvalidRequest
+            .with_message(format!("The {} call is malformed: {error}.", C::NAME))
+    })
+}
+
+fn encode_reply<C: AdminCall>(reply: C::Reply) -> Result<Response> {
+    let json = serde_json::to_vec(&reply)
+        .map_err(|error| ErrorCode::InternalError.with_message(error.to_string()))?;
+    Ok(create_response("application/json", json))
+}
+
+fn create_response(content_type: &str, body: impl Into<Bytes>) -> Response {
+    let mut response = Response::new(create_body(body));
+    response.set_header(CONTENT_TYPE, content_type);
+    response
+}

@@ -1,0 +1,101 @@
+//! The `[cluster]` section and the `[[nodes]]` list.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use barrow_types::ClusterId;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+
+use crate::error::{InvalidValue, UniqueValues, check_identifier, check_range};
+use crate::secret::SecretSource;
+use barrow_placement::NodeLayout;
+
+pub const DEFAULT_S3_PORT: u16 = 9000;
+pub const DEFAULT_RPC_PORT: u16 = 9001;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    #[serde(deserialize_with = "deserialize_cluster_id")]
+    pub id: ClusterId,
+    /// The key with which nodes authenticate each other.
+    pub(crate) secret: SecretSource,
+    /// The local address on which a node opens both of its ports.
+    #[serde(default = "get_default_listen_address")]
+    pub listen_address: IpAddr,
+    /// How long a node lets its requests finish after SIGTERM.
+    #[serde(default = "get_default_drain_timeout", with = "humantime_serde")]
+    pub drain_timeout: Duration,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    /// The host name or IP address at which other nodes and admin commands reach this node.
+    pub host: String,
+    #[serde(default = "get_default_port::<DEFAULT_S3_PORT>")]
+    pub s3_port: u16,
+    #[serde(default = "get_default_port::<DEFAULT_RPC_PORT>")]
+    pub rpc_port: u16,
+    pub rack: Option<String>,
+    /// The directory of each disk, in the order of `DiskId::index`.
+    pub disks: Vec<PathBuf>,
+}
+
+impl NodeConfig {
+    pub(crate) fn to_layout(&self) -> NodeLayout {
+        NodeLayout {
+            name: self.name.clone(),
+            rack: self.rack.clone(),
+            disk_count: self.disks.len(),
+        }
+    }
+}
+
+pub(crate) fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), InvalidValue> {
+    let mut names = UniqueValues::new();
+    let mut ports = UniqueValues::new();
+    let mut directories = UniqueValues::new();
+    for (index, node) in nodes.iter().enumerate() {
+        let format_key = |field: &str| format!("nodes[{index}].{field}");
+        check_identifier(&format_key("name"), &node.name)?;
+        names.insert_value(format_key("name"), "", &node.name)?;
+        if node.host.parse::<IpAddr>().is_err() {
+            check_identifier(&format_key("host"), &node.host)?;
+        }
+        for (field, port) in [("s3_port", node.s3_port), ("rpc_port", node.rpc_port)] {
+            check_range(&format_key(field), port, 1..=u16::MAX)?;
+            ports.insert_value(format_key(field), &node.host, port)?;
+        }
+        for (disk_index, directory) in node.disks.iter().enumerate() {
+            let key = format_key(&format!("disks[{disk_index}]"));
+            if directory.as_os_str().is_empty() {
+                return Err(InvalidValue::new(key, directory, "must name a directory"));
+            }
+            directories.insert_value(key, &node.host, directory)?;
+        }
+    }
+    Ok(())
+}
+
+fn deserialize_cluster_id<'de, D: Deserializer<'de>>(input: D) -> Result<ClusterId, D::Error> {
+    let mut bytes = [0; 16];
+    hex::decode_to_slice(String::deserialize(input)?, &mut bytes)
+        .map_err(|_| D::Error::custom("expected 32 hexadecimal digits"))?;
+    Ok(ClusterId(bytes))
+}
+
+fn get_default_listen_address() -> IpAddr {
+    Ipv4Addr::UNSPECIFIED.into()
+}
+
+fn get_default_drain_timeout() -> Duration {
+    Duration::from_secs(60)
+}
+
+fn get_default_port<const PORT: u16>() -> u16 {
+    PORT
+}

@@ -1,0 +1,191 @@
+//! The whole file: parsing, validation, and what follows from several sections.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use barrow_types::NodeId;
+use serde::Deserialize;
+
+use crate::error::{ErrorKind, InvalidValue};
+use crate::*;
+use barrow_placement::ClusterMap;
+
+/// The file as it is written.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ConfigFile {
+    pub cluster: ClusterConfig,
+    pub nodes: Vec<NodeConfig>,
+    pub access_keys: Vec<AccessKeyConfig>,
+    pub tls: Option<TlsConfig>,
+    #[serde(default)]
+    pub admission: AdmissionConfig,
+    #[serde(default)]
+    pub s3: S3Config,
+    #[serde(default)]
+    pub faults: FaultsConfig,
+    #[serde(default)]
+    pub write: WriteConfig,
+    #[serde(default)]
+    pub read: ReadConfig,
+    #[serde(default)]
+    pub repair: RepairConfig,
+    #[serde(default)]
+    pub scrub: ScrubConfig,
+    #[serde(default)]
+    pub garbage: GarbageConfig,
+    #[serde(default)]
+    pub storage: StorageConfig,
+}
+
+impl ConfigFile {
+    fn parse_text(text: &str) -> Result<Self, ErrorKind> {
+        let document = toml::Deserializer::parse(text)
+            .map_err(|error| ErrorKind::from_toml(text, None, &error))?;
+        serde_path_to_error::deserialize(document).map_err(|error| {
+            let key = error.path().iter().next().map(|_| error.path().to_string());
+            ErrorKind::from_toml(text, key, error.inner())
+        })
+    }
+
+    fn validate_values(&self) -> Result<(), InvalidValue> {
+        self.admission.validate_values()?;
+        self.garbage.validate_values()?;
+        self.read.validate_values()?;
+        self.repair.validate_values()?;
+        self.scrub.validate_values()?;
+        self.s3.validate_values()?;
+        validate_access_keys(&self.access_keys)?;
+        validate_nodes(&self.nodes)
+    }
+
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        let key_secrets = self.access_keys.iter_mut().filter_map(|key| key.secret.get_path_mut());
+        let secrets = key_secrets.chain(self.cluster.secret.get_path_mut());
+        let disks = self.nodes.iter_mut().flat_map(|node| &mut node.disks);
+        let tls_files = self.tls.iter_mut().flat_map(TlsConfig::list_paths_mut);
+        for path in secrets.chain(disks).chain(tls_files) {
+            *path = base_directory.join(&path);
+        }
+    }
+}
+
+/// The sections that the store uses.
+#[derive(Clone, Debug, Default)]
+pub struct StoreConfig {
+    pub write: WriteConfig,
+    pub read: ReadConfig,
+    pub repair: RepairConfig,
+    pub scrub: ScrubConfig,
+    pub garbage: GarbageConfig,
+    pub storage: StorageConfig,
+}
+
+/// A validated configuration. Relative paths are resolved against the directory of `path`.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub path: PathBuf,
+    pub map: Arc<ClusterMap>,
+    pub cluster: ClusterConfig,
+    /// Indexed by `NodeId`.
+    pub nodes: Vec<NodeConfig>,
+    pub tls: Option<TlsConfig>,
+    pub admission: AdmissionConfig,
+    pub s3: S3Config,
+    pub faults: FaultsConfig,
+    pub store: StoreConfig,
+    pub(crate) access_keys: Vec<AccessKeyConfig>,
+    pub(crate) section_digests: BTreeMap<String, SectionDigest>,
+}
+
+impl Config {
+    pub fn load_file(path: &Path) -> Result<Self, ConfigError> {
+        let text = fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?;
+        Self::parse_text(&text, path)
+    }
+
+    /// Parses `text` as the content of the file `path`, which need not exist.
+    pub fn parse_text(text: &str, path: &Path) -> Result<Self, ConfigError> {
+        let mut file = ConfigFile::parse_text(text).map_err(|kind| ConfigError::new(path, kind))?;
+        file.validate_values().map_err(|error| ConfigError::new(path, error))?;
+        let document = text.parse().expect("the text has parsed as TOML");
+        let section_digests = file.compute_section_digests(&document);
+        file.resolve_paths(path.parent().unwrap_or(path));
+        let layouts = file.nodes.iter().map(NodeConfig::to_layout).collect();
+        let map = ClusterMap::new(file.cluster.id, layouts);
+        let map = map.map_err(|error| ConfigError::new(path, error))?;
+        let ConfigFile { write, read, repair, scrub, garbage, storage, .. } = file;
+        Ok(Self {
+            path: path.to_owned(),
+            map: Arc::new(map),
+            cluster: file.cluster,
+            nodes: file.nodes,
+            tls: file.tls,
+            admission: file.admission,
+            s3: file.s3,
+            faults: file.faults,
+            store: StoreConfig { write, read, repair, scrub, garbage, storage },
+            access_keys: file.access_keys,
+            section_digests,
+        })
+    }
+
+    pub fn get_node(&self, node: NodeId) -> &NodeConfig {
+        &self.nodes[node.0 as usize]
+    }
+
+    /// Returns the TLS section if the S3 port uses it.
+    pub fn get_s3_tls(&self) -> Option<&TlsConfig> {
+        self.tls.as_ref().filter(|tls| tls.s3)
+    }
+
+    /// Returns the TLS section if connections between nodes use it.
+    pub fn get_rpc_tls(&self) -> Option<&TlsConfig> {
+        self.tls.as_ref().filter(|tls| tls.rpc)
+    }
+
+    /// Returns the URL of the S3 port of `node`, such as `https://store1:9000`.
+    pub fn get_endpoint(&self, node: NodeId) -> String {
+        let NodeConfig { host, s3_port, .. } = self.get_node(node);
+        let scheme = if self.get_s3_tls().is_some() { "https" } else { "http" };
+        if host.contains(':') {
+            format!("{scheme}://[{host}]:{s3_port}")
+        } else {
+            format!("{scheme}://{host}:{s3_port}")
+        }
+    }
+
+    pub fn load_cluster_secret(&self) -> Result<Secret, ConfigError> {
+        let secret = self.cluster.secret.read_secret("cluster.secret");
+        secret.map_err(|error| ConfigError::new(&self.path, error))
+    }
+
+    pub fn load_access_keys(&self) -> Result<Vec<AccessKey>, ConfigError> {
+        let keys = self.access_keys.iter().enumerate().map(|(index, key)| key.load_key(index));
+        keys.collect::<Result<_, _>>().map_err(|error| ConfigError::new(&self.path, error))
+    }
+
+    /// Returns whether the key existed.
+    pub fn remove_access_key(&mut self, id: &str) -> bool {
+        self.access_keys.extract_if(.., |key| key.id == id).count() > 0
+    }
+
+    pub fn has_admin_key(&self) -> bool {
+        self.access_keys.iter().any(|key| key.admin)
+    }
+
+    /// Loads the admin keys whose secrets are readable here.
+    pub fn load_readable_admin_keys(&self) -> Vec<AccessKey> {
+        let admin_keys = self.access_keys.iter().enumerate().filter(|(_, key)| key.admin);
+        admin_keys.filter_map(|(index, key)| key.load_key(index).ok()).collect()
+    }
+
+    /// Loads the first access key that has `admin = true`.
+    pub fn load_admin_key(&self) -> Result<AccessKey, ConfigError> {
+        let index = self.access_keys.iter().position(|key| key.admin);
+        let index = index.ok_or_else(|| ConfigError::new(&self.path, ErrorKind::NoAdminKey))?;
+        self.access_keys[index].load_key(index).map_err(|error| ConfigError::new(&self.path, error))
+    }
+}

@@ -1,0 +1,40 @@
+//! The configuration file, with one module per section. docs/configuration.md is its reference.
+//!
+//! One TOML file, the same on every node, describes the cluster ([`Config`]). Secrets are read on
+//! request and not with the file, so an admin's workstation needs only the admin key.
+
+mod access;
+mod admission;
+mod cluster;
+mod description;
+mod error;
+mod faults;
+mod file;
+mod garbage;
+mod read;
+mod repair;
+mod s3;
+mod scrub;
+mod secret;
+mod storage;
+mod summary;
+mod tls;
+mod write;
+
+pub use access::*;
+pub use admission::*;
+pub use cluster::*;
+pub use description::{ClusterDescription, DiskDescription, NodeDescription};
+pub use error::ConfigError;
+pub use faults::*;
+pub use file::*;
+pub use garbage::*;
+pub use read::*;
+pub use repair::*;
+pub use s3::*;
+pub use scrub::*;
+pub use secret::Secret;
+pub use storage::*;
+pub use summary::{ConfigSummary, SectionDigest};
+pub use tls::*;
+pub use write::*;

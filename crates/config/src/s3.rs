@@ -1,0 +1,63 @@
+//! The `[s3]` section: the client-facing API.
+
+use std::time::Duration;
+
+use barrow_types::MAX_PART_SIZE;
+use bytesize::ByteSize;
+use serde::Deserialize;
+
+use crate::error::{InvalidValue, check_identifier, check_range};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct S3Config {
+    /// The region that GetBucketLocation reports.
+    pub region: String,
+    /// Host names under which `BUCKET.DOMAIN` addresses a bucket.
+    pub domains: Vec<String>,
+    /// The smallest size of any part of an upload except its last.
+    pub min_part_size: ByteSize,
+    /// Client connections of one node. Further ones are closed at once.
+    pub max_connections: usize,
+    /// The longest time for which a client may neither send nor receive.
+    #[serde(with = "humantime_serde")]
+    pub idle_timeout: Duration,
+    /// The bytes per second that a body must sustain to keep its permit while others wait.
+    pub min_body_rate: ByteSize,
+    /// How far a body may fall behind `min_body_rate`.
+    #[serde(with = "humantime_serde")]
+    pub max_body_lag: Duration,
+    /// `SO_RCVBUF` of client connections, which bounds the kernel memory of a waiting request.
+    pub receive_buffer_size: ByteSize,
+}
+
+impl Default for S3Config {
+    fn default() -> Self {
+        Self {
+            region: "us-east-1".to_owned(),
+            domains: vec!["localhost".to_owned()],
+            min_part_size: ByteSize::mib(5),
+            max_connections: 8192,
+            idle_timeout: Duration::from_secs(120),
+            // After three refusals of a part, s3cmd throttles itself to about twice this rate.
+            min_body_rate: ByteSize::kib(128),
+            max_body_lag: Duration::from_secs(5),
+            receive_buffer_size: ByteSize::kib(256),
+        }
+    }
+}
+
+impl S3Config {
+    pub(crate) fn validate_values(&self) -> Result<(), InvalidValue> {
+        check_identifier("s3.region", &self.region)?;
+        self.domains.iter().try_for_each(|domain| check_identifier("s3.domains", domain))?;
+        check_range("s3.min_part_size", self.min_part_size, ByteSize(0)..=ByteSize(MAX_PART_SIZE))?;
+        check_range("s3.max_connections", self.max_connections, 1..=1_000_000)?;
+        let timeout_range = Duration::from_millis(100)..=Duration::from_hours(24);
+        check_range("s3.idle_timeout", self.idle_timeout, timeout_range.clone())?;
+        check_range("s3.max_body_lag", self.max_body_lag, timeout_range)?;
+        check_range("s3.min_body_rate", self.min_body_rate, ByteSize(1)..=ByteSize::gib(1))?;
+        let buffer_range = ByteSize::kib(64)..=ByteSize::mib(64);
+        check_range("s3.receive_buffer_size", self.receive_buffer_size, buffer_range)
+    }
+}

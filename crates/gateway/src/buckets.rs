@@ -1,0 +1,164 @@
+//! Bucket operations, and the handshake that keeps writes out of a deleted bucket.
+//!
+//! A writer commits `Completing` on its key and then reads the bucket. DeleteBucket commits a
+//! deletion epoch and then scans the keys. At least one of the two sees the other's mark, and ends
+//! the other's epoch before it proceeds.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    BucketGeneration, BucketInfo, BucketRecord, IndexedUpload, KeyRecord,
+};
+use barrow_types::ObjectKey;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::state::Gateway;
+
+const MAX_DELETION_ATTEMPTS: usize = 5;
+const MAX_DELETION_BACKOFF: Duration = Duration::from_millis(200);
+/// How many key registers DeleteBucket changes at a time.
+const KEY_CONCURRENCY: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct BucketCreation {
+    pub bucket: BucketInfo,
+    /// False if the bucket existed already.
+    pub is_new: bool,
+}
+
+impl Gateway {
+    pub async fn create_bucket(
+        &self,
+        name: &str,
+        owner: &str,
+    ) -> Result<BucketCreation, StoreError> {
+        // Some clients send CreateBucket before every upload, so that case must not write.
+        // It may also be the retry that acknowledges the creation, so 9 disks must have it.
+        let record = self.read_durable_bucket(name).await?;
+        if let Some(bucket) = record.get_bucket() {
+            return Ok(BucketCreation { bucket: bucket.clone(), is_new: false });
+        }
+        let created = self.environment.get_timestamp();
+        self.change_bucket(name, |record| {
+            let is_new = record.get_bucket().is_none();
+            BucketCreation { bucket: record.create_bucket(name, owner, created).clone(), is_new }
+        })
+        .await
+    }
+
+    pub async fn get_bucket(&self, name: &str) -> Result<BucketInfo, StoreError> {
+        let bucket = self.read_bucket(name).await?.get_bucket().cloned();
+        self.known_buckets.record_existence(name, bucket.is_some());
+        bucket.ok_or(StoreError::NoSuchBucket)
+    }
+
+    /// Deletes a bucket without objects, and aborts its multipart uploads.
+    pub async fn delete_bucket(&self, name: &str) -> Result<(), StoreError> {
+        for _ in 0..MAX_DELETION_ATTEMPTS {
+            // Refusing a bucket that is in use must not disturb its writers.
+            self.get_bucket(name).await?;
+            self.check_bucket_empty(name).await?;
+            if self.attempt_deletion(name).await? {
+                return Ok(());
+            }
+            tokio::time::sleep(self.environment.generate_jitter(MAX_DELETION_BACKOFF)).await;
+        }
+        Err(StoreError::Contended)
+    }
+
+    /// Keeps a request to a misspelled bucket from creating a key register, which is never removed.
+    /// It may succeed for a bucket that has been deleted.
+    pub(crate) async fn check_bucket_known(&self, name: &str) -> Result<(), StoreError> {
+        if !self.known_buckets.contains(name) {
+            self.get_bucket(name).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the bucket's generation once it is live. A writer must call this after it has
+    /// committed `Completing` and before it publishes in that epoch.
+    pub(crate) async fn confirm_bucket(&self, name: &str) -> Result<BucketGeneration, StoreError> {
+        let mut record = self.read_bucket(name).await?;
+        if record.get_deletion_epoch().is_some() {
+            let cancel_any_deletion = |record: &mut BucketRecord| {
+                if let Some(epoch) = record.get_deletion_epoch() {
+                    record.cancel_deletion(epoch);
+                }
+                record.clone()
+            };
+            record = self.change_bucket(name, cancel_any_deletion).await?;
+        }
+        let generation = record.get_bucket().map(|bucket| bucket.generation);
+        self.known_buckets.record_existence(name, generation.is_some());
+        generation.ok_or(StoreError::NoSuchBucket)
+    }
+
+    /// Returns `NoSuchBucket` if the bucket is known not to exist, and otherwise `absence`, which
+    /// is true either way.
+    pub(crate) async fn explain_absence(&self, bucket: &str, absence: StoreError) -> StoreError {
+        match self.get_bucket(bucket).await {
+            Err(StoreError::NoSuchBucket) => StoreError::NoSuchBucket,
+            _ => absence,
+        }
+    }
+
+    /// Runs one deletion epoch. Returns false if another request ended it.
+    async fn attempt_deletion(&self, name: &str) -> Result<bool, StoreError> {
+        let epoch = self.change_bucket(name, BucketRecord::begin_deletion).await?;
+        let epoch = epoch.ok_or(StoreError::NoSuchBucket)?;
+        let uploads = match self.fence_writers(name).await {
+            Ok(uploads) => uploads,
+            Err(error) => {
+                // If this fails too, the next writer cancels the epoch.
+                _ = self.change_bucket(name, |record| record.cancel_deletion(epoch)).await;
+                return Err(error);
+            }
+        };
+        if !self.change_bucket(name, |record| record.finish_deletion(epoch)).await? {
+            return Ok(false);
+        }
+        // Garbage collection aborts the uploads that this misses.
+        let abort = |record: &mut KeyRecord, upload: &IndexedUpload| {
+            _ = record.abort_upload(upload.summary.id);
+        };
+        _ = self.change_uploads(uploads, abort).await;
+        Ok(true)
+    }
+
+    /// Ends every running completion epoch in the bucket and then checks for objects. In the other
+    /// order, an upload could be published between the two scans and be missed by both. Returns
+    /// the bucket's multipart uploads.
+    async fn fence_writers(
+        &self,
+        name: &str,
+    ) -> Result<Vec<(ObjectKey, IndexedUpload)>, StoreError> {
+        let mut uploads = self.list_all_uploads(name).await?;
+        let completing = uploads.iter().filter(|(_, upload)| upload.running_epoch.is_some());
+        let reopen = |record: &mut KeyRecord, upload: &IndexedUpload| {
+            if let Some(epoch) = upload.running_epoch {
+                record.reopen_upload(upload.summary.id, epoch);
+            }
+        };
+        self.change_uploads(completing.cloned().collect(), reopen).await?;
+        self.check_bucket_empty(name).await?;
+        uploads.retain(|(_, upload)| upload.bucket_generation.is_some());
+        Ok(uploads)
+    }
+
+    async fn change_uploads(
+        &self,
+        uploads: Vec<(ObjectKey, IndexedUpload)>,
+        change: fn(&mut KeyRecord, &IndexedUpload),
+    ) -> Result<(), StoreError> {
+        let change_upload = |(key, upload): (ObjectKey, IndexedUpload)| async move {
+            self.locate_key(&key).change_record(|record| change(record, &upload)).await
+        };
+        let changes = stream::iter(uploads).map(change_upload);
+        changes.buffer_unordered(KEY_CONCURRENCY).try_collect().await
+    }
+
+    async fn check_bucket_empty(&self, name: &str) -> Result<(), StoreError> {
+        if self.has_objects(name).await? { Err(StoreError::BucketNotEmpty) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,172 @@
+//! CompleteMultipartUpload.
+//!
+//! A request begins or joins an epoch in the key's register, finds 9 disks that hold every listed
+//! part, stores the manifest on them, and publishes if its epoch is still running. An identical
+//! request on another gateway may share the epoch, so a failure is reported only after the epoch
+//! has ended unpublished.
+
+pub(crate) mod assembly;
+pub(crate) mod holders;
+
+use std::sync::Arc;
+
+use barrow_consensus::StartVector;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
+    Upload,
+};
+use barrow_types::{Manifest, ObjectData};
+
+use self::holders::HolderSearch;
+use crate::locate::LocatedKey;
+use crate::manifests::StoredManifest;
+use crate::requests::CompleteRequest;
+use crate::state::Gateway;
+
+/// How many epochs one request may run or wait for.
+pub(crate) const MAX_EPOCH_ATTEMPTS: usize = 6;
+
+impl Gateway {
+    /// Publishes an upload. The work continues if the caller drops the future, so that the retry
+    /// of a client that timed out finds it done or further along.
+    pub async fn complete_upload(
+        self: &Arc<Self>,
+        request: CompleteRequest,
+    ) -> Result<PublishedObject, StoreError> {
+        request.check_part_order()?;
+        let (key, digest) = (self.locate_key(&request.key), request.compute_digest());
+        let completion = Completion { gateway: self.clone(), key, digest, request };
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.environment.spawn_task(async move { _ = sender.send(completion.run_request().await) });
+        receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown))
+    }
+}
+
+struct Completion {
+    gateway: Arc<Gateway>,
+    key: LocatedKey,
+    request: CompleteRequest,
+    digest: PartListDigest,
+}
+
+impl Completion {
+    async fn run_request(&self) -> Result<PublishedObject, StoreError> {
+        let (key, CompleteRequest { upload_id, .. }) = (&self.key, &self.request);
+        // Reading first answers a repeated request, or one for an unknown key, without a write.
+        // That answer acknowledges the publication, so 9 disks must have it.
+        let record = key.read_durable_record().await?;
+        let settings = record.find_upload(*upload_id).and_then(Upload::get_settings);
+        let object = if let Some(settings) = settings {
+            self.request.check_creator(settings)?;
+            self.run_epochs().await?
+        } else if let Ok(object) = record.get_outcome(*upload_id, self.digest) {
+            object
+        } else if let Some(object) = record.get_object()
+            && let ObjectData::Sharded { manifest, .. } = object.data
+            && object.upload_id == *upload_id
+            && object.etag.part_count.map(usize::from) == Some(self.request.parts.len())
+        {
+            // The publishing request may have listed the same parts with other or no checksums.
+            let upload = key.get_upload_ref(*upload_id);
+            let manifest = self.key.set.load_manifest(upload, manifest).await?;
+            self.request.check_published_parts(&manifest.parts)?;
+            object.into()
+        } else {
+            return Err(self
+                .gateway
+                .explain_absence(&key.name.bucket, StoreError::NoSuchUpload)
+                .await);
+        };
+        // Another request, with other expectations, may have published the object.
+        self.request.check_expectations(&object)?;
+        Ok(object)
+    }
+
+    async fn run_epochs(&self) -> Result<PublishedObject, StoreError> {
+        let (key, CompleteRequest { upload_id, conditions, .. }) = (&self.key, &self.request);
+        let begin =
+            |record: &mut KeyRecord| record.begin_completion(*upload_id, self.digest, conditions);
+        for _ in 0..MAX_EPOCH_ATTEMPTS {
+            match key.change_record_idempotently(begin).await? {
+                Ok(CompletionStart::Published(object)) => return Ok(object),
+                Ok(CompletionStart::Running(upload)) => match self.run_epoch(&upload).await {
+                    Err(StoreError::Contended) => {}
+                    result => return result,
+                },
+                Err(KeyError::OtherCompletion(epoch)) => {
+                    self.gateway.wait_for_epoch_end(key, *upload_id, epoch).await?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Err(StoreError::Contended)
+    }
+
+    /// Ends the running epoch of `upload`, by publishing it or by reopening it.
+    async fn run_epoch(&self, upload: &Upload) -> Result<PublishedObject, StoreError> {
+        let error = match self.publish_upload(upload).await {
+            Ok(object) => return Ok(object),
+            // The change below decides the outcome.
+            Err(StoreError::OutcomeUnknown) => StoreError::Contended,
+            Err(error) => error,
+        };
+        let reopen = |record: &mut KeyRecord| {
+            record.reopen_upload(upload.id, upload.epoch);
+            match record.find_upload(upload.id) {
+                Some(_) => Err(error.clone()),
+                None => Ok(record.get_outcome(upload.id, self.digest)?),
+            }
+        };
+        let outcome = self.key.change_record_idempotently(reopen).await;
+        outcome.unwrap_or(Err(StoreError::OutcomeUnknown))
+    }
+
+    async fn publish_upload(&self, upload: &Upload) -> Result<PublishedObject, StoreError> {
+        let (key, CompleteRequest { conditions, .. }) = (&self.key, &self.request);
+        let generation = self.gateway.confirm_bucket(&key.name.bucket).await?;
+        let settings = upload.get_settings().filter(|it| it.bucket_generation == generation);
+        let settings = settings.ok_or(StoreError::NoSuchUpload)?;
+
+        let (summary, mut manifest) = self.store_manifest(settings).await?;
+        manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
+        let receipts = manifest.get_receipts();
+        let publish = |record: &mut KeyRecord, starts: &StartVector| {
+            // If too many holders have started again, the next epoch takes a new inventory.
+            let data = receipts.build_object_data(starts).map_err(|_| StoreError::Contended)?;
+            let object = summary.clone().into_info(upload.id, settings.attributes.clone(), data);
+            Ok::<_, StoreError>(record.publish_object(
+                upload.epoch,
+                self.digest,
+                object,
+                conditions,
+            )?)
+        };
+        let published = key.change_record_with_fence(Some(receipts.get_fence()), publish).await??;
+        manifest.record_late_holders();
+        Ok(published)
+    }
+
+    /// Validates the part list and stores its manifest on at least 9 members. Members that fail on
+    /// the way are replaced by others, each time from a new inventory.
+    async fn store_manifest(
+        &self,
+        settings: &MultipartSettings,
+    ) -> Result<(PublishedObject, StoredManifest), StoreError> {
+        let Self { gateway, key, request, .. } = self;
+        let upload = key.get_upload_ref(request.upload_id);
+        let mut search = HolderSearch::new(key, upload);
+        loop {
+            let mut resolved = key.set.resolve_parts(upload).await?;
+            let selected = request.select_parts(&mut resolved)?;
+            let parts: Vec<_> = selected.iter().map(|part| part.info.clone()).collect();
+            let summary =
+                request.summarize_object(settings, &parts, gateway.environment.get_timestamp())?;
+            let manifest = Manifest { key: request.key.clone(), upload_id: upload.id, parts };
+            let respondents = resolved.respondents.get_members();
+            if let Some(stored) = search.run_round(&manifest, &selected, respondents).await? {
+                return Ok((summary, stored));
+            }
+        }
+    }
+}

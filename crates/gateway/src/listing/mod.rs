@@ -1,0 +1,166 @@
+//! Lists buckets, objects and uploads across all sets.
+//!
+//! Each disk keeps an ordered index of the values that it has accepted. A listing scans every
+//! disk with one call per node (`fetch`), counts the votes within each set (`tally`),
+//! and merges the sets (`merge`). It reads a register only where the members of a set disagree.
+
+pub(crate) mod fetch;
+pub(crate) mod merge;
+pub(crate) mod page;
+pub(crate) mod tally;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    BUCKET_SCOPE, BucketInfo, BucketRecord, IndexedUpload, IndexedUploads, KeyRecord,
+    ObjectSummary, RegisterRecord, UploadSummary, decode_summary, format_object_scope,
+    format_upload_scope,
+};
+use barrow_protocol::selection::Selection;
+use barrow_types::encoding::{DecodeError, Versioned};
+use barrow_types::{ObjectKey, UploadId};
+use bytes::Bytes;
+
+use self::merge::{Filter, Found, Merge};
+use self::page::{ListEntry, ListPage, ListRequest};
+use crate::state::Gateway;
+
+const NO_FILTER: Filter = &|_, _| true;
+
+/// A range of the index whose keys consist of a scope and the text that clients see.
+struct Query {
+    scope_length: usize,
+    selection: Selection,
+    start: Bytes,
+}
+
+impl Query {
+    fn from_scope(scope: String) -> Self {
+        let (scope_length, selection) = (scope.len(), Selection::new(scope, ""));
+        Self { scope_length, start: selection.prefix.clone(), selection }
+    }
+
+    fn from_request(scope: &str, request: &ListRequest) -> Self {
+        let selection = Selection::new(scope.to_owned() + &request.prefix, &request.delimiter);
+        let start = selection.get_successor(&(scope.to_owned() + &request.start_after).into());
+        Self { scope_length: scope.len(), selection, start }
+    }
+}
+
+impl Gateway {
+    /// Returns all buckets in ascending order of name.
+    pub async fn list_buckets(&self) -> Result<Vec<BucketInfo>, StoreError> {
+        let buckets = self.list_scope::<BucketRecord, _>(BUCKET_SCOPE.into(), usize::MAX).await?;
+        Ok(buckets.into_iter().map(|(_, bucket)| bucket).collect())
+    }
+
+    pub async fn list_objects(
+        &self,
+        request: &ListRequest,
+    ) -> Result<ListPage<ObjectSummary>, StoreError> {
+        let query = Query::from_request(&format_object_scope(&request.bucket), request);
+        let count = request.get_lookahead_count();
+        let entries = self.run_query::<KeyRecord, _>(query, NO_FILTER, count).await?;
+        // An object proves that its bucket exists.
+        if entries.is_empty() {
+            self.get_bucket(&request.bucket).await?;
+        }
+        Ok(request.create_page(entries))
+    }
+
+    /// Lists multipart uploads by key and then by age. With an `upload_id_marker`, the listing
+    /// starts with the later uploads of the key `request.start_after`.
+    pub async fn list_uploads(
+        &self,
+        request: &ListRequest,
+        upload_id_marker: Option<UploadId>,
+    ) -> Result<ListPage<UploadSummary>, StoreError> {
+        let generation = self.get_bucket(&request.bucket).await?.generation;
+        let scope = format_upload_scope(&request.bucket);
+        let mut query = Query::from_request(&scope, request);
+        let key_marker = Bytes::from(scope.clone() + &request.start_after);
+        if upload_id_marker.is_some() && query.selection.find_common_prefix(&key_marker).is_none() {
+            query.start = key_marker.max(query.selection.prefix.clone());
+        }
+        let is_visible = |key: &[u8], upload: &IndexedUpload| {
+            upload.bucket_generation == Some(generation)
+                && (key != request.start_after.as_bytes()
+                    || Some(upload.summary.id) > upload_id_marker)
+        };
+        // A malformed entry passes the filter, so that decoding it below reports the error.
+        let filter = |index_key: &[u8], summary: &[u8]| {
+            let uploads = decode_summary(summary).ok().map(|IndexedUploads(uploads)| uploads);
+            let key = &index_key[scope.len()..];
+            uploads.is_none_or(|uploads| uploads.iter().any(|upload| is_visible(key, upload)))
+        };
+
+        let mut entries = Vec::new();
+        let count = request.get_lookahead_count();
+        for entry in self.run_query::<KeyRecord, IndexedUploads>(query, &filter, count).await? {
+            match entry {
+                ListEntry::CommonPrefix(prefix) => entries.push(ListEntry::CommonPrefix(prefix)),
+                ListEntry::Key(key, IndexedUploads(uploads)) => {
+                    let visible = uploads.into_iter().filter(|it| is_visible(key.as_bytes(), it));
+                    entries
+                        .extend(visible.map(|upload| ListEntry::Key(key.clone(), upload.summary)));
+                }
+            }
+        }
+        Ok(request.create_page(entries))
+    }
+
+    pub(crate) async fn has_objects(&self, bucket: &str) -> Result<bool, StoreError> {
+        let scope = format_object_scope(bucket);
+        Ok(!self.list_scope::<KeyRecord, ObjectSummary>(scope, 1).await?.is_empty())
+    }
+
+    /// Returns the uploads of every generation of `bucket`, PutObjects included.
+    pub(crate) async fn list_all_uploads(
+        &self,
+        bucket: &str,
+    ) -> Result<Vec<(ObjectKey, IndexedUpload)>, StoreError> {
+        let scope = format_upload_scope(bucket);
+        let keys = self.list_scope::<KeyRecord, IndexedUploads>(scope, usize::MAX).await?;
+        let pair_with_key = |(key, IndexedUploads(uploads)): (String, _)| {
+            std::iter::repeat(ObjectKey::new(bucket, key)).zip(uploads)
+        };
+        Ok(keys.into_iter().flat_map(pair_with_key).collect())
+    }
+
+    async fn list_scope<R: RegisterRecord, T: Versioned>(
+        &self,
+        scope: String,
+        count: usize,
+    ) -> Result<Vec<(String, T)>, StoreError> {
+        let entries = self.run_query::<R, T>(Query::from_scope(scope), NO_FILTER, count).await?;
+        let keys = entries.into_iter().filter_map(|entry| match entry {
+            ListEntry::Key(key, summary) => Some((key, summary)),
+            ListEntry::CommonPrefix(_) => None,
+        });
+        Ok(keys.collect())
+    }
+
+    /// Returns up to `count` entries whose summaries of type `T` come from records of type `R`.
+    async fn run_query<R: RegisterRecord, T: Versioned>(
+        &self,
+        query: Query,
+        filter: Filter<'_>,
+        count: usize,
+    ) -> Result<Vec<ListEntry<T>>, StoreError> {
+        let merge =
+            Merge::new(self, self.cluster.map.list_sets(), query.selection, query.start, filter);
+        let names = merge.collect_names::<R>(count).await?;
+        names.into_iter().map(|found| Ok(decode_entry(found, query.scope_length)?)).collect()
+    }
+}
+
+fn decode_entry<T: Versioned>(
+    (name, summary): Found,
+    scope_length: usize,
+) -> Result<ListEntry<T>, DecodeError> {
+    let name = String::from_utf8(name[scope_length..].to_vec())
+        .map_err(|_| DecodeError::Malformed { format: T::FORMAT_NAME })?;
+    Ok(match summary {
+        Some(summary) => ListEntry::Key(name, decode_summary(&summary)?),
+        None => ListEntry::CommonPrefix(name),
+    })
+}

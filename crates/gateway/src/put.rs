@@ -1,0 +1,197 @@
+//! PutObject: an upload of one part that the client never sees.
+
+use std::sync::Arc;
+
+use barrow_consensus::StartVector;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
+    PublishedObject, WriteConditions,
+};
+use barrow_set_client::{Body, BodyDigests};
+use barrow_types::{ChecksumType, ETag, Manifest, ObjectData, ObjectInfo, UploadId};
+use bytes::BytesMut;
+use tokio::time::Instant;
+
+use crate::completion::MAX_EPOCH_ATTEMPTS;
+use crate::locate::{LocatedKey, repeat_until_outcome_known};
+use crate::manifests::StoredManifest;
+use crate::put_rules::PutAttempt;
+use crate::requests::PutRequest;
+use crate::state::Gateway;
+
+/// An object of up to this size is stored in its key's register. Twelve copies of it take no more
+/// space than the directories, shard files and manifests of a sharded object do.
+pub(crate) const MAX_INLINE_SIZE: u64 = 12 * 1024;
+
+impl Gateway {
+    pub async fn put_object(
+        self: &Arc<Self>,
+        request: PutRequest,
+        body: &mut dyn Body,
+    ) -> Result<PublishedObject, StoreError> {
+        self.check_bucket_known(&request.key.bucket).await?;
+        let mut put = Put::new(self, request, body.get_length());
+        if body.get_length() <= MAX_INLINE_SIZE {
+            put.store_inline(body).await
+        } else {
+            put.store_sharded(body).await
+        }
+    }
+}
+
+/// One running PutObject. Dropping it aborts its upload, unless that was published.
+struct Put {
+    gateway: Arc<Gateway>,
+    key: LocatedKey,
+    request: PutRequest,
+    attempt: PutAttempt,
+    unpublished_upload: Option<UploadId>,
+}
+
+impl Put {
+    fn new(gateway: &Arc<Gateway>, request: PutRequest, size: u64) -> Self {
+        let nonce = gateway.environment.generate_u64();
+        gateway.running_puts.0.lock().insert(nonce);
+        let attempt = PutAttempt {
+            nonce,
+            initiated: gateway.environment.get_timestamp(),
+            gateway: gateway.cluster.node,
+            size,
+        };
+        let key = gateway.locate_key(&request.key);
+        Self { gateway: gateway.clone(), key, request, attempt, unpublished_upload: None }
+    }
+
+    async fn store_inline(&mut self, body: &mut dyn Body) -> Result<PublishedObject, StoreError> {
+        let mut content = BytesMut::with_capacity(body.get_length() as usize);
+        while let Some(chunk) = body.read_chunk().await? {
+            content.extend_from_slice(&chunk);
+        }
+        let summary = self.summarize_body(body.finish().await?);
+        let Some((id, epoch)) = self.begin_upload().await? else {
+            return self.confirm_repeat(&summary).await;
+        };
+        self.gateway.confirm_bucket(&self.request.key.bucket).await?;
+        let data = ObjectData::Inline(content.freeze());
+        let object = summary.into_info(id, self.request.attributes.clone(), data);
+        self.publish_object(epoch, object, None).await
+    }
+
+    async fn store_sharded(&mut self, body: &mut dyn Body) -> Result<PublishedObject, StoreError> {
+        let started = Instant::now();
+        let Some((upload_id, epoch)) = self.begin_upload().await? else {
+            while body.read_chunk().await?.is_some() {}
+            return self.confirm_repeat(&self.summarize_body(body.finish().await?)).await;
+        };
+        let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
+        let part = key.set.write_only_part(key.get_upload_ref(upload_id), body).await?;
+        let digests = BodyDigests { md5: part.info.md5, checksum: part.info.checksum.clone() };
+        let summary = self.summarize_body(digests);
+
+        let manifest = Manifest { key: key.name.clone(), upload_id, parts: vec![part.info] };
+        let mut manifest =
+            StoredManifest::send_manifest(key, &manifest, part.holders | part.pending);
+        // The disks store the manifest meanwhile.
+        gateway.confirm_bucket(&key.name.bucket).await?;
+        manifest.wait_for_quorum().await?;
+        manifest.wait_for_stragglers(started.elapsed()).await;
+        let receipts = manifest.get_receipts();
+        let data = receipts.build_object_data(receipts.get_fence())?;
+        let object = summary.into_info(upload_id, attributes.clone(), data);
+        let published = self.publish_object(epoch, object, Some(receipts)).await?;
+        manifest.record_late_holders();
+        Ok(published)
+    }
+
+    fn summarize_body(&self, digests: BodyDigests) -> PublishedObject {
+        PublishedObject {
+            size: self.attempt.size,
+            etag: ETag { md5: digests.md5, part_count: None },
+            checksum: digests.checksum.map(|checksum| (ChecksumType::FullObject, checksum)),
+            modified: self.attempt.initiated,
+        }
+    }
+
+    /// Returns an upload and its running epoch, or `None` for a repeated request. The caller must
+    /// confirm the bucket before it publishes the upload.
+    async fn begin_upload(&mut self) -> Result<Option<(UploadId, CompletionEpoch)>, StoreError> {
+        let Self { gateway, key, request, attempt, .. } = &*self;
+        let begin = |record: &mut KeyRecord| request.begin_attempt(record, *attempt);
+        let upload = match key.change_record_idempotently(begin).await? {
+            Err(KeyError::NoSuchKey) => {
+                return Err(gateway
+                    .explain_absence(&request.key.bucket, StoreError::NoSuchKey)
+                    .await);
+            }
+            result => result.map_err(convert_error)?,
+        };
+        self.unpublished_upload = upload.map(|(id, _)| id);
+        Ok(upload)
+    }
+
+    async fn confirm_repeat(&self, body: &PublishedObject) -> Result<PublishedObject, StoreError> {
+        let confirm = |record: &mut KeyRecord| self.request.confirm_repeat(record, body);
+        self.key.change_record_idempotently(confirm).await?.map_err(convert_error)
+    }
+
+    /// Publishes in `epoch` or, if a DeleteBucket has ended it, in a later one. The holders of a
+    /// sharded `object` are those of `receipts` that have not started again by then.
+    async fn publish_object(
+        &mut self,
+        mut epoch: CompletionEpoch,
+        object: ObjectInfo,
+        receipts: Option<&ManifestReceipts>,
+    ) -> Result<PublishedObject, StoreError> {
+        let Self { gateway, key, request, unpublished_upload, .. } = self;
+        let id = object.upload_id;
+        for _ in 0..MAX_EPOCH_ATTEMPTS {
+            let publish = |record: &mut KeyRecord, starts: &StartVector| {
+                let mut object = object.clone();
+                if let Some(receipts) = receipts.filter(|_| record.find_upload(id).is_some()) {
+                    object.data = receipts.build_object_data(starts)?;
+                }
+                let result = request.publish_attempt(record, epoch, &object);
+                // The upload remains after a refusal, and after the answer of another attempt.
+                Ok::<_, StoreError>((result, record.find_upload(id).is_some()))
+            };
+            let fence = receipts.map(ManifestReceipts::get_fence);
+            let commit_change = || key.change_record_with_fence(fence, &publish);
+            let (result, is_unfinished) = repeat_until_outcome_known(commit_change).await??;
+            *unpublished_upload = is_unfinished.then_some(id);
+            if result != Err(KeyError::EpochEnded) {
+                return result.map_err(convert_error);
+            }
+            // Only the publication evaluates the conditions, since it records the answer.
+            let begin = |record: &mut KeyRecord| {
+                record.begin_completion(id, PartListDigest::default(), &WriteConditions::default())
+            };
+            match key.change_record_idempotently(begin).await?.map_err(convert_error)? {
+                CompletionStart::Running(upload) => epoch = upload.epoch,
+                CompletionStart::Published(published) => return Ok(published),
+            }
+            gateway.confirm_bucket(&key.name.bucket).await?;
+        }
+        Err(StoreError::Contended)
+    }
+}
+
+impl Drop for Put {
+    fn drop(&mut self) {
+        self.gateway.running_puts.0.lock().remove(&self.attempt.nonce);
+        let Some(id) = self.unpublished_upload else { return };
+        let key = self.key.clone();
+        // If this fails, garbage collection aborts the upload.
+        self.gateway.environment.spawn_task(async move {
+            _ = key.change_record(|record| record.abort_upload(id)).await;
+        });
+    }
+}
+
+/// The client knows of no upload, so errors about one become retryable.
+fn convert_error(error: KeyError) -> StoreError {
+    match error {
+        KeyError::NoSuchUpload | KeyError::TooManyUploads => StoreError::Contended,
+        error => error.into(),
+    }
+}

@@ -1,0 +1,148 @@
+//! Interleavings of the attempts of PutObjects and deletions on one record.
+
+use barrow_protocol::records::{
+    CompletionEpoch, ETagPattern, INVOCATION_LOG_LENGTH, InvocationId, KeyError, KeyRecord,
+    PublishedObject, WriteConditions,
+};
+use barrow_types::{ETag, NodeId, ObjectData, ObjectKey, Timestamp, UploadId};
+
+use super::PutAttempt;
+use crate::requests::PutRequest;
+
+fn create_request(invocation: Option<u64>) -> PutRequest {
+    PutRequest {
+        key: ObjectKey::new("bucket", "key"),
+        attributes: Default::default(),
+        conditions: WriteConditions::default(),
+        invocation: invocation.as_ref().map(InvocationId::from_identity),
+        accepts_identical_object: false,
+    }
+}
+
+fn require_absence(mut request: PutRequest) -> PutRequest {
+    request.conditions.if_none_match = Some(ETagPattern::Any);
+    request
+}
+
+/// An attempt between its two swaps.
+struct StartedPut {
+    request: PutRequest,
+    body: PublishedObject,
+    upload: Option<(UploadId, CompletionEpoch)>,
+}
+
+/// `time` must be unique, since it is the nonce too.
+fn begin_put(
+    record: &mut KeyRecord,
+    request: &PutRequest,
+    content: u8,
+    time: u64,
+) -> Result<StartedPut, KeyError> {
+    let initiated = Timestamp(time);
+    let attempt = PutAttempt { nonce: time, initiated, gateway: NodeId(0), size: 1 };
+    let etag = ETag { md5: [content; 16], part_count: None };
+    let body = PublishedObject { size: 1, etag, checksum: None, modified: initiated };
+    Ok(StartedPut {
+        upload: request.begin_attempt(record, attempt)?,
+        request: request.clone(),
+        body,
+    })
+}
+
+fn finish_put(record: &mut KeyRecord, put: StartedPut) -> Result<PublishedObject, KeyError> {
+    let StartedPut { request, body, upload } = put;
+    let Some((id, epoch)) = upload else { return request.confirm_repeat(record, &body) };
+    let data = ObjectData::Inline(Default::default());
+    request.publish_attempt(record, epoch, &body.into_info(id, request.attributes.clone(), data))
+}
+
+fn run_put(
+    record: &mut KeyRecord,
+    request: &PutRequest,
+    content: u8,
+    time: u64,
+) -> Result<PublishedObject, KeyError> {
+    let put = begin_put(record, request, content, time)?;
+    finish_put(record, put)
+}
+
+fn get_content(record: &KeyRecord) -> Option<u8> {
+    record.get_object().map(|object| object.etag.md5[0])
+}
+
+#[test]
+fn attempt_that_began_before_its_retry_does_not_replace_a_later_write() -> Result<(), KeyError> {
+    let (record, request) = (&mut KeyRecord::default(), &create_request(Some(1)));
+    let delayed = begin_put(record, request, 1, 10)?;
+    let answer = run_put(record, request, 1, 11)?;
+    run_put(record, &create_request(None), 2, 12)?;
+
+    assert_eq!(finish_put(record, delayed), Ok(answer));
+    assert_eq!(get_content(record), Some(2));
+    Ok(())
+}
+
+#[test]
+fn key_remembers_its_last_invocations() -> Result<(), KeyError> {
+    let (record, request) = (&mut KeyRecord::default(), &create_request(Some(0)));
+    let answer = run_put(record, request, 1, 0)?;
+    for index in 1..INVOCATION_LOG_LENGTH as u64 {
+        run_put(record, &create_request(Some(index)), 2, index)?;
+    }
+    assert_eq!(run_put(record, request, 1, 100), Ok(answer));
+    assert_eq!(get_content(record), Some(2));
+
+    run_put(record, &create_request(Some(101)), 2, 101)?;
+    assert_eq!(record.find_answer(request.invocation), None);
+    Ok(())
+}
+
+#[test]
+fn refused_invocation_stays_refused() -> Result<(), KeyError> {
+    let (record, request) = (&mut KeyRecord::default(), &require_absence(create_request(Some(1))));
+    let delayed = begin_put(record, request, 1, 10)?;
+    run_put(record, &create_request(None), 2, 11)?;
+    assert_eq!(run_put(record, request, 1, 12), Err(KeyError::PreconditionFailed));
+    record.delete_object(&WriteConditions::default())?;
+
+    assert_eq!(finish_put(record, delayed), Err(KeyError::PreconditionFailed));
+    assert_eq!(run_put(record, request, 1, 13), Err(KeyError::PreconditionFailed));
+    assert_eq!(get_content(record), None);
+    Ok(())
+}
+
+#[test]
+fn other_content_under_a_used_id_is_neither_stored_nor_acknowledged() -> Result<(), KeyError> {
+    let (record, request) = (&mut KeyRecord::default(), &create_request(Some(1)));
+    run_put(record, request, 1, 10)?;
+    assert_eq!(run_put(record, request, 2, 11), Err(KeyError::InvocationReused));
+    assert_eq!(get_content(record), Some(1));
+    Ok(())
+}
+
+#[test]
+fn identical_object_is_accepted_only_while_it_is_current() -> Result<(), KeyError> {
+    let record = &mut KeyRecord::default();
+    let request =
+        &PutRequest { accepts_identical_object: true, ..require_absence(create_request(None)) };
+    let concurrent = begin_put(record, request, 1, 10)?;
+    let answer = run_put(record, request, 1, 11)?;
+    assert_eq!(finish_put(record, concurrent), Ok(answer.clone()));
+    assert_eq!(run_put(record, request, 1, 12), Ok(answer));
+    assert_eq!(run_put(record, request, 2, 13), Err(KeyError::PreconditionFailed));
+
+    let repeat = begin_put(record, request, 1, 14)?;
+    record.delete_object(&WriteConditions::default())?;
+    assert_eq!(finish_put(record, repeat), Err(KeyError::EpochEnded));
+    Ok(())
+}
+
+#[test]
+fn modification_time_is_the_initiation_but_never_decreases() -> Result<(), KeyError> {
+    let (record, request) = (&mut KeyRecord::default(), &create_request(None));
+    let early = begin_put(record, request, 1, 10)?;
+    assert_eq!(run_put(record, request, 2, 20)?.modified, Timestamp(20));
+    assert_eq!(finish_put(record, early)?.modified, Timestamp(20));
+    assert_eq!(get_content(record), Some(1));
+    Ok(())
+}

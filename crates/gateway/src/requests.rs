@@ -1,0 +1,74 @@
+//! Arguments and results of the object operations.
+
+use barrow_protocol::records::{InvocationId, WriteConditions};
+use barrow_types::{
+    Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest, ObjectAttributes, ObjectKey, PartInfo,
+    PartNumber, UploadId,
+};
+
+#[derive(Clone, Debug)]
+pub struct PutRequest {
+    pub key: ObjectKey,
+    pub attributes: ObjectAttributes,
+    pub conditions: WriteConditions,
+    pub invocation: Option<InvocationId>,
+    /// If `conditions` fail but the current object has the same content and attributes, the request
+    /// succeeds without a change.
+    pub accepts_identical_object: bool,
+}
+
+/// One entry of the part list of a Complete.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedPart {
+    pub number: PartNumber,
+    pub md5: Md5Digest,
+    pub checksum: Option<Checksum>,
+}
+
+impl From<&PartInfo> for ListedPart {
+    fn from(part: &PartInfo) -> Self {
+        Self { number: part.number, md5: part.md5, checksum: part.checksum.clone() }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct CompleteRequest {
+    pub key: ObjectKey,
+    pub upload_id: UploadId,
+    pub parts: Vec<ListedPart>,
+    /// The minimum size of every part but the last.
+    pub min_part_size: u64,
+    pub expected_size: Option<u64>,
+    /// The composite or full-object checksum, without a `-N` suffix.
+    pub expected_checksum: Option<Checksum>,
+    pub expected_checksum_type: Option<ChecksumType>,
+    pub conditions: WriteConditions,
+    /// Refuses an upload that is recorded as created by another access key than this one.
+    pub required_creator: Option<String>,
+}
+
+impl CompleteRequest {
+    /// Returns a request without a minimum part size, expected values or conditions.
+    pub fn new(key: ObjectKey, upload_id: UploadId, parts: Vec<ListedPart>) -> Self {
+        Self {
+            key,
+            upload_id,
+            parts,
+            min_part_size: 0,
+            expected_size: None,
+            expected_checksum: None,
+            expected_checksum_type: None,
+            conditions: WriteConditions::default(),
+            required_creator: None,
+        }
+    }
+}
+
+/// The parts of a multipart upload that has not ended.
+#[derive(Clone, Debug)]
+pub struct UploadParts {
+    /// What CreateMultipartUpload declared.
+    pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+    /// The winning attempt of every part, in ascending part number.
+    pub parts: Vec<PartInfo>,
+}

@@ -1,0 +1,85 @@
+//! The handle of the gateway role, and what it remembers between requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use barrow_protocol::records::RevocationRecord;
+use barrow_runtime::Environment;
+use barrow_set_client::Cluster;
+use barrow_types::encoding::Versioned;
+use barrow_types::{SetId, UploadId};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+
+const MAX_KNOWN_BUCKETS: usize = 4096;
+
+/// Buckets that existed when this node last read them.
+#[derive(Default)]
+pub struct KnownBuckets(pub Mutex<BTreeSet<String>>);
+
+impl KnownBuckets {
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.lock().contains(name)
+    }
+
+    pub(crate) fn record_existence(&self, name: &str, exists: bool) {
+        let mut names = self.0.lock();
+        if !exists {
+            names.remove(name);
+        } else if !names.contains(name) {
+            if names.len() >= MAX_KNOWN_BUCKETS {
+                names.clear();
+            }
+            names.insert(name.to_owned());
+        }
+    }
+}
+
+/// The upload nonces of the PutObjects that this node is running.
+#[derive(Default)]
+pub struct RunningPuts(pub Mutex<BTreeSet<u64>>);
+
+pub struct Gateway {
+    pub cluster: Arc<Cluster>,
+    pub environment: Environment,
+    pub known_buckets: KnownBuckets,
+    pub running_puts: RunningPuts,
+    pub revocations: KnownRevocations,
+}
+
+impl Gateway {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self {
+            environment: cluster.environment.clone(),
+            cluster,
+            known_buckets: KnownBuckets::default(),
+            running_puts: RunningPuts::default(),
+            revocations: KnownRevocations::default(),
+        }
+    }
+
+    /// Returns whether this node is still running the PutObject with the upload `id`.
+    pub fn is_put_running(&self, id: UploadId) -> bool {
+        self.running_puts.0.lock().contains(&id.nonce)
+    }
+}
+
+/// The union of the lists of revoked keys that this node has seen.
+#[derive(Default)]
+pub struct KnownRevocations {
+    /// The list and, unless it is empty, the SHA-256 of its stored form.
+    pub list: Mutex<(RevocationRecord, Option<[u8; 32]>)>,
+    /// Orders the arrivals of requests and the starts of reads.
+    pub event_counter: AtomicU64,
+    /// By set: the event number at which its last successful shared read started.
+    pub last_read_starts: Mutex<BTreeMap<SetId, Arc<tokio::sync::Mutex<u64>>>>,
+}
+
+impl KnownRevocations {
+    pub(crate) fn merge_key_ids(&self, key_ids: BTreeSet<String>) {
+        let (record, digest) = &mut *self.list.lock();
+        record.key_ids.extend(key_ids);
+        *digest = Some(Sha256::digest(record.to_bytes()).into());
+    }
+}

@@ -1,0 +1,168 @@
+//! The life of a multipart upload, except for its completion.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{CompletionEpoch, MultipartSettings, Upload, UploadKind};
+use barrow_set_client::{Body, PartRequest};
+use barrow_types::{
+    ChecksumAlgorithm, ChecksumType, MAX_PART_COUNT, ObjectAttributes, ObjectKey, PartInfo,
+    UploadId,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::locate::LocatedKey;
+use crate::requests::UploadParts;
+use crate::state::Gateway;
+
+/// How long a request waits for another request's completion epoch before it ends that epoch. The
+/// other gateway may have crashed; if it has not, it starts a new epoch and loses no rebuilt shard.
+const COMPLETION_TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A multipart upload that was open when a request looked it up.
+pub struct OpenUpload<'a> {
+    gateway: &'a Gateway,
+    key: LocatedKey,
+    id: UploadId,
+    /// The checksum that Complete requires of every part.
+    pub checksum_algorithm: Option<ChecksumAlgorithm>,
+}
+
+impl OpenUpload<'_> {
+    /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
+    /// After any error but [`StoreError::OutcomeUnknown`], the attempt never changes an open upload.
+    pub async fn upload_part(
+        self,
+        request: &PartRequest,
+        body: &mut dyn Body,
+    ) -> Result<PartInfo, StoreError> {
+        let Self { gateway, key, id, .. } = self;
+        let write = async {
+            let part = key.set.write_part(key.get_upload_ref(id), request, body).await?;
+            // An epoch that begins after this read takes its inventory after the part has won.
+            gateway.wait_until_open(&key, id).await.map(|_| part)
+        };
+        write.await.map_err(|error| match error {
+            StoreError::NoSuchUpload | StoreError::NoSuchBucket => error,
+            _ if request.may_take_effect() => {
+                tracing::debug!(%error, "a part failed after its Commit was sent");
+                StoreError::OutcomeUnknown
+            }
+            _ => error,
+        })
+    }
+}
+
+impl Gateway {
+    pub async fn create_upload(
+        &self,
+        key: &ObjectKey,
+        attributes: ObjectAttributes,
+        checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+        creator: &str,
+    ) -> Result<UploadId, StoreError> {
+        let key = &self.locate_key(key);
+        let bucket_generation = self.get_bucket(&key.name.bucket).await?.generation;
+        let creator = Some(creator.into());
+        let settings = MultipartSettings { bucket_generation, attributes, checksum, creator };
+        let initiated = self.environment.get_timestamp();
+        let nonce = UploadId::build_nonce(initiated, self.environment.generate_u64());
+        let creation = key.change_record_idempotently(|record| {
+            if let Some(upload) = record.find_upload_by_nonce(nonce) {
+                return Ok(upload.id);
+            }
+            record.create_upload(
+                &key.name,
+                nonce,
+                initiated,
+                UploadKind::Multipart(settings.clone()),
+            )
+        });
+        Ok(creation.await??)
+    }
+
+    /// Returns the upload once it is open, so that the caller can store a part.
+    pub async fn open_upload(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<OpenUpload<'_>, StoreError> {
+        self.wait_until_open(&self.locate_key(key), id).await
+    }
+
+    pub async fn list_parts(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<UploadParts, StoreError> {
+        let key = &self.locate_key(key);
+        let resolved = key.set.resolve_parts(key.get_upload_ref(id)).await;
+        // Read last: an upload that still exists had lost no file to garbage collection above.
+        let (bucket, upload) =
+            futures::join!(self.get_bucket(&key.name.bucket), self.read_upload(key, id));
+        let (generation, (settings, _)) = (bucket?.generation, upload?);
+        if settings.bucket_generation != generation {
+            return Err(StoreError::NoSuchUpload);
+        }
+        let resolved = resolved?;
+        resolved.check_decided(1..=MAX_PART_COUNT)?;
+        let parts = resolved.parts.into_values().map(|part| part.info).collect();
+        Ok(UploadParts { checksum: settings.checksum, parts })
+    }
+
+    /// Success means that the upload will never be published.
+    pub async fn abort_upload(&self, key: &ObjectKey, id: UploadId) -> Result<(), StoreError> {
+        let key = &self.locate_key(key);
+        self.read_upload(key, id).await?;
+        Ok(key.change_record(|record| record.abort_upload(id)).await??)
+    }
+
+    /// Returns once `epoch` has ended, and ends it if that takes too long.
+    pub(crate) async fn wait_for_epoch_end(
+        &self,
+        key: &LocatedKey,
+        id: UploadId,
+        epoch: CompletionEpoch,
+    ) -> Result<(), StoreError> {
+        let deadline = Instant::now() + COMPLETION_TAKEOVER_TIMEOUT;
+        while Instant::now() < deadline {
+            sleep(COMPLETION_POLL_INTERVAL).await;
+            let record = key.read_record().await?;
+            if record.find_upload(id).and_then(Upload::get_running_epoch) != Some(epoch) {
+                return Ok(());
+            }
+        }
+        key.change_record(|record| record.reopen_upload(id, epoch)).await
+    }
+
+    /// Succeeds if the upload was open at some time during the call.
+    async fn wait_until_open(
+        &self,
+        key: &LocatedKey,
+        id: UploadId,
+    ) -> Result<OpenUpload<'_>, StoreError> {
+        let (settings, running_epoch) = self.read_upload(key, id).await?;
+        if let Some(epoch) = running_epoch {
+            self.wait_for_epoch_end(key, id, epoch).await?;
+            // An upload that outlives an epoch has been reopened.
+            self.read_upload(key, id).await?;
+        }
+        let checksum_algorithm = settings.checksum.map(|(_, algorithm)| algorithm);
+        Ok(OpenUpload { gateway: self, key: key.clone(), id, checksum_algorithm })
+    }
+
+    /// Returns the settings and the running epoch of a multipart upload.
+    async fn read_upload(
+        &self,
+        key: &LocatedKey,
+        id: UploadId,
+    ) -> Result<(MultipartSettings, Option<CompletionEpoch>), StoreError> {
+        if let Some(upload) = key.read_record().await?.find_upload(id)
+            && let Some(settings) = upload.get_settings()
+        {
+            return Ok((settings.clone(), upload.get_running_epoch()));
+        }
+        Err(self.explain_absence(&key.name.bucket, StoreError::NoSuchUpload).await)
+    }
+}

@@ -1,0 +1,138 @@
+//! The two operator steps that let a blank disk count as one that has lost nothing: formatting a
+//! new cluster, and resetting a set that has too few disks with state left to catch up from.
+
+use barrow_protocol::messages::{DiskFormatState, FormatDisk, ReadFormatState};
+use barrow_protocol::reports::SetStatus;
+use barrow_set_client::{CallError, SetClient};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SetId, WRITE_QUORUM};
+use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+
+use super::Administration;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FormatError {
+    /// Retrying helps once the nodes have started.
+    #[error(
+        "set {set} needs {required_count} disks, and `barrow admin status` shows why these are \
+         unavailable: {}",
+        disks.join(", ")
+    )]
+    DisksUnavailable { set: u32, required_count: usize, disks: Vec<String> },
+    #[error(
+        "the cluster holds data, and only {formatted_count} disks of set {set} are formatted; \
+         restore its other disks, or reset the set if they are lost"
+    )]
+    SetLost { set: u32, formatted_count: usize },
+    #[error("set {set} has {formatted_count} formatted disks, so it recovers without a reset")]
+    SetNotLost { set: u32, formatted_count: usize },
+    #[error("set {set} does not exist")]
+    UnknownSet { set: u32 },
+    #[error("formatting {disk} failed: {source}")]
+    Disk { disk: String, source: CallError },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FormatReport {
+    /// The disks that this call formatted.
+    pub formatted_count: usize,
+    /// Disks that were not open. Each joins by itself once it is.
+    pub unavailable_disks: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResetReport {
+    pub formatted_disks: Vec<String>,
+    /// The objects that the surviving disks knew before the reset. All but those stored inline in
+    /// their registers are lost.
+    pub previous_status: SetStatus,
+}
+
+#[derive(Default)]
+struct FormatState {
+    blank: MemberSet,
+    formatted: MemberSet,
+    has_data: bool,
+}
+
+impl FormatState {
+    fn get_unavailable(&self) -> MemberSet {
+        !(self.blank | self.formatted)
+    }
+}
+
+impl Administration {
+    /// Formats the blank disks of a cluster that holds no data yet. It can be repeated.
+    pub async fn format_cluster(&self) -> Result<FormatReport, FormatError> {
+        let sets = self.cluster.list_sets();
+        let states = sets.iter().map(|set| self.read_format_state(set, WRITE_QUORUM));
+        let states: Vec<_> = sets.iter().zip(try_join_all(states).await?).collect();
+        let has_data = states.iter().any(|(_, state)| state.has_data);
+        let (mut report, mut formatting) = (FormatReport::default(), Vec::new());
+        for (set, state) in states {
+            report.unavailable_disks.extend(set.list_member_names(state.get_unavailable()));
+            let formatted_count = state.formatted.len();
+            if !has_data {
+                report.formatted_count += state.blank.len();
+                formatting.push(self.format_members(set, state.blank));
+            } else if formatted_count < READ_QUORUM {
+                return Err(FormatError::SetLost { set: set.id.0, formatted_count });
+            }
+        }
+        try_join_all(formatting).await?;
+        Ok(report)
+    }
+
+    /// Lets a set that has lost the state of 5 or more disks serve again, and accepts the loss.
+    /// All 12 disks must be open, so that no survivor is overlooked.
+    pub async fn reset_set(&self, id: SetId) -> Result<ResetReport, FormatError> {
+        let set = &self.cluster.find_set(id).ok_or(FormatError::UnknownSet { set: id.0 })?;
+        let state = self.read_format_state(set, MemberSet::ALL.len()).await?;
+        let formatted_count = state.formatted.len();
+        if formatted_count >= READ_QUORUM {
+            return Err(FormatError::SetNotLost { set: set.id.0, formatted_count });
+        }
+        let previous_status = self.get_set_status(set, state.formatted).await;
+        self.format_members(set, state.blank).await?;
+        tracing::warn!(
+            set = set.id.0,
+            object_count = previous_status.object_count,
+            "a set was reset"
+        );
+        Ok(ResetReport { formatted_disks: set.list_member_names(state.blank), previous_status })
+    }
+
+    async fn read_format_state(
+        &self,
+        set: &SetClient,
+        required_count: usize,
+    ) -> Result<FormatState, FormatError> {
+        let mut state = FormatState::default();
+        let mut replies = set.call_members(MemberSet::ALL, &ReadFormatState);
+        while let Some((member, reply)) = replies.next().await {
+            let Ok(DiskFormatState { is_blank, has_data }) = reply.map(|reply| reply.value) else {
+                continue;
+            };
+            if is_blank { &mut state.blank } else { &mut state.formatted }.insert(member);
+            state.has_data |= has_data;
+        }
+        if (!state.get_unavailable()).len() < required_count {
+            let disks = set.list_member_names(state.get_unavailable());
+            return Err(FormatError::DisksUnavailable { set: set.id.0, required_count, disks });
+        }
+        Ok(state)
+    }
+
+    async fn format_members(&self, set: &SetClient, members: MemberSet) -> Result<(), FormatError> {
+        let calls = members.iter().map(|member| self.format_disk(set, member));
+        join_all(calls).await.into_iter().collect()
+    }
+
+    async fn format_disk(&self, set: &SetClient, member: MemberIndex) -> Result<(), FormatError> {
+        let call = FormatDisk { address: set.get_address(member) };
+        let reply = self.cluster.call_node(set.disks[member].node, &call).await;
+        let disk = set.get_member_name(member).to_owned();
+        reply.and_then(|result| Ok(result?)).map_err(|source| FormatError::Disk { disk, source })
+    }
+}

@@ -1,0 +1,196 @@
+//! Where one object or upload is stored, and whether its shards are intact.
+
+use barrow_disk::IoClass;
+use barrow_gateway::OpenObject;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{Ping, VerifyManifest, VerifyRegister, VerifyShard};
+use barrow_protocol::reports::{
+    DiskVerification, Health, Inspection, PartInspection, Verification,
+};
+use barrow_set_client::SetClient;
+use barrow_types::{
+    Holders, Manifest, ManifestHash, MemberIndex, MemberSet, ObjectData, ObjectKey, PartNumber,
+    READ_QUORUM, SET_SIZE, UploadId, UploadRef, WRITE_QUORUM,
+};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+
+use super::Administration;
+
+/// Shards that each disk verifies at a time.
+const VERIFICATION_CONCURRENCY: usize = 2;
+/// Parts that are decoded at a time, which fills SIMD lanes with their MD5 computations.
+const DECODING_CONCURRENCY: usize = 8;
+
+impl Administration {
+    pub async fn inspect_object(&self, key: &ObjectKey) -> Result<Inspection, StoreError> {
+        let OpenObject { key, info: object } = self.gateway.open_object(key).await?;
+        let set = &key.set;
+
+        let holders = match &object.data {
+            ObjectData::Inline(_) => MemberSet::ALL,
+            ObjectData::Sharded { holders, .. } => exclude_replaced_disks(set, holders).await,
+        };
+        Ok(Inspection {
+            size: object.size,
+            etag: Some(object.etag.to_string()),
+            is_inline: matches!(object.data, ObjectData::Inline(_)),
+            ..create_inspection(set, object.upload_id, holders)
+        })
+    }
+
+    pub async fn inspect_upload(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<Inspection, StoreError> {
+        let key = self.gateway.locate_key(key);
+        key.read_record().await?.find_upload(id).ok_or(StoreError::NoSuchUpload)?;
+        let upload = key.get_upload_ref(id);
+        let set = &key.set;
+        let parts = set.resolve_parts(upload).await?.parts;
+        let holders = parts.values().fold(MemberSet::ALL, |common, part| common & part.holders);
+        let inspections = parts.values().map(|part| PartInspection {
+            number: part.info.number,
+            size: part.info.size,
+            etag: hex::encode(part.info.md5),
+            holders: set.list_member_names(part.holders),
+            writers: set.list_member_names(part.pending),
+        });
+        Ok(Inspection {
+            size: parts.values().map(|part| part.info.size).sum(),
+            parts: inspections.collect(),
+            ..create_inspection(set, id, holders)
+        })
+    }
+
+    /// Makes all 12 disks read their shards of an object, and checks each part against its MD5.
+    /// Repair replaces what is damaged.
+    pub async fn verify_object(&self, key: &ObjectKey) -> Result<Verification, StoreError> {
+        let OpenObject { key, info: object } = self.gateway.open_object(key).await?;
+        let set = &key.set;
+        let upload = key.get_upload_ref(object.upload_id);
+        let manifest = match object.data {
+            ObjectData::Sharded { manifest: hash, .. } => {
+                Some((hash, set.load_manifest(upload, hash).await?))
+            }
+            ObjectData::Inline(_) => None,
+        };
+        let manifest = manifest.as_ref().map(|(hash, manifest)| (*hash, &**manifest));
+
+        let mut disks =
+            join_all((0..SET_SIZE).map(|member| verify_disk(set, member, upload, manifest))).await;
+        let undecodable_parts = match manifest {
+            Some((_, manifest)) => decode_parts(set, upload, manifest, &mut disks).await?,
+            None => Vec::new(),
+        };
+
+        let verified = disks.iter().filter(|disk| disk.error.is_none());
+        let count_intact = |number| {
+            verified
+                .clone()
+                .filter(|disk| disk.damaged_parts.binary_search(number).is_err())
+                .count()
+        };
+        let damaged_parts = verified.clone().flat_map(|disk| &disk.damaged_parts);
+        let intact_counts =
+            damaged_parts.map(count_intact).chain(undecodable_parts.iter().map(|_| 0));
+        let min_intact_shards = intact_counts.min().unwrap_or(verified.clone().count());
+        let health = match min_intact_shards {
+            SET_SIZE => Health::Healthy,
+            WRITE_QUORUM.. => Health::Degraded,
+            _ => Health::AtRisk,
+        };
+        Ok(Verification { health, min_intact_shards, undecodable_parts, disks })
+    }
+}
+
+/// Adds each part to the `disks` whose shard of it is wrong. Returns the parts that have 8
+/// shards, but not 8 that decode to their MD5.
+async fn decode_parts(
+    set: &SetClient,
+    upload: UploadRef,
+    manifest: &Manifest,
+    disks: &mut [DiskVerification],
+) -> Result<Vec<PartNumber>, StoreError> {
+    let is_readable = |number| {
+        let intact = disks.iter().filter(|disk| !disk.damaged_parts.contains(&number));
+        intact.filter(|disk| disk.error.is_none()).count() >= READ_QUORUM
+    };
+    let readable: Vec<_> =
+        manifest.parts.iter().filter(|part| is_readable(part.number)).cloned().collect();
+    let mut results = stream::iter(readable)
+        .map(|part| async move {
+            (part.number, set.discard_wrong_shards(upload, &part, IoClass::Repair).await)
+        })
+        .buffered(DECODING_CONCURRENCY);
+    let mut undecodable_parts = Vec::new();
+    while let Some((number, result)) = results.next().await {
+        let Some(wrong) = result? else {
+            undecodable_parts.push(number);
+            continue;
+        };
+        for member in wrong.iter() {
+            if let Err(index) = disks[member].damaged_parts.binary_search(&number) {
+                disks[member].damaged_parts.insert(index, number);
+            }
+        }
+    }
+    Ok(undecodable_parts)
+}
+
+async fn verify_disk(
+    set: &SetClient,
+    member: MemberIndex,
+    upload: UploadRef,
+    manifest: Option<(ManifestHash, &Manifest)>,
+) -> DiskVerification {
+    let mut damaged_parts = Vec::new();
+    let verified = async {
+        let reply = set.call_member(member, &VerifyRegister { upload }).await;
+        reply.map_err(|error| format!("register: {error}"))?;
+        let Some((hash, manifest)) = manifest else {
+            return Ok(());
+        };
+        let reply = set.call_member(member, &VerifyManifest { upload, hash }).await;
+        reply.map_err(|error| format!("manifest: {error}"))?;
+        let mut replies = stream::iter(manifest.parts.clone())
+            .map(|part| set.call_member(member, &VerifyShard { upload, part }))
+            .buffered(VERIFICATION_CONCURRENCY)
+            .enumerate();
+        while let Some((index, reply)) = replies.next().await {
+            let number = manifest.parts[index].number;
+            if !reply.map_err(|error| format!("part {number}: {error}"))?.value {
+                damaged_parts.push(number);
+            }
+        }
+        Ok(())
+    };
+    let error = verified.await.err();
+    DiskVerification { id: set.get_member_name(member).to_owned(), damaged_parts, error }
+}
+
+/// Returns the recorded holders, except those that answer with another incarnation.
+async fn exclude_replaced_disks(set: &SetClient, holders: &Holders) -> MemberSet {
+    let mut members = holders.get_members();
+    let mut replies = set.call_members(members, &Ping);
+    while let Some((member, reply)) = replies.next().await {
+        if reply.is_ok_and(|reply| Some(reply.report.incarnation) != holders.0[member]) {
+            members.remove(member);
+        }
+    }
+    members
+}
+
+fn create_inspection(set: &SetClient, id: UploadId, holders: MemberSet) -> Inspection {
+    Inspection {
+        set: set.id.0,
+        disks: set.list_member_names(MemberSet::ALL),
+        holders: set.list_member_names(holders),
+        upload_id: id.to_string(),
+        size: 0,
+        etag: None,
+        is_inline: false,
+        parts: Vec::new(),
+    }
+}

@@ -1,0 +1,34 @@
+//! An operator's commands, which concern the whole cluster.
+
+pub(crate) mod configuration;
+pub(crate) mod faults;
+pub(crate) mod formatting;
+pub(crate) mod inspection;
+pub(crate) mod risks;
+pub(crate) mod status;
+
+use std::sync::Arc;
+
+use barrow_gateway::Gateway;
+use barrow_protocol::messages::{StartRepair, StartScrub};
+use barrow_set_client::{CallError, Cluster};
+use barrow_types::NodeId;
+
+pub struct Administration {
+    pub cluster: Arc<Cluster>,
+    pub gateway: Arc<Gateway>,
+}
+
+impl Administration {
+    /// Makes every disk of the cluster take an inventory pass now and retry failed repairs. Returns
+    /// the nodes that could not be told.
+    pub async fn start_repair(&self) -> Vec<(NodeId, CallError)> {
+        self.cluster.notify_all_nodes(&StartRepair).await
+    }
+
+    /// Makes every disk of the cluster scrub itself from the beginning, as fast as its other work
+    /// allows. Returns the nodes that could not be told.
+    pub async fn start_scrub(&self) -> Vec<(NodeId, CallError)> {
+        self.cluster.notify_all_nodes(&StartScrub).await
+    }
+}

@@ -1,0 +1,99 @@
+//! Lists every object and open upload that is lost or at risk, and deletes lost objects.
+
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
+use barrow_protocol::records::{KeyRecord, WriteConditions};
+use barrow_protocol::reports::{Availability, KeyAtRisk};
+use barrow_types::{ObjectKey, READ_QUORUM, SET_SIZE, SetId, UploadId};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::Administration;
+
+const CHECK_CONCURRENCY: usize = 16;
+
+/// What [`Administration::delete_lost_object`] did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LostObjectDeletion {
+    Deleted,
+    /// The key has another object or none.
+    Changed,
+    Readable,
+    /// Disks that may have the object do not answer.
+    Unproven,
+}
+
+impl Administration {
+    /// Fails if no member of `set` knows its objects.
+    pub async fn list_keys_at_risk(
+        &self,
+        id: SetId,
+        start: RiskCursor,
+    ) -> Result<RiskPage, StoreError> {
+        let set = self.cluster.get_set(id);
+        let (health, call) = (set.get_health(), ListKeysAtRisk(start));
+        let mut members: Vec<_> = (0..SET_SIZE).collect();
+        members.sort_by_key(|&member| (health.slow | health.failed).contains(member));
+        // A member that has not caught up answers only if no other does.
+        let mut page = None;
+        for member in members {
+            let Ok(reply) = set.call_member(member, &call).await else {
+                continue;
+            };
+            page = reply.value.or(page);
+            if reply.report.state == barrow_disk::DiskState::Serving {
+                break;
+            }
+        }
+        let no_quorum = StoreError::NoQuorum { set: id, available_count: 0, required_count: 1 };
+        let (mut page, live_count) = page.ok_or(no_quorum)?;
+        if live_count >= READ_QUORUM {
+            let checks = stream::iter(page.objects).map(|object| self.check_object(object));
+            let objects: Vec<_> = checks.buffered(CHECK_CONCURRENCY).collect().await;
+            page.objects = objects.into_iter().flatten().collect();
+        }
+        Ok(page)
+    }
+
+    /// Deletes the object that the upload `id` published, if it is proven lost and still current.
+    pub async fn delete_lost_object(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<LostObjectDeletion, StoreError> {
+        let located = self.gateway.locate_key(key);
+        let is_current =
+            |record: &KeyRecord| record.get_object().is_some_and(|object| object.upload_id == id);
+        let record = located.read_record().await?;
+        let Some(object) = record.get_object().filter(|_| is_current(&record)) else {
+            return Ok(LostObjectDeletion::Changed);
+        };
+        match located.set.confirm_availability(located.register, object).await {
+            Availability::Readable => return Ok(LostObjectDeletion::Readable),
+            Availability::Unavailable => return Ok(LostObjectDeletion::Unproven),
+            Availability::Lost => {}
+        }
+        let delete_object = |record: &mut KeyRecord| {
+            is_current(record) && record.delete_object(&WriteConditions::default()).is_ok()
+        };
+        if !located.change_record(delete_object).await? {
+            return Ok(LostObjectDeletion::Changed);
+        }
+        tracing::warn!(key = ?key.to_string(), upload_id = %id, "deleted a lost object");
+        Ok(LostObjectDeletion::Deleted)
+    }
+
+    /// Fewer than 8 holders prove no loss: the other members may each lack another part. Returns
+    /// `None` if the object has been deleted.
+    async fn check_object(&self, mut entry: KeyAtRisk) -> Option<KeyAtRisk> {
+        let key = self.gateway.locate_key(&ObjectKey::new(&entry.bucket, &entry.key));
+        if entry.availability != Availability::Readable
+            && let Ok(record) = key.read_record().await
+        {
+            let object = record.into_object()?;
+            entry.availability = key.set.check_availability(key.register, &object).await;
+            entry.upload_id = Some(object.upload_id.to_string());
+        }
+        Some(entry)
+    }
+}

@@ -1,0 +1,112 @@
+//! The status of the whole cluster.
+
+use barrow_disk::DiskState;
+use barrow_protocol::messages::{ListDiskStatuses, SummarizeSet};
+use barrow_protocol::reports::{
+    ClusterStatus, DiskStatus, Health, HolderHistogram, NodeStatus, RepairStatus, SetStatus,
+};
+use barrow_set_client::{CallError, SetClient};
+use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
+use futures::future::join_all;
+
+use super::Administration;
+use crate::set_summary::create_set_status;
+
+impl Administration {
+    pub async fn get_cluster_status(&self) -> ClusterStatus {
+        let nodes = join_all(self.cluster.map.list_nodes().map(|node| self.get_node_status(node)));
+        let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
+        let clients = self.cluster.list_sets();
+        let get_set_status = |set| {
+            let disks = SetClient::clone(set).disks;
+            let select_members = |state| -> MemberSet {
+                let statuses = disks
+                    .iter()
+                    .map(|disk| &nodes[disk.node.0 as usize].disks[usize::from(disk.index)]);
+                let selected = statuses
+                    .enumerate()
+                    .filter(|(_, disk)| disk.state == state && !disk.is_stalled);
+                selected.map(|(member, _)| member).collect()
+            };
+            let serving = select_members(DiskState::Serving);
+            self.get_set_status(
+                set,
+                if serving.is_empty() { select_members(DiskState::CatchingUp) } else { serving },
+            )
+        };
+        let sets = join_all(clients.iter().map(get_set_status)).await;
+
+        let histogram: HolderHistogram = std::array::from_fn(|count| {
+            sets.iter().map(|set| set.objects_by_live_holders[count]).sum()
+        });
+        let upload_histogram: HolderHistogram = std::array::from_fn(|count| {
+            sets.iter().map(|set| set.uploads.by_live_holders[count]).sum()
+        });
+        let disks = nodes.iter().flat_map(|node| &node.disks);
+        let is_degraded = disks
+            .clone()
+            .any(|disk| disk.lagging_registers > 0 || disk.is_full || disk.error.is_some());
+        let is_degraded = is_degraded || !configuration.differences.is_empty();
+        let disk_health = if is_degraded { Health::Degraded } else { Health::Healthy };
+        ClusterStatus {
+            health: sets.iter().map(|set| set.health).fold(disk_health, Health::max),
+            object_count: histogram.iter().sum(),
+            degraded_objects: histogram[..SET_SIZE].iter().sum(),
+            at_risk_objects: histogram[..WRITE_QUORUM].iter().sum(),
+            objects_by_live_holders: histogram,
+            degraded_uploads: upload_histogram[..SET_SIZE].iter().sum(),
+            at_risk_uploads: upload_histogram[..WRITE_QUORUM].iter().sum(),
+            uploads_by_live_holders: upload_histogram,
+            repair: combine_repair_statuses(disks),
+            configuration,
+            nodes,
+            sets,
+        }
+    }
+
+    async fn get_node_status(&self, node: NodeId) -> NodeStatus {
+        let reply = self.cluster.call_node(node, &ListDiskStatuses).await;
+        let error = reply.as_ref().err().map(CallError::to_string);
+        let disks = reply.unwrap_or_else(|_| {
+            let reason = || Some("its node does not answer".to_owned());
+            let disks = self.cluster.map.list_disks(node);
+            disks
+                .map(|id| {
+                    DiskStatus::new(
+                        &self.cluster.map.get_disk_name(id),
+                        self.cluster.map.locate_disk(id).0,
+                        DiskState::Failed,
+                        reason(),
+                    )
+                })
+                .collect()
+        });
+        NodeStatus { name: self.cluster.map.get_node(node).name.clone(), error, disks }
+    }
+}
+
+/// Disks are repaired in parallel, so the slowest one determines the time that remains.
+fn combine_repair_statuses<'a>(disks: impl Iterator<Item = &'a DiskStatus>) -> RepairStatus {
+    disks.fold(RepairStatus::default(), |total, DiskStatus { repair, .. }| RepairStatus {
+        is_auditing: total.is_auditing || repair.is_auditing,
+        pending_objects: total.pending_objects + repair.pending_objects,
+        pending_bytes: total.pending_bytes + repair.pending_bytes,
+        repaired_bytes: total.repaired_bytes + repair.repaired_bytes,
+        bytes_per_second: total.bytes_per_second + repair.bytes_per_second,
+        remaining_seconds: total.remaining_seconds.max(repair.remaining_seconds),
+    })
+}
+
+impl Administration {
+    /// Asks `candidates` in turn to summarize `set`.
+    pub(crate) async fn get_set_status(&self, set: &SetClient, candidates: MemberSet) -> SetStatus {
+        let health = set.get_health();
+        let preferred = candidates - health.slow - health.failed;
+        for member in preferred.iter().chain((candidates - preferred).iter()) {
+            if let Ok(reply) = set.call_member(member, &SummarizeSet).await {
+                return reply.value;
+            }
+        }
+        create_set_status(set)
+    }
+}

@@ -1,0 +1,204 @@
+//! Rebuilds the missing shards of open uploads.
+//!
+//! A master uploads for many minutes, during which one disk after another may restart, be emptied
+//! or be skipped. Its parts must survive that, and Complete should find its holders ready.
+
+use std::time::Duration;
+
+use barrow_disk::IoClass;
+use barrow_protocol::versions::ResolvedPart;
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use futures::{StreamExt, stream};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use super::POLL_INTERVAL;
+use crate::maintained::MaintainedReplica;
+
+/// A round starts no shard after this long, so that a more urgent upload need not wait for it, and
+/// no inventory goes stale.
+const ROUND_DURATION: Duration = Duration::from_secs(20);
+/// One pass restores a quorum, one adds the other members, and one records the result.
+const MAX_PASS_COUNT: usize = 3;
+const UPLOAD_CONCURRENCY: usize = 8;
+const MIN_CONCURRENCY: u64 = 8;
+const MAX_CONCURRENCY: u64 = 64;
+/// With fewer bytes of parts in progress, rebuilds cannot use the clients' share of the disks.
+const CLIENT_CLASS_BYTES_IN_FLIGHT: u64 = 8 << 20;
+
+pub(crate) async fn run_backfill_rounds(replica: &MaintainedReplica) {
+    loop {
+        replica.backfill.round_requested.notified().await;
+        if replica.is_serving() {
+            BackfillRound::new(replica).run_uploads().await;
+        }
+    }
+}
+
+struct BackfillRound<'a> {
+    replica: &'a MaintainedReplica,
+    deadline: Instant,
+    /// The members that get no rebuilt shards. A slow one gets them when clients do not write.
+    excluded: MemberSet,
+    /// The uploads of one I/O class share `MAX_CONCURRENCY` permits.
+    client_permits: Semaphore,
+    repair_permits: Semaphore,
+}
+
+impl<'a> BackfillRound<'a> {
+    fn new(replica: &'a MaintainedReplica) -> Self {
+        let health = replica.set.get_health();
+        let is_loaded = replica.activity.has_recent_shard(POLL_INTERVAL);
+        Self {
+            replica,
+            deadline: Instant::now() + ROUND_DURATION,
+            excluded: if is_loaded { health.failed | health.slow } else { health.failed },
+            client_permits: Semaphore::new(MAX_CONCURRENCY as usize),
+            repair_permits: Semaphore::new(MAX_CONCURRENCY as usize),
+        }
+    }
+
+    async fn run_uploads(&self) {
+        let tracker = &self.replica.backfill.tracker;
+        let live = tracker.lock().get_live_members();
+        let uploads = tracker.lock().list_rebuilds(live - self.excluded);
+        let run_upload = |upload| async move {
+            for _ in 0..MAX_PASS_COUNT {
+                if Instant::now() >= self.deadline {
+                    break;
+                }
+                let Some(result) = self.backfill_upload(upload).await else { break };
+                let has_failed = result.is_err();
+                tracker.lock().record_rebuild(upload, result.err());
+                if has_failed {
+                    metrics::counter!("barrow_repair_failures_total").increment(1);
+                    break;
+                }
+            }
+        };
+        stream::iter(uploads).for_each_concurrent(UPLOAD_CONCURRENCY, run_upload).await;
+    }
+
+    /// Returns `None` if no rebuild was started, and an error if all of them failed.
+    async fn backfill_upload(&self, upload: UploadRef) -> Option<Result<(), String>> {
+        let (respondents, mut parts) = self.replica.examine_upload(upload).await.ok()?;
+        parts.retain(|part| part.holders.len() >= READ_QUORUM);
+        parts.sort_by_key(|part| (part.holders | part.pending).len());
+        let health = self.replica.set.get_health();
+        let live = respondents - health.failed;
+        // Complete would have to rebuild the shards for a quorum at client priority anyway.
+        let quorum_members = select_targets(&parts, live, health.slow, WRITE_QUORUM);
+        let mut result = self.rebuild_parts(upload, &parts, quorum_members, IoClass::Client).await;
+        // A member that cannot be written must not keep the others from getting their shards.
+        if !matches!(result, Some(Ok(()))) {
+            let members = live - self.excluded;
+            result = self.rebuild_parts(upload, &parts, members, IoClass::Repair).await.or(result);
+        }
+        result
+    }
+
+    async fn rebuild_parts(
+        &self,
+        upload: UploadRef,
+        parts: &[ResolvedPart],
+        members: MemberSet,
+        class: IoClass,
+    ) -> Option<Result<(), String>> {
+        let permits =
+            if class == IoClass::Client { &self.client_permits } else { &self.repair_permits };
+        let concurrency = compute_concurrency(parts, class);
+        let rebuild_part = |index: usize| async move {
+            let part = &parts[index];
+            let targets = members - part.holders - part.pending;
+            if targets.is_empty() {
+                return None;
+            }
+            let _permits = permits.acquire_many(MAX_CONCURRENCY as u32 / concurrency as u32).await;
+            if Instant::now() >= self.deadline {
+                return None;
+            }
+            Some(self.rebuild_shards(upload, part, targets, class).await)
+        };
+        let results = stream::iter(0..parts.len()).map(rebuild_part).buffer_unordered(concurrency);
+        results.collect::<Vec<_>>().await.into_iter().flatten().reduce(Result::or)
+    }
+
+    async fn rebuild_shards(
+        &self,
+        upload: UploadRef,
+        ResolvedPart { info, holders, .. }: &ResolvedPart,
+        targets: MemberSet,
+        class: IoClass,
+    ) -> Result<(), String> {
+        let number = info.number;
+        let committed =
+            (self.replica.set.rebuild_part(upload, info, *holders, targets, class).await)
+                .map_err(|error| format!("part {number} cannot be rebuilt: {error}"))?;
+        if committed.is_empty() {
+            let disks = self.replica.set.list_member_names(targets).join(", ");
+            return Err(format!(
+                "{disks}: the rebuilt shard of part {number} could not be written"
+            ));
+        }
+        metrics::counter!("barrow_backfill_rebuilt_shards_total").increment(committed.len() as u64);
+        Ok(())
+    }
+}
+
+/// Returns how many of `parts` are rebuilt at a time.
+fn compute_concurrency(parts: &[ResolvedPart], class: IoClass) -> usize {
+    let part_size = parts.iter().map(|part| part.info.size).fold(1, u64::max);
+    let count = if class == IoClass::Client { CLIENT_CLASS_BYTES_IN_FLIGHT / part_size } else { 0 };
+    count.clamp(MIN_CONCURRENCY, MAX_CONCURRENCY) as usize
+}
+
+/// Returns the `live` members that are cheapest to complete, so that `holder_count` hold every
+/// part. A `slow` member counts if it has every part, but gets no rebuilt shards.
+fn select_targets(
+    parts: &[ResolvedPart],
+    live: MemberSet,
+    slow: MemberSet,
+    holder_count: usize,
+) -> MemberSet {
+    let complete = parts.iter().fold(live, |members, part| members & (part.holders | part.pending));
+    let mut candidates: Vec<MemberIndex> = (live - complete - slow).iter().collect();
+    candidates.sort_by_cached_key(|&member| {
+        parts.iter().filter(|part| !(part.holders | part.pending).contains(member)).count()
+    });
+    candidates.into_iter().take(holder_count.saturating_sub(complete.len())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_types::{PartInfo, PartVersion, Timestamp};
+
+    use super::*;
+
+    fn create_part(missing_member: MemberIndex) -> ResolvedPart {
+        let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
+        let info = PartInfo { number: 1, version, size: 1, md5: [0; 16], checksum: None, modified };
+        let holders = !MemberSet::from_iter([missing_member]);
+        ResolvedPart { info, holders, pending: MemberSet::EMPTY }
+    }
+
+    #[test]
+    fn only_small_parts_at_client_priority_raise_the_concurrency() {
+        for (size, class, expected) in
+            [(0, IoClass::Client, 64), (64 << 20, IoClass::Client, 8), (1, IoClass::Repair, 8)]
+        {
+            let mut part = create_part(0);
+            part.info.size = size;
+            assert_eq!(compute_concurrency(&[part], class), expected);
+        }
+    }
+
+    #[test]
+    fn targets_are_the_cheapest_members_that_are_not_slow() {
+        let parts = [0, 0, 0, 1, 1, 2, 3, 3, 3, 3].map(create_part);
+        let select =
+            |slow, holder_count| select_targets(&parts, MemberSet::ALL, slow, holder_count);
+        assert_eq!(select(MemberSet::EMPTY, 8), MemberSet::EMPTY);
+        assert_eq!(select(MemberSet::EMPTY, 10), MemberSet::from_iter([1, 2]));
+        assert_eq!(select(MemberSet::from_iter([2]), 10), MemberSet::from_iter([0, 1]));
+    }
+}

@@ -1,0 +1,23 @@
+//! Deletes the files of ended uploads, and aborts uploads that nobody will finish.
+//!
+//! The only permission to delete is [`KeyRecord::get_retention`] on a value that 9 members have
+//! accepted. The gateway that commits a change announces its result, and each disk
+//! also applies the rule to all its files periodically (`sweep`), because messages get lost and
+//! stragglers write late. The same pass aborts abandoned uploads (`expiry`).
+//!
+//! [`KeyRecord::get_retention`]: barrow_protocol::records::KeyRecord::get_retention
+
+pub(crate) mod expiry;
+pub(crate) mod sweep;
+
+use barrow_disk::DiskError;
+use barrow_protocol::StoreError;
+
+/// Why a sweep left something for the next one.
+#[derive(Debug, thiserror::Error)]
+pub enum SweepError {
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}

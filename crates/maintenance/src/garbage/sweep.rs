@@ -1,0 +1,89 @@
+//! The periodic pass of one disk over all its uploads.
+
+use std::sync::Arc;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{FileRetention, KeyRecord};
+use barrow_types::UploadRef;
+use tokio::time::{Instant, sleep};
+
+use super::SweepError;
+use crate::maintained::MaintainedReplica;
+
+const PAGE_LENGTH: usize = 256;
+/// After each page the sweep rests this many times as long as the page took.
+const REST_FACTOR: u32 = 19;
+
+impl MaintainedReplica {
+    pub(crate) async fn run_sweeps(self: Arc<Self>) {
+        let (expiry, sweep) =
+            (self.workers.register_worker("expiry"), self.workers.register_worker("sweep"));
+        let interval = self.config.garbage.sweep_interval;
+        // The members of a set start together, but should not sweep together.
+        sleep(self.environment.generate_jitter(interval)).await;
+        loop {
+            if self.is_serving() {
+                expiry.record_run(self.expire_uploads().await);
+            }
+            // A full disk may be unable to catch up until it has deleted something.
+            if self.is_serving() || self.disk.get_report().is_full {
+                sweep.record_run(self.sweep_files().await);
+            }
+            sleep(interval).await;
+        }
+    }
+
+    async fn sweep_files(&self) -> Result<(), SweepError> {
+        let mut after = None;
+        loop {
+            let started = Instant::now();
+            let uploads = self.disk.list_uploads(after, PAGE_LENGTH).await?;
+            for &upload in &uploads {
+                match self.sweep_upload(upload).await {
+                    Err(error @ SweepError::Store(StoreError::NoQuorum { .. })) => {
+                        return Err(error);
+                    }
+                    Err(error) => tracing::debug!(?upload, %error, "the sweep skips an upload"),
+                    Ok(()) => {}
+                }
+            }
+            if uploads.len() < PAGE_LENGTH {
+                return Ok(());
+            }
+            after = uploads.last().copied();
+            sleep(REST_FACTOR * started.elapsed()).await;
+        }
+    }
+
+    async fn sweep_upload(&self, upload: UploadRef) -> Result<(), SweepError> {
+        if !self.is_deletion_pending(upload) && may_have_garbage(self, upload).await? {
+            let record: KeyRecord = self.set.read_durable_register(upload.register).await?;
+            self.replica.apply_retention(upload, record.get_retention(upload.id)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Decides from the disk's own state, so that a sweep that finds nothing sends no message.
+async fn may_have_garbage(
+    replica: &MaintainedReplica,
+    upload: UploadRef,
+) -> Result<bool, SweepError> {
+    if replica.disk.check_serving().is_err() {
+        return Ok(true);
+    }
+    let record = replica.read_local_record(upload.register).await?;
+    let part_count = record.get_object().map(|object| object.etag.part_count.unwrap_or(1));
+    Ok(match (record.get_retention(upload.id), part_count) {
+        (FileRetention::Nothing, _) => true,
+        (FileRetention::Manifest(hash), Some(part_count)) => {
+            let inventory = replica.disk.get_unsynced_inventory(upload).await?;
+            inventory.manifests.contains(&hash)
+                && (inventory.committed.len() > usize::from(part_count)
+                    || inventory.manifests.len() > 1
+                    || !inventory.markers.is_empty()
+                    || !inventory.refusals.is_empty())
+        }
+        _ => false,
+    })
+}

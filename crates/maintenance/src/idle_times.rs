@@ -1,0 +1,80 @@
+//! Measures how long an upload has been idle on a disk, without a wall clock.
+//!
+//! An upload is idle for as long as the disk sees the same attempts. That time is counted on the
+//! monotonic clock and stored at every sweep, so it adds up across restarts. Downtime is not
+//! counted, since no client could upload then.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use barrow_disk::{ActivityRecord, Disk, DiskResult, Inventory, UploadActivity};
+use barrow_types::UploadRef;
+use barrow_types::encoding::encode_value;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use sha2::{Digest, Sha256};
+use tokio::time::Instant;
+
+pub struct IdleTimes {
+    opened_at: Instant,
+    /// `None` until it is loaded. Its `uptime` is the value at `opened_at`.
+    record: Mutex<Option<ActivityRecord>>,
+}
+
+impl Default for IdleTimes {
+    fn default() -> Self {
+        Self { opened_at: Instant::now(), record: Mutex::default() }
+    }
+}
+
+impl IdleTimes {
+    /// Returns a lower bound of the time since `disk` last stored an attempt of `upload`, or `None`
+    /// if it is receiving one.
+    pub(crate) async fn measure_idle_time(
+        &self,
+        disk: &Disk,
+        upload: UploadRef,
+    ) -> DiskResult<Option<Duration>> {
+        let inventory = disk.get_inventory(upload).await?;
+        let digest = compute_digest(&inventory);
+        let mut record = self.lock_record(disk).await?;
+        let uptime = record.uptime + self.opened_at.elapsed();
+        let changed = UploadActivity { digest, unchanged_since: uptime };
+        let activity = record.uploads.entry(upload).or_insert(changed);
+        if activity.digest != digest {
+            *activity = changed;
+        }
+        let idle_time = uptime.saturating_sub(activity.unchanged_since);
+        Ok(inventory.in_progress.is_empty().then_some(idle_time))
+    }
+
+    /// Forgets all but `open_uploads`, and stores their idle times on `disk`.
+    pub(crate) async fn store_idle_times(
+        &self,
+        disk: &Disk,
+        open_uploads: &BTreeSet<UploadRef>,
+    ) -> DiskResult<()> {
+        let snapshot = {
+            let mut record = self.lock_record(disk).await?;
+            if record.uploads.is_empty() {
+                return Ok(());
+            }
+            record.uploads.retain(|upload, _| open_uploads.contains(upload));
+            let uptime = record.uptime + self.opened_at.elapsed();
+            ActivityRecord { uptime, uploads: record.uploads.clone() }
+        };
+        disk.store_activity(snapshot).await
+    }
+
+    async fn lock_record(&self, disk: &Disk) -> DiskResult<MappedMutexGuard<'_, ActivityRecord>> {
+        let is_loaded = self.record.lock().is_some();
+        let stored = if is_loaded { Default::default() } else { disk.read_activity().await? };
+        Ok(MutexGuard::map(self.record.lock(), |record| record.get_or_insert(stored)))
+    }
+}
+
+/// Counts an attempt in any state, so that its repair is not mistaken for a client's activity.
+fn compute_digest(inventory: &Inventory) -> [u8; 32] {
+    let parts = inventory.committed.iter().chain(&inventory.markers).chain(&inventory.corrupt);
+    let attempts: BTreeSet<_> = parts.map(|part| (part.number, part.version)).collect();
+    Sha256::digest(encode_value(&attempts)).into()
+}

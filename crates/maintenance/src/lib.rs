@@ -1,0 +1,27 @@
+//! Repair, backfill, scrub, garbage collection and status.
+//!
+//! A [`MaintainedReplica`] is an open disk together with the state of its maintenance. `opening`
+//! lists the named workers that run on it, each of which reports its last run and error to status.
+//! [`Administration`] runs an operator's commands, which concern the whole cluster.
+
+mod administration;
+mod backfill;
+mod garbage;
+mod gauges;
+mod idle_times;
+mod maintained;
+mod opening;
+mod repair;
+mod repair_queue;
+mod scrub;
+mod scrub_state;
+mod set_scan;
+mod set_summary;
+mod upload_tracker;
+
+pub use administration::Administration;
+pub use administration::formatting::{FormatError, FormatReport, ResetReport};
+pub use administration::risks::LostObjectDeletion;
+pub use gauges::export_gauges;
+pub use maintained::MaintainedReplica;
+pub use opening::get_disk_status;

@@ -1,0 +1,51 @@
+//! An open disk, with the state that its workers share.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use barrow_disk::Disk;
+use barrow_gateway::Gateway;
+use barrow_replica::Replica;
+use barrow_set_client::SetClient;
+use barrow_types::MemberIndex;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::idle_times::IdleTimes;
+use crate::repair_queue::RepairQueue;
+use crate::scrub_state::Scrubber;
+use crate::upload_tracker::BackfillState;
+
+pub struct MaintainedReplica {
+    pub replica: Arc<Replica>,
+    pub gateway: Arc<Gateway>,
+    pub repair_queue: Arc<RepairQueue>,
+    pub scrubber: Scrubber,
+    pub backfill: BackfillState,
+    pub idle_times: IdleTimes,
+    /// The number of objects in a large set, and when that number expires.
+    pub object_count: Mutex<Option<(u64, Instant)>>,
+}
+
+impl MaintainedReplica {
+    pub fn new(set: SetClient, member: MemberIndex, disk: Disk, gateway: Arc<Gateway>) -> Self {
+        let repair_queue = Arc::<RepairQueue>::default();
+        Self {
+            replica: Arc::new(Replica::new(set, member, disk, repair_queue.clone())),
+            gateway,
+            repair_queue,
+            scrubber: Scrubber::default(),
+            backfill: BackfillState::default(),
+            idle_times: IdleTimes::default(),
+            object_count: Mutex::default(),
+        }
+    }
+}
+
+impl Deref for MaintainedReplica {
+    type Target = Replica;
+
+    fn deref(&self) -> &Replica {
+        &self.replica
+    }
+}

@@ -1,0 +1,65 @@
+//! The workers of an open disk, and its status.
+
+use std::sync::Arc;
+
+use barrow_disk::ServiceRate;
+use barrow_protocol::reports::{DiskStatus, ScrubStatus};
+use barrow_replica::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening, Replica};
+use futures::future::RemoteHandle;
+
+use crate::backfill::run_backfill;
+use crate::maintained::MaintainedReplica;
+use crate::repair::run_repair;
+use crate::scrub::run_scrub;
+
+impl Opening for MaintainedReplica {
+    fn get_replica(&self) -> &Arc<Replica> {
+        &self.replica
+    }
+
+    fn start_workers(self: &Arc<Self>) -> Vec<RemoteHandle<()>> {
+        vec![
+            self.environment.spawn_scoped(run_repair(self.clone())),
+            self.environment.spawn_scoped(run_backfill(self.clone())),
+            self.environment.spawn_scoped(run_scrub(self.clone())),
+            self.environment.spawn_scoped(self.clone().run_sweeps()),
+        ]
+    }
+}
+
+/// Describes the disk of `slot`, without any I/O.
+pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> DiskStatus {
+    let name = slot.set.get_member_name(slot.member);
+    let status = match slot.get_contents() {
+        Ok(replica) => describe_open_disk(&replica),
+        Err(ClosedDisk { state, reason }) => DiskStatus::new(name, slot.set.id, state, reason),
+    };
+    DiskStatus { has_injected_faults: slot.io.get_faults() != Default::default(), ..status }
+}
+
+fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
+    let report = replica.disk.get_report();
+    let get_value = |rate: ServiceRate| rate.bytes_per_second;
+    DiskStatus {
+        error: replica
+            .disk
+            .describe_fault()
+            .or_else(|| replica.workers.get_current_error(CATCH_UP_WORKER)),
+        lagging_registers: replica.get_lagging_register_count(),
+        workers: replica.workers.list_statuses(),
+        is_slow: report.is_slow,
+        is_stalled: report.load.is_stalled(),
+        is_full: report.is_full,
+        total_bytes: report.space.total_bytes,
+        available_bytes: report.space.available_bytes,
+        backlog_bytes: report.load.backlog_bytes,
+        write_bytes_per_second: report.load.write_rate.map(get_value),
+        read_bytes_per_second: report.load.read_rate.map(get_value),
+        repair: replica.repair_queue.get_status(),
+        scrub: ScrubStatus {
+            corrupt_shards: replica.disk.get_corrupt_shard_count(),
+            ..replica.scrubber.get_status()
+        },
+        ..DiskStatus::new(replica.get_name(), replica.set.id, report.state, None)
+    }
+}

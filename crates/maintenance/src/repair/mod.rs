@@ -1,0 +1,27 @@
+//! Returns every object to 12 holders.
+//!
+//! Each disk repairs itself. Its copy of the set's registers names every object that it should
+//! hold, so the need follows from durable state, no coordinator is elected, and no shard is rebuilt
+//! twice. `inventory` compares the registers with the files and keeps the differences in a [`RepairQueue`].
+//! `rounds` orders them by the holders that remain, and `object` rebuilds them.
+
+pub(crate) mod claims;
+pub(crate) mod inventory;
+pub(crate) mod object;
+pub(crate) mod rounds;
+
+use std::sync::Arc;
+
+use self::inventory::{collect_changes, maintain_queue};
+use self::rounds::run_rounds;
+use crate::maintained::MaintainedReplica;
+
+/// Runs while the disk is open.
+pub async fn run_repair(replica: Arc<MaintainedReplica>) {
+    tokio::join!(
+        biased;
+        collect_changes(&replica),
+        maintain_queue(&replica),
+        run_rounds(&replica),
+    );
+}

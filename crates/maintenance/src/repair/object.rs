@@ -1,0 +1,156 @@
+//! Makes one disk a holder of one object: shards, then the manifest, then the register.
+
+use barrow_disk::{DiskError, DiskResult, Inventory, IoClass};
+use barrow_erasure::PartLayout;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::ClaimShard;
+use barrow_protocol::records::ManifestReceipts;
+use barrow_types::encoding::Versioned;
+use barrow_types::{
+    Manifest, MemberSet, ObjectData, PartInfo, PartNumber, READ_QUORUM, RegisterId, UploadRef,
+};
+use futures::{StreamExt, stream};
+
+use super::claims::{Claim, claim_shard};
+use super::rounds::Round;
+
+/// Enough to keep the disk writing while the next shards are read behind client traffic.
+const PART_CONCURRENCY: usize = 6;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RepairError {
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("part {number} cannot be rebuilt: {source}")]
+    Unreadable { number: PartNumber, source: StoreError },
+    #[error("the rebuilt shard of part {number} could not be written")]
+    Unwritable { number: PartNumber },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Outcome {
+    Finished,
+    /// The round has ended, or another node is still writing a shard.
+    Unfinished,
+}
+
+pub struct ObjectRepair<'a> {
+    round: &'a Round<'a>,
+    upload: UploadRef,
+}
+
+impl<'a> ObjectRepair<'a> {
+    /// Acts on the local copy of the register. If that is outdated, the register refuses the new
+    /// holder and garbage collection removes the files.
+    pub(crate) async fn repair_object(
+        round: &'a Round<'a>,
+        register: RegisterId,
+    ) -> Result<Outcome, RepairError> {
+        let Round { replica, .. } = round;
+        let record = replica.read_local_key(register).await?;
+        let Some(object) = record.get_object() else { return Ok(Outcome::Finished) };
+        let ObjectData::Sharded { manifest: hash, holders, .. } = &object.data else {
+            return Ok(Outcome::Finished);
+        };
+        let upload = UploadRef { register, id: object.upload_id };
+
+        let encoded_manifest = replica.set.fetch_encoded_manifest(upload, *hash).await?;
+        let manifest = Manifest::from_bytes(&encoded_manifest).map_err(StoreError::from)?;
+        if (Self { round, upload }).rebuild_missing_shards(&manifest).await? == Outcome::Unfinished
+        {
+            return Ok(Outcome::Unfinished);
+        }
+        replica.disk.store_manifest(upload, encoded_manifest).await?;
+        let starts = replica.disk.get_registers().get_starts()?;
+        if holders.0[replica.member] != Some(replica.disk.get_incarnation()) {
+            let mut receipts = ManifestReceipts::new(replica.set.id, *hash);
+            receipts.add_receipt(replica.member, replica.disk.get_incarnation(), &starts);
+            let _ = replica.set.record_holders(upload, &receipts).await?;
+        }
+        metrics::counter!("barrow_repair_objects_total").increment(1);
+        Ok(Outcome::Finished)
+    }
+
+    /// A part that cannot be rebuilt does not stop the others.
+    async fn rebuild_missing_shards(&self, manifest: &Manifest) -> Result<Outcome, RepairError> {
+        let replica = self.round.replica;
+        let inventory = self.audit_existing_shards(manifest).await?;
+        let is_missing = |part: &&PartInfo| inventory.committed.binary_search(part).is_err();
+        let missing: Vec<_> = manifest.parts.iter().filter(is_missing).cloned().collect();
+        replica
+            .repair_queue
+            .set_pending_bytes(self.upload.register, missing.iter().map(get_shard_length).sum());
+
+        let mut results = stream::iter(missing)
+            .map(|part| self.rebuild_shard(part))
+            .buffer_unordered(PART_CONCURRENCY);
+        let mut combined = Ok(Outcome::Finished);
+        while let Some(result) = results.next().await {
+            combined = combined.and_then(|outcome| Ok(outcome.max(result?)));
+        }
+        combined
+    }
+
+    /// Discards the listed shards that cannot be reused, and returns what the disk has then.
+    async fn audit_existing_shards(&self, manifest: &Manifest) -> DiskResult<Inventory> {
+        let (replica, upload) = (self.round.replica, self.upload);
+        let inventory = replica.disk.get_inventory(upload).await?;
+        let mut existing = manifest.parts.clone();
+        existing.retain(|part| inventory.committed.binary_search(part).is_ok());
+        if existing.is_empty() {
+            return Ok(inventory);
+        }
+        for unreadable in replica.disk.audit_shards(upload, existing).await? {
+            replica.scrub_shard(upload, &unreadable, IoClass::Repair).await?;
+        }
+        replica.disk.get_inventory(upload).await
+    }
+
+    async fn rebuild_shard(&self, part: PartInfo) -> Result<Outcome, RepairError> {
+        let (Round { replica, scan, .. }, upload) = (self.round, self.upload);
+        if !self.round.may_continue(upload.register) {
+            return Ok(Outcome::Unfinished);
+        }
+        match claim_shard(replica, upload, &part).await? {
+            Claim::Committed => return Ok(Outcome::Finished),
+            Claim::Busy => return Ok(Outcome::Unfinished),
+            Claim::Granted => {}
+        }
+        let own = MemberSet::from_iter([replica.member]);
+        let holders = scan.lock().get_sources(upload.register) - own;
+        let lacking_peers = scan.lock().live - holders - own;
+        let targets = own | self.claim_peer_shards(&part, lacking_peers).await;
+
+        let rebuild =
+            |sources| replica.set.rebuild_part(upload, &part, sources, targets, IoClass::Repair);
+        // A member that lacks some of the object may still have this part.
+        let sources = if holders.len() >= READ_QUORUM { holders } else { !targets };
+        let mut result = rebuild(sources).await;
+        if result.is_err() && sources != !targets {
+            result = rebuild(!targets).await;
+        }
+        replica.repair_queue.claims.release_claim(upload, part.number);
+        match result {
+            Ok(committed) if committed.contains(replica.member) => Ok(Outcome::Finished),
+            Ok(_) => Err(RepairError::Unwritable { number: part.number }),
+            Err(source) => Err(RepairError::Unreadable { number: part.number, source }),
+        }
+    }
+
+    /// Returns those of `peers` that let this member rebuild their shard of `part`.
+    async fn claim_peer_shards(&self, part: &PartInfo, peers: MemberSet) -> MemberSet {
+        let Round { replica, .. } = self.round;
+        let call = ClaimShard { upload: self.upload, part: part.clone() };
+        let replies: Vec<_> = replica.set.call_members(peers, &call).collect().await;
+        replies
+            .into_iter()
+            .filter_map(|(member, reply)| reply.ok()?.value.then_some(member))
+            .collect()
+    }
+}
+
+fn get_shard_length(part: &PartInfo) -> u64 {
+    PartLayout::new(part.size).get_shard_length()
+}

@@ -1,0 +1,174 @@
+//! Decides what a disk repairs next, and how much of it at once.
+
+use std::time::Duration;
+
+use barrow_replica::Worker;
+use barrow_types::{MemberIndex, RegisterId, WRITE_QUORUM};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::object::{ObjectRepair, Outcome};
+use crate::maintained::MaintainedReplica;
+use crate::repair_queue::Task;
+use crate::set_scan::SetScan;
+
+/// A round starts no shard after this long, so that a more urgent object need not wait for it.
+const ROUND_DURATION: Duration = Duration::from_secs(20);
+/// The least time from the start of one round to the next, since each begins with 12 calls.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// A scan, which grows with the backlog, is followed by a pause of this multiple of its duration.
+const SCAN_PAUSE_FACTOR: u32 = 50;
+const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
+/// An object takes one permit for each `BYTES_PER_PERMIT` of shards, and at most half of them. So
+/// many small objects share their register commits, and large ones are finished two at a time.
+const PERMIT_COUNT: usize = 64;
+const BYTES_PER_PERMIT: u64 = 256 << 10;
+
+pub async fn run_rounds(replica: &MaintainedReplica) {
+    let worker = replica.workers.register_worker("repair");
+    loop {
+        let tasks = wait_for_due_tasks(replica).await;
+        let started_at = Instant::now();
+        let scan = Mutex::new(scan_live_members(replica).await);
+        let round = Round { replica, scan, worker, deadline: started_at + ROUND_DURATION };
+        let task_count = tokio::select! {
+            biased;
+            task_count = round.run_tasks(tasks) => task_count,
+            never = round.refresh_scan() => never,
+        };
+        let pause = match task_count {
+            0 => (started_at.elapsed() * SCAN_PAUSE_FACTOR).min(MAX_IDLE_PAUSE),
+            _ => Duration::ZERO,
+        };
+        drop(round);
+        sleep(pause.max(MIN_ROUND_INTERVAL.saturating_sub(started_at.elapsed()))).await;
+    }
+}
+
+async fn scan_live_members(replica: &MaintainedReplica) -> SetScan {
+    // Calls to failed members would only time out.
+    replica.scan_set(!replica.set.get_health().failed).await
+}
+
+async fn wait_for_due_tasks(replica: &MaintainedReplica) -> Vec<(RegisterId, Task)> {
+    loop {
+        let (mut tasks, now) = (replica.repair_queue.list_tasks(), Instant::now());
+        match tasks.iter().map(|(_, task)| task.due_at).min() {
+            None => replica.repair_queue.task_added.notified().await,
+            Some(due_at) if due_at > now => {
+                _ = timeout_at(due_at, replica.repair_queue.task_added.notified()).await
+            }
+            Some(_) => {
+                tasks.retain(|(_, task)| task.due_at <= now);
+                return tasks;
+            }
+        }
+        // Tasks arrive in bursts.
+        sleep(MIN_ROUND_INTERVAL / 10).await;
+    }
+}
+
+/// Puts the objects with the fewest live holders first. Members break ties differently, so that
+/// two of them rarely change one register at once.
+fn sort_by_urgency<T>(tasks: &mut [(RegisterId, T)], scan: &SetScan, member: MemberIndex) {
+    tasks.sort_by_cached_key(|&(register, _)| {
+        (scan.get_sources(register).len(), register.0[register.0.len() - 1 - member])
+    });
+}
+
+pub struct Round<'a> {
+    pub replica: &'a MaintainedReplica,
+    pub scan: Mutex<SetScan>,
+    worker: Worker<'a>,
+    deadline: Instant,
+}
+
+impl Round<'_> {
+    /// Returns whether more work on the register's object may start.
+    ///
+    /// Each shard takes 8 reads from the disks that clients are using. While they are, a slow disk
+    /// is worth that only for an object that is down to a write quorum of holders.
+    pub(crate) fn may_continue(&self, register: RegisterId) -> bool {
+        let (report, scan) = (self.replica.disk.get_report(), self.scan.lock());
+        let is_deferred = report.is_slow
+            && scan.is_serving_clients
+            && scan.get_sources(register).len() > WRITE_QUORUM;
+        Instant::now() < self.deadline && !is_deferred && self.replica.disk.check_serving().is_ok()
+    }
+
+    /// Follows peers that fail or join during the round, and clients that come and go.
+    async fn refresh_scan(&self) -> ! {
+        let mut pause = MIN_ROUND_INTERVAL;
+        loop {
+            sleep(pause).await;
+            let started_at = Instant::now();
+            let scan = scan_live_members(self.replica).await;
+            *self.scan.lock() = scan;
+            pause = MIN_ROUND_INTERVAL.max(started_at.elapsed() * SCAN_PAUSE_FACTOR);
+        }
+    }
+
+    /// Returns the number of tasks that were eligible.
+    async fn run_tasks(&self, mut tasks: Vec<(RegisterId, Task)>) -> usize {
+        tasks.retain(|&(register, _)| self.may_continue(register));
+        sort_by_urgency(&mut tasks, &self.scan.lock(), self.replica.member);
+        let task_count = tasks.len();
+        let permits = &Semaphore::new(PERMIT_COUNT);
+        let run_task = |(register, task): (RegisterId, Task)| async move {
+            let permit_count =
+                (task.pending_bytes / BYTES_PER_PERMIT).clamp(1, PERMIT_COUNT as u64 / 2);
+            let _permits = permits.acquire_many(permit_count as u32).await;
+            if self.may_continue(register) {
+                self.run_task(register).await;
+            }
+        };
+        stream::iter(tasks).for_each_concurrent(PERMIT_COUNT, run_task).await;
+        task_count
+    }
+
+    async fn run_task(&self, register: RegisterId) {
+        let result = ObjectRepair::repair_object(self, register).await;
+        self.worker.record_run(result.as_ref());
+        match result {
+            Ok(Outcome::Unfinished) => {}
+            Ok(Outcome::Finished) => self.replica.repair_queue.record_attempt(register, None),
+            Err(error) => {
+                metrics::counter!("barrow_repair_failures_total").increment(1);
+                let error = format!("{}: {error}", self.replica.get_name());
+                tracing::debug!(?register, error, "a repair failed");
+                self.replica.repair_queue.record_attempt(register, Some(error));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_protocol::messages::MissingHolders;
+    use barrow_types::SET_SIZE;
+
+    use super::*;
+
+    #[test]
+    fn objects_with_the_fewest_live_holders_are_repaired_first() {
+        // Member 11 is dead, so whether it lacks an object makes no difference.
+        let mut scan = SetScan { live: (0..11).collect(), ..SetScan::default() };
+        let objects = [(vec![0, 1], 9), (vec![0, 11], 10), (vec![0, 1, 2], 8), (vec![0, 3], 9)];
+        let mut tasks = Vec::new();
+        for (index, (lacking, holder_count)) in objects.into_iter().enumerate() {
+            let register = RegisterId([index as u8; 32]);
+            let missing =
+                MissingHolders { lacking: lacking.into_iter().collect(), repair_error: None };
+            scan.missing_holders.insert(register, missing);
+            tasks.push((register, holder_count));
+        }
+        for member in 0..SET_SIZE {
+            let mut tasks = tasks.clone();
+            sort_by_urgency(&mut tasks, &scan, member);
+            let holder_counts: Vec<_> = tasks.iter().map(|&(_, count)| count).collect();
+            assert_eq!(holder_counts, [8, 9, 9, 10], "member {member}");
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! What one disk knows about the objects that lack holders. Healthy objects take no memory.
+
+pub(crate) mod checked;
+pub(crate) mod claims;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use barrow_protocol::messages::MissingHolders;
+use barrow_protocol::reports::RepairStatus;
+use barrow_replica::RepairListener;
+use barrow_types::{MemberSet, PartNumber, READ_QUORUM, RegisterId, UploadId, UploadRef};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+use self::checked::CheckedObjects;
+use self::claims::Claims;
+
+/// How long a new object is left to the gateway that published it, which records late holders.
+const SETTLE_DELAY: Duration = Duration::from_secs(2);
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// After this many failures in a row, status names the object and the error.
+const REPORTED_FAILURE_COUNT: u32 = 2;
+/// The repair rate is averaged over one to two of these.
+const RATE_WINDOW: Duration = Duration::from_secs(15);
+
+/// How thoroughly a register's object is compared with the disk's files.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// A disk that the register records as a holder is taken to be one, if it has checked the
+    /// files for that manifest before.
+    Record,
+    Files,
+}
+
+/// The outcome of a check that found an object short of holders.
+pub struct CheckResult {
+    pub upload_id: UploadId,
+    pub object_size: u64,
+    /// The members that the register does not record, and this disk if it must be repaired.
+    pub lacking: MemberSet,
+    pub needs_repair: bool,
+}
+
+struct Entry {
+    upload_id: UploadId,
+    missing: MissingHolders,
+    task: Option<Task>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Task {
+    pub pending_bytes: u64,
+    pub due_at: Instant,
+    attempt_count: u32,
+}
+
+/// The checks that wait for `audit`, and the callers that wait for them.
+#[derive(Default)]
+pub struct PendingChecks {
+    pub registers: BTreeMap<RegisterId, Check>,
+    /// Each caller resumes when its sender is dropped.
+    waiters: Vec<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+struct RepairQueueState {
+    entries: BTreeMap<RegisterId, Entry>,
+    checks: PendingChecks,
+    has_running_checks: bool,
+    /// Inventory passes are numbered by the request that they answer.
+    requested_pass: u64,
+    finished_pass: u64,
+    /// The entries are complete once a pass with a higher number has finished.
+    outdated_pass: u64,
+    repaired_bytes: u64,
+    /// Two earlier values of `repaired_bytes`, the older one first.
+    rate_samples: Option<[(Instant, u64); 2]>,
+}
+
+#[derive(Default)]
+pub struct RepairQueue {
+    state: Mutex<RepairQueueState>,
+    pub checked_objects: CheckedObjects,
+    pub claims: Claims,
+    pub check_added: Notify,
+    pub check_is_urgent: Notify,
+    pub task_added: Notify,
+}
+
+impl RepairQueue {
+    pub fn get_status(&self) -> RepairStatus {
+        let state = self.state.lock();
+        let tasks = state.entries.values().filter_map(|entry| entry.task);
+        let pending_objects = tasks.clone().count() as u64;
+        let pending_bytes: u64 = tasks.map(|task| task.pending_bytes).sum();
+        let bytes_per_second = match state.rate_samples {
+            Some([(time, bytes), (newer, _)])
+                if pending_objects > 0 && newer.elapsed() < 2 * RATE_WINDOW =>
+            {
+                ((state.repaired_bytes - bytes) as f64 / time.elapsed().as_secs_f64().max(1.0))
+                    as u64
+            }
+            _ => 0,
+        };
+        RepairStatus {
+            is_auditing: state.finished_pass < state.requested_pass,
+            pending_objects,
+            pending_bytes,
+            repaired_bytes: state.repaired_bytes,
+            bytes_per_second,
+            remaining_seconds: pending_bytes.checked_div(bytes_per_second),
+        }
+    }
+
+    pub(crate) fn add_check(&self, register: RegisterId, check: Check) {
+        let mut state = self.state.lock();
+        let pending = state.checks.registers.entry(register).or_insert(check);
+        *pending = check.max(*pending);
+        self.check_added.notify_one();
+    }
+
+    pub(crate) fn take_checks(&self) -> PendingChecks {
+        let mut state = self.state.lock();
+        state.has_running_checks = true;
+        std::mem::take(&mut state.checks)
+    }
+
+    pub(crate) fn finish_checks(&self) {
+        self.state.lock().has_running_checks = false;
+    }
+
+    /// Returns whether `register` has no entry, and no running check can add one for an older value.
+    pub(crate) fn is_clear(&self, register: RegisterId) -> bool {
+        let state = self.state.lock();
+        !state.has_running_checks && !state.entries.contains_key(&register)
+    }
+
+    /// Waits until the checks that are pending now have been made.
+    pub(crate) async fn flush_checks(&self) {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let waiters = &mut self.state.lock().checks.waiters;
+            waiters.retain(|waiter| !waiter.is_closed());
+            waiters.push(sender);
+        }
+        self.check_is_urgent.notify_one();
+        let _ = receiver.await;
+    }
+
+    /// Records that changes were missed.
+    pub(crate) fn invalidate_entries(&self) {
+        let mut state = self.state.lock();
+        state.outdated_pass = state.requested_pass;
+        state.requested_pass += 1;
+        self.check_is_urgent.notify_one();
+    }
+
+    /// Returns the number for a pass that starts now, and whether one has been requested.
+    pub(crate) fn get_next_pass(&self) -> (u64, bool) {
+        let state = self.state.lock();
+        (state.requested_pass, state.finished_pass < state.requested_pass)
+    }
+
+    pub(crate) fn finish_pass(&self, pass: u64) {
+        self.state.lock().finished_pass = pass;
+        self.task_added.notify_one();
+    }
+
+    /// Returns whether the disk holds every object that has no entry.
+    pub(crate) fn is_complete(&self) -> bool {
+        let state = self.state.lock();
+        state.finished_pass > state.outdated_pass
+    }
+
+    pub(crate) fn has_task(&self, register: RegisterId) -> bool {
+        self.state.lock().entries.get(&register).is_some_and(|entry| entry.task.is_some())
+    }
+
+    pub(crate) fn record_check_result(
+        &self,
+        register: RegisterId,
+        check: Check,
+        result: Option<CheckResult>,
+    ) {
+        let mut state = self.state.lock();
+        let previous = state.entries.remove(&register);
+        let Some(CheckResult { upload_id, object_size, lacking, needs_repair }) = result else {
+            return;
+        };
+        let mut entry = previous
+            .filter(|entry| entry.upload_id == upload_id && needs_repair)
+            .unwrap_or(Entry { upload_id, missing: MissingHolders::default(), task: None });
+        entry.missing.lacking = lacking;
+        if needs_repair && entry.task.is_none() {
+            let delay = if check == Check::Record { SETTLE_DELAY } else { Duration::ZERO };
+            let pending_bytes = object_size / READ_QUORUM as u64;
+            entry.task =
+                Some(Task { pending_bytes, due_at: Instant::now() + delay, attempt_count: 0 });
+            self.task_added.notify_one();
+        }
+        state.entries.insert(register, entry);
+    }
+
+    pub(crate) fn list_missing_holders(
+        &self,
+        after: Option<RegisterId>,
+        limit: usize,
+    ) -> Vec<(RegisterId, MissingHolders)> {
+        let state = self.state.lock();
+        let entries = state
+            .entries
+            .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        entries.take(limit).map(|(&register, entry)| (register, entry.missing.clone())).collect()
+    }
+
+    pub(crate) fn list_tasks(&self) -> Vec<(RegisterId, Task)> {
+        let state = self.state.lock();
+        state
+            .entries
+            .iter()
+            .filter_map(|(&register, entry)| Some((register, entry.task?)))
+            .collect()
+    }
+
+    pub(crate) fn set_pending_bytes(&self, register: RegisterId, pending_bytes: u64) {
+        if let Some(Entry { task: Some(task), .. }) = self.state.lock().entries.get_mut(&register) {
+            task.pending_bytes = pending_bytes;
+        }
+    }
+
+    /// Schedules the next attempt. Only a check removes a task, so that damage found during an
+    /// attempt is not forgotten.
+    pub(crate) fn record_attempt(&self, register: RegisterId, error: Option<String>) {
+        if let Some(Entry { task: Some(task), missing, .. }) =
+            self.state.lock().entries.get_mut(&register)
+        {
+            let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(task.attempt_count));
+            task.due_at = Instant::now() + delay.min(MAX_RETRY_DELAY);
+            task.attempt_count += 1;
+            missing.repair_error = error.filter(|_| task.attempt_count >= REPORTED_FAILURE_COUNT);
+        }
+        self.schedule_file_check(register);
+    }
+}
+
+impl RepairListener for RepairQueue {
+    /// Has the files of the register's object checked.
+    fn schedule_file_check(&self, register: RegisterId) {
+        self.add_check(register, Check::Files);
+    }
+
+    /// Starts an inventory pass, and makes the repairs that have failed due again.
+    fn request_inventory(&self) {
+        let mut state = self.state.lock();
+        state.requested_pass += 1;
+        let tasks = state.entries.values_mut().filter_map(|entry| entry.task.as_mut());
+        tasks.for_each(|task| task.due_at = Instant::now());
+        self.check_is_urgent.notify_one();
+        self.task_added.notify_one();
+    }
+
+    /// Counts a shard of `size` bytes as progress, if this disk is repairing its object.
+    fn record_rebuilt_shard(&self, upload: UploadRef, number: PartNumber, size: u64) {
+        self.claims.release_claim(upload, number);
+        let mut state = self.state.lock();
+        let entry =
+            state.entries.get_mut(&upload.register).filter(|entry| entry.upload_id == upload.id);
+        let Some(Entry { task: Some(task), .. }) = entry else { return };
+        task.pending_bytes = task.pending_bytes.saturating_sub(size);
+        metrics::counter!("barrow_repair_written_bytes_total").increment(size);
+        let sample = (Instant::now(), state.repaired_bytes);
+        state.repaired_bytes += size;
+        state.rate_samples = Some(match state.rate_samples {
+            Some([older, newer]) if newer.0.elapsed() < RATE_WINDOW => [older, newer],
+            Some([_, newer]) if newer.0.elapsed() < 2 * RATE_WINDOW => [newer, sample],
+            _ => [sample; 2],
+        });
+    }
+}

@@ -1,0 +1,172 @@
+//! Re-reads every shard, manifest and the register database from the device, to find silent damage.
+//!
+//! A pass visits uploads in the order of their names and stores its position, so that a disk that
+//! restarts more often than a pass takes is still covered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_disk::{DiskError, DiskResult, IoClass, ScrubProgress};
+use barrow_erasure::PartLayout;
+use barrow_replica::RepairListener;
+use barrow_types::UploadRef;
+use futures::FutureExt;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::maintained::MaintainedReplica;
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_mins(1);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+const PAGE_SIZE: usize = 4096;
+/// What a shard costs at least against `scrub.bandwidth`, as an allowance for seeks.
+const MIN_SHARD_COST_BYTES: u64 = 1 << 20;
+
+/// Runs while the disk is open.
+pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
+    let worker = replica.workers.register_worker("scrub");
+    let stored = replica.disk.read_scrub_progress().await.ok().flatten();
+    let progress = stored.unwrap_or(ScrubProgress::IdleSince(replica.environment.get_timestamp()));
+    let mut scrub = Scrub {
+        replica: replica.clone(),
+        progress,
+        stored,
+        checkpoint_at: Instant::now(),
+        is_paced: true,
+    };
+    loop {
+        if worker.record_run(scrub.run_step().await).is_none() {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+struct Scrub {
+    replica: Arc<MaintainedReplica>,
+    progress: ScrubProgress,
+    stored: Option<ScrubProgress>,
+    checkpoint_at: Instant,
+    /// A pass that an operator requested ignores `scrub.bandwidth`.
+    is_paced: bool,
+}
+
+impl Scrub {
+    /// Waits for a pass to become due, or continues the current one.
+    async fn run_step(&mut self) -> DiskResult<()> {
+        let is_requested = match self.progress {
+            ScrubProgress::RunningAfter(after) => self.continue_pass(after).await?,
+            ScrubProgress::IdleSince(time) => {
+                // After the clock is set back, the interval counts from now.
+                let now = self.replica.environment.get_timestamp();
+                self.progress = ScrubProgress::IdleSince(time.min(now));
+                let delay =
+                    self.replica.config.scrub.interval.saturating_sub(now.duration_since(time));
+                if delay.is_zero() {
+                    (self.progress, self.is_paced) = (ScrubProgress::RunningAfter(None), true);
+                }
+                let requested = self.replica.scrubber.requested.notified();
+                timeout(delay.min(CHECKPOINT_INTERVAL), requested).await.is_ok()
+            }
+        };
+        if is_requested {
+            (self.progress, self.is_paced) = (ScrubProgress::RunningAfter(None), false);
+        }
+        self.store_checkpoint().await;
+        Ok(())
+    }
+
+    /// Returns whether an operator has requested a new pass.
+    async fn continue_pass(&mut self, mut after: Option<UploadRef>) -> DiskResult<bool> {
+        self.replica.disk.check_serving()?;
+        self.replica.scrubber.status.lock().is_running = true;
+        if after.is_none() {
+            self.replica.disk.get_registers().verify_file().await?;
+            self.replica.repair_queue.request_inventory();
+        }
+        let (mut verified_count, upload_count) = self.count_uploads(after).await?;
+        loop {
+            let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE).await?;
+            if uploads.is_empty() {
+                self.progress = ScrubProgress::IdleSince(self.replica.environment.get_timestamp());
+                metrics::counter!("barrow_scrub_passes_total").increment(1);
+                return Ok(self.replica.scrubber.finish_pass());
+            }
+            for upload in uploads {
+                match self.scrub_upload(upload).await {
+                    Ok(false) => {}
+                    // One damaged directory on a working disk must not stop the pass.
+                    Err(DiskError::Io(_)) => {
+                        self.replica.disk.check_device().await?;
+                        self.replica.repair_queue.schedule_file_check(upload.register);
+                    }
+                    result => return result,
+                }
+                after = Some(upload);
+                verified_count += 1;
+                let fraction = verified_count as f64 / upload_count.max(verified_count) as f64;
+                self.replica.scrubber.status.lock().completed_fraction = fraction;
+                self.progress = ScrubProgress::RunningAfter(after);
+                self.store_checkpoint().await;
+            }
+        }
+    }
+
+    /// Returns the number of uploads up to `last_verified`, and of all uploads.
+    async fn count_uploads(&self, last_verified: Option<UploadRef>) -> DiskResult<(usize, usize)> {
+        let (mut verified_count, mut upload_count, mut after) = (0, 0, None);
+        loop {
+            let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE).await?;
+            verified_count += uploads.partition_point(|&upload| Some(upload) <= last_verified);
+            upload_count += uploads.len();
+            if uploads.len() < PAGE_SIZE {
+                return Ok((verified_count, upload_count));
+            }
+            after = uploads.last().copied();
+        }
+    }
+
+    /// Returns whether a request for a new pass has interrupted it.
+    async fn scrub_upload(&self, upload: UploadRef) -> DiskResult<bool> {
+        let scrubber = &self.replica.scrubber;
+        let inventory = self.replica.disk.get_unsynced_inventory(upload).await?;
+        for hash in inventory.manifests {
+            if self.replica.disk.scrub_manifest(upload, hash).await.is_err() {
+                self.replica.repair_queue.schedule_file_check(upload.register);
+            }
+        }
+        for part in inventory.committed {
+            let started_at = Instant::now();
+            self.replica.scrub_shard(upload, &part, IoClass::Scrub).await?;
+            let length = PartLayout::new(part.size).get_shard_length();
+            scrubber.status.lock().verified_bytes += length;
+            metrics::counter!("barrow_scrub_verified_bytes_total").increment(length);
+
+            let requested = scrubber.requested.notified();
+            let is_requested = if self.is_paced {
+                let bandwidth = self.replica.config.scrub.bandwidth.as_u64();
+                let seconds = length.max(MIN_SHARD_COST_BYTES) as f64 / bandwidth as f64;
+                timeout_at(started_at + Duration::from_secs_f64(seconds), requested).await.is_ok()
+            } else {
+                requested.now_or_never().is_some()
+            };
+            if is_requested {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A failure only means that a restart repeats more of the pass.
+    async fn store_checkpoint(&mut self) {
+        if self.stored != Some(self.progress) && self.checkpoint_at.elapsed() >= CHECKPOINT_INTERVAL
+        {
+            self.checkpoint_at = Instant::now();
+            self.stored = self
+                .replica
+                .disk
+                .store_scrub_progress(self.progress)
+                .await
+                .ok()
+                .map(|()| self.progress);
+        }
+    }
+}

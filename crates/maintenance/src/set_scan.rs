@@ -1,0 +1,94 @@
+//! Merges the repair queues of a set's members into the live holders of each object.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_disk::{DiskReport, DiskResult};
+use barrow_protocol::messages::{ListMissingHolders, MissingHolders, MissingHoldersPage};
+use barrow_replica::DiskHandler;
+use barrow_set_client::CallError;
+use barrow_types::{MemberIndex, MemberSet, RegisterId};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use crate::maintained::MaintainedReplica;
+
+const PAGE_SIZE: usize = 16_384;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A disk that has had client I/O within this time counts as busy.
+const CLIENT_IDLE_THRESHOLD: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct SetScan {
+    /// The members that serve and complete I/O.
+    pub live: MemberSet,
+    /// The live members that know what they lack.
+    pub audited: MemberSet,
+    pub is_serving_clients: bool,
+    pub missing_holders: BTreeMap<RegisterId, MissingHolders>,
+}
+
+impl SetScan {
+    /// Returns the live members that are not known to lack the register's object.
+    pub(crate) fn get_sources(&self, register: RegisterId) -> MemberSet {
+        self.missing_holders.get(&register).map_or(self.live, |missing| self.live - missing.lacking)
+    }
+}
+
+impl MaintainedReplica {
+    pub(crate) async fn scan_set(&self, members: MemberSet) -> SetScan {
+        let queues =
+            join_all(members.iter().map(|member| self.fetch_missing_holders(member))).await;
+        let mut scan = SetScan::default();
+        for (member, queue) in members.iter().zip(queues) {
+            let Ok((report, page)) = queue else { continue };
+            scan.live.insert(member);
+            if page.is_audited {
+                scan.audited.insert(member);
+            }
+            scan.is_serving_clients |=
+                report.load.client_idle_time.is_some_and(|time| time < CLIENT_IDLE_THRESHOLD);
+            for (register, missing) in page.missing_holders {
+                let merged = scan.missing_holders.entry(register).or_default();
+                merged.lacking = merged.lacking | missing.lacking;
+                merged.repair_error = merged.repair_error.take().or(missing.repair_error);
+            }
+        }
+        scan
+    }
+
+    async fn fetch_missing_holders(
+        &self,
+        member: MemberIndex,
+    ) -> Result<(DiskReport, MissingHoldersPage), CallError> {
+        let first = self.set.call_member(member, &ListMissingHolders { after: None }).await?;
+        let (mut merged, report) = (first.value, first.report);
+        let mut page_length = merged.missing_holders.len();
+        while page_length == PAGE_SIZE {
+            let after = merged.missing_holders.last().map(|(register, _)| *register);
+            let page = self.set.call_member(member, &ListMissingHolders { after }).await?.value;
+            page_length = page.missing_holders.len();
+            merged.missing_holders.extend(page.missing_holders);
+        }
+        Ok((report, merged))
+    }
+}
+
+impl DiskHandler<ListMissingHolders> for MaintainedReplica {
+    async fn handle_call(
+        self: &Arc<Self>,
+        call: ListMissingHolders,
+    ) -> DiskResult<MissingHoldersPage> {
+        if call.after.is_none() {
+            // The repair queue is in memory, and would answer for a disk that has just died.
+            self.disk.check_volume().await?;
+            let _ = timeout(FLUSH_TIMEOUT, self.repair_queue.flush_checks()).await;
+        }
+        let is_audited = self.repair_queue.is_complete();
+        Ok(MissingHoldersPage {
+            is_audited,
+            missing_holders: self.repair_queue.list_missing_holders(call.after, PAGE_SIZE),
+        })
+    }
+}

@@ -1,0 +1,32 @@
+//! Counts the open uploads of one set by the live holders of their parts.
+
+use barrow_protocol::reports::{DegradedObject, DegradedUpload, Health, UploadStatus};
+use barrow_types::WRITE_QUORUM;
+
+use super::MAX_NAMED_OBJECTS;
+use crate::upload_tracker::UploadRedundancy;
+
+impl UploadRedundancy {
+    pub fn get_health(&self) -> Health {
+        Health::from_holders(self.live_holders, self.unexamined_count)
+    }
+}
+
+pub(crate) fn summarize_uploads(mut uploads: Vec<UploadRedundancy>) -> UploadStatus {
+    uploads.sort_by_key(|upload| upload.live_holders);
+    let mut status = UploadStatus::default();
+    for upload in uploads {
+        let UploadRedundancy { live_holders, unexamined_count, repair_error, .. } = upload;
+        status.by_live_holders[live_holders] += 1;
+        status.pending_count += u64::from(upload.is_pending && repair_error.is_none());
+        if live_holders + unexamined_count >= WRITE_QUORUM && repair_error.is_none() {
+            continue;
+        }
+        status.problem_count += 1;
+        if let Some(key) = upload.key.filter(|_| status.named.len() < MAX_NAMED_OBJECTS) {
+            let object = DegradedObject { name: key.to_string(), live_holders, repair_error };
+            status.named.push(DegradedUpload { upload_id: upload.upload.id.to_string(), object });
+        }
+    }
+    status
+}

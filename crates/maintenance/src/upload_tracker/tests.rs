@@ -1,0 +1,118 @@
+use std::time::Duration;
+
+use barrow_protocol::messages::{ChangeCursor, ChangedUploads};
+use barrow_protocol::versions::ResolvedPart;
+use barrow_types::{
+    Incarnation, MemberIndex, MemberSet, ObjectKey, PartInfo, PartNumber, PartVersion, RegisterId,
+    SET_SIZE, Timestamp, UploadId, UploadRef,
+};
+use tokio::time::{Instant, advance};
+
+use super::{Examination, GRACE_PERIOD, Poll, Tracker};
+
+const UPLOAD: UploadRef =
+    UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce: 0 } };
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn poll_members(tracker: &mut Tracker, restarted: &[MemberIndex], changed: &[UploadRef]) {
+    let cursors = tracker.get_cursors();
+    let create_reply = |member: MemberIndex| {
+        let is_continuous = cursors[member].is_some() && !restarted.contains(&member);
+        let uploads = is_continuous.then(|| changed.iter().copied().collect());
+        (
+            member,
+            ChangedUploads {
+                uploads,
+                cursor: ChangeCursor { start: (Incarnation(0), 0), offset: 0 },
+            },
+        )
+    };
+    tracker.record_poll(Poll {
+        started_at: Instant::now(),
+        replies: (0..SET_SIZE).map(create_reply).collect(),
+        healthy: MemberSet::ALL,
+        open_uploads: Some(vec![UPLOAD]),
+    });
+}
+
+/// Part `n` is on the first `holder_counts[n]` members.
+fn finish_examination(tracker: &mut Tracker, examination: Examination, holder_counts: &[usize]) {
+    let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
+    let create_part = |(number, &holder_count): (PartNumber, &usize)| ResolvedPart {
+        info: PartInfo { number, version, size: 1, md5: [0; 16], checksum: None, modified },
+        holders: (0..holder_count).collect(),
+        pending: MemberSet::EMPTY,
+    };
+    let parts: Vec<_> = (1..).zip(holder_counts).map(create_part).collect();
+    tracker.finish_examination(examination, &ObjectKey::default(), MemberSet::ALL, &parts);
+}
+
+fn examine_upload(tracker: &mut Tracker, holder_counts: &[usize]) {
+    let examination = tracker.start_examination(UPLOAD);
+    finish_examination(tracker, examination, holder_counts);
+}
+
+/// Returns a tracker that knows one part with 12 holders.
+fn create_tracker() -> Tracker {
+    let mut tracker = Tracker::default();
+    poll_members(&mut tracker, &[], &[]);
+    assert_eq!(get_counts(&tracker), (0, 12));
+    examine_upload(&mut tracker, &[12]);
+    assert_eq!(get_counts(&tracker), (12, 0));
+    tracker
+}
+
+/// Returns the live holders and the unexamined members.
+fn get_counts(tracker: &Tracker) -> (usize, usize) {
+    let upload = &tracker.list_redundancies(MemberSet::ALL)[0];
+    (upload.live_holders, upload.unexamined_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_upload_is_examined_again_only_after_a_restart() {
+    let mut tracker = create_tracker();
+    advance(Duration::from_hours(1)).await;
+    poll_members(&mut tracker, &[], &[]);
+    assert_eq!(tracker.list_due_uploads(Instant::now()), []);
+    assert_eq!(get_counts(&tracker), (12, 0));
+
+    poll_members(&mut tracker, &[10, 11], &[]);
+    assert_eq!(tracker.list_due_uploads(Instant::now()), [UPLOAD]);
+    assert_eq!(get_counts(&tracker), (10, 2));
+    examine_upload(&mut tracker, &[11]);
+    assert_eq!(get_counts(&tracker), (11, 0));
+    assert_eq!(tracker.list_rebuilds(MemberSet::ALL), [UPLOAD]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_part_counts_from_the_grace_period_after_it_was_last_absent() {
+    let mut tracker = create_tracker();
+    advance(5 * SECOND).await;
+    poll_members(&mut tracker, &[], &[UPLOAD]);
+    examine_upload(&mut tracker, &[12, 9]);
+    assert_eq!(tracker.list_rebuilds(MemberSet::ALL), [UPLOAD]);
+    advance(GRACE_PERIOD - 6 * SECOND).await;
+    assert_eq!(get_counts(&tracker), (12, 0));
+    advance(SECOND).await;
+    assert_eq!(get_counts(&tracker), (9, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_that_is_not_examined_in_time_makes_the_holders_unknown() {
+    let mut tracker = create_tracker();
+    poll_members(&mut tracker, &[], &[UPLOAD]);
+    assert_eq!(get_counts(&tracker), (12, 0));
+    advance(GRACE_PERIOD).await;
+    assert_eq!(get_counts(&tracker), (0, 12));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_during_an_examination_voids_the_members_inventory() {
+    let mut tracker = create_tracker();
+    let examination = tracker.start_examination(UPLOAD);
+    poll_members(&mut tracker, &[3], &[]);
+    finish_examination(&mut tracker, examination, &[12]);
+    assert_eq!(get_counts(&tracker), (11, 1));
+    assert_eq!(tracker.list_due_uploads(Instant::now()), [UPLOAD]);
+}

@@ -1,0 +1,82 @@
+//! The calls that address a node as a whole.
+
+use std::sync::Arc;
+
+use barrow_config::ConfigSummary;
+use barrow_disk::{DiskError, DiskResult};
+use barrow_protocol::messages::{
+    ChangeFaults, DiskScanRequest, FormatDisk, GetConfigSummary, IsPutRunning, ListDiskStatuses,
+    ScanIndexes, StartRepair, StartScrub,
+};
+use barrow_protocol::reports::DiskStatus;
+use barrow_replica::{NodeHandler, RepairListener, scan_names};
+use barrow_types::encoding::encode_value;
+use bytes::Bytes;
+use futures::future::join_all;
+
+use crate::node::Node;
+
+impl NodeHandler<GetConfigSummary> for Node {
+    async fn handle_call(self: &Arc<Self>, _: GetConfigSummary) -> ConfigSummary {
+        self.config_summary.lock().clone()
+    }
+}
+
+impl NodeHandler<ScanIndexes> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ScanIndexes) -> Vec<Option<Bytes>> {
+        let (selection, disk_timeout) = (&call.selection, call.disk_timeout);
+        let scan_disk = |request: DiskScanRequest| async move {
+            let replica =
+                self.find_slot(request.address).ok()?.get_opening().filter(|it| it.is_serving())?;
+            let scan =
+                scan_names(replica.disk.get_registers(), selection, request.start, request.limit);
+            Some(encode_value(&tokio::time::timeout(disk_timeout, scan).await.ok()?.ok()?))
+        };
+        join_all(call.scans.into_iter().map(scan_disk)).await
+    }
+}
+
+impl NodeHandler<ChangeFaults> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ChangeFaults) -> DiskResult<()> {
+        let slots = self.slots.iter();
+        slots
+            .filter(|slot| call.disk.is_none_or(|disk| disk == slot.id))
+            .try_for_each(|slot| slot.io.change_faults(&call.change))
+    }
+}
+
+impl NodeHandler<FormatDisk> for Node {
+    async fn handle_call(self: &Arc<Self>, call: FormatDisk) -> DiskResult<()> {
+        let slot = self.find_slot(call.address);
+        slot.map_err(|error| DiskError::InvalidArgument(error.to_string()))?
+            .format_blank_disk()
+            .await
+    }
+}
+
+impl NodeHandler<StartRepair> for Node {
+    async fn handle_call(self: &Arc<Self>, _: StartRepair) {
+        self.list_openings().filter(|replica| replica.is_serving()).for_each(|replica| {
+            replica.repair_queue.request_inventory();
+            replica.backfill.tracker.lock().request_inventory();
+        });
+    }
+}
+
+impl NodeHandler<StartScrub> for Node {
+    async fn handle_call(self: &Arc<Self>, _: StartScrub) {
+        self.list_openings().for_each(|replica| replica.scrubber.request_pass());
+    }
+}
+
+impl NodeHandler<ListDiskStatuses> for Node {
+    async fn handle_call(self: &Arc<Self>, _: ListDiskStatuses) -> Vec<DiskStatus> {
+        self.list_disk_statuses()
+    }
+}
+
+impl NodeHandler<IsPutRunning> for Node {
+    async fn handle_call(self: &Arc<Self>, call: IsPutRunning) -> bool {
+        self.gateway.is_put_running(call.0)
+    }
+}

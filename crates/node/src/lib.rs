@@ -1,0 +1,15 @@
+//! Assembles the roles of one node, for the server and for the simulation.
+//!
+//! A [`Node`] is a gateway for any request, and a replica for each of its own disks. Time, random
+//! numbers, tasks, files and the network all arrive through its options, so the same code runs in
+//! the deterministic simulation. `routes` lists every message with its handler.
+
+mod handlers;
+mod node;
+mod router;
+mod routes;
+mod tasks;
+mod upgrade;
+
+pub use node::Node;
+pub use routes::create_service;

@@ -1,0 +1,69 @@
+//! The roles of one node.
+
+use std::sync::Arc;
+
+use barrow_config::ConfigSummary;
+use barrow_disk::Volume;
+use barrow_gateway::Gateway;
+use barrow_maintenance::{Administration, MaintainedReplica, get_disk_status};
+use barrow_protocol::envelope::{MemberAddress, Rejection, Response};
+use barrow_protocol::reports::DiskStatus;
+use barrow_replica::DiskSlot;
+use barrow_set_client::{Cluster, ClusterOptions};
+use futures::future::select_all;
+use parking_lot::Mutex;
+
+pub struct Node {
+    pub cluster: Arc<Cluster>,
+    pub gateway: Arc<Gateway>,
+    pub administration: Arc<Administration>,
+    /// What this node tells others about the configuration that it runs with.
+    pub config_summary: Mutex<ConfigSummary>,
+    /// In the order of `DiskId::index`.
+    pub slots: Vec<Arc<DiskSlot<MaintainedReplica>>>,
+}
+
+impl Node {
+    /// Creates a node whose disks are `volumes`, in the order of `DiskId::index`. It opens them in
+    /// [`Self::start_background_tasks`].
+    pub fn new(options: ClusterOptions, volumes: Vec<Volume>) -> Arc<Self> {
+        let cluster = Arc::new(Cluster::new(options));
+        let gateway = Arc::new(Gateway::new(cluster.clone()));
+        let administration = Administration { cluster: cluster.clone(), gateway: gateway.clone() };
+        let disks = cluster.map.list_disks(cluster.node).zip(volumes);
+        let slots = disks.map(|(id, volume)| Arc::new(DiskSlot::new(cluster.clone(), id, volume)));
+        let slots = slots.collect();
+        Arc::new(Self {
+            cluster,
+            gateway,
+            administration: Arc::new(administration),
+            config_summary: Mutex::default(),
+            slots,
+        })
+    }
+
+    /// Refuses an address that belongs to another node's disk.
+    pub(crate) fn find_slot(
+        &self,
+        address: MemberAddress,
+    ) -> Response<&DiskSlot<MaintainedReplica>> {
+        let slot = self.slots.iter().find(|slot| slot.set.get_address(slot.member) == address);
+        slot.map(Arc::as_ref).ok_or(Rejection::WrongNode(address))
+    }
+
+    /// Returns the disks that are open, also while they catch up.
+    pub(crate) fn list_openings(&self) -> impl Iterator<Item = Arc<MaintainedReplica>> {
+        self.slots.iter().filter_map(|slot| slot.get_opening())
+    }
+
+    /// Describes this node's disks, without any I/O.
+    pub fn list_disk_statuses(&self) -> Vec<DiskStatus> {
+        self.slots.iter().map(|slot| get_disk_status(slot)).collect()
+    }
+
+    /// Resolves, with a description, once a disk of this cluster turns out to have been formatted
+    /// with another layout than the configured one.
+    pub async fn wait_for_layout_conflict(&self) -> String {
+        select_all(self.slots.iter().map(|slot| Box::pin(slot.wait_for_layout_conflict()))).await.0
+    }
+}

@@ -1,0 +1,77 @@
+//! Every message between nodes, with the role that handles it.
+
+use std::sync::Arc;
+
+use barrow_maintenance::MaintainedReplica;
+use barrow_protocol::messages::{
+    CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard, ExchangeStarts, FormatDisk,
+    GetConfigSummary, IsPutRunning, IsUploadIdle, ListChangedUploads, ListDiskStatuses, ListFiles,
+    ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions, Ping, Propose, ReadCopies,
+    ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest, ReadRevocations,
+    ReadShard, ReadVote, RebuildShards, ReleaseFiles, RenewLease, ReportVersion, ScanIndexes,
+    StartRepair, StartScrub, StoreManifest, StoreRecord, SummarizeSet, VerifyManifest,
+    VerifyRegister, VerifyShard, WriteRebuiltShard, WriteShard,
+};
+use barrow_replica::Replica;
+use barrow_rpc::Service;
+
+use crate::node::Node;
+use crate::router::Router;
+
+/// Returns the service that answers the other nodes' requests to `node`.
+pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
+    let mut router = Router::new(node);
+
+    router.add_node_call::<GetConfigSummary>();
+    router.add_node_call::<ChangeFaults>();
+    router.add_disk_call::<Replica, ReadFormatState>();
+    router.add_node_call::<FormatDisk>();
+    router.add_node_call::<ReportVersion>();
+    router.add_node_call::<StartRepair>();
+    router.add_node_call::<StartScrub>();
+    router.add_node_call::<ListDiskStatuses>();
+    router.add_disk_call::<MaintainedReplica, ListKeysAtRisk>();
+    router.add_disk_call::<MaintainedReplica, SummarizeSet>();
+
+    router.add_disk_call::<Replica, ExchangeStarts>();
+    router.add_disk_call::<Replica, ListVersions>();
+    router.add_disk_call::<Replica, ReadCopies>();
+    router.add_disk_call::<Replica, ListOpenUploads>();
+    router.add_disk_call::<Replica, ReadInventoryForCatchUp>();
+
+    router.add_disk_call::<Replica, Ping>();
+    router.add_disk_call::<Replica, VerifyShard>();
+    router.add_disk_call::<Replica, VerifyManifest>();
+    router.add_disk_call::<Replica, VerifyRegister>();
+
+    router.add_disk_call::<Replica, RebuildShards>();
+    router.add_disk_call::<Replica, StoreManifest>();
+
+    router.add_disk_call::<MaintainedReplica, IsUploadIdle>();
+    router.add_disk_call::<Replica, ReleaseFiles>();
+    router.add_node_call::<IsPutRunning>();
+
+    router.add_node_call::<ScanIndexes>();
+
+    router.add_disk_call::<Replica, RenewLease>();
+    router.add_disk_call::<Replica, ListFiles>();
+    router.add_disk_call::<Replica, ReadManifest>();
+    router.add_stream_call::<Replica, ReadShard>();
+
+    router.add_disk_call::<Replica, ReadRevocations>();
+    router.add_disk_call::<Replica, ReadVote>();
+    router.add_disk_call::<Replica, Propose>();
+
+    router.add_disk_call::<Replica, ListChangedUploads>();
+    router.add_disk_call::<Replica, DiscardWrongShard>();
+    router.add_stream_call::<Replica, WriteRebuiltShard>();
+    router.add_disk_call::<MaintainedReplica, ClaimShard>();
+    router.add_disk_call::<MaintainedReplica, ListMissingHolders>();
+
+    router.add_disk_call::<Replica, CancelShard>();
+    router.add_stream_call::<Replica, WriteShard>();
+    router.add_disk_call::<Replica, StoreRecord>();
+    router.add_disk_call::<Replica, ReadInventory>();
+
+    Arc::new(router)
+}

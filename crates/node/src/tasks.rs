@@ -1,0 +1,28 @@
+//! The background tasks of a node.
+
+use std::sync::Arc;
+
+use barrow_gateway::spread_revocations;
+use barrow_maintenance::{MaintainedReplica, export_gauges};
+
+use crate::node::Node;
+use crate::upgrade::raise_cluster_version;
+
+impl Node {
+    /// Opens the disks and starts their maintenance. The tasks run until the node stops.
+    pub fn start_background_tasks(self: &Arc<Self>) {
+        for slot in self.slots.clone() {
+            let gateway = self.gateway.clone();
+            self.cluster.environment.spawn_task(async move {
+                let create_opening = |disk| {
+                    MaintainedReplica::new(slot.set.clone(), slot.member, disk, gateway.clone())
+                };
+                slot.run_life_cycle(create_opening).await;
+            });
+        }
+        let environment = &self.cluster.environment;
+        environment.spawn_task(spread_revocations(self.gateway.clone()));
+        environment.spawn_task(raise_cluster_version(self.clone()));
+        environment.spawn_task(export_gauges(environment.clone(), self.slots.clone()));
+    }
+}

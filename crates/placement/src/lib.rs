@@ -1,0 +1,10 @@
+//! The cluster map, which groups the disks into sets of 12 and assigns each register to a set.
+//!
+//! The node list of the configuration determines the [`ClusterMap`]. Every disk stores the map that
+//! it was formatted with.
+
+mod map;
+mod planner;
+
+pub use map::{ClusterMap, NodeLayout};
+pub use planner::LayoutError;

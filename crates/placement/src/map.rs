@@ -1,0 +1,165 @@
+//! The cluster map: which disks form each set, and which set holds each key.
+
+use barrow_types::encoding::Versioned;
+use barrow_types::{ClusterId, DiskId, MemberIndex, NodeId, RegisterId, SET_SIZE, SetId};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::planner::{LayoutError, build_sets};
+
+pub(crate) const SLOT_COUNT: usize = 1 << 16;
+
+/// The properties of a node that placement depends on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLayout {
+    pub name: String,
+    pub rack: Option<String>,
+    pub disk_count: usize,
+}
+
+/// The slots from `first_slot` up to the next range belong to `set`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct SlotRange {
+    first_slot: u16,
+    set: SetId,
+}
+
+/// The placement of one cluster. It holds no addresses or paths, so those may change freely.
+///
+/// Methods that take an id panic if the map lacks it. Check an id from outside the process with
+/// [`Self::contains_disk`] first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub cluster_id: ClusterId,
+    pub epoch: u64,
+    nodes: Vec<NodeLayout>,
+    sets: Vec<[DiskId; SET_SIZE]>,
+    /// The inverse of `sets`, indexed by node and then by disk.
+    locations: Vec<Vec<(SetId, MemberIndex)>>,
+    slot_ranges: Vec<SlotRange>,
+}
+
+impl Versioned for ClusterMap {
+    const FORMAT_NAME: &str = "cluster map";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl ClusterMap {
+    /// Builds the first epoch of a cluster. The result depends only on the arguments.
+    pub fn new(cluster_id: ClusterId, nodes: Vec<NodeLayout>) -> Result<Self, LayoutError> {
+        let sets = build_sets(&nodes)?;
+        let mut locations: Vec<_> =
+            nodes.iter().map(|node| vec![(SetId(0), 0); node.disk_count]).collect();
+        let mut slot_ranges = Vec::with_capacity(sets.len());
+        for (set_index, members) in sets.iter().enumerate() {
+            let set = SetId(set_index as u32);
+            let first_slot = (set_index * SLOT_COUNT / sets.len()) as u16;
+            slot_ranges.push(SlotRange { first_slot, set });
+            for (member, disk) in members.iter().enumerate() {
+                locations[disk.node.0 as usize][usize::from(disk.index)] = (set, member);
+            }
+        }
+        Ok(Self { cluster_id, epoch: 1, nodes, sets, locations, slot_ranges })
+    }
+
+    /// Builds a map of equal nodes named `node0`, `node1` and so on, without racks.
+    pub fn new_uniform(
+        cluster_id: ClusterId,
+        node_count: usize,
+        disks_per_node: usize,
+    ) -> Result<Self, LayoutError> {
+        let nodes = (0..node_count).map(|index| NodeLayout {
+            name: format!("node{index}"),
+            rack: None,
+            disk_count: disks_per_node,
+        });
+        Self::new(cluster_id, nodes.collect())
+    }
+
+    /// Returns the set that stores `register` and, for a key register, the object's shards.
+    pub fn get_set(&self, register: RegisterId) -> SetId {
+        let slot = register.get_slot();
+        let next_range = self.slot_ranges.partition_point(|range| range.first_slot <= slot);
+        self.slot_ranges[next_range - 1].set
+    }
+
+    /// Returns the lowest slot that belongs to `set`.
+    pub fn get_first_slot(&self, set: SetId) -> u16 {
+        let range = self.slot_ranges.iter().find(|range| range.set == set);
+        range.expect("every set has slots").first_slot
+    }
+
+    pub fn get_members(&self, set: SetId) -> &[DiskId; SET_SIZE] {
+        &self.sets[set.0 as usize]
+    }
+
+    pub fn locate_disk(&self, disk: DiskId) -> (SetId, MemberIndex) {
+        self.locations[disk.node.0 as usize][usize::from(disk.index)]
+    }
+
+    pub fn contains_disk(&self, disk: DiskId) -> bool {
+        let node = self.nodes.get(disk.node.0 as usize);
+        node.is_some_and(|node| usize::from(disk.index) < node.disk_count)
+    }
+
+    pub fn list_sets(&self) -> impl ExactSizeIterator<Item = SetId> + Clone + use<> {
+        (0..self.sets.len() as u32).map(SetId)
+    }
+
+    pub fn list_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + Clone + use<> {
+        (0..self.nodes.len() as u32).map(NodeId)
+    }
+
+    pub fn list_disks(
+        &self,
+        node: NodeId,
+    ) -> impl ExactSizeIterator<Item = DiskId> + Clone + use<> {
+        (0..self.get_node(node).disk_count as u16).map(move |index| DiskId { node, index })
+    }
+
+    pub fn get_node(&self, node: NodeId) -> &NodeLayout {
+        &self.nodes[node.0 as usize]
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<NodeId> {
+        self.list_nodes().find(|&node| self.get_node(node).name == name)
+    }
+
+    /// Returns the id that operators see, such as `store7/disk3`.
+    pub fn get_disk_name(&self, disk: DiskId) -> String {
+        format!("{}/disk{}", self.get_node(disk.node).name, disk.index)
+    }
+
+    /// The inverse of [`Self::get_disk_name`].
+    pub fn find_disk(&self, name: &str) -> Option<DiskId> {
+        let (node_name, index) = name.rsplit_once("/disk")?;
+        let disk = DiskId { node: self.find_node(node_name)?, index: index.parse().ok()? };
+        self.contains_disk(disk).then_some(disk)
+    }
+
+    /// Returns the SHA-256 of the stored form, which nodes compare when they connect.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        Sha256::digest(self.to_bytes()).into()
+    }
+
+    /// Describes the first way in which this configured map contradicts the map `stored` on a disk.
+    pub fn find_conflict(&self, stored: &Self) -> Option<String> {
+        let describe_node = |node: &NodeLayout| {
+            let rack = node.rack.as_ref().map(|rack| format!(" in rack {rack}"));
+            format!("{} with {} disks{}", node.name, node.disk_count, rack.unwrap_or_default())
+        };
+        let changed_node = self.nodes.iter().zip(&stored.nodes).find(|(new, old)| new != old);
+        let [configured, formatted] = if self.cluster_id != stored.cluster_id {
+            [self, stored].map(|map| format!("cluster.id {}", hex::encode(map.cluster_id.0)))
+        } else if self.nodes.len() != stored.nodes.len() {
+            [self, stored].map(|map| format!("{} nodes", map.nodes.len()))
+        } else if let Some((new, old)) = changed_node {
+            [new, old].map(describe_node)
+        } else if self != stored {
+            [self, stored].map(|map| format!("map digest {}", hex::encode(map.compute_digest())))
+        } else {
+            return None;
+        };
+        Some(format!("the configuration has {configured}, but the stored map has {formatted}"))
+    }
+}

@@ -1,0 +1,87 @@
+//! Why an operation failed.
+
+use barrow_types::encoding::DecodeError;
+use barrow_types::{PartNumber, SetId, WRITE_QUORUM};
+use serde::{Deserialize, Serialize};
+
+/// Why an operation failed. Only [`OutcomeUnknown`](Self::OutcomeUnknown) may have taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StoreError {
+    #[error("set {} has {available_count} usable disks, but {required_count} are required", set.0)]
+    NoQuorum { set: SetId, available_count: usize, required_count: usize },
+    #[error(
+        "the object is lost: the disks of set {} have too few of its shards. Return the set's old \
+         disks or upload the object again; `barrow admin at-risk` lists all lost objects",
+        set.0
+    )]
+    ObjectLost { set: SetId },
+    #[error("a concurrent request on the same key interfered")]
+    Contended,
+    #[error("the change was proposed, but its outcome is unknown")]
+    OutcomeUnknown,
+    #[error("part {number} has other content from a request that was signed later; sign it again")]
+    StalePart { number: PartNumber },
+    #[error("too many disks of set {} are full", set.0)]
+    StorageFull { set: SetId },
+    /// The request's body failed, and retains the cause.
+    #[error("the request body was not accepted")]
+    Body,
+    #[error("a stored record is unreadable: {reason}")]
+    UnreadableRecord { reason: String },
+
+    #[error("the bucket does not exist")]
+    NoSuchBucket,
+    #[error("the bucket contains objects")]
+    BucketNotEmpty,
+    #[error("the key does not exist")]
+    NoSuchKey,
+    #[error("the upload does not exist; it may have been completed or aborted")]
+    NoSuchUpload,
+    #[error("the key already has {limit} unfinished multipart uploads; complete or abort one")]
+    TooManyUploads { limit: usize },
+    #[error("the key's current object does not meet the request's conditions")]
+    PreconditionFailed,
+    #[error("the part list is empty")]
+    EmptyPartList,
+    #[error("part {number} is listed after part {previous}, but part numbers must ascend")]
+    InvalidPartOrder { number: PartNumber, previous: PartNumber },
+    #[error("part {number} {defect}")]
+    InvalidPart { number: PartNumber, defect: PartDefect },
+    #[error("part {number} has {size} bytes, but every part except the last needs {minimum}")]
+    PartTooSmall { number: PartNumber, size: u64, minimum: u64 },
+    #[error("the listed parts have {actual} bytes, but the request expects {expected}")]
+    SizeMismatch { expected: u64, actual: u64 },
+    #[error("the object's checksum or checksum type differs from that in the request")]
+    ChecksumMismatch,
+    #[error("an earlier request with the same amz-sdk-invocation-id has stored other content")]
+    InvocationReused,
+    #[error("another access key created the upload, and this one lacks the overwrite right")]
+    OtherCreator,
+}
+
+impl StoreError {
+    pub fn from_write_quorum(set: SetId, available_count: usize) -> Self {
+        Self::NoQuorum { set, available_count, required_count: WRITE_QUORUM }
+    }
+}
+
+/// Why Complete cannot use a listed part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum PartDefect {
+    #[error("has not been uploaded")]
+    Missing,
+    #[error("has a different ETag")]
+    WrongETag,
+    #[error("has a different checksum")]
+    WrongChecksum,
+    #[error("has no checksum of the upload's algorithm")]
+    MissingChecksum,
+    #[error("has lost more than 4 shards and must be uploaded again")]
+    Lost,
+}
+
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        Self::UnreadableRecord { reason: error.to_string() }
+    }
+}

@@ -1,0 +1,131 @@
+//! What an operator's commands send.
+
+use std::time::Duration;
+
+use barrow_config::ConfigSummary;
+use barrow_disk::{DiskResult, FaultChange, STALL_THRESHOLD};
+use barrow_types::version::VersionReport;
+use barrow_types::{DiskId, UploadRef};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{DiskCall, MemberAddress, NodeCall};
+use crate::reports::{DiskStatus, KeyAtRisk, SetStatus};
+
+#[derive(Serialize, Deserialize)]
+pub struct GetConfigSummary;
+
+impl NodeCall for GetConfigSummary {
+    const METHOD: &str = "access.configuration";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = ConfigSummary;
+}
+
+/// A node call, because it must reach a disk that its faults keep from opening.
+#[derive(Serialize, Deserialize)]
+pub struct ChangeFaults {
+    pub disk: Option<DiskId>,
+    pub change: FaultChange,
+}
+
+impl NodeCall for ChangeFaults {
+    const METHOD: &str = "disks.change_faults";
+    type Reply = DiskResult<()>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReadFormatState;
+
+#[derive(Serialize, Deserialize)]
+pub struct DiskFormatState {
+    pub is_blank: bool,
+    pub has_data: bool,
+}
+
+impl DiskCall for ReadFormatState {
+    const METHOD: &str = "disks.survey";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = DiskFormatState;
+}
+
+/// A node call, because the report of the disk that it closes would read as a failure.
+#[derive(Serialize, Deserialize)]
+pub struct FormatDisk {
+    pub address: MemberAddress,
+}
+
+impl NodeCall for FormatDisk {
+    const METHOD: &str = "disks.format";
+    const TIMEOUT: Duration = Duration::from_mins(1);
+    type Reply = DiskResult<()>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReportVersion;
+
+impl NodeCall for ReportVersion {
+    const METHOD: &str = "upgrade.report_version";
+    type Reply = VersionReport;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StartRepair;
+
+impl NodeCall for StartRepair {
+    const METHOD: &str = "repair.start";
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StartScrub;
+
+impl NodeCall for StartScrub {
+    const METHOD: &str = "scrub.start";
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListDiskStatuses;
+
+impl NodeCall for ListDiskStatuses {
+    const METHOD: &str = "status.disks";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = Vec<DiskStatus>;
+}
+
+/// Where a page starts. The objects of a set precede its uploads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RiskCursor {
+    /// `bucket/key`.
+    Object(String),
+    Upload(Option<UploadRef>),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct RiskPage {
+    pub objects: Vec<KeyAtRisk>,
+    pub uploads: Vec<KeyAtRisk>,
+    pub next: Option<RiskCursor>,
+}
+
+/// Replies with a page and the number of live members, unless the disk is blank.
+#[derive(Serialize, Deserialize)]
+pub struct ListKeysAtRisk(pub RiskCursor);
+
+impl DiskCall for ListKeysAtRisk {
+    const METHOD: &str = "status.list_keys_at_risk";
+    /// A page may scan the whole index.
+    const TIMEOUT: Duration = Duration::from_mins(2);
+    /// The survivors of a set that has lost its quorum can still name its objects.
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Option<(RiskPage, usize)>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SummarizeSet;
+
+impl DiskCall for SummarizeSet {
+    const METHOD: &str = "status.summarize_set";
+    /// The survivors of a set that has lost its quorum can still name its objects.
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = SetStatus;
+}

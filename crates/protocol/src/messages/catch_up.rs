@@ -1,0 +1,74 @@
+//! What a disk asks its peers. A peer answers while it catches up, but never while it is blank.
+
+use barrow_consensus::{AcceptorState, StartVector};
+use barrow_disk::Inventory;
+use barrow_disk::registers::{DigestGroup, Digests, RegisterVersion};
+use barrow_types::{RegisterId, UploadRef};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::DiskCall;
+
+/// A full page of [`ListVersions`] means that more may follow.
+pub const VERSION_PAGE_SIZE: usize = 1024;
+
+/// Stores these start numbers on the peer, and then summarizes its registers.
+#[derive(Serialize, Deserialize)]
+pub struct ExchangeStarts(pub StartVector);
+
+#[derive(Serialize, Deserialize)]
+pub struct PeerSummary {
+    pub starts: StartVector,
+    pub group_digests: Digests,
+}
+
+impl DiskCall for ExchangeStarts {
+    const METHOD: &str = "catch_up.exchange_starts";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = PeerSummary;
+}
+
+/// Lists the peer's registers in those ranges of `group` that differ from `range_digests`.
+#[derive(Serialize, Deserialize)]
+pub struct ListVersions {
+    pub group: DigestGroup,
+    pub range_digests: Digests,
+    pub after: Option<RegisterId>,
+}
+
+impl DiskCall for ListVersions {
+    const METHOD: &str = "catch_up.list_versions";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Vec<(RegisterId, RegisterVersion)>;
+}
+
+/// Reads a non-empty prefix of these registers.
+#[derive(Serialize, Deserialize)]
+pub struct ReadCopies(pub Vec<RegisterId>);
+
+impl DiskCall for ReadCopies {
+    const METHOD: &str = "catch_up.read_copies";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Vec<(RegisterId, AcceptorState)>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListOpenUploads;
+
+impl DiskCall for ListOpenUploads {
+    const METHOD: &str = "catch_up.list_open_uploads";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Vec<UploadRef>;
+}
+
+/// Stores `starts` first, so that any commit that the inventory omits reveals them to its gateway.
+#[derive(Serialize, Deserialize)]
+pub struct ReadInventoryForCatchUp {
+    pub upload: UploadRef,
+    pub starts: StartVector,
+}
+
+impl DiskCall for ReadInventoryForCatchUp {
+    const METHOD: &str = "catch_up.read_inventory";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Inventory;
+}

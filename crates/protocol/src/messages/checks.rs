@@ -1,0 +1,56 @@
+//! Checks of a disk and of the files on it.
+
+use std::time::Duration;
+
+use barrow_disk::STALL_THRESHOLD;
+use barrow_types::{ManifestHash, PartInfo, UploadRef};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::DiskCall;
+
+/// Asks only for the report that comes with every reply.
+#[derive(Serialize, Deserialize)]
+pub struct Ping;
+
+impl DiskCall for Ping {
+    const METHOD: &str = "disk.ping";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = ();
+}
+
+/// Replies whether the shard is present and intact.
+#[derive(Serialize, Deserialize)]
+pub struct VerifyShard {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+}
+
+impl DiskCall for VerifyShard {
+    const METHOD: &str = "shard.verify";
+    const TIMEOUT: Duration = Duration::from_mins(2);
+    type Reply = bool;
+}
+
+/// Fails unless the manifest is present and intact.
+#[derive(Serialize, Deserialize)]
+pub struct VerifyManifest {
+    pub upload: UploadRef,
+    pub hash: ManifestHash,
+}
+
+impl DiskCall for VerifyManifest {
+    const METHOD: &str = "manifest.verify";
+    type Reply = ();
+}
+
+/// Fails if the disk cannot read its copy of the upload's register.
+#[derive(Serialize, Deserialize)]
+pub struct VerifyRegister {
+    pub upload: UploadRef,
+}
+
+impl DiskCall for VerifyRegister {
+    const METHOD: &str = "register.verify";
+    type Reply = ();
+}

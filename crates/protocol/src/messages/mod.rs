@@ -1,0 +1,24 @@
+//! The requests between nodes. Each implements one trait of [`crate::envelope`], which names its
+//! method and its reply. `routes.rs` in the `node` crate assigns each to its handler.
+
+mod administration;
+mod catch_up;
+mod checks;
+mod completion;
+mod garbage;
+mod listing;
+mod read;
+mod registers;
+mod repair;
+mod write;
+
+pub use administration::*;
+pub use catch_up::*;
+pub use checks::*;
+pub use completion::*;
+pub use garbage::*;
+pub use listing::*;
+pub use read::*;
+pub use registers::*;
+pub use repair::*;
+pub use write::*;

@@ -1,0 +1,98 @@
+//! The messages of a shard stream.
+
+use barrow_consensus::StartVector;
+use barrow_disk::{DiskError, DiskReport, Inventory};
+use barrow_types::{PartInfo, PartNumber, PartVersion, Timestamp, UploadRef};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{DiskCall, StreamCall};
+use crate::versions::PartSurvey;
+
+/// The shard that a stream carries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardTarget {
+    pub upload: UploadRef,
+    pub number: PartNumber,
+    pub version: PartVersion,
+    pub length: u64,
+    pub signed_at: Option<Timestamp>,
+}
+
+/// The header of a stream's first frame. The header of each later frame is a [`Command`].
+#[derive(Serialize, Deserialize)]
+pub struct WriteShard {
+    pub target: ShardTarget,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Answered by [`Progress::Opened`].
+    Open,
+    /// Appends the frame's payload. It has no answer.
+    Append,
+    /// Appends the last payload and fsyncs the file. Answered by [`Progress::Staged`].
+    Stage(PartInfo),
+    /// Follows `Stage`. Answered by [`Progress::Committed`].
+    Commit,
+    /// `Stage` and `Commit` in one step. Answered by [`Progress::Committed`].
+    StageAndCommit(PartInfo),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Progress {
+    Opened(Box<PartSurvey>),
+    Staged,
+    /// `is_overtaken` tells whether the disk has a higher version with other content. `starts` is
+    /// read after the commit, so a catch-up that it does not reveal has seen the commit.
+    Committed {
+        is_overtaken: bool,
+        starts: StartVector,
+    },
+}
+
+/// The header of each frame that the disk sends. An error ends the stream.
+pub type ShardReply = (DiskReport, Result<Progress, DiskError>);
+
+/// Ends a shard stream that has not committed. It is a call, because a disk with a backlog would
+/// not see the end of the stream until it had written the bytes before it.
+#[derive(Serialize, Deserialize)]
+pub struct CancelShard {
+    pub version: PartVersion,
+}
+
+impl DiskCall for CancelShard {
+    const METHOD: &str = "write.cancel";
+    type Reply = ();
+}
+
+impl StreamCall for WriteShard {
+    const METHOD: &str = "write.shard";
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Markers(Vec<PartInfo>),
+    Refusal(PartInfo),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoreRecord {
+    pub upload: UploadRef,
+    pub record: Record,
+    pub quorum_size: usize,
+}
+
+impl DiskCall for StoreRecord {
+    const METHOD: &str = "write.store_record";
+    /// Read after the record is durable, so a catch-up that it does not reveal has seen the record.
+    type Reply = StartVector;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReadInventory(pub UploadRef);
+
+impl DiskCall for ReadInventory {
+    const METHOD: &str = "write.inventory";
+    type Reply = Inventory;
+}

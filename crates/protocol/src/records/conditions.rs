@@ -1,0 +1,42 @@
+//! Preconditions of a write, which the key's register evaluates atomically with the write.
+
+use barrow_types::ETag;
+
+use super::key::KeyError;
+
+/// The value of an `If-Match` or `If-None-Match` header.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum ETagPattern {
+    /// `*`
+    Any,
+    /// Entity tags without quotes.
+    OneOf(Vec<String>),
+}
+
+impl ETagPattern {
+    pub fn matches(&self, etag: &ETag) -> bool {
+        match self {
+            Self::Any => true,
+            Self::OneOf(etags) => etags.contains(&etag.to_string()),
+        }
+    }
+}
+
+/// The default value permits every write.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct WriteConditions {
+    pub if_match: Option<ETagPattern>,
+    pub if_none_match: Option<ETagPattern>,
+}
+
+impl WriteConditions {
+    /// Evaluates the conditions against `current`, the entity tag of the key's object, if any.
+    pub fn check_etag(&self, current: Option<&ETag>) -> Result<(), KeyError> {
+        let Some(etag) = current else {
+            return if self.if_match.is_some() { Err(KeyError::NoSuchKey) } else { Ok(()) };
+        };
+        let is_violated = self.if_match.as_ref().is_some_and(|pattern| !pattern.matches(etag))
+            || self.if_none_match.as_ref().is_some_and(|pattern| pattern.matches(etag));
+        if is_violated { Err(KeyError::PreconditionFailed) } else { Ok(()) }
+    }
+}

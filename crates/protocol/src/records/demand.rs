@@ -1,0 +1,53 @@
+//! Which changes of keys and buckets a full set refuses.
+
+use barrow_erasure::PartLayout;
+use barrow_types::{MemberSet, ObjectData, ObjectInfo};
+
+use super::bucket::BucketRecord;
+use super::key::KeyRecord;
+
+/// What a change adds to its set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpaceDemand {
+    /// Little or nothing. A full set accepts it.
+    Essential,
+    /// An inline object or a new register. A full set accepts it until its reserve is low.
+    Optional,
+    /// An upload, a bucket or tags. A full set refuses it.
+    NewData,
+    /// Publishes a PutObject. The members outside `holders` must have room for a shard of `size`.
+    Shards { size: u64, holders: MemberSet },
+}
+
+impl SpaceDemand {
+    pub fn from_key_change(previous: &KeyRecord, record: &KeyRecord) -> Self {
+        if record.get_uploads().iter().any(|upload| previous.find_upload(upload.id).is_none()) {
+            return Self::NewData;
+        }
+        match (previous.get_object(), record.get_object()) {
+            (Some(old), Some(new)) if new.upload_id == old.upload_id => {
+                let has_grown = count_tag_bytes(new) > count_tag_bytes(old);
+                if has_grown { Self::NewData } else { Self::Essential }
+            }
+            (_, Some(ObjectInfo { data: ObjectData::Inline(_), .. })) => Self::Optional,
+            (_, Some(ObjectInfo { size, etag, data: ObjectData::Sharded { holders, .. }, .. }))
+                if etag.part_count.is_none() =>
+            {
+                let size = PartLayout::new(*size).get_shard_length();
+                Self::Shards { size, holders: holders.get_members() }
+            }
+            // Even a change without any effect creates the register.
+            _ if *previous == KeyRecord::default() => Self::Optional,
+            _ => Self::Essential,
+        }
+    }
+
+    pub fn from_bucket_change(previous: &BucketRecord, record: &BucketRecord) -> Self {
+        let is_created = record.get_bucket().is_some() && previous.get_bucket().is_none();
+        if is_created { Self::NewData } else { Self::Essential }
+    }
+}
+
+fn count_tag_bytes(object: &ObjectInfo) -> usize {
+    object.attributes.tags.iter().map(|(name, value)| name.len() + value.len()).sum()
+}

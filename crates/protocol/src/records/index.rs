@@ -1,0 +1,114 @@
+//! The index entries that key and bucket records contribute to each disk's ordered index.
+//!
+//! | Index key | Summary |
+//! |---|---|
+//! | `b` bucket | [`BucketInfo`](super::BucketInfo) |
+//! | `o` bucket `/` key | [`ObjectSummary`] |
+//! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
+
+use barrow_consensus::IndexEntry;
+use barrow_types::encoding::Versioned;
+use barrow_types::{
+    ChecksumAlgorithm, ChecksumType, ETag, ObjectInfo, ObjectKey, Timestamp, UploadId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::bucket::{BucketGeneration, BucketRecord};
+use super::demand::SpaceDemand;
+use super::key::{CompletionEpoch, KeyRecord, Upload};
+use super::register::RegisterRecord;
+use super::summary::{IndexedUploads, encode_summary};
+
+pub const BUCKET_SCOPE: &str = "b";
+pub const ALL_OBJECTS_SCOPE: &str = "o";
+pub const ALL_UPLOADS_SCOPE: &str = "u";
+
+/// Returns the string that precedes the key in the index keys of the objects of `bucket`.
+pub fn format_object_scope(bucket: &str) -> String {
+    format!("{ALL_OBJECTS_SCOPE}{bucket}/")
+}
+
+/// Returns the string that precedes the key in the index keys of the uploads of `bucket`.
+pub fn format_upload_scope(bucket: &str) -> String {
+    format!("{ALL_UPLOADS_SCOPE}{bucket}/")
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexedUpload {
+    pub summary: UploadSummary,
+    /// `None` for a PutObject.
+    pub bucket_generation: Option<BucketGeneration>,
+    pub running_epoch: Option<CompletionEpoch>,
+}
+
+impl From<&Upload> for IndexedUpload {
+    fn from(upload: &Upload) -> Self {
+        let settings = upload.get_settings();
+        let checksum = settings.and_then(|settings| settings.checksum);
+        Self {
+            summary: UploadSummary { id: upload.id, initiated: upload.initiated, checksum },
+            bucket_generation: settings.map(|settings| settings.bucket_generation),
+            running_epoch: upload.get_running_epoch(),
+        }
+    }
+}
+
+impl From<&ObjectInfo> for ObjectSummary {
+    fn from(object: &ObjectInfo) -> Self {
+        let ObjectInfo { size, etag, modified, .. } = *object;
+        let checksum = object.checksum.as_ref().map(|(kind, value)| (*kind, value.algorithm));
+        Self { size, etag, modified, checksum }
+    }
+}
+
+impl RegisterRecord for KeyRecord {
+    fn get_index_entries(&self) -> Vec<IndexEntry> {
+        let ObjectKey { bucket, key } = self.get_key();
+        let mut entries = Vec::new();
+        if let Some(object) = self.get_object() {
+            entries.push(create_entry(
+                format_object_scope(bucket) + key,
+                &ObjectSummary::from(object),
+            ));
+        }
+        if !self.get_uploads().is_empty() {
+            let uploads = IndexedUploads(self.get_uploads().iter().map(Into::into).collect());
+            entries.push(create_entry(format_upload_scope(bucket) + key, &uploads));
+        }
+        entries
+    }
+
+    fn get_space_demand(&self, previous: &Self) -> SpaceDemand {
+        SpaceDemand::from_key_change(previous, self)
+    }
+}
+
+impl RegisterRecord for BucketRecord {
+    fn get_index_entries(&self) -> Vec<IndexEntry> {
+        let buckets = self.get_bucket().into_iter();
+        buckets.map(|bucket| create_entry(BUCKET_SCOPE.to_owned() + &bucket.name, bucket)).collect()
+    }
+
+    fn get_space_demand(&self, previous: &Self) -> SpaceDemand {
+        SpaceDemand::from_bucket_change(previous, self)
+    }
+}
+
+fn create_entry(key: String, summary: &impl Versioned) -> IndexEntry {
+    IndexEntry { key: key.into(), summary: encode_summary(summary) }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectSummary {
+    pub size: u64,
+    pub etag: ETag,
+    pub modified: Timestamp,
+    pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadSummary {
+    pub id: UploadId,
+    pub initiated: Timestamp,
+    pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+}

@@ -1,0 +1,449 @@
+//! The value of a key's register, as a state machine without I/O.
+//!
+//! ```text
+//! create_upload --> Open --begin_completion--> Completing(epoch) --publish_object--> current
+//!                    | ^------reopen_upload--------/ |
+//!                    \---------abort_upload----------+--> ended
+//! ```
+//!
+//! Each method is one compare-and-swap on the register. A method that returns an error leaves the
+//! object and the uploads unchanged.
+
+mod v1;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
+
+use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
+use barrow_types::{
+    Checksum, ChecksumAlgorithm, ChecksumType, ETag, Holders, ManifestHash, NodeId,
+    ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::bucket::BucketGeneration;
+use super::conditions::WriteConditions;
+use super::invocations::{Answer, InvocationId, InvocationLog};
+use crate::error::StoreError;
+
+impl PublishedObject {
+    pub fn into_info(
+        self,
+        upload_id: UploadId,
+        attributes: ObjectAttributes,
+        data: ObjectData,
+    ) -> ObjectInfo {
+        let Self { size, etag, checksum, modified } = self;
+        ObjectInfo { upload_id, size, etag, checksum, modified, attributes, data }
+    }
+}
+
+/// Limit on the multipart uploads of one key and, separately, on its concurrent PutObjects. Every
+/// change transfers the whole record, so it must stay small.
+pub const MAX_UPLOADS_PER_KEY: usize = 256;
+/// How many completed multipart uploads a key remembers, to answer a repeated Complete.
+const COMPLETION_LOG_LENGTH: usize = 16;
+
+/// Identifies one attempt to complete an upload.
+pub type CompletionEpoch = u32;
+
+/// SHA-256 of the part numbers, entity tags and checksums that a Complete lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PartListDigest(pub [u8; 32]);
+
+/// Why a [`KeyRecord`] refuses a transition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum KeyError {
+    NoSuchKey,
+    NoSuchUpload,
+    PreconditionFailed,
+    TooManyUploads,
+    /// The upload is completing in this epoch with a different part list.
+    OtherCompletion(CompletionEpoch),
+    /// The upload still exists, but the caller's epoch has ended unpublished.
+    EpochEnded,
+    /// The upload has ended, and the completion log no longer shows whether it was published.
+    OutcomeForgotten,
+    /// An earlier attempt of the same invocation has published other content.
+    InvocationReused,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum UploadKind {
+    Multipart(MultipartSettings),
+    /// A PutObject that `gateway` is running. Clients never see its id.
+    Put {
+        gateway: NodeId,
+    },
+}
+
+/// What CreateMultipartUpload fixes for the object.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MultipartSettings {
+    pub bucket_generation: BucketGeneration,
+    pub attributes: ObjectAttributes,
+    pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+    /// The id of the access key that created the upload. Version 1 did not record it.
+    pub creator: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum UploadState {
+    Open,
+    Completing(PartListDigest),
+}
+
+/// An upload that has been neither published nor aborted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Upload {
+    pub id: UploadId,
+    pub initiated: Timestamp,
+    pub kind: UploadKind,
+    pub state: UploadState,
+    /// The last epoch begun. It is running if `state` is `Completing`.
+    pub epoch: CompletionEpoch,
+}
+
+impl Upload {
+    /// Returns `None` for a PutObject.
+    pub fn get_settings(&self) -> Option<&MultipartSettings> {
+        match &self.kind {
+            UploadKind::Multipart(settings) => Some(settings),
+            UploadKind::Put { .. } => None,
+        }
+    }
+
+    /// Returns `None` if the upload is open.
+    pub fn get_running_epoch(&self) -> Option<CompletionEpoch> {
+        (self.state != UploadState::Open).then_some(self.epoch)
+    }
+}
+
+/// The answer to a successful Complete or PutObject.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PublishedObject {
+    pub size: u64,
+    pub etag: ETag,
+    pub checksum: Option<(ChecksumType, Checksum)>,
+    pub modified: Timestamp,
+}
+
+impl From<&ObjectInfo> for PublishedObject {
+    fn from(object: &ObjectInfo) -> Self {
+        let ObjectInfo { size, etag, modified, .. } = *object;
+        Self { size, etag, checksum: object.checksum.clone(), modified }
+    }
+}
+
+/// The result of [`KeyRecord::begin_completion`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum CompletionStart {
+    /// The caller has begun or joined the epoch of this upload.
+    Running(Upload),
+    /// An identical request has published the upload already.
+    Published(PublishedObject),
+}
+
+/// Which of an upload's files a disk must keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileRetention {
+    All,
+    /// This manifest and the shards that it lists.
+    Manifest(ManifestHash),
+    Nothing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct LoggedCompletion {
+    id: UploadId,
+    digest: PartListDigest,
+    object: PublishedObject,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyRecord {
+    key: ObjectKey,
+    last_upload_number: u64,
+    object: Option<ObjectInfo>,
+    /// In ascending upload number.
+    uploads: Vec<Upload>,
+    /// Oldest first.
+    completions: VecDeque<LoggedCompletion>,
+    /// The highest number of an upload that has left `completions` or of an aborted PutObject.
+    /// The record shows how every later upload ended.
+    last_forgotten_number: u64,
+    invocations: InvocationLog,
+}
+
+impl Versioned for KeyRecord {
+    const FORMAT_NAME: &str = "key record";
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
+        migrate_from::<v1::KeyRecord, _>(bytes)
+    }
+}
+
+impl KeyRecord {
+    /// Returns the empty key until the first upload is created.
+    pub fn get_key(&self) -> &ObjectKey {
+        &self.key
+    }
+
+    pub fn get_object(&self) -> Option<&ObjectInfo> {
+        self.object.as_ref()
+    }
+
+    pub fn into_object(self) -> Option<ObjectInfo> {
+        self.object
+    }
+
+    /// Returns the open and completing uploads, PutObjects included, in ascending number.
+    pub fn get_uploads(&self) -> &[Upload] {
+        &self.uploads
+    }
+
+    pub fn find_upload(&self, id: UploadId) -> Option<&Upload> {
+        self.uploads.iter().find(|upload| upload.id == id)
+    }
+
+    pub fn find_upload_by_nonce(&self, nonce: u64) -> Option<&Upload> {
+        self.uploads.iter().find(|upload| upload.id.nonce == nonce)
+    }
+
+    /// Returns the answer that `invocation` got, if it is one of the last.
+    pub fn find_answer(&self, invocation: Option<InvocationId>) -> Option<Answer> {
+        self.invocations.find_answer(invocation?)
+    }
+
+    /// Applies `change` and remembers its answer, even a refusal, unless `invocation` has one.
+    pub fn apply_once(
+        &mut self,
+        invocation: Option<InvocationId>,
+        change: impl FnOnce(&mut Self) -> Answer,
+    ) -> Answer {
+        self.find_answer(invocation).unwrap_or_else(|| {
+            let answer = change(self);
+            if let Some(id) = invocation {
+                self.invocations.record_answer(id, &answer);
+            }
+            answer
+        })
+    }
+
+    /// The deletion rule. It is valid only on a committed record, however old: a number is issued
+    /// once, and an upload that has ended never becomes open or current again.
+    pub fn get_retention(&self, id: UploadId) -> FileRetention {
+        if id.number > self.last_upload_number || self.find_upload(id).is_some() {
+            return FileRetention::All;
+        }
+        match self.object.as_ref().filter(|object| object.upload_id == id) {
+            Some(ObjectInfo { data: ObjectData::Sharded { manifest, .. }, .. }) => {
+                FileRetention::Manifest(*manifest)
+            }
+            _ => FileRetention::Nothing,
+        }
+    }
+
+    /// Issues the next upload number to an open upload. `nonce` must be random.
+    pub fn create_upload(
+        &mut self,
+        key: &ObjectKey,
+        nonce: u64,
+        initiated: Timestamp,
+        kind: UploadKind,
+    ) -> Result<UploadId, KeyError> {
+        let has_same_kind = |upload: &&Upload| discriminant(&upload.kind) == discriminant(&kind);
+        if self.uploads.iter().filter(has_same_kind).count() >= MAX_UPLOADS_PER_KEY {
+            return Err(KeyError::TooManyUploads);
+        }
+        self.key.clone_from(key);
+        self.last_upload_number += 1;
+        let id = UploadId { number: self.last_upload_number, nonce };
+        self.uploads.push(Upload { id, initiated, kind, state: UploadState::Open, epoch: 0 });
+        Ok(id)
+    }
+
+    /// Creates the upload of a PutObject. Nobody else adds parts to it, so it starts as
+    /// `Completing`, which saves one swap.
+    pub fn begin_put(
+        &mut self,
+        key: &ObjectKey,
+        nonce: u64,
+        initiated: Timestamp,
+        gateway: NodeId,
+        conditions: &WriteConditions,
+    ) -> Result<(UploadId, CompletionEpoch), KeyError> {
+        self.check_conditions(conditions)?;
+        let id = self.create_upload(key, nonce, initiated, UploadKind::Put { gateway })?;
+        let index = self.uploads.len() - 1;
+        Ok((id, self.begin_epoch(index, PartListDigest::default())))
+    }
+
+    /// Begins a completion epoch, or joins the running one if it has the same `digest`.
+    pub fn begin_completion(
+        &mut self,
+        id: UploadId,
+        digest: PartListDigest,
+        conditions: &WriteConditions,
+    ) -> Result<CompletionStart, KeyError> {
+        if let Some(object) = self.find_completion(id, digest) {
+            return Ok(CompletionStart::Published(object.clone()));
+        }
+        let index = self.find_upload_index(id)?;
+        self.check_conditions(conditions)?;
+        match self.uploads[index].state {
+            UploadState::Open => _ = self.begin_epoch(index, digest),
+            UploadState::Completing(running) if running == digest => {}
+            UploadState::Completing(_) => {
+                return Err(KeyError::OtherCompletion(self.uploads[index].epoch));
+            }
+        }
+        Ok(CompletionStart::Running(self.uploads[index].clone()))
+    }
+
+    /// Ends the upload `object.upload_id` and makes `object` current, if `epoch` is still running.
+    /// If a request with the same `digest` has published the upload, returns that result.
+    ///
+    /// The modification time becomes that of the upload's initiation, so that a file which changed
+    /// during its upload is newer than the object. It is never before that of the replaced object.
+    pub fn publish_object(
+        &mut self,
+        epoch: CompletionEpoch,
+        digest: PartListDigest,
+        mut object: ObjectInfo,
+        conditions: &WriteConditions,
+    ) -> Result<PublishedObject, KeyError> {
+        let id = object.upload_id;
+        let Ok(index) = self.find_upload_index(id) else {
+            return self.get_outcome(id, digest);
+        };
+        if self.uploads[index].get_running_epoch() != Some(epoch) {
+            return Err(KeyError::EpochEnded);
+        }
+        self.check_conditions(conditions)?;
+        let replaced_time = self.object.as_ref().map(|replaced| replaced.modified);
+        object.modified = self.uploads[index].initiated.max(replaced_time.unwrap_or_default());
+        let published = PublishedObject::from(&object);
+        self.object = Some(object);
+        if self.uploads.remove(index).get_settings().is_some() {
+            self.log_completion(LoggedCompletion { id, digest, object: published.clone() });
+        }
+        Ok(published)
+    }
+
+    /// Ends `epoch` unpublished, if it is still running. Anyone may do so at any time.
+    pub fn reopen_upload(&mut self, id: UploadId, epoch: CompletionEpoch) {
+        if let Ok(index) = self.find_upload_index(id)
+            && self.uploads[index].epoch == epoch
+        {
+            self.uploads[index].state = UploadState::Open;
+        }
+    }
+
+    /// Returns how the upload `id`, which has ended, turned out for a Complete with `digest`.
+    pub fn get_outcome(
+        &self,
+        id: UploadId,
+        digest: PartListDigest,
+    ) -> Result<PublishedObject, KeyError> {
+        match self.find_completion(id, digest) {
+            Some(object) => Ok(object.clone()),
+            None if id.number <= self.last_forgotten_number => Err(KeyError::OutcomeForgotten),
+            None => Err(KeyError::NoSuchUpload),
+        }
+    }
+
+    /// Returns true if the PutObject `id` was published, and false if it was not or that is unknown.
+    pub fn was_put_published(&self, id: UploadId) -> bool {
+        self.object.as_ref().is_some_and(|object| object.upload_id == id)
+            || (self.find_upload(id).is_none()
+                && (self.last_forgotten_number + 1..=self.last_upload_number).contains(&id.number))
+    }
+
+    /// Ends an open or completing upload unpublished.
+    pub fn abort_upload(&mut self, id: UploadId) -> Result<(), KeyError> {
+        if self.uploads.remove(self.find_upload_index(id)?).get_settings().is_none() {
+            self.last_forgotten_number = self.last_forgotten_number.max(id.number);
+        }
+        Ok(())
+    }
+
+    /// Removes and returns the current object. Deleting an absent object succeeds.
+    pub fn delete_object(
+        &mut self,
+        conditions: &WriteConditions,
+    ) -> Result<Option<ObjectInfo>, KeyError> {
+        if self.object.is_some() {
+            self.check_conditions(conditions)?;
+        }
+        Ok(self.object.take())
+    }
+
+    pub fn set_tags(&mut self, tags: BTreeMap<String, String>) -> Result<(), KeyError> {
+        self.object.as_mut().ok_or(KeyError::NoSuchKey)?.attributes.tags = tags;
+        Ok(())
+    }
+
+    /// Applies `update` to the holders of the current object, if the upload `id` published it with
+    /// the manifest `hash`. Two Completes of one upload can store different manifests.
+    pub fn update_holders(
+        &mut self,
+        id: UploadId,
+        hash: ManifestHash,
+        update: impl FnOnce(&mut Holders),
+    ) -> Result<(), KeyError> {
+        match self.object.as_mut().filter(|object| object.upload_id == id) {
+            Some(ObjectInfo { data: ObjectData::Sharded { manifest, holders, .. }, .. })
+                if *manifest == hash =>
+            {
+                update(holders);
+                Ok(())
+            }
+            _ => Err(KeyError::NoSuchKey),
+        }
+    }
+
+    fn begin_epoch(&mut self, index: usize, digest: PartListDigest) -> CompletionEpoch {
+        let upload = &mut self.uploads[index];
+        upload.state = UploadState::Completing(digest);
+        upload.epoch += 1;
+        upload.epoch
+    }
+
+    pub fn check_conditions(&self, conditions: &WriteConditions) -> Result<(), KeyError> {
+        conditions.check_etag(self.object.as_ref().map(|object| &object.etag))
+    }
+
+    fn find_upload_index(&self, id: UploadId) -> Result<usize, KeyError> {
+        self.uploads.iter().position(|upload| upload.id == id).ok_or(KeyError::NoSuchUpload)
+    }
+
+    fn find_completion(&self, id: UploadId, digest: PartListDigest) -> Option<&PublishedObject> {
+        let is_match = |entry: &&LoggedCompletion| entry.id == id && entry.digest == digest;
+        self.completions.iter().find(is_match).map(|entry| &entry.object)
+    }
+
+    fn log_completion(&mut self, completion: LoggedCompletion) {
+        if self.completions.len() >= COMPLETION_LOG_LENGTH
+            && let Some(oldest) = self.completions.pop_front()
+        {
+            self.last_forgotten_number = self.last_forgotten_number.max(oldest.id.number);
+        }
+        self.completions.push_back(completion);
+    }
+}
+
+impl From<KeyError> for StoreError {
+    fn from(error: KeyError) -> Self {
+        match error {
+            KeyError::NoSuchKey => Self::NoSuchKey,
+            KeyError::NoSuchUpload => Self::NoSuchUpload,
+            KeyError::PreconditionFailed => Self::PreconditionFailed,
+            KeyError::TooManyUploads => Self::TooManyUploads { limit: MAX_UPLOADS_PER_KEY },
+            KeyError::OtherCompletion(_) | KeyError::EpochEnded => Self::Contended,
+            KeyError::InvocationReused => Self::InvocationReused,
+            KeyError::OutcomeForgotten => Self::OutcomeUnknown,
+        }
+    }
+}

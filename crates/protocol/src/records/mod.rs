@@ -1,0 +1,28 @@
+//! The values of the registers. Each is a state machine without I/O that decides all races on its
+//! key or bucket.
+
+mod bucket;
+mod conditions;
+mod demand;
+mod index;
+mod invocations;
+mod key;
+mod receipts;
+mod register;
+mod releases;
+mod revocations;
+mod summary;
+#[cfg(test)]
+mod tests;
+
+pub use bucket::*;
+pub use conditions::*;
+pub use demand::*;
+pub use index::*;
+pub use invocations::*;
+pub use key::*;
+pub use receipts::*;
+pub use register::*;
+pub use releases::*;
+pub use revocations::*;
+pub use summary::*;

@@ -1,0 +1,22 @@
+//! What all typed register values have in common.
+
+use barrow_consensus::{IndexEntry, Payload};
+use barrow_types::encoding::Versioned;
+
+use super::demand::SpaceDemand;
+use crate::error::StoreError;
+
+/// The typed value of a register. `Default` is the value of a register that was never written.
+pub trait RegisterRecord: Versioned + Clone + Default + PartialEq + Send + Sync + 'static {
+    /// Returns the rows that this value contributes to the listing index.
+    fn get_index_entries(&self) -> Vec<IndexEntry>;
+
+    /// Classifies the change from `previous` to this value, for a set that is full.
+    fn get_space_demand(&self, _previous: &Self) -> SpaceDemand {
+        SpaceDemand::Essential
+    }
+}
+
+pub fn decode_record<R: RegisterRecord>(payload: &Payload) -> Result<R, StoreError> {
+    if payload.body.is_empty() { Ok(R::default()) } else { Ok(R::from_bytes(&payload.body)?) }
+}

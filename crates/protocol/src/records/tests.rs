@@ -1,0 +1,148 @@
+//! Tests of the state machines. The model check explores their interleavings.
+
+use barrow_types::{
+    ETag, ManifestHash, NodeId, ObjectData, ObjectInfo, ObjectKey, SetId, Timestamp, UploadId,
+};
+
+use super::bucket::BucketRecord;
+use super::conditions::{ETagPattern, WriteConditions};
+use super::key::{
+    FileRetention, KeyError, KeyRecord, MAX_UPLOADS_PER_KEY, MultipartSettings, PartListDigest,
+    PublishedObject, UploadKind,
+};
+
+const DIGEST: PartListDigest = PartListDigest([1; 32]);
+const OTHER_DIGEST: PartListDigest = PartListDigest([2; 32]);
+const ALWAYS: &WriteConditions = &WriteConditions { if_match: None, if_none_match: None };
+
+fn create_upload(record: &mut KeyRecord) -> Result<UploadId, KeyError> {
+    let kind = UploadKind::Multipart(MultipartSettings::default());
+    record.create_upload(&ObjectKey::new("bucket", "key"), 7, Timestamp(0), kind)
+}
+
+fn create_object(upload_id: UploadId, manifest_byte: u8) -> ObjectInfo {
+    let manifest = ManifestHash([manifest_byte; 32]);
+    let data = ObjectData::Sharded { set: SetId(0), manifest, holders: Box::default() };
+    let etag = ETag { md5: [0; 16], part_count: Some(1) };
+    let summary = PublishedObject { size: 1, etag, checksum: None, modified: Timestamp(0) };
+    summary.into_info(upload_id, Default::default(), data)
+}
+
+fn complete_new_upload(record: &mut KeyRecord) -> Result<UploadId, KeyError> {
+    let id = create_upload(record)?;
+    record.begin_completion(id, DIGEST, ALWAYS)?;
+    record.publish_object(1, DIGEST, create_object(id, 1), ALWAYS)?;
+    Ok(id)
+}
+
+#[test]
+fn files_are_kept_until_their_upload_has_been_issued_and_has_ended() -> Result<(), KeyError> {
+    let mut record = KeyRecord::default();
+    assert_eq!(record.get_retention(UploadId { number: 1, nonce: 7 }), FileRetention::All);
+    let open = create_upload(&mut record)?;
+    let published = complete_new_upload(&mut record)?;
+    assert_eq!(record.get_retention(open), FileRetention::All);
+    assert_eq!(record.get_retention(published), FileRetention::Manifest(ManifestHash([1; 32])));
+
+    record.abort_upload(open)?;
+    record.delete_object(ALWAYS)?;
+    assert_eq!([open, published].map(|id| record.get_retention(id)), [FileRetention::Nothing; 2]);
+    assert_eq!(create_upload(&mut record)?.number, 3);
+    Ok(())
+}
+
+#[test]
+fn second_gateway_of_one_epoch_does_not_replace_the_manifest() -> Result<(), KeyError> {
+    let mut record = KeyRecord::default();
+    let id = complete_new_upload(&mut record)?;
+    record.publish_object(1, DIGEST, create_object(id, 2), ALWAYS)?;
+    assert_eq!(record.get_retention(id), FileRetention::Manifest(ManifestHash([1; 32])));
+    Ok(())
+}
+
+#[test]
+fn ended_epoch_cannot_publish() -> Result<(), KeyError> {
+    let mut record = KeyRecord::default();
+    let id = create_upload(&mut record)?;
+    let publish = |record: &mut KeyRecord, epoch| {
+        record.publish_object(epoch, DIGEST, create_object(id, 1), ALWAYS)
+    };
+    record.begin_completion(id, DIGEST, ALWAYS)?;
+    assert_eq!(
+        record.begin_completion(id, OTHER_DIGEST, ALWAYS),
+        Err(KeyError::OtherCompletion(1))
+    );
+    record.reopen_upload(id, 1);
+    assert_eq!(publish(&mut record, 1), Err(KeyError::EpochEnded));
+    record.begin_completion(id, DIGEST, ALWAYS)?;
+    assert_eq!(publish(&mut record, 1), Err(KeyError::EpochEnded));
+
+    record.reopen_upload(id, 1);
+    assert!(publish(&mut record.clone(), 2).is_ok());
+    record.abort_upload(id)?;
+    assert_eq!(publish(&mut record, 2), Err(KeyError::NoSuchUpload));
+    Ok(())
+}
+
+#[test]
+fn conditions_are_decided_at_publication() -> Result<(), KeyError> {
+    let if_absent = WriteConditions { if_match: None, if_none_match: Some(ETagPattern::Any) };
+    let mut record = KeyRecord::default();
+    let id = create_upload(&mut record)?;
+    record.begin_completion(id, DIGEST, &if_absent)?;
+    complete_new_upload(&mut record)?;
+
+    let before = record.clone();
+    let result = record.publish_object(1, DIGEST, create_object(id, 2), &if_absent);
+    assert_eq!((result, record), (Err(KeyError::PreconditionFailed), before));
+    Ok(())
+}
+
+#[test]
+fn forgotten_completion_is_not_reported_as_a_failure() -> Result<(), KeyError> {
+    let mut record = KeyRecord::default();
+    let first = complete_new_upload(&mut record)?;
+    for _ in 0..100 {
+        complete_new_upload(&mut record)?;
+    }
+    assert_eq!(record.get_outcome(first, DIGEST), Err(KeyError::OutcomeForgotten));
+    Ok(())
+}
+
+#[test]
+fn replaced_put_counts_as_published_but_an_aborted_one_does_not() -> Result<(), KeyError> {
+    let (mut record, key) = (KeyRecord::default(), ObjectKey::new("bucket", "key"));
+    let (aborted, _) = record.begin_put(&key, 1, Timestamp(0), NodeId(0), ALWAYS)?;
+    let (published, epoch) = record.begin_put(&key, 2, Timestamp(0), NodeId(0), ALWAYS)?;
+    assert!(!record.was_put_published(published));
+
+    record.abort_upload(aborted)?;
+    record.publish_object(epoch, DIGEST, create_object(published, 1), ALWAYS)?;
+    complete_new_upload(&mut record)?;
+    assert_eq!([aborted, published].map(|id| record.was_put_published(id)), [false, true]);
+    Ok(())
+}
+
+#[test]
+fn multipart_uploads_are_limited_without_blocking_puts() -> Result<(), KeyError> {
+    let mut record = KeyRecord::default();
+    for _ in 0..MAX_UPLOADS_PER_KEY {
+        create_upload(&mut record)?;
+    }
+    assert_eq!(create_upload(&mut record), Err(KeyError::TooManyUploads));
+    record.begin_put(&ObjectKey::new("bucket", "key"), 7, Timestamp(0), NodeId(0), ALWAYS).map(drop)
+}
+
+#[test]
+fn cancelled_bucket_deletion_cannot_finish() {
+    let mut record = BucketRecord::default();
+    assert_eq!(record.begin_deletion(), None);
+    let generation = record.create_bucket("bucket", "owner", Timestamp(0)).generation;
+    let cancelled = record.begin_deletion().unwrap();
+    record.cancel_deletion(cancelled);
+    let running = record.begin_deletion().unwrap();
+
+    assert!(!record.finish_deletion(cancelled));
+    assert!(record.finish_deletion(running));
+    assert_ne!(record.create_bucket("bucket", "owner", Timestamp(0)).generation, generation);
+}

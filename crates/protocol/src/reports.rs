@@ -1,0 +1,332 @@
+//! The reports that the admin commands print. Their field names are the JSON interface.
+
+use barrow_disk::DiskState;
+use barrow_types::{MemberSet, ObjectKey, PartNumber, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM};
+use serde::{Deserialize, Serialize};
+
+/// Covers the nodes that answered.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ConfigurationStatus {
+    pub differences: Vec<ConfigurationDifference>,
+    pub revoked_keys: Vec<RevokedKey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfigurationDifference {
+    /// A top-level key of the file, such as `access_keys`.
+    pub section: String,
+    /// The nodes that agree with each other, largest group first.
+    pub node_groups: Vec<Vec<String>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokedKey {
+    pub id: String,
+    /// The nodes whose configuration still has the key.
+    pub configured_on: Vec<String>,
+}
+
+/// In ascending severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Availability {
+    Readable,
+    /// Too few of the disks that answer have the data, but the others may have it.
+    Unavailable,
+    /// Too few of the set's present disks have the data, whatever those that do not answer have.
+    Lost,
+}
+
+impl Availability {
+    pub fn from_members(holders: MemberSet, possible_holders: MemberSet) -> Self {
+        match (holders.len(), (holders | possible_holders).len()) {
+            (READ_QUORUM.., _) => Self::Readable,
+            (_, READ_QUORUM..) => Self::Unavailable,
+            _ => Self::Lost,
+        }
+    }
+}
+
+/// Element `n` is the number of objects with `n` live holders.
+pub type HolderHistogram = [u64; SET_SIZE + 1];
+
+/// In ascending severity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Every disk serves, and every object and open upload has 12 live holders.
+    Healthy,
+    /// A disk is out of service or full, an object lacks holders, or the nodes' configurations
+    /// differ. One more disk may be lost.
+    Degraded,
+    /// Too many disks are still checking their files to tell.
+    #[default]
+    Unknown,
+    /// An object or upload has fewer than 9 live holders, or a set has fewer than 9 live disks.
+    AtRisk,
+}
+
+impl Health {
+    pub fn get_exit_code(self) -> u8 {
+        match self {
+            Self::Healthy => 0,
+            Self::Degraded => 1,
+            Self::Unknown | Self::AtRisk => 2,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub health: Health,
+    pub object_count: u64,
+    /// Objects with fewer than 12 live holders.
+    pub degraded_objects: u64,
+    /// Objects with fewer than 9 live holders. Each set names some of them.
+    pub at_risk_objects: u64,
+    pub objects_by_live_holders: HolderHistogram,
+    /// Open uploads with a part that has fewer than 12 live holders.
+    pub degraded_uploads: u64,
+    /// The same with fewer than 9.
+    pub at_risk_uploads: u64,
+    pub uploads_by_live_holders: HolderHistogram,
+    pub repair: RepairStatus,
+    pub configuration: ConfigurationStatus,
+    pub nodes: Vec<NodeStatus>,
+    pub sets: Vec<SetStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    /// Why the node did not answer. Its disks are then reported as failed.
+    pub error: Option<String>,
+    pub disks: Vec<DiskStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub id: String,
+    pub set: u32,
+    pub state: DiskState,
+    /// Why the disk is out of service.
+    pub error: Option<String>,
+    pub is_slow: bool,
+    pub is_stalled: bool,
+    pub is_full: bool,
+    pub has_injected_faults: bool,
+    /// Registers in which the disk is known to be behind its peers.
+    pub lagging_registers: usize,
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+    pub backlog_bytes: u64,
+    /// The last measured service rates, which are capacities and not current throughput.
+    pub write_bytes_per_second: Option<u64>,
+    pub read_bytes_per_second: Option<u64>,
+    pub repair: RepairStatus,
+    pub scrub: ScrubStatus,
+    pub workers: Vec<WorkerStatus>,
+}
+
+impl DiskStatus {
+    /// Describes a disk about which nothing else is known.
+    pub fn new(id: &str, set: SetId, state: DiskState, error: Option<String>) -> Self {
+        Self {
+            id: id.to_owned(),
+            set: set.0,
+            state,
+            error,
+            is_slow: false,
+            is_stalled: false,
+            is_full: false,
+            has_injected_faults: false,
+            lagging_registers: 0,
+            total_bytes: 0,
+            available_bytes: 0,
+            backlog_bytes: 0,
+            write_bytes_per_second: None,
+            read_bytes_per_second: None,
+            repair: RepairStatus::default(),
+            scrub: ScrubStatus::default(),
+            workers: Vec::new(),
+        }
+    }
+}
+
+/// The progress of repair onto one disk, or onto all open disks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RepairStatus {
+    /// Whether an inventory pass that may find more work is requested or running.
+    pub is_auditing: bool,
+    /// An object counts once for each disk that lacks it.
+    pub pending_objects: u64,
+    /// Shard bytes left to write. An object counts in full until its repair has started.
+    pub pending_bytes: u64,
+    /// Shard bytes written since the disk was opened.
+    pub repaired_bytes: u64,
+    pub bytes_per_second: u64,
+    /// `None` while nothing is being repaired.
+    pub remaining_seconds: Option<u64>,
+}
+
+/// Counters start when the disk is opened.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    /// Whether a pass is requested or running.
+    pub is_running: bool,
+    /// An estimate for the current pass, from 0 to 1.
+    pub completed_fraction: f64,
+    pub completed_passes: u64,
+    pub verified_bytes: u64,
+    pub corrupt_shards: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SetStatus {
+    pub set: u32,
+    pub health: Health,
+    pub disks: Vec<String>,
+    pub live_disk_count: usize,
+    pub object_count: u64,
+    pub objects_by_live_holders: HolderHistogram,
+    /// Objects that have fewer than 9 live holders, or whose repair keeps failing.
+    pub problem_object_count: u64,
+    /// The first of those.
+    pub named_objects: Vec<DegradedObject>,
+    /// The pending repairs that keep failing. An object counts once for each disk that lacks it.
+    pub failing_repair_count: u64,
+    pub uploads: UploadStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DegradedObject {
+    /// `bucket/key`.
+    pub name: String,
+    pub live_holders: usize,
+    pub repair_error: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inspection {
+    pub set: u32,
+    /// The 12 disks of the set.
+    pub disks: Vec<String>,
+    /// For an object, the disks recorded as holding every part. For an upload, those that do.
+    pub holders: Vec<String>,
+    pub upload_id: String,
+    pub size: u64,
+    /// `None` for an upload.
+    pub etag: Option<String>,
+    /// Whether the object is stored in its register, of which every disk keeps a copy.
+    pub is_inline: bool,
+    /// Empty for an object.
+    pub parts: Vec<PartInspection>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartInspection {
+    pub number: PartNumber,
+    pub size: u64,
+    pub etag: String,
+    pub holders: Vec<String>,
+    /// The disks that are still writing their shard.
+    pub writers: Vec<String>,
+}
+
+/// The result of reading every shard of one object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verification {
+    pub health: Health,
+    /// The fewest intact shards that any part has. A read needs 8.
+    pub min_intact_shards: usize,
+    /// The parts that could not be decoded to their MD5. They count as having no intact shard.
+    #[serde(default)]
+    pub undecodable_parts: Vec<PartNumber>,
+    pub disks: Vec<DiskVerification>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DiskVerification {
+    pub id: String,
+    /// The parts whose shard is missing, corrupt or wrong.
+    pub damaged_parts: Vec<PartNumber>,
+    /// Why the disk could not be verified.
+    pub error: Option<String>,
+}
+
+/// An object or open upload with fewer than 9 live holders.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyAtRisk {
+    pub bucket: String,
+    pub key: String,
+    pub set: u32,
+    pub availability: Availability,
+    pub live_holders: usize,
+    /// The open upload, or the upload that published the object if it has under 8 live holders.
+    pub upload_id: Option<String>,
+    pub repair_error: Option<String>,
+}
+
+impl KeyAtRisk {
+    pub fn new(ObjectKey { bucket, key }: &ObjectKey, set: SetId, live_holders: usize) -> Self {
+        let is_readable = live_holders >= READ_QUORUM;
+        Self {
+            bucket: bucket.clone(),
+            key: key.clone(),
+            set: set.0,
+            availability: if is_readable {
+                Availability::Readable
+            } else {
+                Availability::Unavailable
+            },
+            live_holders,
+            upload_id: None,
+            repair_error: None,
+        }
+    }
+}
+
+impl Health {
+    /// `unknown_count` further live members may turn out to be holders.
+    pub fn from_holders(live_holders: usize, unknown_count: usize) -> Self {
+        match live_holders {
+            SET_SIZE => Self::Healthy,
+            WRITE_QUORUM.. => Self::Degraded,
+            count if count + unknown_count >= WRITE_QUORUM => Self::Unknown,
+            _ => Self::AtRisk,
+        }
+    }
+}
+
+/// The open uploads that have acknowledged parts. A part counts within 30 s of its
+/// acknowledgement, and an upload has as many live holders as its weakest part.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UploadStatus {
+    pub by_live_holders: HolderHistogram,
+    /// Uploads with files to examine or shards to rebuild, unless their repair keeps failing.
+    pub pending_count: u64,
+    /// Uploads that have fewer than 9 live holders, or whose repair keeps failing.
+    pub problem_count: u64,
+    /// The first of those.
+    pub named: Vec<DegradedUpload>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DegradedUpload {
+    pub upload_id: String,
+    pub object: DegradedObject,
+}
+
+/// The runs of one kind of background work, since its disk was opened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub name: String,
+    pub run_count: u64,
+    /// `None` before the first run has ended.
+    pub seconds_since_last_run: Option<u64>,
+    pub consecutive_failures: u32,
+    /// Whether so many runs in a row have failed that an operator should look.
+    pub is_failing: bool,
+    /// The error of the latest run that failed.
+    pub last_error: Option<String>,
+}

@@ -1,0 +1,257 @@
+//! The rules that order the attempts of a part, as pure functions of the members' inventories.
+//!
+//! An acknowledged attempt has left a vote on 9 members, of which up to 4 may have lost it
+//! unnoticed. So an attempt that 8 members have no vote for was never acknowledged, and one with 5
+//! votes may have been. The highest version with 5 votes wins.
+//!
+//! The first attempt of a part has nothing to hide, so its committed shards are its votes. With
+//! fewer than 12 inventories it can be undecided. The votes of a later attempt are its markers,
+//! which its gateway stores after 9 commits. It therefore hides an earlier body only once it is
+//! readable itself, and it is never undecided: one marker shows that it may win.
+//!
+//! Catch-up also stores markers, which keep a winner from looking absent after members lose their
+//! state one after another. Only winners get those: otherwise catch-up could multiply a single
+//! commit until it hid an acknowledged attempt.
+
+mod staleness;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use barrow_disk::Inventory;
+use barrow_types::{
+    MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
+};
+
+pub use staleness::*;
+
+/// The fewest votes that leave fewer than 8 members without one.
+const WINNING_VOTE_COUNT: usize = SET_SIZE - READ_QUORUM + 1;
+/// The counter of an attempt that found no other attempt of its part.
+const FIRST_COUNTER: u32 = 0;
+/// The lowest counter of an attempt that found another. The counters in between belong to disk
+/// format 1, whose attempts all win by their commits.
+const MIN_REPLACEMENT_COUNTER: u32 = 1_000_000_000;
+
+/// An attempt, and where its shards are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResolvedPart {
+    pub info: PartInfo,
+    /// Members with a committed shard of this attempt.
+    pub holders: MemberSet,
+    /// Members that are still writing theirs.
+    pub pending: MemberSet,
+}
+
+/// A part number that is in neither field has no acknowledged attempt.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Resolution {
+    pub winners: BTreeMap<PartNumber, ResolvedPart>,
+    /// Parts whose winner depends on a member that did not answer.
+    pub undecided: BTreeSet<PartNumber>,
+    /// Winners with under 5 markers. A reader stores those before it answers, so that no later
+    /// reader sees the previous body again.
+    pub unsettled: Vec<PartInfo>,
+}
+
+struct Evidence<'a> {
+    info: &'a PartInfo,
+    holders: MemberSet,
+    pending: MemberSet,
+    /// `holders`, and the members whose committed shard turned out to be corrupt.
+    committers: MemberSet,
+    markers: MemberSet,
+}
+
+impl<'a> Evidence<'a> {
+    fn new(info: &'a PartInfo) -> Self {
+        let [holders, pending, committers, markers] = [MemberSet::EMPTY; 4];
+        Self { info, holders, pending, committers, markers }
+    }
+
+    fn can_win(&self, silent: MemberSet) -> bool {
+        if needs_markers(self.info.version) {
+            !self.markers.is_empty() && (self.markers | silent).len() >= WINNING_VOTE_COUNT
+        } else {
+            !self.markers.is_empty() || self.committers.len() >= WINNING_VOTE_COUNT
+        }
+    }
+
+    /// Returns whether this attempt, which is above `winner`, may have been acknowledged with other
+    /// content.
+    fn is_undecided(&self, winner: Option<&Self>, silent: MemberSet) -> bool {
+        // A member commits only one first attempt, so 8 commits of one rule out 9 of another.
+        let is_ruled_out = |winner: &Self| {
+            is_first(self.info.version) && winner.committers.len() >= READ_QUORUM
+                || has_same_content(winner.info, self.info)
+        };
+        !needs_markers(self.info.version)
+            && (self.committers | silent).len() >= WINNING_VOTE_COUNT
+            && !winner.is_some_and(is_ruled_out)
+    }
+}
+
+/// The attempts of one part, in ascending version.
+struct Attempts<'a> {
+    all: &'a [Evidence<'a>],
+    silent: MemberSet,
+}
+
+impl<'a> Attempts<'a> {
+    fn find_winner(&self) -> Option<&'a Evidence<'a>> {
+        self.all.iter().rfind(|attempt| attempt.can_win(self.silent))
+    }
+
+    fn is_undecided(&self) -> bool {
+        let winner = self.find_winner();
+        let mut higher = self.all.iter().rev().take_while(|it| !it.can_win(self.silent));
+        higher.any(|attempt| attempt.is_undecided(winner, self.silent))
+    }
+
+    /// Returns the attempt with the content of `winner` that is most certain to be readable, so
+    /// that a retry that lost its gateway in mid-commit does not cost the part its shards.
+    fn select_readable(&self, winner: &'a Evidence<'a>) -> ResolvedPart {
+        let equal = self.all.iter().filter(|it| has_same_content(it.info, winner.info));
+        let readable = equal.max_by_key(|it| {
+            let is_readable = |members: MemberSet| members.len() >= READ_QUORUM;
+            (
+                is_readable(it.holders),
+                is_readable(it.holders | self.silent),
+                it.can_win(self.silent),
+            )
+        });
+        let &Evidence { info, holders, pending, .. } = readable.unwrap_or(winner);
+        ResolvedPart { info: info.clone(), holders, pending }
+    }
+}
+
+/// Returns the counter of an attempt that must outrank `highest`.
+pub fn get_next_counter(highest: Option<PartVersion>) -> u32 {
+    highest.map_or(FIRST_COUNTER, |it| it.counter.saturating_add(1).max(MIN_REPLACEMENT_COUNTER))
+}
+
+/// Returns whether the attempt `version` wins only once its gateway has stored a marker.
+pub fn needs_markers(version: PartVersion) -> bool {
+    version.counter >= MIN_REPLACEMENT_COUNTER
+}
+
+fn is_first(version: PartVersion) -> bool {
+    version.counter == FIRST_COUNTER
+}
+
+/// Returns whether the attempt `own` may commit where `highest_other` is the highest other version.
+pub fn may_commit(own: PartVersion, highest_other: Option<PartVersion>) -> bool {
+    highest_other.is_none_or(|other| other < own && !is_first(own))
+}
+
+/// Returns the highest version of part `number` that does not belong to the attempt `own`.
+/// Uncommitted versions count, so that a paused attempt cannot outrank its retry.
+pub fn find_highest_other(
+    inventory: &Inventory,
+    number: PartNumber,
+    own: PartVersion,
+) -> Option<PartVersion> {
+    let durable = iterate_durable(inventory).chain(&inventory.refusals);
+    (durable.map(|part| (part.number, part.version)).chain(inventory.in_progress.iter().copied()))
+        .filter(|&(other, version)| other == number && version.attempt_id != own.attempt_id)
+        .map(|(_, version)| version)
+        .max()
+}
+
+/// Returns whether `inventory` has a higher version of `part` with other content.
+pub fn is_overtaken(inventory: &Inventory, part: &PartInfo) -> bool {
+    iterate_durable(inventory).any(|other| {
+        other.number == part.number
+            && other.version > part.version
+            && !has_same_content(other, part)
+    })
+}
+
+/// Decides every part of an upload from the inventories of at least 8 members.
+pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution {
+    let evidence = collect_evidence(inventories);
+    let mut resolution = Resolution::default();
+    for attempts in split_by_part(&evidence, find_silent(inventories)) {
+        let number = attempts.all[0].info.number;
+        if attempts.is_undecided() {
+            resolution.undecided.insert(number);
+        } else if let Some(winner) = attempts.find_winner() {
+            resolution.winners.insert(number, attempts.select_readable(winner));
+            if needs_markers(winner.info.version) && winner.markers.len() < WINNING_VOTE_COUNT {
+                resolution.unsettled.push(winner.info.clone());
+            }
+        }
+    }
+    resolution
+}
+
+/// Returns the markers that a member with the inventory `own` stores when it catches up, and
+/// whether every part is decided. If one is not, the member repeats the step later.
+pub fn select_markers(
+    inventories: &[(MemberIndex, &Inventory)],
+    own: &Inventory,
+) -> (Vec<PartInfo>, bool) {
+    let evidence = collect_evidence(inventories);
+    let (undecided, decided): (Vec<_>, Vec<_>) =
+        split_by_part(&evidence, find_silent(inventories)).partition(Attempts::is_undecided);
+    let has_vote = |part: &PartInfo| {
+        own.markers.binary_search(part).is_ok()
+            || !needs_markers(part.version) && own.committed.binary_search(part).is_ok()
+    };
+    let winners = decided.iter().filter_map(Attempts::find_winner).map(|winner| winner.info);
+    (winners.filter(|part| !has_vote(part)).cloned().collect(), undecided.is_empty())
+}
+
+fn find_silent(inventories: &[(MemberIndex, &Inventory)]) -> MemberSet {
+    !inventories.iter().map(|&(member, _)| member).collect::<MemberSet>()
+}
+
+fn split_by_part<'a>(
+    evidence: &'a [Evidence<'a>],
+    silent: MemberSet,
+) -> impl Iterator<Item = Attempts<'a>> {
+    let parts = evidence.chunk_by(|left, right| left.info.number == right.info.number);
+    parts.map(move |all| Attempts { all, silent })
+}
+
+/// Returns the committed and marked attempts in ascending part number and version.
+fn collect_evidence<'a>(inventories: &[(MemberIndex, &'a Inventory)]) -> Vec<Evidence<'a>> {
+    let mut attempts = BTreeMap::new();
+    for &(member, inventory) in inventories {
+        for info in &inventory.committed {
+            let attempt =
+                attempts.entry((info.number, info.version)).or_insert(Evidence::new(info));
+            attempt.holders.insert(member);
+            attempt.committers.insert(member);
+        }
+        for info in &inventory.corrupt {
+            let attempt =
+                attempts.entry((info.number, info.version)).or_insert(Evidence::new(info));
+            attempt.committers.insert(member);
+        }
+        for info in &inventory.markers {
+            let attempt =
+                attempts.entry((info.number, info.version)).or_insert(Evidence::new(info));
+            attempt.markers.insert(member);
+        }
+    }
+    for &(member, inventory) in inventories {
+        for key in &inventory.in_progress {
+            if let Some(attempt) = attempts.get_mut(key)
+                && !attempt.holders.contains(member)
+            {
+                attempt.pending.insert(member);
+            }
+        }
+    }
+    attempts.into_values().collect()
+}
+
+fn iterate_durable(inventory: &Inventory) -> impl Iterator<Item = &PartInfo> {
+    inventory.committed.iter().chain(&inventory.corrupt).chain(&inventory.markers)
+}
+
+fn has_same_content(left: &PartInfo, right: &PartInfo) -> bool {
+    (left.size, left.md5, &left.checksum) == (right.size, right.md5, &right.checksum)
+}

@@ -1,0 +1,214 @@
+use std::ops::Range;
+
+use barrow_disk::Inventory;
+use barrow_types::{MemberIndex, PartInfo, PartVersion, SET_SIZE, Timestamp};
+
+use super::staleness::{PartSurvey, is_stale};
+use super::{
+    FIRST_COUNTER, MIN_REPLACEMENT_COUNTER, Resolution, find_highest_other, get_next_counter,
+    is_overtaken, may_commit, resolve_versions, select_markers,
+};
+
+#[derive(Default)]
+struct Set([Inventory; SET_SIZE]);
+
+impl Set {
+    /// Commits version `counter` of part 1 on `members`.
+    fn commit_attempt(&mut self, counter: u32, content: u8, members: Range<usize>) -> PartInfo {
+        let version = PartVersion { counter, attempt_id: counter.into() };
+        let (md5, modified) = ([content; 16], Timestamp(0));
+        let part = PartInfo { number: 1, version, size: 1, md5, checksum: None, modified };
+        self.0[members].iter_mut().for_each(|inventory| inventory.committed.push(part.clone()));
+        part
+    }
+
+    /// Commits replacement `index` of part 1, signed at `second`, and stores its markers.
+    fn commit_replacement(&mut self, index: u32, content: u8, second: u64, markers: Range<usize>) {
+        let part = create_replacement(index, content, second);
+        self.0.iter_mut().for_each(|inventory| inventory.committed.push(part.clone()));
+        self.0[markers].iter_mut().for_each(|inventory| inventory.markers.push(part.clone()));
+    }
+
+    fn list_surveys(&self) -> Vec<(MemberIndex, PartSurvey)> {
+        let create_survey = |inventory| PartSurvey { inventory, signing_times: Vec::new() };
+        self.0.iter().cloned().map(create_survey).enumerate().take(9).collect()
+    }
+
+    fn is_stale(&self, content: u8, second: u64) -> bool {
+        is_stale(&create_replacement(99, content, second), &self.list_surveys())
+    }
+
+    fn list_inventories(&self, members: Range<usize>) -> Vec<(MemberIndex, &Inventory)> {
+        members.map(|member| (member, &self.0[member])).collect()
+    }
+
+    /// Returns the winning counter of part 1, or `Err` if it is undecided.
+    fn resolve_counter(&self, members: Range<usize>) -> Result<Option<u32>, ()> {
+        let Resolution { winners, undecided, .. } =
+            resolve_versions(&self.list_inventories(members));
+        undecided
+            .is_empty()
+            .then(|| winners.get(&1).map(|part| part.info.version.counter))
+            .ok_or(())
+    }
+
+    fn catch_up_member(&mut self, member: MemberIndex, peers: Range<usize>) {
+        let (markers, _) = select_markers(&self.list_inventories(peers), &self.0[member]);
+        self.0[member].markers.extend(markers);
+    }
+}
+
+fn create_replacement(index: u32, content: u8, second: u64) -> PartInfo {
+    let version = PartVersion { counter: MIN_REPLACEMENT_COUNTER + index, attempt_id: 0 };
+    let (md5, modified) = ([content; 16], Timestamp(second * 1000));
+    PartInfo { number: 1, version, size: 1, md5, checksum: None, modified }
+}
+
+#[test]
+fn replacement_wins_by_its_markers_and_is_never_undecided() {
+    for (marker_count, respondent_count, is_replaced) in
+        [(0, 12, false), (0, 8, false), (4, 12, false), (4, 11, true), (1, 8, true), (5, 12, true)]
+    {
+        let mut set = Set::default();
+        set.commit_attempt(FIRST_COUNTER, b'a', 0..12);
+        set.commit_replacement(0, b'b', 0, 0..marker_count);
+        let expected = if is_replaced { MIN_REPLACEMENT_COUNTER } else { FIRST_COUNTER };
+        assert_eq!(set.resolve_counter(0..respondent_count), Ok(Some(expected)));
+    }
+}
+
+#[test]
+fn replacement_of_format_1_wins_without_markers_and_can_be_replaced() {
+    let mut set = Set::default();
+    set.commit_attempt(1, b'a', 0..12);
+    let last = set.commit_attempt(2, b'b', 0..9);
+    assert_eq!(set.resolve_counter(0..12), Ok(Some(2)));
+    assert_eq!(get_next_counter(Some(last.version)), MIN_REPLACEMENT_COUNTER);
+}
+
+#[test]
+fn equal_attempt_with_eight_known_holders_is_preferred_to_one_that_needs_a_silent_member() {
+    let mut set = Set::default();
+    set.commit_attempt(1, b'a', 0..12);
+    set.commit_attempt(2, b'a', 0..7);
+    assert_eq!(set.resolve_counter(0..11), Ok(Some(1)));
+}
+
+#[test]
+fn catch_up_marks_the_winner_and_not_its_readable_equal() {
+    let mut set = Set::default();
+    set.commit_attempt(1, b'a', 0..12);
+    set.commit_attempt(2, b'b', 0..12);
+    let winner = set.commit_attempt(3, b'a', 0..5);
+    set.catch_up_member(5, 0..12);
+    assert_eq!(set.0[5].markers, [winner]);
+}
+
+#[test]
+fn failed_first_attempt_does_not_block_another_that_backfill_has_completed() {
+    let mut set = Set::default();
+    let acknowledged = set.commit_attempt(FIRST_COUNTER, b'a', 0..12);
+    let version = PartVersion { attempt_id: 7, ..acknowledged.version };
+    let failed = PartInfo { version, md5: [b'b'; 16], ..acknowledged.clone() };
+    set.0[..3].iter_mut().for_each(|inventory| inventory.committed.push(failed.clone()));
+    assert_eq!(resolve_versions(&set.list_inventories(0..10)).winners[&1].info, acknowledged);
+    assert!(!may_commit(version, Some(acknowledged.version)));
+}
+
+#[test]
+fn only_other_content_from_an_earlier_second_is_stale() {
+    let mut set = Set::default();
+    set.commit_replacement(0, b'a', 10, 0..12);
+    assert!(set.is_stale(b'b', 9));
+    assert!(!set.is_stale(b'b', 10) && !set.is_stale(b'a', 9));
+
+    set.commit_replacement(1, b'a', 5, 0..12);
+    assert!(set.is_stale(b'b', 9), "a delayed duplicate does not make the content older");
+    set.commit_replacement(2, b'c', 3, 0..12);
+    assert!(!set.is_stale(b'b', 9), "replaced content does not count");
+}
+
+#[test]
+fn refusal_admits_only_its_own_later_retry_and_only_until_the_next_winner() {
+    let mut set = Set::default();
+    set.commit_replacement(0, b'a', 10, 0..12);
+    set.0[0].refusals.push(create_replacement(1, b'b', 5));
+    assert!(!set.is_stale(b'b', 6));
+    assert!(set.is_stale(b'b', 5) && set.is_stale(b'c', 6));
+    set.commit_replacement(2, b'd', 11, 0..12);
+    assert!(set.is_stale(b'b', 6));
+}
+
+#[test]
+fn request_signed_before_one_in_progress_is_stale() {
+    let mut surveys = Set::default().list_surveys();
+    let running = create_replacement(0, b'a', 10);
+    surveys[0].1.signing_times.push((running.version, running.modified));
+    assert!(is_stale(&create_replacement(1, b'b', 9), &surveys));
+    assert!(!is_stale(&create_replacement(1, b'b', 11), &surveys));
+}
+
+#[test]
+fn acknowledged_attempt_never_loses_when_four_members_lose_it_and_four_are_silent() {
+    for lost_count in 0..=4 {
+        let mut set = Set::default();
+        set.commit_attempt(1, b'a', 0..12);
+        set.commit_attempt(2, b'b', 3 + lost_count..12);
+        assert_eq!(set.resolve_counter(0..12), Ok(Some(2)));
+        for respondent_count in 8..12 {
+            assert!(matches!(set.resolve_counter(0..respondent_count), Ok(Some(2)) | Err(())));
+        }
+    }
+}
+
+#[test]
+fn catch_up_does_not_multiply_a_single_commit() {
+    let mut set = Set::default();
+    set.commit_attempt(1, b'a', 0..12);
+    set.commit_attempt(2, b'b', 0..1);
+    assert_eq!(set.resolve_counter(0..8), Err(()));
+    (0..8).for_each(|member| set.catch_up_member(member, 0..8));
+    assert_eq!(set.resolve_counter(0..9), Ok(Some(1)));
+}
+
+#[test]
+fn markers_keep_a_winner_while_members_roll_back_in_turn() {
+    let mut set = Set::default();
+    set.commit_attempt(1, b'a', 0..12);
+    set.commit_attempt(2, b'b', 0..9);
+    for member in 0..9 {
+        set.0[member].committed.pop();
+        set.catch_up_member(member, 0..12);
+        assert_eq!(set.resolve_counter(0..12), Ok(Some(2)));
+    }
+    assert!(resolve_versions(&set.list_inventories(0..12)).winners[&1].holders.is_empty());
+}
+
+#[test]
+fn unreadable_retry_yields_only_to_the_same_content() {
+    for (content, expected) in [(b'a', 1), (b'b', 2)] {
+        let mut set = Set::default();
+        set.commit_attempt(1, b'a', 0..12);
+        set.commit_attempt(2, content, 0..6);
+        assert_eq!(set.resolve_counter(0..12), Ok(Some(expected)));
+    }
+}
+
+#[test]
+fn only_a_higher_version_with_other_content_overtakes() {
+    let mut set = Set::default();
+    set.commit_attempt(1, b'a', 0..1);
+    let part = set.commit_attempt(2, b'b', 0..1);
+    set.commit_attempt(3, b'b', 0..1);
+    assert!(!is_overtaken(&set.0[0], &part));
+    set.commit_attempt(4, b'c', 0..1);
+    assert!(is_overtaken(&set.0[0], &part));
+}
+
+#[test]
+fn open_sees_uncommitted_versions_of_other_attempts_only() {
+    let version = |counter, attempt_id| PartVersion { counter, attempt_id };
+    let in_progress = vec![(1, version(2, 7)), (1, version(3, 9)), (2, version(5, 8))];
+    let inventory = Inventory { in_progress, ..Inventory::default() };
+    assert_eq!(find_highest_other(&inventory, 1, version(4, 9)), Some(version(2, 7)));
+}

@@ -1,0 +1,163 @@
+//! Brings a disk up to date before it votes, and keeps it up to date afterwards.
+//!
+//! A disk that was rolled back cannot know it, so every start is followed by a catch-up:
+//!
+//! 1. Learn the disk's previous start number from its peers, and take the next.
+//! 2. Store that number on each peer, which voids the replies that the disk sent before.
+//! 3. Merge every register in which such a peer is ahead (`transfer`).
+//! 4. Store markers for the winning part versions of open uploads (`markers`).
+//!
+//! Each step needs 7 peers with data, or 8 if the disk is blank. Peers answer while they catch up
+//! themselves, so 8 disks can start together. `anti_entropy` then repeats step 3 in the background.
+
+pub(crate) mod anti_entropy;
+pub(crate) mod handlers;
+pub(crate) mod markers;
+pub(crate) mod transfer;
+
+use std::time::Duration;
+
+use barrow_consensus::StartVector;
+use barrow_disk::{DiskError, DiskResult, DiskState};
+use barrow_protocol::StoreError;
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::{ExchangeStarts, QUORUMS};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, WRITE_QUORUM};
+use futures::StreamExt;
+use tokio::time::{Instant, timeout_at};
+
+use crate::replica::Replica;
+
+/// The peers that a disk must have merged before it counts toward a write quorum.
+const WRITE_PEER_COUNT: usize = WRITE_QUORUM - 1;
+/// How long a step waits for further peers once it has the required ones.
+const OPTIONAL_PEER_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The peers that a disk may use in one step, and how many of them it needs.
+#[derive(Clone, Copy)]
+pub struct Peers {
+    members: MemberSet,
+    required_count: usize,
+}
+
+impl Peers {
+    fn for_replica(replica: &Replica) -> Self {
+        let mut members = MemberSet::ALL;
+        members.remove(replica.member);
+        let is_blank = replica.disk.get_registers().is_blank();
+        Self { members, required_count: QUORUMS.get_catch_up_peer_count(is_blank) }
+    }
+
+    fn check_count(self, replica: &Replica, peer_count: usize) -> Result<(), StoreError> {
+        if peer_count >= self.required_count {
+            return Ok(());
+        }
+        let available_count = READ_QUORUM - (self.required_count - peer_count);
+        Err(StoreError::NoQuorum {
+            set: replica.set.id,
+            available_count,
+            required_count: READ_QUORUM,
+        })
+    }
+}
+
+impl Replica {
+    /// Makes one attempt to catch `disk` up with its peers. After success it may vote and answer.
+    pub(crate) async fn catch_up_disk(&self) -> Result<(), CatchUpError> {
+        let registers = self.disk.get_registers();
+        registers.reopen_if_failed().await?;
+        let peers = Peers::for_replica(self);
+
+        let mut starts = registers.merge_starts(StartVector::default()).await?;
+        let query = ExchangeStarts(StartVector::default());
+        for (_, summary) in self.call_peers(peers, query).await? {
+            starts.merge(&summary.starts);
+        }
+        starts.record_start(self.member);
+        let starts = registers.merge_starts(starts).await?;
+
+        let members = self.merge_peers(peers, starts.clone()).await?;
+        let read_only_start = (members.len() < WRITE_PEER_COUNT).then_some(starts);
+        self.update_backlog(|backlog| backlog.read_only_start = read_only_start);
+
+        self.copy_markers(Peers { members, ..peers }).await?;
+        Ok(registers.start_voting().await?)
+    }
+
+    /// Fails unless `disk` may take part in a quorum of `quorum_size`. A disk that caught up with
+    /// only 7 peers first merges an eighth: two such catch-ups can miss each other's start.
+    pub(crate) async fn extend_catch_up(&self, quorum_size: usize) -> DiskResult<()> {
+        if quorum_size > READ_QUORUM
+            && let Some(starts) = self.update_backlog(|it| it.read_only_start.clone())
+        {
+            let peers = Peers { required_count: WRITE_PEER_COUNT, ..Peers::for_replica(self) };
+            let merge = Box::pin(self.merge_peers(peers, starts.clone()));
+            merge.await.map_err(|_| DiskError::NotServing(DiskState::CatchingUp))?;
+            self.update_backlog(|it| it.read_only_start.take_if(|latest| *latest == starts));
+        }
+        Ok(())
+    }
+
+    /// Stores `starts` on the peers, merges them, and returns those that were merged completely.
+    /// They are merged one after another, so that a blank disk transfers each register once.
+    async fn merge_peers(
+        &self,
+        peers: Peers,
+        starts: StartVector,
+    ) -> Result<MemberSet, StoreError> {
+        let summaries = self.call_peers(peers, ExchangeStarts(starts)).await?;
+        let mut merged = MemberSet::EMPTY;
+        let mut deadline = OptionalDeadline::default();
+        for (peer, summary) in summaries {
+            let merge = self.merge_peer(peer, summary);
+            match deadline.run_step(merged.len() < peers.required_count, merge).await {
+                Some(Ok(())) => merged.insert(peer),
+                Some(Err(error)) => tracing::debug!(peer, %error, "merging a peer failed"),
+                None => break,
+            }
+        }
+        peers.check_count(self, merged.len())?;
+        Ok(merged)
+    }
+
+    /// Returns the replies of at least the required peers, in order of arrival.
+    async fn call_peers<C: DiskCall>(
+        &self,
+        peers: Peers,
+        call: C,
+    ) -> Result<Vec<(MemberIndex, C::Reply)>, StoreError> {
+        let mut pending = self.set.call_members(peers.members, &call);
+        let mut replies = Vec::new();
+        let mut deadline = OptionalDeadline::default();
+        while let Some(Some((peer, result))) =
+            deadline.run_step(replies.len() < peers.required_count, pending.next()).await
+        {
+            replies.extend(result.map(|reply| (peer, reply.value)));
+        }
+        peers.check_count(self, replies.len())?;
+        Ok(replies)
+    }
+}
+
+/// Expires [`OPTIONAL_PEER_TIMEOUT`] after the first step that is not required.
+#[derive(Default)]
+struct OptionalDeadline(Option<Instant>);
+
+impl OptionalDeadline {
+    /// Returns `None` if the deadline passes first.
+    async fn run_step<T>(&mut self, is_required: bool, step: impl Future<Output = T>) -> Option<T> {
+        if is_required {
+            return Some(step.await);
+        }
+        let deadline = *self.0.get_or_insert(Instant::now() + OPTIONAL_PEER_TIMEOUT);
+        timeout_at(deadline, step).await.ok()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CatchUpError {
+    #[error(transparent)]
+    Peers(#[from] StoreError),
+    #[error(transparent)]
+    LocalDisk(#[from] DiskError),
+}

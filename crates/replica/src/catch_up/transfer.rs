@@ -1,0 +1,61 @@
+//! Copies the registers in which one peer is ahead.
+
+use barrow_disk::registers::DigestGroup;
+use barrow_protocol::messages::{ListVersions, PeerSummary, ReadCopies, VERSION_PAGE_SIZE};
+use barrow_set_client::CallError;
+use barrow_types::{MemberIndex, RegisterId};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::replica::Replica;
+
+/// Groups transferred at once. Their merges share fsyncs.
+const GROUP_CONCURRENCY: usize = 16;
+
+impl Replica {
+    /// On success `disk` durably includes everything that `peer` had when it sent `summary`.
+    pub(crate) async fn merge_peer(
+        &self,
+        peer: MemberIndex,
+        summary: PeerSummary,
+    ) -> Result<(), CallError> {
+        let registers = self.disk.get_registers();
+        registers.merge_starts(summary.starts).await?;
+        let groups = registers.get_group_digests().list_differing_groups(&summary.group_digests);
+        let merges = stream::iter(groups).map(|group| self.merge_group(peer, group));
+        merges.buffer_unordered(GROUP_CONCURRENCY).try_collect::<()>().await?;
+        self.update_backlog(|backlog| backlog.lagging_counts.clear());
+        Ok(())
+    }
+
+    async fn merge_group(&self, peer: MemberIndex, group: DigestGroup) -> Result<(), CallError> {
+        let registers = self.disk.get_registers();
+        let range_digests = registers.get_range_digests(group);
+        let mut listing = ListVersions { group, range_digests, after: None };
+        loop {
+            let versions = self.set.call_member(peer, &listing).await?.value;
+            listing.after = versions.get(VERSION_PAGE_SIZE - 1).map(|&(id, _)| id);
+            let outdated = registers.select_outdated(versions).await?;
+            self.update_backlog(|backlog| backlog.lagging_counts.insert(group, outdated.len()));
+            self.copy_registers(peer, outdated).await?;
+            self.update_backlog(|backlog| backlog.lagging_counts.remove(&group));
+            if listing.after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn copy_registers(
+        &self,
+        peer: MemberIndex,
+        ids: Vec<RegisterId>,
+    ) -> Result<(), CallError> {
+        let mut request = ReadCopies(ids);
+        while !request.0.is_empty() {
+            let copies = self.set.call_member(peer, &request).await?.value;
+            request.0.drain(..copies.len());
+            metrics::counter!("barrow_register_copies_total").increment(copies.len() as u64);
+            self.disk.get_registers().merge_copies(copies).await?;
+        }
+        Ok(())
+    }
+}

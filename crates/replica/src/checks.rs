@@ -1,0 +1,88 @@
+//! Calls that check a disk and the files on it. Whatever damage they find goes to repair.
+
+use std::sync::Arc;
+
+use barrow_disk::registers::ScanStep;
+use barrow_disk::{DiskError, DiskResult, IoClass};
+use barrow_protocol::messages::{
+    DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadFormatState, VerifyManifest,
+    VerifyRegister, VerifyShard,
+};
+use barrow_types::{PartInfo, UploadRef};
+use bytes::Bytes;
+
+use crate::handler::DiskHandler;
+use crate::replica::Replica;
+
+impl DiskHandler<ReadFormatState> for Replica {
+    async fn handle_call(self: &Arc<Self>, _: ReadFormatState) -> DiskResult<DiskFormatState> {
+        let note_row = |has_rows: &mut bool, _| {
+            *has_rows = true;
+            ScanStep::Stop
+        };
+        let has_data = self.disk.get_registers().scan_index(Bytes::new(), false, note_row).await?
+            || !self.disk.list_uploads(None, 1).await?.is_empty();
+        Ok(DiskFormatState { is_blank: self.disk.is_blank(), has_data })
+    }
+}
+
+impl DiskHandler<DiscardWrongShard> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: DiscardWrongShard) -> DiskResult<()> {
+        let DiscardWrongShard { upload, part, expected: ExpectedBlock { range, sha256 } } = call;
+        let result = self.disk.discard_wrong_shard(upload, &part, range, sha256).await;
+        self.repair_listener.schedule_file_check(upload.register);
+        result
+    }
+}
+
+/// A shard that fails this many reads in a row on a working disk lies on a bad sector.
+const READ_ATTEMPT_COUNT: usize = 3;
+
+impl Replica {
+    /// Reads a whole shard and returns whether it is intact. If it is not, repair replaces it.
+    pub async fn scrub_shard(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        class: IoClass,
+    ) -> DiskResult<bool> {
+        for attempt in 1..=READ_ATTEMPT_COUNT {
+            match self.disk.verify_shard(upload, part, class).await {
+                Ok(true) => return Ok(true),
+                Ok(false) => break,
+                Err(DiskError::Io(_)) if attempt < READ_ATTEMPT_COUNT => {
+                    self.disk.check_device().await?
+                }
+                Err(DiskError::Io(_)) => self.disk.discard_shard(upload, part).await?,
+                Err(error) => return Err(error),
+            }
+        }
+        self.repair_listener.schedule_file_check(upload.register);
+        Ok(false)
+    }
+}
+
+impl DiskHandler<Ping> for Replica {
+    async fn handle_call(self: &Arc<Self>, _: Ping) -> DiskResult<()> {
+        Ok(())
+    }
+}
+
+impl DiskHandler<VerifyShard> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: VerifyShard) -> DiskResult<bool> {
+        self.scrub_shard(call.upload, &call.part, IoClass::Repair).await
+    }
+}
+
+impl DiskHandler<VerifyManifest> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: VerifyManifest) -> DiskResult<()> {
+        let result = self.disk.read_manifest(call.upload, call.hash).await.map(drop);
+        result.inspect_err(|_| self.repair_listener.schedule_file_check(call.upload.register))
+    }
+}
+
+impl DiskHandler<VerifyRegister> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: VerifyRegister) -> DiskResult<()> {
+        self.disk.get_registers().read_local(call.upload.register).await.map(drop)
+    }
+}

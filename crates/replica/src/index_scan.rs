@@ -1,0 +1,49 @@
+//! The disk's side of a listing.
+
+use barrow_disk::DiskResult;
+use barrow_disk::registers::{IndexRow, Registers, ScanStep};
+use barrow_protocol::messages::DiskScan;
+use barrow_protocol::records::{ALL_UPLOADS_SCOPE, IndexedUploads, decode_summary};
+use barrow_protocol::selection::{Position, Selection};
+use barrow_types::UploadRef;
+use bytes::Bytes;
+
+/// Reads up to `limit` names. It seeks past a common prefix, so the cost does not depend on how
+/// many keys share one.
+pub async fn scan_names(
+    registers: &Registers,
+    selection: &Selection,
+    start: Bytes,
+    limit: usize,
+) -> DiskResult<DiskScan> {
+    let selection = selection.clone();
+    let visit_row = move |scan: &mut DiskScan, row: IndexRow| {
+        if !row.key.starts_with(&selection.prefix) {
+            return ScanStep::Stop;
+        }
+        if scan.rows.len() >= limit {
+            scan.end = Position::At(selection.get_name(&row.key));
+            return ScanStep::Stop;
+        }
+        let step = match selection.find_common_prefix(&row.key) {
+            Some(common_prefix) => ScanStep::Seek(selection.get_successor(&common_prefix)),
+            None => ScanStep::Next,
+        };
+        scan.rows.push(row);
+        step
+    };
+    registers.scan_index(start, DiskScan { rows: Vec::new(), end: Position::End }, visit_row).await
+}
+
+/// Returns the open and completing uploads, PutObjects included, according to one disk's own
+/// index. That disk may be behind or ahead of the committed values.
+pub async fn list_open_uploads(registers: &Registers) -> DiskResult<Vec<UploadRef>> {
+    let selection = Selection::new(ALL_UPLOADS_SCOPE, "");
+    let scan = scan_names(registers, &selection, selection.prefix.clone(), usize::MAX).await?;
+    let mut uploads = Vec::new();
+    for IndexRow { register, summary, .. } in scan.rows {
+        let IndexedUploads(indexed) = decode_summary(&summary)?;
+        uploads.extend(indexed.iter().map(|upload| UploadRef { register, id: upload.summary.id }));
+    }
+    Ok(uploads)
+}

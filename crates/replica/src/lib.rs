@@ -1,0 +1,36 @@
+//! Serves one disk as a member of its set.
+//!
+//! A [`DiskSlot`] opens the disk, and opens it again after a failure or a replacement. Each opening
+//! is a [`Replica`], which has all of the disk's state in memory and answers the messages that are
+//! addressed to it.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `catch_up` | Brings the disk up to date before it votes, and keeps it so |
+//! | `write`, `rebuild`, `manifests` | Store a client's shard, a rebuilt shard and a manifest |
+//! | `registers`, `reads`, `index_scan`, `records` | Vote, and serve shards and the index |
+//! | `checks`, `monitor` | Verify files, and compare the disk's speed with its peers' |
+//! | `deletion` | Deletes the files that a committed record has released |
+
+mod catch_up;
+mod checks;
+mod deletion;
+mod handler;
+mod index_scan;
+mod manifests;
+mod monitor;
+mod reads;
+mod rebuild;
+mod records;
+mod registers;
+mod replica;
+mod slot;
+mod state;
+mod workers;
+mod write;
+
+pub use handler::{DiskHandler, NodeHandler, StreamHandler};
+pub use index_scan::{list_open_uploads, scan_names};
+pub use replica::{RepairListener, Replica};
+pub use slot::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening};
+pub use workers::Worker;

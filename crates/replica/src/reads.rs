@@ -1,0 +1,58 @@
+//! Serves shards and manifests to readers.
+
+use std::sync::Arc;
+
+use barrow_buffer::FileBytes;
+use barrow_disk::{DiskError, DiskResult, Inventory};
+use barrow_protocol::envelope::DiskOutcome;
+use barrow_protocol::messages::{ListFiles, ReadManifest, ReadShard, RenewLease};
+use barrow_rpc::{MAX_PAYLOAD_SIZE, Stream};
+use barrow_types::encoding::encode_value;
+use bytes::Bytes;
+
+use crate::handler::{DiskHandler, StreamHandler};
+use crate::replica::Replica;
+
+impl DiskHandler<RenewLease> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: RenewLease) -> DiskResult<()> {
+        self.disk.renew_lease(call.upload, call.duration);
+        Ok(())
+    }
+}
+
+impl DiskHandler<ListFiles> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: ListFiles) -> DiskResult<Inventory> {
+        self.disk.get_inventory(call.0).await
+    }
+}
+
+impl DiskHandler<ReadManifest> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: ReadManifest) -> DiskResult<Bytes> {
+        self.disk.read_manifest(call.upload, call.hash).await
+    }
+}
+
+impl Replica {
+    async fn read_range(&self, call: ReadShard) -> DiskResult<FileBytes> {
+        let ReadShard { upload, part, range, class } = call;
+        if range.is_empty() || range.end - range.start > MAX_PAYLOAD_SIZE as u64 {
+            return Err(DiskError::InvalidArgument(format!("shard range {range:?}")));
+        }
+        self.disk.read_shard(upload, &part, range, class).await
+    }
+}
+
+impl StreamHandler<ReadShard> for Replica {
+    async fn serve_stream(self: &Arc<Self>, call: ReadShard, _: Bytes, mut stream: Stream) {
+        let result = tokio::select! {
+            biased;
+            result = self.read_range(call) => result,
+            _ = stream.receiver.receive_frame() => return,
+        };
+        let status = result.as_ref().map(drop).map_err(DiskError::clone);
+        let outcome: DiskOutcome<()> = (self.disk.get_report(), status);
+        let payload = result.unwrap_or(FileBytes::Copied(Bytes::new()));
+        // A failure means that the reader no longer needs the reply.
+        let _ = stream.sender.send_file_frame(encode_value(&outcome), payload).await;
+    }
+}

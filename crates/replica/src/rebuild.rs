@@ -1,0 +1,74 @@
+//! Receives rebuilt shards, and runs the rebuilds that Complete needs on this disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_disk::{DiskError, DiskResult, IoClass};
+use barrow_erasure::PartLayout;
+use barrow_protocol::StoreError;
+use barrow_protocol::envelope::DiskOutcome;
+use barrow_protocol::messages::{RebuildShards, WriteRebuiltShard};
+use barrow_rpc::Stream;
+use barrow_types::MemberSet;
+use barrow_types::encoding::encode_value;
+use bytes::Bytes;
+use tokio::time::timeout;
+
+use crate::handler::{DiskHandler, StreamHandler};
+use crate::replica::Replica;
+
+impl DiskHandler<RebuildShards> for Replica {
+    async fn handle_call(
+        self: &Arc<Self>,
+        call: RebuildShards,
+    ) -> DiskResult<Result<MemberSet, StoreError>> {
+        let RebuildShards { upload, part, sources, targets } = call;
+        let lock = self.rebuild_locks.get_lock(upload, part.number);
+        let _guard = lock.lock().await;
+        if self.disk.get_part_inventory(upload, part.number).await?.committed.contains(&part) {
+            return Ok(Ok(targets));
+        }
+        metrics::counter!("barrow_complete_rebuilt_shards_total").increment(targets.len() as u64);
+        Ok(self.set.rebuild_part(upload, &part, sources, targets, IoClass::Client).await)
+    }
+}
+
+/// Exceeds the time that the sender may spend on a stalled source and on a stalled other target.
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl Replica {
+    async fn receive_rebuilt_shard(
+        &self,
+        call: WriteRebuiltShard,
+        stream: &mut Stream,
+    ) -> DiskResult<()> {
+        let WriteRebuiltShard { upload, part, class } = call;
+        let expected_length = PartLayout::new(part.size).get_shard_length();
+        let mut writer =
+            self.create_received_shard(upload, part.number, part.version, expected_length, class)?;
+        let mut length = 0;
+        while length < expected_length
+            && let Ok(Ok(Some(frame))) =
+                timeout(RECEIVE_TIMEOUT, stream.receiver.receive_frame()).await
+        {
+            length += frame.payload.len() as u64;
+            writer.append(frame.payload).await?;
+        }
+        if length != expected_length {
+            let argument = format!("shard length {length}, expected {expected_length}");
+            return Err(DiskError::InvalidArgument(argument));
+        }
+        writer.stage(part.clone()).await?.commit().await?;
+        self.repair_listener.record_rebuilt_shard(upload, part.number, length);
+        Ok(())
+    }
+}
+
+impl StreamHandler<WriteRebuiltShard> for Replica {
+    async fn serve_stream(self: &Arc<Self>, call: WriteRebuiltShard, _: Bytes, mut stream: Stream) {
+        let result = self.receive_rebuilt_shard(call, &mut stream).await;
+        let outcome: DiskOutcome<()> = (self.disk.get_report(), result);
+        // If the reply is lost, the next inventory shows the shard.
+        let _ = stream.sender.send_frame(encode_value(&outcome), &[]).await;
+    }
+}

@@ -1,0 +1,95 @@
+//! One opening of a disk, with its position in its set.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use barrow_config::StoreConfig;
+use barrow_disk::{Disk, DiskResult, IoClass, ShardWriter};
+use barrow_runtime::Environment;
+use barrow_set_client::SetClient;
+use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
+use parking_lot::Mutex;
+
+use crate::state::{Activity, Backlog, DiskHedging, IncomingShard, RebuildLocks};
+use crate::workers::Workers;
+
+/// How a replica tells repair what has happened to its files.
+pub trait RepairListener: Send + Sync + 'static {
+    /// The files of the register's object may be damaged.
+    fn schedule_file_check(&self, register: RegisterId);
+    /// Any file may be missing, because the disk has just caught up.
+    fn request_inventory(&self);
+    /// A rebuilt shard of `size` bytes is committed.
+    fn record_rebuilt_shard(&self, upload: UploadRef, number: PartNumber, size: u64);
+}
+
+pub struct Replica {
+    pub set: SetClient,
+    pub member: MemberIndex,
+    pub disk: Disk,
+    pub environment: Environment,
+    pub config: Arc<StoreConfig>,
+    pub workers: Workers,
+    pub repair_listener: Arc<dyn RepairListener>,
+    pub backlog: Mutex<Backlog>,
+    pub activity: Activity,
+    pub hedging: DiskHedging,
+    /// The client shards that the disk is receiving.
+    pub incoming_shards: Mutex<BTreeMap<PartVersion, Arc<IncomingShard>>>,
+    pub rebuild_locks: RebuildLocks,
+    /// Deletions that are waiting for a grace period or for leases.
+    pub pending_deletions: Mutex<BTreeSet<UploadRef>>,
+}
+
+impl Replica {
+    pub fn new(
+        set: SetClient,
+        member: MemberIndex,
+        disk: Disk,
+        repair_listener: Arc<dyn RepairListener>,
+    ) -> Self {
+        Self {
+            environment: set.environment.clone(),
+            config: set.config.clone(),
+            workers: Workers::new(set.get_member_name(member)),
+            hedging: DiskHedging::new(set.config.write.hedge_writes),
+            backlog: Mutex::default(),
+            activity: Activity::default(),
+            incoming_shards: Mutex::default(),
+            rebuild_locks: RebuildLocks::default(),
+            pending_deletions: Mutex::default(),
+            set,
+            member,
+            disk,
+            repair_listener,
+        }
+    }
+
+    /// Returns the disk id that operators see, such as `store7/disk3`.
+    pub fn get_name(&self) -> &str {
+        self.set.get_member_name(self.member)
+    }
+
+    /// Returns whether the disk has caught up.
+    pub fn is_serving(&self) -> bool {
+        self.disk.check_serving().is_ok()
+    }
+
+    /// Starts a shard of `length` bytes that arrive over the network. The writer verifies their
+    /// block checksums unless the transport protects them.
+    pub(crate) fn create_received_shard(
+        &self,
+        upload: UploadRef,
+        number: PartNumber,
+        version: PartVersion,
+        length: u64,
+        class: IoClass,
+    ) -> DiskResult<ShardWriter> {
+        let writer = self.disk.create_shard(upload, number, version, Some(length), class)?;
+        Ok(if !self.set.protects_payloads() {
+            writer.with_block_verification(length)
+        } else {
+            writer
+        })
+    }
+}

@@ -1,0 +1,178 @@
+//! The handle to one set, and calls to its members.
+
+pub(crate) mod observations;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use barrow_config::StoreConfig;
+use barrow_disk::DiskReport;
+use barrow_placement::ClusterMap;
+use barrow_protocol::envelope::{
+    DEFAULT_CALL_TIMEOUT, DiskCall, DiskOutcome, MemberAddress, StreamCall, encode_request,
+};
+use barrow_protocol::messages::Ping;
+use barrow_rpc::Stream;
+use barrow_runtime::Environment;
+use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetId};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use self::observations::SetObservations;
+use crate::error::CallError;
+use crate::nodes::NodeClient;
+use crate::resources::Resources;
+
+/// A cheap handle to one set.
+#[derive(Clone)]
+pub struct SetClient(Arc<SetState>);
+
+/// What the handles to one set share.
+pub struct SetState {
+    pub id: SetId,
+    /// By member.
+    pub disks: [DiskId; SET_SIZE],
+    pub environment: Environment,
+    pub config: Arc<StoreConfig>,
+    pub resources: Arc<Resources>,
+    /// Until when the members are assumed to have ample space.
+    pub ample_space_until: Mutex<Option<Instant>>,
+    nodes: NodeClient,
+    member_names: [String; SET_SIZE],
+    observations: Mutex<SetObservations>,
+}
+
+impl Deref for SetClient {
+    type Target = SetState;
+
+    fn deref(&self) -> &SetState {
+        &self.0
+    }
+}
+
+pub struct DiskReply<T> {
+    pub value: T,
+    /// The disk's state when it replied, including its incarnation.
+    pub report: DiskReport,
+}
+
+pub type CallResult<T> = Result<DiskReply<T>, CallError>;
+
+/// The replies of several members, in order of arrival.
+pub type MemberReplies<T> = FuturesUnordered<BoxFuture<'static, (MemberIndex, CallResult<T>)>>;
+
+impl SetClient {
+    pub fn new(
+        id: SetId,
+        map: &ClusterMap,
+        environment: Environment,
+        config: Arc<StoreConfig>,
+        nodes: NodeClient,
+        resources: Arc<Resources>,
+    ) -> Self {
+        let disks = *map.get_members(id);
+        let member_names = disks.map(|disk| map.get_disk_name(disk));
+        let observations = Mutex::default();
+        Self(Arc::new(SetState {
+            id,
+            disks,
+            environment,
+            config,
+            resources,
+            ample_space_until: Mutex::default(),
+            nodes,
+            member_names,
+            observations,
+        }))
+    }
+
+    /// Returns whether `member` is a disk of this node.
+    pub(crate) fn is_local(&self, member: MemberIndex) -> bool {
+        self.disks[member].node == self.nodes.local_node
+    }
+
+    /// Returns whether the transport detects changes to a frame's payload.
+    pub fn protects_payloads(&self) -> bool {
+        self.nodes.transport.protects_payloads()
+    }
+
+    pub fn get_address(&self, member: MemberIndex) -> MemberAddress {
+        MemberAddress { set: self.id, member }
+    }
+
+    /// Returns the disk id that operators see, such as `store7/disk3`.
+    pub fn get_member_name(&self, member: MemberIndex) -> &str {
+        &self.member_names[member]
+    }
+
+    pub fn list_member_names(&self, members: MemberSet) -> Vec<String> {
+        members.iter().map(|member| self.member_names[member].clone()).collect()
+    }
+
+    /// Calls one member, and records the outcome in its health.
+    pub fn call_member<C: DiskCall>(
+        &self,
+        member: MemberIndex,
+        call: &C,
+    ) -> impl Future<Output = CallResult<C::Reply>> + Send + use<C> {
+        let request = encode_request(C::METHOD, Some(self.get_address(member)), call);
+        let node = self.disks[member].node;
+        let response = self.nodes.send_request::<DiskOutcome<C::Reply>>(node, request, C::TIMEOUT);
+        let (set, sent_at) = (self.clone(), Instant::now());
+        async move {
+            let result = response.await.and_then(|(report, result)| {
+                // A call with a longer timeout, such as a rebuild, is slow on a healthy node too.
+                if C::TIMEOUT <= DEFAULT_CALL_TIMEOUT {
+                    set.record_reply_time(member, sent_at);
+                }
+                set.record_disk_report(member, &report);
+                Ok(DiskReply { value: result?, report })
+            });
+            result.inspect_err(|error| set.record_disk_error(member, error))
+        }
+    }
+
+    /// Sends the same call to `members`.
+    pub fn call_members<C: DiskCall>(
+        &self,
+        members: MemberSet,
+        call: &C,
+    ) -> MemberReplies<C::Reply> {
+        let send_call = |member| self.call_member(member, call).map(move |result| (member, result));
+        members.iter().map(|member: MemberIndex| send_call(member).boxed()).collect()
+    }
+
+    /// Opens a stream to `member`, and sends `call` and `payload` as its first frame.
+    pub async fn open_stream<C: StreamCall>(
+        &self,
+        member: MemberIndex,
+        call: C,
+        payload: &[Bytes],
+    ) -> Result<Stream, CallError> {
+        let header = encode_request(C::METHOD, Some(self.get_address(member)), &call);
+        let opening = async {
+            let mut stream = self.nodes.transport.open_stream(self.disks[member].node).await?;
+            stream.sender.send_frame(header, payload).await?;
+            Ok(stream)
+        };
+        opening.await.inspect_err(|error| self.record_disk_error(member, error))
+    }
+
+    /// Returns whether `member` does the work that one member does for the whole set: it is
+    /// healthy, and every member before it is not. Two members may both believe so for a moment,
+    /// so that work must be safe to repeat.
+    pub async fn is_coordinator(&self, member: MemberIndex) -> bool {
+        for candidate in 0..=member {
+            let is_reachable = self.call_member(candidate, &Ping).await.is_ok();
+            let health = self.get_health();
+            if is_reachable && !(health.slow | health.failed).contains(candidate) {
+                return candidate == member;
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,33 @@
+//! Talks to one set of 12 disks: registers, shard streams, reads, rebuilds and member health.
+//!
+//! A [`SetClient`] is the handle to one set. It takes register ids and upload references, never a
+//! key, so it cannot address the wrong set. A [`Cluster`] has the clients of all sets.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `client` | The handle, and single calls to members, whose replies feed `health` |
+//! | `register` | Linearizable reads and changes of a register |
+//! | `write` | One attempt to write a part, and the resolution of all attempts |
+//! | `read` | Byte ranges from any 8 members |
+//! | `rebuild` | Shards from 8 others |
+//! | `resources` | The memory budgets, caches and locks that all sets of a node share |
+
+mod client;
+mod cluster;
+mod error;
+mod health;
+mod nodes;
+mod read;
+mod rebuild;
+mod register;
+mod resources;
+mod write;
+
+pub use client::{MemberReplies, SetClient};
+pub use cluster::{Cluster, ClusterOptions};
+pub use error::CallError;
+pub use health::{SetHealth, compute_median};
+pub use read::ObjectStream;
+pub use write::body::{Body, BodyDigests, BodyError};
+pub use write::request::PartRequest;
+pub use write::resolve::ResolvedParts;

@@ -1,0 +1,44 @@
+//! Calls to whole nodes.
+//!
+//! A call is sent when it is made, not when its future is polled, and dropping the future does not
+//! recall it. A caller can therefore stop at a quorum while the other members still get the message.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_protocol::envelope::{Message, NodeCall, Response, encode_request};
+use barrow_rpc::Transport;
+use barrow_types::NodeId;
+use barrow_types::encoding::decode_value;
+use bytes::Bytes;
+
+use crate::error::CallError;
+
+#[derive(Clone)]
+pub struct NodeClient {
+    pub local_node: NodeId,
+    pub transport: Arc<dyn Transport>,
+}
+
+impl NodeClient {
+    pub fn call_node<C: NodeCall>(
+        &self,
+        node: NodeId,
+        call: &C,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> + Send + use<C> {
+        self.send_request(node, encode_request(C::METHOD, None, call), C::TIMEOUT)
+    }
+
+    pub fn send_request<T: Message>(
+        &self,
+        node: NodeId,
+        request: Bytes,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<T, CallError>> + Send + use<T> {
+        let reply = tokio::time::timeout(timeout, self.transport.call(node, request));
+        async move {
+            let bytes = reply.await.map_err(|_| CallError::Timeout)??;
+            Ok(decode_value::<Response<T>>("reply", &bytes)??)
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Reads a byte range of one shard.
+
+use std::time::Duration;
+
+use barrow_disk::{DiskError, IoClass};
+use barrow_protocol::envelope::{DiskOutcome, Rejection};
+use barrow_protocol::messages::ReadShard;
+use barrow_rpc::Stream;
+use barrow_types::MemberIndex;
+use barrow_types::encoding::decode_value;
+use bytes::Bytes;
+use tokio::time::timeout;
+
+use super::window::Window;
+use crate::client::SetClient;
+use crate::error::CallError;
+
+/// Long, because hedging handles a slow disk whenever another one can replace it.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(50);
+
+impl SetClient {
+    /// Reads the blocks of `window` from `member`, and verifies their length and checksums.
+    pub(crate) async fn read_verified_shard(
+        &self,
+        member: MemberIndex,
+        window: &Window,
+        class: IoClass,
+    ) -> Result<Bytes, CallError> {
+        let Window { upload, part, .. } = window.clone();
+        let shard_index = part.version.get_shard_index(member);
+        let call = ReadShard { upload, part, range: window.get_shard_range(), class };
+        let stream = self.open_stream(member, call, &[]).await?;
+        let blocks = self.receive_disk_outcome(member, stream).await?;
+
+        if blocks.len() != window.get_shard_length() {
+            return Err(DiskError::Corrupt(format!("the length of shard {shard_index}")).into());
+        }
+        match window.get_identity().verify_blocks(shard_index, window.get_stripes().start, &blocks)
+        {
+            Ok(()) => Ok(blocks),
+            Err(block) => {
+                let name = format!("block {} of shard {shard_index}", block.stripe_index);
+                Err(DiskError::Corrupt(name).into())
+            }
+        }
+    }
+
+    /// Receives a frame whose header is a [`DiskOutcome`], informs disk health, and returns the
+    /// frame's payload.
+    pub(crate) async fn receive_disk_outcome(
+        &self,
+        member: MemberIndex,
+        mut stream: Stream,
+    ) -> Result<Bytes, CallError> {
+        let receiving = async {
+            let frame = timeout(REPLY_TIMEOUT, stream.receiver.receive_frame()).await;
+            let frame =
+                frame.map_err(|_| CallError::Timeout)??.ok_or(Rejection::DiskUnavailable)?;
+            let (report, result): DiskOutcome<()> = decode_value("shard reply", &frame.header)?;
+            self.record_disk_report(member, &report);
+            result?;
+            Ok(frame.payload)
+        };
+        receiving.await.inspect_err(|error| self.record_disk_error(member, error))
+    }
+}

@@ -1,0 +1,162 @@
+//! The unit of reading: a run of stripes of one part.
+
+use std::array;
+use std::ops::Range;
+
+use barrow_erasure::{PartIdentity, PartLayout, STRIPE_SIZE, reconstruct_shards};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, SET_SIZE, UploadRef};
+use bytes::Bytes;
+
+/// Stripes in a window. It makes each disk read 1 MiB, which amortizes a seek.
+const WINDOW_STRIPE_COUNT: u64 = 16;
+/// A remainder of up to this many stripes joins the previous window, to save 8 more disk reads.
+const MAX_REMAINDER_STRIPE_COUNT: u64 = 4;
+
+/// The verified blocks of one window, by member.
+pub type WindowShards = [Option<Bytes>; SET_SIZE];
+
+#[derive(Clone, Debug)]
+pub struct Window {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+    /// Offsets in the part.
+    pub range: Range<u64>,
+}
+
+impl Window {
+    /// Cuts the bytes `range` of `part` into windows that share no stripe.
+    pub(crate) fn split_range(
+        upload: UploadRef,
+        part: PartInfo,
+        mut range: Range<u64>,
+    ) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            if range.is_empty() {
+                return None;
+            }
+            let stripes = PartLayout::new(part.size).get_stripe_range(range.clone());
+            let end_stripe = stripes.start + WINDOW_STRIPE_COUNT;
+            let is_last = end_stripe + MAX_REMAINDER_STRIPE_COUNT >= stripes.end;
+            let end = if is_last { range.end } else { end_stripe * STRIPE_SIZE as u64 };
+            let start = std::mem::replace(&mut range.start, end);
+            Some(Self { upload, part: part.clone(), range: start..end })
+        })
+    }
+
+    /// Cuts the window into windows of one stripe each.
+    pub(crate) fn split_stripes(&self) -> impl Iterator<Item = Self> {
+        let get_offset =
+            |stripe: u64| (stripe * STRIPE_SIZE as u64).clamp(self.range.start, self.range.end);
+        let ranges =
+            self.get_stripes().map(move |stripe| get_offset(stripe)..get_offset(stripe + 1));
+        ranges.map(|range| Self { range, ..self.clone() })
+    }
+
+    pub(crate) fn get_identity(&self) -> PartIdentity {
+        PartIdentity::new(self.upload.id, self.part.number, self.part.version)
+    }
+
+    pub(crate) fn get_stripes(&self) -> Range<u64> {
+        self.get_layout().get_stripe_range(self.range.clone())
+    }
+
+    /// Returns the byte range of the window in each shard.
+    pub(crate) fn get_shard_range(&self) -> Range<u64> {
+        self.get_layout().get_shard_range(self.get_stripes())
+    }
+
+    pub fn get_shard_length(&self) -> usize {
+        let shard_range = self.get_shard_range();
+        (shard_range.end - shard_range.start) as usize
+    }
+
+    /// Returns the members whose shards contain the window's bytes unencoded.
+    pub(crate) fn get_data_members(&self) -> MemberSet {
+        let extents = self.get_layout().get_data_extents(self.range.clone());
+        extents.map(|extent| self.get_member(extent.shard_index)).collect()
+    }
+
+    /// Computes the shards of `targets` that are absent. That requires 8 others in `shards`.
+    pub(crate) fn reconstruct_missing(&self, shards: &mut WindowShards, targets: MemberSet) {
+        let missing = targets.iter().filter(|&member| shards[member].is_none());
+        let indexes: Vec<_> =
+            missing.map(|member| self.part.version.get_shard_index(member)).collect();
+        if indexes.is_empty() {
+            return;
+        }
+        let sources = array::from_fn(|index| shards[self.get_member(index)].as_deref());
+        let rebuilt =
+            reconstruct_shards(self.get_identity(), self.get_stripes().start, sources, &indexes)
+                .expect("8 verified shards of the window's length are present");
+        for (index, shard) in indexes.into_iter().zip(rebuilt) {
+            shards[self.get_member(index)] = Some(shard);
+        }
+    }
+
+    /// Returns the window's bytes as slices of `shards`, which has every data member's shard.
+    pub(crate) fn extract_data(&self, shards: &WindowShards) -> Vec<Bytes> {
+        let window_offset = self.get_shard_range().start;
+        let extents = self.get_layout().get_data_extents(self.range.clone());
+        let chunks = extents.map(|extent| {
+            let shard = shards[self.get_member(extent.shard_index)].as_ref();
+            let start = (extent.shard_offset - window_offset) as usize;
+            shard.expect("every data member's shard is present").slice(start..start + extent.length)
+        });
+        chunks.collect()
+    }
+
+    fn get_layout(&self) -> PartLayout {
+        PartLayout::new(self.part.size)
+    }
+
+    fn get_member(&self, shard_index: usize) -> MemberIndex {
+        (shard_index + SET_SIZE - self.part.version.get_shard_index(0)) % SET_SIZE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_erasure::PartEncoder;
+    use barrow_types::{PartVersion, RegisterId, Timestamp, UploadId};
+
+    use super::*;
+
+    #[test]
+    fn windows_decode_to_the_requested_range_without_four_members() {
+        let body: Bytes = (0..21 * STRIPE_SIZE + 5).map(|offset| (offset % 251) as u8).collect();
+        let size = body.len() as u64;
+        let upload =
+            UploadRef { register: RegisterId([1; 32]), id: UploadId { number: 1, nonce: 2 } };
+        let version = PartVersion { counter: 1, attempt_id: 7 };
+        let part = PartInfo {
+            number: 1,
+            version,
+            size,
+            md5: [0; 16],
+            checksum: None,
+            modified: Timestamp(0),
+        };
+        let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, 1, version));
+        encoder.push_chunk(body.clone());
+        let files = encoder.finish().map(|segment| Bytes::from(segment.concat()));
+
+        for (range, window_count) in
+            [(0..size, 2), (1000..(8 << 20) + 1000, 1), (65_527..65_529, 1), (size - 1..size, 1)]
+        {
+            let windows: Vec<_> =
+                Window::split_range(upload, part.clone(), range.clone()).collect();
+            assert_eq!(windows.len(), window_count, "range {range:?}");
+            let chunks = windows.iter().flat_map(|window| {
+                let Range { start, end } = window.get_shard_range();
+                let mut shards = array::from_fn(|member| {
+                    let file = &files[version.get_shard_index(member)];
+                    (!(5..9).contains(&member)).then(|| file.slice(start as usize..end as usize))
+                });
+                window.reconstruct_missing(&mut shards, window.get_data_members());
+                window.extract_data(&shards)
+            });
+            let expected = &body[range.start as usize..range.end as usize];
+            assert!(chunks.collect::<Vec<_>>().concat() == expected, "range {range:?}");
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Finds the shards of a part that match their block checksums but not the part's MD5.
+//!
+//! A pass reads every shard, decodes the part without some of them, and compares each shard with
+//! the part encoded again. Only a pass whose MD5 matches discards a shard. The spare shards suggest
+//! which members the next pass excludes.
+
+use std::collections::BTreeMap;
+
+use barrow_disk::IoClass;
+use barrow_erasure::{STORED_BLOCK_SIZE, ShardSegment};
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{DiscardWrongShard, ExpectedBlock};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef};
+use futures::future::join_all;
+use sha2::{Digest, Sha256};
+
+use super::RETRY_TIMEOUT;
+use super::locator::{list_present, locate_wrong_blocks, select_shards};
+use super::recoder::PartRecoder;
+use crate::client::SetClient;
+use crate::read::fetch::FetchRequest;
+use crate::read::window::{Window, WindowShards};
+
+/// The result of one pass.
+#[derive(Default)]
+struct Comparison {
+    has_matching_md5: bool,
+    /// The first differing block of each shard that differs from the part as it was decoded.
+    differences: BTreeMap<MemberIndex, ExpectedBlock>,
+    /// The members that the spare shards show to be wrong. Only the first pass computes them.
+    suspects: MemberSet,
+    /// The members that returned blocks.
+    respondents: MemberSet,
+}
+
+impl SetClient {
+    /// Checks all shards of `part` against its MD5. Returns the members whose shards are wrong,
+    /// after telling them to discard and repair those, or `None` if no shards give that MD5.
+    pub async fn discard_wrong_shards(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        class: IoClass,
+    ) -> Result<Option<MemberSet>, StoreError> {
+        let Some(comparison) = self.find_matching_pass(upload, part, class).await? else {
+            metrics::counter!("barrow_undecodable_parts_total").increment(1);
+            tracing::error!(
+                set = self.id.0,
+                register = hex::encode(upload.register.0),
+                upload_id = %upload.id,
+                part_number = part.number,
+                "a part does not match its MD5, and the wrong shards cannot be identified"
+            );
+            return Ok(None);
+        };
+        let discards = comparison.differences.iter().map(|(&member, expected)| {
+            let expected = expected.clone();
+
+            metrics::counter!("barrow_wrong_shards_total").increment(1);
+            tracing::warn!(
+                disk = self.get_member_name(member),
+                upload_id = %upload.id,
+                part_number = part.number,
+                "a shard matches its block checksums but not its part's MD5"
+            );
+            self.call_member(member, &DiscardWrongShard { upload, part: part.clone(), expected })
+        });
+        // A shard whose disk does not answer is found again by the next rebuild that reads it.
+        join_all(discards).await;
+        Ok(Some(comparison.differences.into_keys().collect()))
+    }
+
+    async fn find_matching_pass(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        class: IoClass,
+    ) -> Result<Option<Comparison>, StoreError> {
+        let first = self.compare_shards(upload, part, MemberSet::EMPTY, class).await?;
+        if first.has_matching_md5 || first.differences.is_empty() {
+            return Ok(first.has_matching_md5.then_some(first));
+        }
+        // One spare shard detects a wrong block without locating it, so each member is tried too.
+        let Comparison { suspects, respondents, .. } = first;
+        let others = respondents - suspects;
+        let extended = others.iter().map(|member| suspects | MemberSet::from_iter([member]));
+        for excluded in [suspects].into_iter().chain(extended) {
+            if !excluded.is_empty()
+                && (respondents - excluded).len() >= READ_QUORUM
+                && let Ok(comparison) = self.compare_shards(upload, part, excluded, class).await
+                && comparison.has_matching_md5
+            {
+                return Ok(Some(comparison));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn compare_shards(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        excluded: MemberSet,
+        class: IoClass,
+    ) -> Result<Comparison, StoreError> {
+        let mut recoder = PartRecoder::new(&self.environment, upload, part);
+        let mut comparison = Comparison::default();
+        let mut reachable = !self.get_health().failed;
+        for window in Window::split_range(upload, part.clone(), 0..part.size) {
+            let stored = self.fetch_all_shards(&window, &mut reachable, class).await;
+            let present = list_present(&stored);
+            comparison.respondents = comparison.respondents | present;
+
+            let required = window.get_data_members();
+            let mut decoded = select_shards(&stored, !excluded);
+            if (present - excluded).len() >= READ_QUORUM {
+                window.reconstruct_missing(&mut decoded, required);
+            } else {
+                // Each stripe may still have 8 intact blocks.
+                let request = FetchRequest {
+                    window: window.clone(),
+                    required,
+                    sources: !excluded,
+                    holders: present,
+                    class,
+                    retry_timeout: RETRY_TIMEOUT,
+                };
+                decoded = self.fetch_window(&request).await?;
+            }
+
+            let segments = recoder.recode_window(&window, &decoded).await;
+            let mut has_difference = false;
+            for (member, blocks) in stored.iter().enumerate() {
+                let segment = &segments[part.version.get_shard_index(member)];
+                if let Some(blocks) = blocks
+                    && let Some(expected) = find_difference(&window, blocks, segment)
+                {
+                    comparison.differences.entry(member).or_insert(expected);
+                    has_difference = true;
+                }
+            }
+            if has_difference && excluded.is_empty() {
+                comparison.suspects = extend_suspects(comparison.suspects, &window, &stored).await;
+            }
+        }
+        comparison.has_matching_md5 = recoder.verify_md5().await;
+        Ok(comparison)
+    }
+}
+
+/// Returns the first block in which the `stored` bytes of a shard differ from `expected`.
+fn find_difference(
+    window: &Window,
+    stored: &[u8],
+    expected: &ShardSegment,
+) -> Option<ExpectedBlock> {
+    let expected = expected.concat();
+    let pairs = stored.chunks(STORED_BLOCK_SIZE).zip(expected.chunks(STORED_BLOCK_SIZE));
+    let (index, (_, block)) =
+        pairs.enumerate().find(|(_, (stored, expected))| stored != expected)?;
+    let start = window.get_shard_range().start + (index * STORED_BLOCK_SIZE) as u64;
+    Some(ExpectedBlock {
+        range: start..start + block.len() as u64,
+        sha256: Sha256::digest(block).into(),
+    })
+}
+
+async fn extend_suspects(
+    mut suspects: MemberSet,
+    window: &Window,
+    shards: &WindowShards,
+) -> MemberSet {
+    for (index, stripe) in window.split_stripes().enumerate() {
+        let start = index * STORED_BLOCK_SIZE;
+        let range = start..start + stripe.get_shard_length();
+        let blocks = shards.each_ref().map(|shard| Some(shard.as_ref()?.slice(range.clone())));
+        suspects = suspects | locate_wrong_blocks(&stripe, &blocks, suspects);
+        // A search can decode the stripe 300 times.
+        tokio::task::yield_now().await;
+    }
+    suspects
+}

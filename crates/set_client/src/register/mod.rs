@@ -1,0 +1,195 @@
+//! Linearizable reads and changes of the registers on a set's disks.
+//!
+//! This module drives `barrow_consensus` over the network. `phases` sends one message to a set and
+//! waits for a quorum, `contention` chooses ballots and backoff, and the proposer locks serialize this node's
+//! proposers per register and let them skip the prepare phase. `space` refuses what `demand` says
+//! a full set has no room for.
+
+pub(crate) mod contention;
+pub(crate) mod keys;
+pub(crate) mod phases;
+pub(crate) mod space;
+
+use std::time::Duration;
+
+use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{RegisterRecord, decode_record};
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::contention::Contention;
+use self::phases::PhaseError;
+use crate::client::SetClient;
+
+/// No new round starts after this long. Stock clients wait 60 s for a response.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pauses between one-round reads of an unsettled register. Together they outlast a writer's
+/// accept phase on busy hard disks, so that a read rarely pre-empts a live writer.
+const READ_RETRY_DELAYS_MS: [u64; 9] = [1, 2, 4, 8, 16, 32, 64, 64, 64];
+/// A read that omits the late members asks all members after this long.
+const PARTIAL_READ_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl SetClient {
+    /// Returns a committed value that includes every change acknowledged before the call. Needs 8
+    /// disks.
+    pub async fn read_register<R: RegisterRecord>(&self, id: RegisterId) -> Result<R, StoreError> {
+        decode_record(&self.read_payload(id, READ_QUORUM).await?)
+    }
+
+    /// Like [`read_register`](Self::read_register), but the value is on 9 disks, so it survives
+    /// state loss as an acknowledged change does. Only such a value may permit deleting files.
+    pub async fn read_durable_register<R: RegisterRecord>(
+        &self,
+        id: RegisterId,
+    ) -> Result<R, StoreError> {
+        decode_record(&self.read_payload(id, WRITE_QUORUM).await?)
+    }
+
+    /// Applies `change` atomically and returns its result. Needs 9 disks.
+    ///
+    /// `change` may run several times, on different values, and at most one run takes effect. If it
+    /// returns an error, its edits are dropped. A result that changes nothing is committed like any
+    /// other, so no earlier change with an unknown outcome can take effect after it. Every error
+    /// but [`StoreError::OutcomeUnknown`] means that the change has not taken effect and never will.
+    pub async fn change_register<R: RegisterRecord, T: Send>(
+        &self,
+        id: RegisterId,
+        mut change: impl FnMut(&mut R) -> Result<T, StoreError> + Send,
+    ) -> Result<T, StoreError> {
+        self.change_register_with_fence(id, None, |record, _| change(record)).await
+    }
+
+    /// Like [`change_register`](Self::change_register), for a change that depends on which members
+    /// have started again.
+    ///
+    /// `change` gets the starts in `fence` and all that the members have reported since, up to the
+    /// prepare phase. A member that knows of a later start rejects the result, and `change` runs
+    /// again unless another member has accepted it. Without a `fence`, `change` gets no starts.
+    pub(crate) async fn change_register_with_fence<R: RegisterRecord, T: Send>(
+        &self,
+        id: RegisterId,
+        fence: Option<StartVector>,
+        mut change: impl FnMut(&mut R, &StartVector) -> Result<T, StoreError> + Send,
+    ) -> Result<T, StoreError> {
+        let starts = fence.clone().unwrap_or_default();
+        self.check_space(id, |record| change(record, &starts)).await?;
+        let mut results = Vec::new();
+        let mut change_payload = |payload: &Payload, starts: &StartVector| {
+            let (payload, result) = match apply_change(payload, |record| change(record, starts)) {
+                Ok((payload, outcome)) => (payload, Ok(outcome)),
+                Err(error) => (None, Err(error)),
+            };
+            results.push(result);
+            (payload, results.len() - 1)
+        };
+        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        let lock = self.resources.locks.acquire_lock(id, deadline).await?;
+        // Only a prepare phase learns of starts before anything is sent. A member that has missed
+        // one would accept an outdated result, and the next round would have to adopt it.
+        let previous = lock.take_committed_round().filter(|_| fence.is_none());
+        let commit = self
+            .run_proposer(id, WRITE_QUORUM, previous, fence, deadline, &mut change_payload)
+            .await?;
+        lock.save_committed_round(commit.proposal);
+        results.swap_remove(commit.outcome)
+    }
+
+    async fn read_payload(&self, id: RegisterId, quorum: usize) -> Result<Payload, StoreError> {
+        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        if self.config.write.offload_late_nodes
+            && let Some(payload) = self.read_without_late_members(id, quorum).await
+        {
+            return Ok(payload);
+        }
+        for delay_ms in READ_RETRY_DELAYS_MS {
+            if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
+                return Ok(payload);
+            }
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+        let _lock = self.resources.locks.acquire_lock(id, deadline).await?;
+        // The previous holder of the lock has probably settled the register.
+        if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
+            return Ok(payload);
+        }
+        metrics::counter!("barrow_register_write_backs_total").increment(1);
+        let commit =
+            self.run_proposer(id, quorum, None, None, deadline, &mut |_, _| (None, 0)).await?;
+        Ok(commit.proposal.value.payload)
+    }
+
+    /// Returns `None` if no member is late, or if `quorum` of the others do not agree promptly.
+    async fn read_without_late_members(&self, id: RegisterId, quorum: usize) -> Option<Payload> {
+        let late = self.get_late_members();
+        if late.is_empty() {
+            return None;
+        }
+        timeout(PARTIAL_READ_TIMEOUT, self.run_read_phase(id, quorum, !late)).await.ok()?.ok()?
+    }
+
+    /// Runs rounds until one commits. The first continues the round of `previous`, if there is one.
+    async fn run_proposer(
+        &self,
+        id: RegisterId,
+        quorum: usize,
+        mut previous: Option<Proposal>,
+        mut fence: Option<StartVector>,
+        deadline: Instant,
+        change: &mut PayloadChange<'_>,
+    ) -> Result<Commit<Payload, RunIndex>, StoreError> {
+        let mut proposer = Proposer::new(quorum);
+        let mut contention = Contention::new(&self.environment);
+        let error = loop {
+            let round_start = Instant::now();
+            let round = async {
+                if let Some(committed) = previous.take() {
+                    proposer.continue_round(committed);
+                } else {
+                    let prepare = proposer.prepare(contention.choose_ballot());
+                    self.run_proposer_phase(id, quorum, &mut proposer, prepare, &mut fence).await?;
+                }
+                let starts = fence.clone().unwrap_or_default();
+                let accept = proposer.propose(|payload| change(payload, &starts))?;
+                let commit =
+                    self.run_proposer_phase(id, quorum, &mut proposer, accept, &mut fence).await?;
+                Ok(commit.expect("a complete accept phase commits"))
+            };
+            match round.await {
+                Ok(commit) => return Ok(commit),
+                Err(PhaseError::Failed(error)) => break error,
+                Err(PhaseError::Preempted(promised)) => {
+                    metrics::counter!("barrow_register_preemptions_total").increment(1);
+                    let backoff = contention.record_preemption(
+                        promised,
+                        round_start.elapsed(),
+                        proposer.may_take_effect(),
+                    );
+                    if Instant::now() + backoff > deadline {
+                        break StoreError::Contended;
+                    }
+                    sleep(backoff).await;
+                }
+            }
+        };
+        Err(if proposer.may_take_effect() { StoreError::OutcomeUnknown } else { error })
+    }
+}
+
+/// Identifies one run of a change, whose result its caller has kept.
+pub type RunIndex = usize;
+
+type PayloadChange<'a> =
+    dyn FnMut(&Payload, &StartVector) -> (Option<Payload>, RunIndex) + Send + 'a;
+
+/// Returns the new payload, or `None` if `change` leaves the record as it is.
+fn apply_change<R: RegisterRecord, T>(
+    payload: &Payload,
+    change: impl FnOnce(&mut R) -> Result<T, StoreError>,
+) -> Result<(Option<Payload>, T), StoreError> {
+    let current: R = decode_record(payload)?;
+    let mut record = current.clone();
+    let outcome = change(&mut record)?;
+    let encode = || Payload { body: record.to_bytes(), index_entries: record.get_index_entries() };
+    Ok(((record != current).then(encode), outcome))
+}

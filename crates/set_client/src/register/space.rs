@@ -1,0 +1,87 @@
+//! Refuses the changes that would add data to a full set, before they write anything.
+//!
+//! A register is never removed, so even a prepare that is refused later takes space for good. The
+//! gateway therefore tries the change on a value that it has only read.
+
+use std::time::Duration;
+
+use barrow_disk::DiskReport;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::Ping;
+use barrow_protocol::records::{RegisterRecord, SpaceDemand};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
+use futures::StreamExt;
+use tokio::time::{Instant, timeout_at};
+
+use crate::client::SetClient;
+
+/// Full disks never leave a new object with fewer holders than this.
+const MIN_NEW_HOLDERS: usize = 11;
+const MAX_FULL_DISKS: usize = SET_SIZE - MIN_NEW_HOLDERS;
+/// How long a set whose disks had ample space is not asked again.
+const AMPLE_SPACE_LIFETIME: Duration = Duration::from_secs(1);
+/// The longest wait for reports, which need no I/O.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest wait for members that are not known to have failed, once a quorum has answered.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl SetClient {
+    /// Fails if the set has no space for what `change` would add.
+    pub(crate) async fn check_space<R: RegisterRecord, T>(
+        &self,
+        id: RegisterId,
+        change: impl FnOnce(&mut R) -> Result<T, StoreError>,
+    ) -> Result<(), StoreError> {
+        let scarce_disks = self.find_scarce_disks().await;
+        if scarce_disks.len() <= MAX_FULL_DISKS {
+            return Ok(());
+        }
+        let previous: R = self.read_register(id).await?;
+        let mut changed = previous.clone();
+        let record = if change(&mut changed).is_ok() { &changed } else { &previous };
+        let demand = record.get_space_demand(&previous);
+        let full_disks = scarce_disks.iter().filter(|(member, report)| match demand {
+            SpaceDemand::Essential => false,
+            SpaceDemand::Optional => report.is_reserve_low(),
+            SpaceDemand::NewData => report.is_full,
+            SpaceDemand::Shards { size, holders } => {
+                !holders.contains(*member) && !report.has_room(size)
+            }
+        });
+        if full_disks.count() > MAX_FULL_DISKS {
+            Err(StoreError::StorageFull { set: self.id })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the members without ample space. It may omit a single one.
+    async fn find_scarce_disks(&self) -> Vec<(MemberIndex, DiskReport)> {
+        let now = Instant::now();
+        if self.ample_space_until.lock().is_some_and(|expiry| now < expiry) {
+            return Vec::new();
+        }
+        let mut awaited = !self.get_health().failed;
+        let mut replies = self.call_members(MemberSet::ALL, &Ping);
+        let (mut scarce_disks, mut ample_count) = (Vec::new(), 0);
+        let mut deadline = now + REPORT_TIMEOUT;
+        while ample_count < MIN_NEW_HOLDERS
+            && let Ok(Some((member, reply))) = timeout_at(deadline, replies.next()).await
+        {
+            awaited.remove(member);
+            match reply {
+                Ok(reply) if reply.report.has_ample_space() => ample_count += 1,
+                Ok(reply) => scarce_disks.push((member, reply.report)),
+                Err(_) => {}
+            }
+            if ample_count + scarce_disks.len() >= WRITE_QUORUM {
+                let timeout = if awaited.is_empty() { Duration::ZERO } else { STRAGGLER_TIMEOUT };
+                deadline = deadline.min(Instant::now() + timeout);
+            }
+        }
+        if ample_count >= READ_QUORUM && scarce_disks.len() <= MAX_FULL_DISKS {
+            *self.ample_space_until.lock() = Some(Instant::now() + AMPLE_SPACE_LIFETIME);
+        }
+        scarce_disks
+    }
+}

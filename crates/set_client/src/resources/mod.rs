@@ -1,0 +1,48 @@
+//! What the clients of all sets share, so that a node's memory does not grow with their number.
+
+pub(crate) mod manifest_cache;
+pub(crate) mod proposer_locks;
+pub(crate) mod straggler_budget;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_config::StoreConfig;
+use barrow_types::{DiskId, PartNumber, UploadRef};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use self::manifest_cache::ManifestCache;
+use self::proposer_locks::ProposerLocks;
+use self::straggler_budget::StragglerBudget;
+
+/// Bytes that all readers of a node may fetch before their consumers ask for them.
+const NODE_READ_AHEAD_BYTES: usize = 256 << 20;
+
+pub struct Resources {
+    pub locks: ProposerLocks,
+    pub budget: StragglerBudget,
+    /// Each part whose stragglers outlive its request holds a receiver.
+    pub background_writes: watch::Sender<()>,
+    pub manifests: Mutex<ManifestCache>,
+    pub read_ahead_bytes: Arc<Semaphore>,
+    /// Moving average of the time that a successful shard read takes.
+    pub typical_latency: Mutex<Duration>,
+    /// The bad shards that their disks are verifying at this node's request.
+    pub pending_reports: Mutex<BTreeSet<(DiskId, UploadRef, PartNumber)>>,
+}
+
+impl Resources {
+    pub fn new(config: &StoreConfig) -> Self {
+        Self {
+            locks: ProposerLocks::default(),
+            budget: StragglerBudget::new(config.write.straggler_budget.as_u64()),
+            background_writes: watch::Sender::new(()),
+            manifests: Mutex::default(),
+            read_ahead_bytes: Arc::new(Semaphore::new(NODE_READ_AHEAD_BYTES)),
+            typical_latency: Mutex::default(),
+            pending_reports: Mutex::default(),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Lets one proposer of this node work on a register at a time, in order of arrival, and hands
+//! each the round that its predecessor committed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_consensus::Proposal;
+use barrow_protocol::StoreError;
+use barrow_types::RegisterId;
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, timeout_at};
+
+/// A continued round sends its change without first seeing 9 disks. If they are gone, the outcome
+/// is unknown where a prepare phase would have failed definitely, so only recent rounds continue.
+const ROUND_LIFETIME: Duration = Duration::from_secs(1);
+/// Bytes of saved rounds per generation.
+const GENERATION_SIZE: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct ProposerLocks {
+    queues: Mutex<BTreeMap<RegisterId, Queue>>,
+    rounds: Mutex<CommittedRounds>,
+}
+
+#[derive(Default)]
+struct Queue {
+    mutex: Arc<tokio::sync::Mutex<()>>,
+    /// The holder and the waiters.
+    user_count: usize,
+}
+
+/// When the new generation is full, it replaces the old one.
+#[derive(Default)]
+struct CommittedRounds {
+    new: BTreeMap<RegisterId, (Proposal, Instant)>,
+    old: BTreeMap<RegisterId, (Proposal, Instant)>,
+    new_size: usize,
+}
+
+pub struct ProposerLock<'a> {
+    locks: &'a ProposerLocks,
+    id: RegisterId,
+    guard: Option<OwnedMutexGuard<()>>,
+}
+
+impl ProposerLocks {
+    pub(crate) async fn acquire_lock(
+        &self,
+        id: RegisterId,
+        deadline: Instant,
+    ) -> Result<ProposerLock<'_>, StoreError> {
+        let mutex = {
+            let mut queues = self.queues.lock();
+            let queue = queues.entry(id).or_default();
+            queue.user_count += 1;
+            queue.mutex.clone()
+        };
+        // The value exists before the wait, so that a cancelled waiter leaves the queue too.
+        let mut lock = ProposerLock { locks: self, id, guard: None };
+        let guard = timeout_at(deadline, mutex.lock_owned()).await;
+        lock.guard = Some(guard.map_err(|_| StoreError::Contended)?);
+        Ok(lock)
+    }
+}
+
+impl ProposerLock<'_> {
+    /// Removes the saved round, because it may be continued only once.
+    pub(crate) fn take_committed_round(&self) -> Option<Proposal> {
+        let mut rounds = self.locks.rounds.lock();
+        let (proposal, time) =
+            rounds.new.remove(&self.id).or_else(|| rounds.old.remove(&self.id))?;
+        (time.elapsed() < ROUND_LIFETIME).then_some(proposal)
+    }
+
+    pub(crate) fn save_committed_round(&self, proposal: Proposal) {
+        let mut rounds = self.locks.rounds.lock();
+        if rounds.new_size >= GENERATION_SIZE {
+            rounds.old = std::mem::take(&mut rounds.new);
+            rounds.new_size = 0;
+        }
+        rounds.new_size += size_of::<Proposal>() + proposal.value.payload.body.len();
+        rounds.new.insert(self.id, (proposal, Instant::now()));
+    }
+}
+
+impl Drop for ProposerLock<'_> {
+    fn drop(&mut self) {
+        let mut queues = self.locks.queues.lock();
+        let queue = queues.get_mut(&self.id).expect("a queue outlives its users");
+        queue.user_count -= 1;
+        if queue.user_count == 0 {
+            queues.remove(&self.id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn round_is_continued_once_and_queues_are_removed() {
+        let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
+        let lock = locks.acquire_lock(id, Instant::now()).await.unwrap();
+        let second = locks.acquire_lock(id, Instant::now()).await;
+        assert_eq!(second.err(), Some(StoreError::Contended));
+
+        lock.save_committed_round(Proposal::default());
+        lock.take_committed_round();
+        assert_eq!(lock.take_committed_round(), None);
+        drop(lock);
+        assert!(locks.queues.lock().is_empty());
+    }
+}

@@ -1,0 +1,61 @@
+//! Wall clocks that are wrong on all nodes at once, which the random faults do not cause.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use barrow_set_client::PartRequest;
+use tokio::time::sleep;
+
+use crate::convergence::{check_convergence, wait_until};
+use crate::workload::Workload;
+use crate::workload::client::{Payload, retry_request, send_request};
+use crate::world::World;
+
+/// Longer than two sweep intervals, and far shorter than `garbage.upload_expiry`.
+const PART_INTERVAL: Duration = Duration::from_mins(3);
+const DAY_MS: i64 = 86_400_000;
+
+#[tokio::test(start_paused = true)]
+async fn wrong_clocks_on_all_nodes_abort_no_active_upload() -> Result<()> {
+    let world = &World::start_cluster(1)?;
+    let workload = &Workload::new(world);
+    let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+    wait_until("the cluster is formatted", async || {
+        Ok(world
+            .get_endpoint(world.nodes[0])
+            .node
+            .administration
+            .format_cluster()
+            .await
+            .map_err(Into::into))
+    })
+    .await?;
+    check_convergence(workload).await?;
+    let key = &workload.keys[0];
+    let id = gateway.create_upload(key, Default::default(), None, "client").await?;
+
+    for (number, offset_days) in (1..).zip([8, -8, 3650, 0]) {
+        let payload = Payload::generate(&world.random);
+        let send_part = async || {
+            let (key, payload) = (key.clone(), payload.clone());
+            send_request(world, async move |connection| {
+                let mut body = connection.open_body(payload, true);
+                connection
+                    .node
+                    .gateway
+                    .open_upload(&key, id)
+                    .await?
+                    .upload_part(&PartRequest::new(number, None), &mut body)
+                    .await
+            })
+            .await
+        };
+        retry_request(send_part).await?;
+        for &node in &world.nodes {
+            world.get_endpoint(node).process.set_clock_offset(offset_days * DAY_MS);
+        }
+        sleep(PART_INTERVAL).await;
+    }
+    assert_eq!(gateway.list_parts(key, id).await?.parts.len(), 4);
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! Deterministic simulation of a cluster under faults.
+//!
+//! [`run_seed`] runs the real `barrow-store` and `barrow-disk` code on one thread, with modelled
+//! time, drives and network (`world`). In each round, clients (`workload`) race with `faults`; then
+//! the cluster must converge. The seed decides everything, so a failure repeats exactly.
+
+#[cfg(test)]
+mod clock_tests;
+mod convergence;
+mod faults;
+mod files;
+mod holders;
+mod workload;
+mod world;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use tokio::time::timeout;
+
+use convergence::{check_convergence, check_eight_survivors, wait_until};
+use workload::Workload;
+use world::World;
+
+const MAX_ROUND_WINDOW: Duration = Duration::from_secs(30);
+const FAULT_PHASE_TIMEOUT: Duration = Duration::from_mins(20);
+
+/// How often each kind of event occurred.
+pub type Statistics = BTreeMap<&'static str, u64>;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    pub statistics: Statistics,
+    /// The next random number after the run. Two runs that differ anywhere differ here.
+    pub fingerprint: u64,
+}
+
+/// Runs one simulation, and returns the first violation as an error. Panics if any task panics.
+pub fn run_seed(seed: u64) -> Result<Report> {
+    let runtime = Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+        .unhandled_panic(UnhandledPanic::ShutdownRuntime)
+        .build()?;
+    runtime.block_on(async {
+        let world = &World::start_cluster(seed)?;
+        tokio::select! {
+            biased;
+            report = run_rounds(world) => report,
+            never = holders::observe_recoveries(world) => never,
+        }
+    })
+}
+
+async fn run_rounds(world: &World) -> Result<Report> {
+    let workload = &Workload::new(world);
+    let node = world.get_endpoint(world.nodes[0]).node;
+    let format_cluster =
+        async || Ok(node.administration.format_cluster().await.map_err(Into::into));
+    wait_until("the cluster is formatted", format_cluster).await?;
+    check_convergence(workload).await?;
+
+    for round in 1..=world.random.generate_in(1..=2) {
+        let window = MAX_ROUND_WINDOW / world.random.choose_item(&[1, 4, 15]);
+        let faults = timeout(FAULT_PHASE_TIMEOUT, faults::inject_faults(world, window))
+            .map(|result| result.context("a member that lost state never served again"));
+        let ((), fault_count) = futures::try_join!(workload.run_clients(window), faults)?;
+        workload.count_event("faults", fault_count);
+        tracing::info!(round, "faults have ended");
+        workload.history.borrow().check_linearizability()?;
+        check_convergence(workload).await?;
+    }
+
+    wait_until("an upload succeeds", async || {
+        let is_published = workload.upload_master(&workload.keys[1]).await?;
+        Ok(is_published.then_some(()).context("its retries were exhausted"))
+    })
+    .await?;
+    check_convergence(workload).await?;
+    check_eight_survivors(workload).await?;
+    workload.history.borrow().check_linearizability()?;
+    workload.count_event("simulated seconds", world.start.elapsed().as_secs() as usize);
+    Ok(Report { statistics: workload.statistics.take(), fingerprint: world.random.generate_u64() })
+}

@@ -1,0 +1,125 @@
+//! A simulated client: it picks gateways, times out, disconnects and retries.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use barrow_node::Node;
+use barrow_protocol::StoreError;
+use barrow_set_client::{Body, BodyDigests, BodyError};
+use barrow_types::Md5Digest;
+use bytes::Bytes;
+use md5::{Digest, Md5};
+use tokio::time::{sleep, timeout};
+
+use crate::world::{Endpoint, Random, World};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const EARLY_DISCONNECT_RATE: f64 = 0.05;
+const MAX_ATTEMPT_COUNT: u32 = 8;
+
+/// Random bytes that no other request sends.
+#[derive(Clone)]
+pub struct Payload {
+    pub bytes: Bytes,
+    pub md5: Md5Digest,
+}
+
+impl Payload {
+    /// Sizes range from inline objects to several stripes.
+    pub fn generate(random: &Random) -> Self {
+        let max_size = match random.generate_in(..40) {
+            0 => 2_500_000,
+            1..20 => 40_000,
+            _ => 100,
+        };
+        let bytes = Bytes::from(random.generate_bytes(random.generate_in(16..max_size)));
+        Self { md5: Md5::digest(&bytes).into(), bytes }
+    }
+}
+
+/// The gateway's side of one request.
+pub struct Connection {
+    pub node: Arc<Node>,
+    random: Random,
+    /// Dangles once the client has stopped waiting.
+    client: Weak<()>,
+}
+
+impl Connection {
+    /// A body that is not `is_valid` fails its checksum after the last byte.
+    pub fn open_body(&self, payload: Payload, is_valid: bool) -> impl Body + use<> {
+        let length = payload.bytes.len();
+        let (random, client) = (self.random.clone(), self.client.clone());
+        ClientBody { length, payload, is_valid, random, client }
+    }
+}
+
+struct ClientBody {
+    length: usize,
+    payload: Payload,
+    is_valid: bool,
+    random: Random,
+    client: Weak<()>,
+}
+
+#[async_trait]
+impl Body for ClientBody {
+    fn get_length(&self) -> u64 {
+        self.length as u64
+    }
+
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>, BodyError> {
+        sleep(self.random.generate_delay(Duration::from_millis(100))).await;
+        self.client.upgrade().ok_or(BodyError)?;
+        let length = self.random.generate_in(1..=self.length).min(self.payload.bytes.len());
+        Ok((length > 0).then(|| self.payload.bytes.split_to(length)))
+    }
+
+    async fn finish(&mut self) -> Result<BodyDigests, BodyError> {
+        self.client.upgrade().filter(|_| self.is_valid).ok_or(BodyError)?;
+        Ok(BodyDigests { md5: self.payload.md5, checksum: None })
+    }
+}
+
+/// Returns whether an S3 client gets a 5xx status, which says nothing about the outcome.
+pub fn is_retryable(error: &StoreError) -> bool {
+    use StoreError::{Contended, NoQuorum, ObjectLost, OutcomeUnknown};
+    matches!(error, NoQuorum { .. } | ObjectLost { .. } | Contended | OutcomeUnknown)
+}
+
+/// Runs `request` on a random gateway.
+pub async fn send_request<T, F>(world: &World, request: impl FnOnce(Connection) -> F) -> F::Output
+where
+    T: Send,
+    F: Future<Output = Result<T, StoreError>> + Send + 'static,
+{
+    let random = &world.random;
+    let Endpoint { process, node, .. } = world.get_endpoint(random.choose_item(&world.nodes));
+    let client = Arc::new(());
+    let handling =
+        request(Connection { node, random: random.clone(), client: Arc::downgrade(&client) });
+    let client_timeout = match random.generate_bool(EARLY_DISCONNECT_RATE) {
+        true => random.generate_delay(REQUEST_TIMEOUT),
+        false => REQUEST_TIMEOUT,
+    };
+    // A gateway that notices the disconnection cancels the request; otherwise it carries on.
+    let gateway_timeout = client_timeout + REQUEST_TIMEOUT * random.choose_item(&[0, 1]);
+    match timeout(client_timeout, process.run_task(timeout(gateway_timeout, handling))).await {
+        Ok(Some(Ok(result))) => result,
+        _ => Err(StoreError::OutcomeUnknown),
+    }
+}
+
+/// Repeats `attempt` with backoff while it fails with a retryable error.
+pub async fn retry_request<T>(
+    attempt: impl AsyncFn() -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    for index in 1..MAX_ATTEMPT_COUNT {
+        match attempt().await {
+            Err(error) if is_retryable(&error) => sleep(Duration::from_millis(25 << index)).await,
+            result => return result,
+        }
+    }
+    attempt().await
+}
