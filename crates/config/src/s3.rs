@@ -1,9 +1,11 @@
 //! The `[s3]` section: the client-facing API.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use barrow_types::MAX_PART_SIZE;
 use bytesize::ByteSize;
+use ipnet::IpNet;
 use serde::Deserialize;
 
 use crate::error::{InvalidValue, check_identifier, check_range};
@@ -17,7 +19,7 @@ pub struct S3Config {
     pub domains: Vec<String>,
     /// The smallest size of any part of an upload except its last.
     pub min_part_size: ByteSize,
-    /// Client connections of one node. Further ones are closed at once.
+    /// Client connections of one node. A further one replaces the longest idle one.
     pub max_connections: usize,
     /// The longest time for which a client may neither send nor receive.
     #[serde(with = "humantime_serde")]
@@ -29,6 +31,22 @@ pub struct S3Config {
     pub max_body_lag: Duration,
     /// `SO_RCVBUF` of client connections, which bounds the kernel memory of a waiting request.
     pub receive_buffer_size: ByteSize,
+    /// Load balancers that may name their client in a header of the PROXY protocol.
+    pub trusted_proxies: Vec<Network>,
+}
+
+/// An IP address, or a range in CIDR notation.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Network(IpNet);
+
+impl TryFrom<String> for Network {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let network = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+        network.map(Self).map_err(|_| format!("{text:?} is not an IP address or a CIDR range"))
+    }
 }
 
 impl Default for S3Config {
@@ -43,11 +61,16 @@ impl Default for S3Config {
             min_body_rate: ByteSize::kib(128),
             max_body_lag: Duration::from_secs(5),
             receive_buffer_size: ByteSize::kib(256),
+            trusted_proxies: Vec::new(),
         }
     }
 }
 
 impl S3Config {
+    pub fn is_trusted_proxy(&self, address: IpAddr) -> bool {
+        self.trusted_proxies.iter().any(|network| network.0.contains(&address))
+    }
+
     pub(crate) fn validate_values(&self) -> Result<(), InvalidValue> {
         check_identifier("s3.region", &self.region)?;
         self.domains.iter().try_for_each(|domain| check_identifier("s3.domains", domain))?;

@@ -3,6 +3,7 @@
 use std::io;
 
 use barrow_types::encoding::DecodeError;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::DiskState;
@@ -18,7 +19,7 @@ pub enum DiskError {
     MissingShards { count: usize },
     #[error("the disk is full")]
     Full,
-    #[error("the disk's queue is full")]
+    #[error("the disk's queue is full, or its node has no free descriptor")]
     Overloaded,
     #[error("the disk does not complete any I/O")]
     Stalled,
@@ -55,7 +56,21 @@ impl From<io::Error> for DiskError {
             io::ErrorKind::NotFound => Self::NotFound,
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             io::ErrorKind::UnexpectedEof => Self::Corrupt("a truncated file".into()),
+            _ if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                Self::Overloaded
+            }
             _ => Self::Io(error.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lack_of_descriptors_is_not_a_fault_of_the_device() {
+        assert_eq!(DiskError::from(io::Error::from(Errno::MFILE)), DiskError::Overloaded);
+        assert!(matches!(DiskError::from(io::Error::from(Errno::IO)), DiskError::Io(_)));
     }
 }

@@ -12,7 +12,7 @@ use crate::protocol::client::{ClientKind, get_attempt_number};
 use crate::request::Request;
 use crate::routing::Operation;
 
-/// Below the 31 s after which the CRT client abandons a request.
+/// Below the 30 s after which the Java SDK abandons a request, and the 31 s of the CRT client.
 const SHORT_QUEUE_TIMEOUT: Duration = Duration::from_secs(25);
 /// Below the 6 s after which the Rust SDK abandons a body that is not being read.
 const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -82,7 +82,7 @@ impl Request {
     ) -> Result<Permit> {
         // A SlowDown costs a client less of its retry quota than a timeout does.
         let client_timeout = match ClientKind::from_headers(&self.head.headers) {
-            ClientKind::Crt => SHORT_QUEUE_TIMEOUT,
+            ClientKind::Crt | ClientKind::JavaSdk => SHORT_QUEUE_TIMEOUT,
             ClientKind::RustSdk => RUST_SDK_QUEUE_TIMEOUT,
             ClientKind::Other => Duration::MAX,
         };

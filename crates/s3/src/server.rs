@@ -8,7 +8,6 @@ use std::time::Duration;
 use barrow_admission::Admission;
 use barrow_config::{AccessKey, S3Config};
 use barrow_gateway::Gateway;
-use metrics::{counter, gauge};
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -17,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::admission::Pools;
-use crate::connection::{Connection, ReceiveBuffer};
+use crate::connection::{ConnectionSlots, ReceiveBuffer, serve_client};
 use crate::isolation::IsolationMonitor;
 use crate::service::{AdminHandler, Service};
 
@@ -59,6 +58,7 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
     let (pools, isolation) = (Pools::new(admission.clone()), Arc::<IsolationMonitor>::default());
     let probes = isolation.clone().run_probes(gateway.clone(), admission);
     let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
+    let slots = ConnectionSlots::new(config.max_connections);
     let service = Arc::new(Service { gateway, config, access_keys, pools, isolation, admin });
     let connections = TaskTracker::new();
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
@@ -67,19 +67,13 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
             tracing::warn!(%error, "cannot set SO_RCVBUF of the S3 listener");
         }
         match accepted {
-            Ok(_) if connections.len() >= service.config.max_connections => {
-                counter!("barrow_s3_refused_connections_total").increment(1);
-            }
-            Ok((socket, client)) => {
-                let buffer = ReceiveBuffer::from_socket(&socket);
-                let connection = Connection::new(service.clone(), client, buffer, shutdown.clone());
-                let tls = tls.clone();
-                connections.spawn(async move {
-                    let connection_count = gauge!("barrow_s3_connections");
-                    connection_count.increment(1);
-                    connection.serve_socket(socket, tls).await;
-                    connection_count.decrement(1);
-                });
+            Ok((socket, peer)) => {
+                if let Some(slot) = slots.acquire_slot().await {
+                    let (service, tls, shutdown) = (service.clone(), tls.clone(), shutdown.clone());
+                    connections.spawn(slot.eviction.clone().run_until_cancelled_owned(
+                        serve_client(service, socket, peer, slot, tls, shutdown),
+                    ));
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client connection");

@@ -151,6 +151,9 @@ impl Service {
         let operation = select_operation(&request)?;
         exchange.operation = operation.into();
         request.authorize_operation(operation)?;
+        if exchange.connection.slot.is_reserve_in_use() {
+            return Err(ErrorCode::SlowDown.with_message("The node has too many connections."));
+        }
         let permit = request.acquire_pool_permit(operation).await?;
         let response = run_operation(operation, request, payload).await?;
         Ok(response.hold_until_sent(permit))

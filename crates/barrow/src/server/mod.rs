@@ -1,6 +1,7 @@
 //! `barrow server`: assembles one node from the other crates.
 
 mod access_keys;
+mod descriptors;
 mod scheduling;
 mod telemetry;
 
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use barrow_admin::AdminApi;
 use barrow_admission::{Admission, Limits};
-use barrow_config::{AdmissionConfig, Config};
+use barrow_config::{AdmissionConfig, Config, S3Config};
 use barrow_disk::Volume;
 use barrow_node::{Node, create_service};
 use barrow_rpc::{NodeAddress, TcpOptions, TcpTransport, TlsIdentity};
@@ -25,6 +26,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use self::access_keys::{publish_config_summary, watch_access_keys};
+use self::descriptors::{DescriptorShares, divide_descriptors};
 pub use self::scheduling::select_batch_scheduling;
 use self::telemetry::LogFormat;
 use crate::ConfigArgument;
@@ -61,7 +63,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let node_id = config.map.find_node(&arguments.node).with_context(|| {
         format!("--node {:?}: {} has no node of that name", arguments.node, config.path.display())
     })?;
-    telemetry::install_logger(arguments.log_format)?;
+    let _log_guard = telemetry::install_logger(arguments.log_format)?;
     let metrics = telemetry::install_metrics_recorder()?;
     let tls = load_tls_identity(&config, &arguments.node)?;
     let access_keys = watch_access_keys(&config)?;
@@ -71,7 +73,8 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let transport = create_transport(&config, node_id, config.get_rpc_tls().and(tls.clone()))?;
     let node = start_node(&config, node_id, &transport, rpc_listener);
     publish_config_summary(&config, access_keys.clone(), &node)?;
-    let AdmissionConfig { permits, queue_limit, queue_timeout, order } = config.admission;
+    let DescriptorShares { max_connections, permits } = divide_descriptors(&config);
+    let AdmissionConfig { queue_limit, queue_timeout, order, .. } = config.admission;
     let admission = Admission::new(Limits { permits, queue_limit, queue_timeout }, order);
     let options = ServerOptions {
         admin: Arc::new(AdminApi {
@@ -80,7 +83,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
             faults: config.faults.clone(),
             metrics,
         }),
-        config: config.s3.clone(),
+        config: S3Config { max_connections, ..config.s3.clone() },
         tls: config.get_s3_tls().and(tls).map(|identity| identity.server_config),
         gateway: node.gateway.clone(),
         access_keys,

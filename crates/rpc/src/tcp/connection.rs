@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::handshake::Role;
 
@@ -107,10 +107,10 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Connects to the first address of `host` that accepts.
-pub(super) async fn connect_socket(host: &str, port: u16) -> io::Result<TcpStream> {
+/// Connects to the first of `addresses` that accepts.
+pub(super) async fn connect_socket(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host((host, port)).await? {
+    for address in addresses {
         result = async { create_socket(address)?.connect(address).await }.await;
         if result.is_ok() {
             break;

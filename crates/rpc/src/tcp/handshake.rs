@@ -15,6 +15,7 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_types::{ClusterId, NodeId};
@@ -30,6 +31,7 @@ use tokio_util::either::Either;
 
 use super::TcpOptions;
 use super::connection::{Connection, ConnectionKind, connect_socket};
+use super::resolver::Resolver;
 
 const MAGIC: [u8; 6] = *b"barrow";
 /// The protocol of release 0.1.0, whose hello names one version instead of a range.
@@ -139,13 +141,20 @@ impl Transcript {
 /// Opens and accepts the connections of one node. Both return the peer's authenticated hello.
 pub(super) struct Authenticator {
     pub(super) options: TcpOptions,
+    /// Indexed by `NodeId`.
+    pub(super) resolvers: Vec<Arc<Resolver>>,
     instance_id: u64,
     map_digest: [u8; 32],
 }
 
 impl Authenticator {
     pub(super) fn new(options: TcpOptions) -> Self {
-        Self { instance_id: rand::random(), map_digest: options.map.compute_digest(), options }
+        Self {
+            resolvers: options.addresses.iter().cloned().map(Resolver::new).collect(),
+            instance_id: rand::random(),
+            map_digest: options.map.compute_digest(),
+            options,
+        }
     }
 
     pub(super) async fn open_connection(
@@ -172,7 +181,8 @@ impl Authenticator {
         kind: ConnectionKind,
     ) -> Result<(Connection, Hello), HandshakeError> {
         let address = &self.options.addresses[node.0 as usize];
-        let stream = connect_socket(&address.host, address.port).await?;
+        let stream =
+            connect_socket(self.resolvers[node.0 as usize].resolve_addresses().await?).await?;
         stream.set_nodelay(true)?;
         let mut socket = match &self.options.tls {
             None => Either::Left(stream),

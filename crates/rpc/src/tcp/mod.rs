@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `handshake`, `connection` | Authenticate and configure a connection |
 //! | `peer` | Pool the connections to one node, and track its outages |
+//! | `resolver` | Keep a node's addresses through a resolver outage |
 //! | `server` | Accept connections |
 //! | `control` | Multiplex calls |
 //! | `stream`, `half`, `frame` | Carry a stream, and release its connection for reuse |
@@ -21,6 +22,7 @@ mod handshake;
 mod local;
 mod peer;
 pub(crate) mod prefix;
+mod resolver;
 mod server;
 mod stream;
 #[cfg(test)]
@@ -52,7 +54,7 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug)]
 pub struct NodeAddress {
-    /// Resolved at each connection attempt. Under TLS, the node's certificate must be valid for it.
+    /// A name or an IP address. Under TLS, the node's certificate must be valid for it.
     pub host: String,
     pub port: u16,
 }
@@ -96,6 +98,13 @@ impl TcpTransport {
     pub fn start_server(self: &Arc<Self>, listener: TcpListener, service: Arc<dyn Service>) {
         assert!(self.service.set(service.clone()).is_ok(), "the server was already started");
         tokio::spawn(server::accept_connections(self.clone(), listener, service));
+        // An outage may begin before the first connection to a peer.
+        let resolvers = self.authenticator.resolvers.clone();
+        tokio::spawn(async move {
+            for resolver in resolvers {
+                let _ = resolver.resolve_addresses().await;
+            }
+        });
         let transport = self.clone();
         tokio::spawn(async move {
             loop {

@@ -1,6 +1,8 @@
 //! One client connection: TLS, HTTP/1.1, and closing it so that the client sees the last response.
 
+mod proxy;
 mod receive_buffer;
+mod slots;
 mod stream;
 
 use std::convert::Infallible;
@@ -27,8 +29,10 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::receive_buffer::ReceiveBuffer;
+pub(crate) use self::slots::ConnectionSlots;
+use self::slots::Slot;
 use self::stream::ClientStream;
-use crate::response::Response;
+use crate::response::{Response, ResponseExt};
 use crate::service::Service;
 
 /// The limit on the request line and headers together.
@@ -45,7 +49,9 @@ const DISCARD_BUFFER_SIZE: usize = 32 << 10;
 
 /// What a connection shares with the request that it is serving.
 pub(crate) struct ConnectionState {
+    /// The address that a trusted proxy has named, or else that of the TCP peer.
     pub client: SocketAddr,
+    pub slot: Slot,
     pub receive_buffer: ReceiveBuffer,
     /// Set from the headers of a request until the end of its body.
     pub has_unread_body: AtomicBool,
@@ -55,39 +61,71 @@ pub(crate) struct ConnectionState {
     is_upload_answered: AtomicBool,
     /// Whether the stream has been flushed since the last response was created.
     is_flushed: AtomicBool,
+    /// Set from when hyper has taken the last byte of a response until its next flush.
+    is_response_buffered: AtomicBool,
 }
 
 impl ConnectionState {
     fn is_upload_finished(&self) -> bool {
         self.is_upload_answered.load(Relaxed) && self.is_flushed.load(Relaxed)
     }
+
+    fn record_flush(&self) {
+        self.is_flushed.store(true, Relaxed);
+        if self.is_response_buffered.swap(false, Relaxed) {
+            self.slot.set_idle(true);
+        }
+    }
 }
 
-pub(crate) struct Connection {
+/// Is dropped with the body of a response.
+struct ResponseGuard(Arc<ConnectionState>);
+
+impl Drop for ResponseGuard {
+    fn drop(&mut self) {
+        self.0.is_response_buffered.store(true, Relaxed);
+    }
+}
+
+/// Serves the connection of `peer` until it closes, or until its last response after `shutdown`.
+pub(crate) async fn serve_client(
+    service: Arc<Service>,
+    mut socket: TcpStream,
+    peer: SocketAddr,
+    slot: Slot,
+    tls: Option<TlsAcceptor>,
+    shutdown: CancellationToken,
+) {
+    let mut client = SocketAddr::new(peer.ip().to_canonical(), peer.port());
+    if service.config.is_trusted_proxy(client.ip()) {
+        let header = timeout(service.config.idle_timeout, proxy::read_client_address(&mut socket));
+        match shutdown.run_until_cancelled(async { header.await? }).await {
+            Some(Ok(address)) => client = address.unwrap_or(client),
+            Some(Err(error)) => return tracing::debug!(%peer, %error, "invalid PROXY header"),
+            None => return,
+        }
+    }
+    let state = ConnectionState {
+        client,
+        slot,
+        receive_buffer: ReceiveBuffer::from_socket(&socket),
+        has_unread_body: false.into(),
+        needs_continue: false.into(),
+        is_upload_answered: false.into(),
+        is_flushed: false.into(),
+        is_response_buffered: false.into(),
+    };
+    Connection { service, state: Arc::new(state), shutdown }.serve_socket(socket, tls).await;
+}
+
+struct Connection {
     service: Arc<Service>,
     state: Arc<ConnectionState>,
     shutdown: CancellationToken,
 }
 
 impl Connection {
-    pub fn new(
-        service: Arc<Service>,
-        client: SocketAddr,
-        receive_buffer: ReceiveBuffer,
-        shutdown: CancellationToken,
-    ) -> Self {
-        let state = ConnectionState {
-            client,
-            receive_buffer,
-            has_unread_body: false.into(),
-            needs_continue: false.into(),
-            is_upload_answered: false.into(),
-            is_flushed: false.into(),
-        };
-        Self { service, state: Arc::new(state), shutdown }
-    }
-
-    pub async fn serve_socket(self, mut socket: TcpStream, tls: Option<TlsAcceptor>) {
+    async fn serve_socket(self, mut socket: TcpStream, tls: Option<TlsAcceptor>) {
         let client = self.state.client;
         let result = match tls {
             None => self.serve_requests(&mut socket).await,
@@ -105,6 +143,7 @@ impl Connection {
         };
         let result = result.inspect_err(|error| tracing::debug!(%client, %error, "disconnected"));
         if self.state.has_unread_body.load(Relaxed) || result.is_err_and(|error| error.is_parse()) {
+            self.state.slot.set_idle(true);
             let discard = timeout(DISCARD_TIMEOUT, discard_input(socket));
             self.shutdown.run_until_cancelled(discard).await;
         }
@@ -150,11 +189,13 @@ impl Connection {
     async fn handle_request(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
         let is_large = request.size_hint().upper().is_none_or(|size| size > MAX_RETAINED_SIZE);
         self.state.is_upload_answered.store(false, Relaxed);
+        self.state.is_response_buffered.store(false, Relaxed);
+        self.state.slot.set_idle(false);
         let response = self.service.handle_request(request, self.state.clone()).await;
         // A response without a body is complete at hyper's next flush.
         self.state.is_upload_answered.store(is_large && response.is_end_stream(), Relaxed);
         self.state.is_flushed.store(false, Relaxed);
-        Ok(response)
+        Ok(response.hold_until_sent(ResponseGuard(self.state.clone())))
     }
 }
 

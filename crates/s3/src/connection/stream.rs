@@ -82,7 +82,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let result = ready!(self.poll_stream(context))?.poll_flush(context);
-        result.map_ok(|()| self.state.is_flushed.store(true, Relaxed))
+        result.map_ok(|()| self.state.record_flush())
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

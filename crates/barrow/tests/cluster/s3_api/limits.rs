@@ -140,19 +140,3 @@ async fn oversized_and_idle_requests_end_their_connections() -> Result<()> {
     assert_eq!(in_headers.read_response().await?, "");
     in_body.expect_response("<Code>RequestTimeout</Code>").await.map(drop)
 }
-
-#[tokio::test]
-async fn connections_past_the_limit_are_closed_until_others_end() -> Result<()> {
-    let (cluster, _) = start_small_cluster(&[("s3.max_connections", "20")]).await?;
-    let mut connections = Vec::new();
-    for _ in 0..40 {
-        connections.push(RawConnection::open(&cluster, "").await?);
-    }
-    assert_eq!(connections[39].read_response().await?, "");
-    drop(connections);
-    wait_until("the node answers again", || async {
-        let metrics = cluster.get_node_metrics(0).await?;
-        Ok(metrics.sum_values("barrow_s3_refused_connections_total") >= 20.0)
-    })
-    .await
-}

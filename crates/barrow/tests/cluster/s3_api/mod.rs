@@ -5,6 +5,7 @@
 mod access;
 mod bad_input;
 mod configuration;
+mod connections;
 mod limits;
 mod repeats;
 mod revocation;
