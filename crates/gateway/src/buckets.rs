@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BucketGeneration, BucketInfo, BucketRecord, IndexedUpload, KeyRecord,
+    BucketInfo, BucketRecord, BucketSettings, IndexedUpload, KeyRecord,
 };
 use barrow_types::ObjectKey;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::locate::LocatedKey;
 use crate::state::Gateway;
 
 const MAX_DELETION_ATTEMPTS: usize = 5;
@@ -53,6 +54,22 @@ impl Gateway {
         bucket.ok_or(StoreError::NoSuchBucket)
     }
 
+    /// Applies `change` to the current settings, which stay as they are if it fails. It may be
+    /// called more than once. After success, [`Self::confirm_bucket`] returns the result on every
+    /// node.
+    pub async fn change_bucket_settings<E: From<StoreError> + Send>(
+        &self,
+        name: &str,
+        change: impl Fn(&mut BucketSettings) -> Result<(), E> + Send + Sync,
+    ) -> Result<(), E> {
+        let change_record = |record: &mut BucketRecord| {
+            let settings = record.get_settings_mut().ok_or(StoreError::NoSuchBucket)?;
+            let mut changed = settings.clone();
+            change(&mut changed).map(|()| *settings = changed)
+        };
+        self.change_bucket(name, change_record).await?
+    }
+
     /// Deletes a bucket without objects, and aborts its multipart uploads.
     pub async fn delete_bucket(&self, name: &str) -> Result<(), StoreError> {
         for _ in 0..MAX_DELETION_ATTEMPTS {
@@ -76,9 +93,11 @@ impl Gateway {
         Ok(())
     }
 
-    /// Returns the bucket's generation once it is live. A writer must call this after it has
-    /// committed `Completing` and before it publishes in that epoch.
-    pub(crate) async fn confirm_bucket(&self, name: &str) -> Result<BucketGeneration, StoreError> {
+    /// Returns the bucket of `key` once it is live, with every change of its settings that was
+    /// acknowledged before this call. A writer must call this after it has committed `Completing`
+    /// and before it publishes in that epoch.
+    pub async fn confirm_bucket(&self, key: &LocatedKey) -> Result<BucketInfo, StoreError> {
+        let name = &key.name.bucket;
         let mut record = self.read_bucket(name).await?;
         if record.get_deletion_epoch().is_some() {
             let cancel_any_deletion = |record: &mut BucketRecord| {
@@ -89,9 +108,9 @@ impl Gateway {
             };
             record = self.change_bucket(name, cancel_any_deletion).await?;
         }
-        let generation = record.get_bucket().map(|bucket| bucket.generation);
-        self.known_buckets.record_existence(name, generation.is_some());
-        generation.ok_or(StoreError::NoSuchBucket)
+        let bucket = record.get_bucket().cloned();
+        self.known_buckets.record_existence(name, bucket.is_some());
+        bucket.ok_or(StoreError::NoSuchBucket)
     }
 
     /// Returns `NoSuchBucket` if the bucket is known not to exist, and otherwise `absence`, which

@@ -72,7 +72,7 @@ impl Put {
         let Some((id, epoch)) = self.begin_upload().await? else {
             return self.confirm_repeat(&summary).await;
         };
-        self.gateway.confirm_bucket(&self.request.key.bucket).await?;
+        self.gateway.confirm_bucket(&self.key).await?;
         let data = ObjectData::Inline(content.freeze());
         let object = summary.into_info(id, self.request.attributes.clone(), data);
         self.publish_object(epoch, object, None).await
@@ -93,7 +93,7 @@ impl Put {
         let mut manifest =
             StoredManifest::send_manifest(key, &manifest, part.holders | part.pending);
         // The disks store the manifest meanwhile.
-        gateway.confirm_bucket(&key.name.bucket).await?;
+        gateway.confirm_bucket(key).await?;
         manifest.wait_for_quorum().await?;
         manifest.wait_for_stragglers(started.elapsed()).await;
         let receipts = manifest.get_receipts();
@@ -170,7 +170,7 @@ impl Put {
                 CompletionStart::Running(upload) => epoch = upload.epoch,
                 CompletionStart::Published(published) => return Ok(published),
             }
-            gateway.confirm_bucket(&key.name.bucket).await?;
+            gateway.confirm_bucket(key).await?;
         }
         Err(StoreError::Contended)
     }

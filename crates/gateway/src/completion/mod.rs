@@ -124,7 +124,7 @@ impl Completion {
 
     async fn publish_upload(&self, upload: &Upload) -> Result<PublishedObject, StoreError> {
         let (key, CompleteRequest { conditions, .. }) = (&self.key, &self.request);
-        let generation = self.gateway.confirm_bucket(&key.name.bucket).await?;
+        let generation = self.gateway.confirm_bucket(key).await?.generation;
         let settings = upload.get_settings().filter(|it| it.bucket_generation == generation);
         let settings = settings.ok_or(StoreError::NoSuchUpload)?;
 

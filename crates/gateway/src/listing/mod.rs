@@ -11,7 +11,7 @@ pub(crate) mod tally;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BUCKET_SCOPE, BucketInfo, BucketRecord, IndexedUpload, IndexedUploads, KeyRecord,
+    BUCKET_SCOPE, BucketRecord, BucketSummary, IndexedUpload, IndexedUploads, KeyRecord,
     ObjectSummary, RegisterRecord, UploadSummary, decode_summary, format_object_scope,
     format_upload_scope,
 };
@@ -48,7 +48,7 @@ impl Query {
 
 impl Gateway {
     /// Returns all buckets in ascending order of name.
-    pub async fn list_buckets(&self) -> Result<Vec<BucketInfo>, StoreError> {
+    pub async fn list_buckets(&self) -> Result<Vec<BucketSummary>, StoreError> {
         let buckets = self.list_scope::<BucketRecord, _>(BUCKET_SCOPE.into(), usize::MAX).await?;
         Ok(buckets.into_iter().map(|(_, bucket)| bucket).collect())
     }

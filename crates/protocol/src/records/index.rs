@@ -2,7 +2,7 @@
 //!
 //! | Index key | Summary |
 //! |---|---|
-//! | `b` bucket | [`BucketInfo`](super::BucketInfo) |
+//! | `b` bucket | [`BucketSummary`] |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
 
@@ -13,7 +13,7 @@ use barrow_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::bucket::{BucketGeneration, BucketRecord};
+use super::bucket::{BucketGeneration, BucketInfo, BucketRecord};
 use super::demand::SpaceDemand;
 use super::key::{CompletionEpoch, KeyRecord, Upload};
 use super::register::RegisterRecord;
@@ -85,8 +85,8 @@ impl RegisterRecord for KeyRecord {
 
 impl RegisterRecord for BucketRecord {
     fn get_index_entries(&self) -> Vec<IndexEntry> {
-        let buckets = self.get_bucket().into_iter();
-        buckets.map(|bucket| create_entry(BUCKET_SCOPE.to_owned() + &bucket.name, bucket)).collect()
+        let buckets = self.get_bucket().into_iter().map(BucketSummary::from);
+        buckets.map(|it| create_entry(BUCKET_SCOPE.to_owned() + &it.name, &it)).collect()
     }
 
     fn get_space_demand(&self, previous: &Self) -> SpaceDemand {
@@ -96,6 +96,21 @@ impl RegisterRecord for BucketRecord {
 
 fn create_entry(key: String, summary: &impl Versioned) -> IndexEntry {
     IndexEntry { key: key.into(), summary: encode_summary(summary) }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketSummary {
+    pub name: String,
+    pub owner: String,
+    pub created: Timestamp,
+    pub generation: BucketGeneration,
+}
+
+impl From<&BucketInfo> for BucketSummary {
+    fn from(bucket: &BucketInfo) -> Self {
+        let BucketInfo { created, generation, .. } = *bucket;
+        Self { name: bucket.name.clone(), owner: bucket.owner.clone(), created, generation }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

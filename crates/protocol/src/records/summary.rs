@@ -6,8 +6,7 @@ use barrow_types::encoding::{DecodeError, Versioned};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::bucket::BucketInfo;
-use super::index::{IndexedUpload, ObjectSummary};
+use super::index::{BucketSummary, IndexedUpload, ObjectSummary};
 
 /// Precedes the version byte. Release 0.1.0 wrote version 1 without either. Its summaries start
 /// with a varint, and postcard never encodes a varint as these bytes.
@@ -27,7 +26,7 @@ impl Versioned for ObjectSummary {
     const FORMAT_VERSION: u8 = 1;
 }
 
-impl Versioned for BucketInfo {
+impl Versioned for BucketSummary {
     const FORMAT_NAME: &str = "bucket index entry";
     const FORMAT_VERSION: u8 = 1;
 }
@@ -52,12 +51,12 @@ mod tests {
     #[test]
     fn a_summary_decodes_with_and_without_a_version_unless_that_is_unknown() {
         let (name, owner) = ("b".into(), "o".into());
-        let bucket = BucketInfo { name, owner, created: Timestamp(3), generation: 4 };
+        let bucket = BucketSummary { name, owner, created: Timestamp(3), generation: 4 };
         assert_eq!(decode_summary(b"\x01b\x01o\x03\x04").as_ref(), Ok(&bucket));
         let mut encoded = encode_summary(&bucket).to_vec();
         assert_eq!(decode_summary(&encoded), Ok(bucket));
         encoded[VERSION_PREFIX.len()] += 1;
-        let result = decode_summary::<BucketInfo>(&encoded);
+        let result = decode_summary::<BucketSummary>(&encoded);
         assert!(matches!(result, Err(DecodeError::UnsupportedVersion { .. })), "{result:?}");
     }
 }

@@ -68,6 +68,11 @@ impl Cluster {
         self.sets.clone()
     }
 
+    /// Returns the sets that may take keys.
+    pub fn list_active_sets(&self) -> Vec<SetClient> {
+        self.list_sets()
+    }
+
     pub fn call_node<C: NodeCall>(
         &self,
         node: NodeId,

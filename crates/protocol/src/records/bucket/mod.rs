@@ -1,10 +1,13 @@
 //! The value of a bucket's register, as a state machine without I/O.
 
+mod settings;
 mod v1;
 
 use barrow_types::Timestamp;
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use serde::{Deserialize, Serialize};
+
+pub use self::settings::*;
 
 /// Distinguishes a bucket from earlier buckets of the same name.
 pub type BucketGeneration = u64;
@@ -19,6 +22,7 @@ pub struct BucketInfo {
     pub owner: String,
     pub created: Timestamp,
     pub generation: BucketGeneration,
+    pub settings: BucketSettings,
 }
 
 /// ```text
@@ -61,8 +65,14 @@ impl BucketRecord {
         self.bucket.get_or_insert_with(|| {
             self.last_number += 1;
             let generation = self.last_number;
-            BucketInfo { name: name.into(), owner: owner.into(), created, generation }
+            let settings = BucketSettings::default();
+            BucketInfo { name: name.into(), owner: owner.into(), created, generation, settings }
         })
+    }
+
+    /// Returns `None` if the bucket does not exist.
+    pub fn get_settings_mut(&mut self) -> Option<&mut BucketSettings> {
+        self.bucket.as_mut().map(|bucket| &mut bucket.settings)
     }
 
     /// Starts a deletion or joins the undecided one. Returns `None` if the bucket does not exist.

@@ -32,6 +32,6 @@ impl From<BucketRecord> for super::BucketRecord {
 
 impl From<BucketInfo> for super::BucketInfo {
     fn from(BucketInfo { name, owner, created, generation }: BucketInfo) -> Self {
-        Self { name, owner, created, generation }
+        Self { name, owner, created, generation, settings: super::BucketSettings::default() }
     }
 }
