@@ -84,7 +84,7 @@ impl SetClient {
             (payload, results.len() - 1)
         };
         let deadline = Instant::now() + OPERATION_TIMEOUT;
-        let lock = self.resources.locks.acquire_lock(id, deadline).await?;
+        let lock = self.resources.locks.acquire_lock((self.id, id), deadline).await?;
         // Only a prepare phase learns of starts before anything is sent. A member that has missed
         // one would accept an outdated result, and the next round would have to adopt it.
         let previous = lock.take_committed_round().filter(|_| fence.is_none());
@@ -108,7 +108,7 @@ impl SetClient {
             }
             sleep(Duration::from_millis(delay_ms)).await;
         }
-        let _lock = self.resources.locks.acquire_lock(id, deadline).await?;
+        let _lock = self.resources.locks.acquire_lock((self.id, id), deadline).await?;
         // The previous holder of the lock has probably settled the register.
         if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
             return Ok(payload);

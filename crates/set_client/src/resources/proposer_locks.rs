@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use barrow_consensus::Proposal;
 use barrow_protocol::StoreError;
-use barrow_types::RegisterId;
+use barrow_types::{RegisterId, SetId};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
@@ -18,9 +18,12 @@ const ROUND_LIFETIME: Duration = Duration::from_secs(1);
 /// Bytes of saved rounds per generation.
 const GENERATION_SIZE: usize = 1 << 20;
 
+/// Several sets may have a register of the same id, each with its own value and ballots.
+type LockId = (SetId, RegisterId);
+
 #[derive(Default)]
 pub struct ProposerLocks {
-    queues: Mutex<BTreeMap<RegisterId, Queue>>,
+    queues: Mutex<BTreeMap<LockId, Queue>>,
     rounds: Mutex<CommittedRounds>,
 }
 
@@ -34,21 +37,21 @@ struct Queue {
 /// When the new generation is full, it replaces the old one.
 #[derive(Default)]
 struct CommittedRounds {
-    new: BTreeMap<RegisterId, (Proposal, Instant)>,
-    old: BTreeMap<RegisterId, (Proposal, Instant)>,
+    new: BTreeMap<LockId, (Proposal, Instant)>,
+    old: BTreeMap<LockId, (Proposal, Instant)>,
     new_size: usize,
 }
 
 pub struct ProposerLock<'a> {
     locks: &'a ProposerLocks,
-    id: RegisterId,
+    id: LockId,
     guard: Option<OwnedMutexGuard<()>>,
 }
 
 impl ProposerLocks {
     pub(crate) async fn acquire_lock(
         &self,
-        id: RegisterId,
+        id: LockId,
         deadline: Instant,
     ) -> Result<ProposerLock<'_>, StoreError> {
         let mutex = {
@@ -102,7 +105,7 @@ mod tests {
 
     #[tokio::test]
     async fn round_is_continued_once_and_queues_are_removed() {
-        let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
+        let (locks, id) = (ProposerLocks::default(), (SetId(0), RegisterId::for_bucket("masters")));
         let lock = locks.acquire_lock(id, Instant::now()).await.unwrap();
         let second = locks.acquire_lock(id, Instant::now()).await;
         assert_eq!(second.err(), Some(StoreError::Contended));
@@ -112,5 +115,14 @@ mod tests {
         assert_eq!(lock.take_committed_round(), None);
         drop(lock);
         assert!(locks.queues.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn register_of_another_set_has_its_own_lock_and_round() {
+        let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
+        let lock = locks.acquire_lock((SetId(0), id), Instant::now()).await.unwrap();
+        lock.save_committed_round(Proposal::default());
+        let other = locks.acquire_lock((SetId(1), id), Instant::now()).await.unwrap();
+        assert_eq!(other.take_committed_round(), None);
     }
 }
