@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_set_client::PartRequest;
 use tokio::time::sleep;
 
 use crate::convergence::{check_convergence, wait_until};
@@ -36,17 +35,11 @@ async fn wrong_clocks_on_all_nodes_abort_no_active_upload() -> Result<()> {
 
     for (number, offset_days) in (1..).zip([8, -8, 3650, 0]) {
         let payload = Payload::generate(&world.random);
-        let send_part = async || {
+        let send_part = async |attempt| {
             let (key, payload) = (key.clone(), payload.clone());
             send_request(world, async move |connection| {
-                let mut body = connection.open_body(payload, true);
-                connection
-                    .node
-                    .gateway
-                    .open_upload(&key, id)
-                    .await?
-                    .upload_part(&PartRequest::new(number, None), &mut body)
-                    .await
+                let body = connection.open_body(payload, true);
+                connection.upload_part(&key, (id, number), attempt, body).await
             })
             .await
         };

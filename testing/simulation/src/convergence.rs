@@ -3,17 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use barrow_disk::UploadFile;
 use barrow_gateway::ListEntry;
 use barrow_protocol::StoreError;
 use barrow_protocol::reports::{ClusterStatus, Health};
 use barrow_types::{
-    MemberSet, ObjectData, ObjectInfo, ObjectKey, READ_QUORUM, SET_SIZE, UploadRef, WRITE_QUORUM,
+    MemberSet, ObjectData, ObjectInfo, ObjectKey, READ_QUORUM, UploadRef, WRITE_QUORUM,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::files::{check_files, count_copies};
+use crate::files::check_files;
 use crate::workload::Workload;
 use crate::workload::client::{retry_request, send_request};
 use crate::workload::objects::{ReadOutcome, build_list_request};
@@ -40,47 +40,36 @@ pub async fn wait_until<T>(goal: &str, check: impl AsyncFn() -> Result<Result<T>
         .context(format!("timeout while waiting until {goal}")))
 }
 
-/// Requires 12 holders of every object, no other file on any drive, and a healthy status.
-pub async fn check_convergence(workload: &Workload<'_>) -> Result<()> {
+/// Requires 12 holders of every object, no other file on any drive, no permit in use and a
+/// healthy status. Returns the keys that have an object.
+pub async fn check_convergence(workload: &Workload<'_>) -> Result<Vec<ObjectKey>> {
     let world = workload.world;
     for key in &workload.keys {
         let create_bucket = async || Ok(workload.create_bucket(key).await.map_err(Into::into));
         wait_until("the bucket exists", create_bucket).await?;
     }
     let start = Instant::now();
-    wait_until("the cluster has converged", async || {
+    let keys = wait_until("the cluster has converged", async || {
         let is_overdue = start.elapsed() > CONVERGENCE_TIMEOUT / 2;
         let mut objects = Vec::new();
         for key in &workload.keys {
             objects
                 .extend(read_object(workload, key, is_overdue).await?.map(|object| (key, object)));
         }
-        Ok(check_steady_state(workload, &objects).await)
+        let keys = objects.iter().map(|&(key, _)| key.clone()).collect();
+        Ok(check_steady_state(workload, &objects).await.map(|()| keys))
     })
     .await?;
     for key in &workload.keys {
         workload.list_object(key).await?;
     }
-    world.state_losses.lock().clear();
-    Ok(())
-}
-
-/// P4: after a power loss, 8 members serve every object although the other 4 never return.
-pub async fn check_eight_survivors(workload: &Workload<'_>) -> Result<()> {
-    let World { nodes, random, .. } = workload.world;
-    nodes.iter().for_each(|&node| workload.world.cut_power(node));
-    for index in random.choose_indexes(nodes.len() * READ_QUORUM / SET_SIZE, nodes.len()) {
-        workload.world.start_node(nodes[index]);
-    }
-    for key in &workload.keys {
-        read_object(workload, key, false).await.context("P4: only 8 members are running")?;
-    }
-    Ok(())
+    world.sets.iter().for_each(|set| set.state_losses.lock().clear());
+    Ok(keys)
 }
 
 /// Verifies the object of `key`. An object that has lost more shards than the code tolerates must
 /// be reported by the status, and is then deleted.
-async fn read_object(
+pub async fn read_object(
     workload: &Workload<'_>,
     key: &ObjectKey,
     needs_redundancy: bool,
@@ -118,15 +107,17 @@ async fn read_object(
 async fn is_beyond_tolerance(workload: &Workload<'_>, key: &ObjectKey) -> Result<bool> {
     let ReadOutcome::Found(object) = workload.head_object(key).await? else { return Ok(false) };
     let ObjectData::Sharded { holders, .. } = &object.data else { return Ok(false) };
-    let losses = workload.world.find_state_losses(workload.find_content(object.etag)?.1.start);
+    let upload_start = workload.find_content(object.etag)?.1.start;
+    let losses = workload.world.find_set(key).find_state_losses(upload_start);
     let survivor_count = (holders.get_members() - losses).len();
     Ok(survivor_count < READ_QUORUM && survivor_count + losses.len() >= WRITE_QUORUM)
 }
 
 /// Returns whether 8 drives have each shard of `object`.
 async fn is_repairable(world: &World, key: &ObjectKey, object: &ObjectInfo) -> bool {
+    let set = world.find_set(key);
     list_object_paths(world, key, object).await.is_ok_and(|paths| {
-        paths.iter().skip(1).all(|shard_path| count_copies(world, shard_path) >= READ_QUORUM)
+        paths.iter().skip(1).all(|shard_path| set.find_copies(shard_path).len() >= READ_QUORUM)
     })
 }
 
@@ -155,14 +146,16 @@ async fn check_steady_state(
     for key in &workload.keys[1..] {
         abort_open_uploads(workload, key).await?;
     }
-    let mut expected_paths = BTreeSet::new();
+    let mut expected_paths = vec![BTreeSet::new(); world.sets.len()];
     for (key, object) in objects {
         let ObjectData::Sharded { holders, .. } = &object.data else { continue };
         let members = holders.get_members();
         ensure!(members == MemberSet::ALL, "{key} records only the holders {members:?}");
-        expected_paths.extend(list_object_paths(world, key, object).await?);
+        let paths = list_object_paths(world, key, object).await?;
+        expected_paths[world.find_set(key).id.0 as usize].extend(paths);
     }
-    check_files(world, &expected_paths)?;
+    world.sets.iter().zip(&expected_paths).try_for_each(|(set, paths)| check_files(set, paths))?;
+    world.nodes.iter().try_for_each(|&node| world.get_endpoint(node).admission.check_idle())?;
     let status = get_status(world).await?;
     ensure!(status.health == Health::Healthy, "the status is not healthy: {status:?}");
     Ok(())
@@ -182,7 +175,7 @@ async fn abort_open_uploads(workload: &Workload<'_>, key: &ObjectKey) -> Result<
 }
 
 async fn get_status(world: &World) -> Result<ClusterStatus> {
-    let attempt = async || {
+    let attempt = async |_| {
         send_request(world, async |connection| {
             Ok(connection.node.administration.get_cluster_status().await)
         })

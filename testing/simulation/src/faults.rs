@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use barrow_types::{MemberIndex, MemberSet, NodeId, SET_SIZE};
-use futures::future::{OptionFuture, join_all};
+use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::world::{DriveFaults, NetworkFaults, Snapshot, World};
+use crate::world::{DriveFaults, DriveSet, NetworkFaults, Snapshot, World};
 
 /// The promises cover state loss on this many members at a time.
 const MAX_STATE_LOSS_COUNT: usize = 4;
@@ -17,7 +17,7 @@ const MAX_FAULT_DURATION: Duration = Duration::from_secs(40);
 const MANIFEST_WRITE_DURATION: Duration = Duration::from_millis(50);
 const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(24);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     Crash,
     PowerLoss,
@@ -40,7 +40,7 @@ enum Fault {
     RollbackBeforePublication,
 }
 
-const FAULTS: [Fault; 14] = [
+const NODE_FAULTS: [Fault; 10] = [
     Fault::Crash,
     Fault::PowerLoss,
     Fault::ClusterPowerLoss,
@@ -51,49 +51,58 @@ const FAULTS: [Fault; 14] = [
     Fault::OneWayPartition,
     Fault::MessageLoss,
     Fault::MessageDelay,
-    Fault::SlowDrive,
-    Fault::StalledDrive,
-    Fault::FailingDrive,
-    Fault::SyncErrors,
 ];
+const DRIVE_FAULTS: [Fault; 4] =
+    [Fault::SlowDrive, Fault::StalledDrive, Fault::FailingDrive, Fault::SyncErrors];
 const STATE_LOSSES: [Fault; 3] = [Fault::Wipe, Fault::Rollback, Fault::RollbackBeforePublication];
 
 /// Starts overlapping faults within `window`, and returns their count once all have ended.
 ///
 /// Each round uses only some kinds of fault, because a mix of all kinds seldom leaves a quorum.
+/// A fault of a drive hits every set, so that more sets do not mean fewer faults for each.
 pub async fn inject_faults(world: &World, window: Duration) -> usize {
     let random = &world.random;
     // Rolling state loss uses the whole allowance of lost members, so it excludes the other kinds.
     let is_rolling = random.generate_bool(ROLLING_STATE_LOSS_RATE);
-    let choices = if is_rolling { FAULTS.to_vec() } else { [&FAULTS[..], &STATE_LOSSES].concat() };
+    let state_losses: &[Fault] = if is_rolling { &[] } else { &STATE_LOSSES };
+    let choices = [&NODE_FAULTS[..], &DRIVE_FAULTS, state_losses].concat();
     let kinds = random.choose_indexes(random.generate_in(1..=7), choices.len());
-    let loss_members =
-        random.choose_indexes(random.generate_in(1..=MAX_STATE_LOSS_COUNT), SET_SIZE);
-    let faults = (0..random.generate_in(1..=MAX_FAULT_COUNT)).map(|_| async {
+    let choose_loss_members =
+        |_| random.choose_indexes(random.generate_in(1..=MAX_STATE_LOSS_COUNT), SET_SIZE);
+    let loss_members: Vec<_> = world.sets.iter().map(choose_loss_members).collect();
+    let run_fault = async |fault, set_index: usize| {
         sleep(random.generate_offset(window)).await;
-        let fault = choices[random.choose_item(&kinds)];
-        let member = match fault {
-            Fault::Wipe | Fault::Rollback | Fault::RollbackBeforePublication => {
-                random.choose_item(&loss_members)
-            }
-            _ => random.generate_in(..SET_SIZE),
+        let member = match STATE_LOSSES.contains(&fault) {
+            true => random.choose_item(&loss_members[set_index]),
+            false => random.generate_in(..SET_SIZE),
         };
         let duration = random.generate_delay(MAX_FAULT_DURATION / 20) * 20;
-        tracing::info!(?fault, member, node = world.get_node(member).0, ?duration, "fault starts");
-        inject_fault(world, fault, member, duration).await;
-        tracing::info!(?fault, member, "fault ends");
-    });
-    let rolling_loss = OptionFuture::from(is_rolling.then(|| lose_state_in_turn(world, window)));
-    futures::future::join(join_all(faults), rolling_loss).await.0.len() + usize::from(is_rolling)
+        let set = &world.sets[set_index];
+        let node = set.get_node(member).0;
+        tracing::info!(?fault, set = set_index, member, node, ?duration, "fault starts");
+        inject_fault(world, fault, set, member, duration).await;
+        tracing::info!(?fault, set = set_index, member, "fault ends");
+    };
+    let mut faults = Vec::new();
+    for _ in 0..random.generate_in(1..=MAX_FAULT_COUNT) {
+        let fault = choices[random.choose_item(&kinds)];
+        let set_count = if NODE_FAULTS.contains(&fault) { 1 } else { world.sets.len() };
+        let set_indexes = random.choose_indexes(set_count, world.sets.len());
+        faults.extend(set_indexes.into_iter().map(|set_index| run_fault(fault, set_index)));
+    }
+    let rolling_sets = world.sets.iter().filter(|_| is_rolling);
+    let rolling_losses = rolling_sets.map(|set| lose_state_in_turn(world, set, window));
+    let (faults, rolling_losses) = join(join_all(faults), join_all(rolling_losses)).await;
+    faults.len() + rolling_losses.len()
 }
 
 /// Wipes or rolls back one group of members after another, each as soon as the previous group
 /// serves again. Quorums alone cannot mask that; only catch-up can.
-async fn lose_state_in_turn(world: &World, window: Duration) {
+async fn lose_state_in_turn(world: &World, set: &DriveSet, window: Duration) {
     let random = &world.random;
     sleep(random.generate_offset(window / 2)).await;
     let take_snapshot = |member: MemberIndex| match random.generate_bool(0.8) {
-        true => (member, world.drives[member].take_snapshot(1.0)),
+        true => (member, set.drives[member].take_snapshot(1.0)),
         false => (member, Snapshot::new_empty()),
     };
     let count = random.generate_in(MAX_STATE_LOSS_COUNT + 1..=SET_SIZE);
@@ -105,32 +114,39 @@ async fn lose_state_in_turn(world: &World, window: Duration) {
         let group_size = random.generate_in(1..=MAX_STATE_LOSS_COUNT).min(pending.len());
         let mut group = MemberSet::EMPTY;
         for (member, snapshot) in pending.drain(..group_size) {
-            restart_with_files(world, member, snapshot);
+            restart_with_files(world, set, member, snapshot);
             group.insert(member);
         }
         recovering = recovering | group;
-        tracing::info!(?group, ?recovering, "members lose state");
+        tracing::info!(set = set.id.0, ?group, ?recovering, "members lose state");
         if recovering.len() > MAX_STATE_LOSS_COUNT {
-            *world.last_excess_loss.lock() = Some(Instant::now());
+            *set.last_excess_loss.lock() = Some(Instant::now());
         }
-        while !group.iter().all(|member| world.is_serving(member)) {
+        while !group.iter().all(|member| world.is_serving(set.disks[member])) {
             sleep(Duration::from_millis(20)).await;
-            recovering = recovering.iter().filter(|&member| !world.is_caught_up(member)).collect();
+            let is_behind = |&member: &usize| !world.is_caught_up(set.disks[member]);
+            recovering = recovering.iter().filter(is_behind).collect();
         }
     }
 }
 
-fn restart_with_files(world: &World, member: MemberIndex, snapshot: Snapshot) {
-    world.replace_files(member, snapshot);
-    world.kill_node(world.get_node(member));
-    world.start_node(world.get_node(member));
+fn restart_with_files(world: &World, set: &DriveSet, member: MemberIndex, snapshot: Snapshot) {
+    set.replace_files(member, snapshot);
+    world.kill_node(set.get_node(member));
+    world.start_node(set.get_node(member));
 }
 
-async fn inject_fault(world: &World, fault: Fault, member: MemberIndex, duration: Duration) {
+async fn inject_fault(
+    world: &World,
+    fault: Fault,
+    set: &DriveSet,
+    member: MemberIndex,
+    duration: Duration,
+) {
     let World { random, nodes, .. } = world;
-    let node = world.get_node(member);
+    let node = set.get_node(member);
     let process = world.get_endpoint(node).process;
-    let drive = &world.drives[member];
+    let drive = &set.drives[member];
     let rate = random.choose_item(&[0.02, 0.1, 0.3, 1.0]);
     let healthy = DriveFaults::default();
     let impair_drive = async |faults| {
@@ -177,7 +193,7 @@ async fn inject_fault(world: &World, fault: Fault, member: MemberIndex, duration
         Fault::FailingDrive => impair_drive(DriveFaults { error_rate: rate, ..healthy }).await,
         Fault::SyncErrors => impair_drive(DriveFaults { sync_error_rate: rate, ..healthy }).await,
         Fault::Wipe => {
-            world.replace_files(member, Snapshot::new_empty());
+            set.replace_files(member, Snapshot::new_empty());
             if random.generate_bool(0.5) {
                 stop_nodes(&[node], World::kill_node).await;
             }
@@ -185,7 +201,7 @@ async fn inject_fault(world: &World, fault: Fault, member: MemberIndex, duration
         Fault::Rollback => {
             let snapshot = drive.take_snapshot(1.0);
             sleep(duration).await;
-            restart_with_files(world, member, snapshot);
+            restart_with_files(world, set, member, snapshot);
         }
         Fault::RollbackBeforePublication => {
             let snapshot = drive.take_snapshot(1.0);
@@ -194,7 +210,7 @@ async fn inject_fault(world: &World, fault: Fault, member: MemberIndex, duration
                 let gateway = world.get_endpoint(*sender.borrow()).process;
                 gateway.pause();
                 sleep(MANIFEST_WRITE_DURATION).await;
-                restart_with_files(world, member, snapshot);
+                restart_with_files(world, set, member, snapshot);
                 sleep(duration).await;
                 gateway.resume();
             }

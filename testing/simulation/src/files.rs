@@ -5,14 +5,15 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use barrow_disk::{UploadFile, parse_upload_name};
 use barrow_gateway::ListedPart;
-use barrow_types::{MemberSet, PartInfo, UploadRef};
+use barrow_types::encoding::Versioned;
+use barrow_types::{Manifest, ManifestHash, MemberSet, PartInfo, UploadRef};
 
-use crate::world::{Drive, World};
+use crate::world::{Drive, DriveSet};
 
 /// Returns the members that have, at some time, held a durable shard of each of `parts`.
-pub fn find_durable_holders(world: &World, upload: UploadRef, parts: &[ListedPart]) -> MemberSet {
+pub fn find_durable_holders(set: &DriveSet, upload: UploadRef, parts: &[ListedPart]) -> MemberSet {
     let has_all_parts = |&member: &usize| {
-        let paths = world.drives[member].list_synced_paths();
+        let paths = set.drives[member].list_synced_paths();
         let shards = paths.iter().filter_map(|path| parse_shard_path(upload, path));
         let shards: BTreeSet<_> = shards.map(|part| (part.number, part.md5)).collect();
         parts.iter().all(|part| shards.contains(&(part.number, part.md5)))
@@ -21,13 +22,13 @@ pub fn find_durable_holders(world: &World, upload: UploadRef, parts: &[ListedPar
 }
 
 /// Returns the most drives that now have a shard of one and the same attempt of `part`.
-pub fn count_shards(world: &World, upload: UploadRef, part: &ListedPart) -> usize {
-    let mut paths: BTreeSet<_> = world.drives.iter().flat_map(list_nested_files).collect();
+pub fn count_shards(set: &DriveSet, upload: UploadRef, part: &ListedPart) -> usize {
+    let mut paths: BTreeSet<_> = set.drives.iter().flat_map(list_nested_files).collect();
     paths.retain(|path| {
         parse_shard_path(upload, path)
             .is_some_and(|shard| (shard.number, shard.md5) == (part.number, part.md5))
     });
-    paths.iter().map(|path| count_copies(world, path)).max().unwrap_or(0)
+    paths.iter().map(|path| set.find_copies(path).len()).max().unwrap_or(0)
 }
 
 fn parse_shard_path(upload: UploadRef, path: &str) -> Option<PartInfo> {
@@ -36,26 +37,37 @@ fn parse_shard_path(upload: UploadRef, path: &str) -> Option<PartInfo> {
     (parse_upload_name(names.next()?)? == upload).then_some(part)
 }
 
-/// Checks that the directories of every drive contain exactly the `expected` paths.
-pub fn check_files(world: &World, expected: &BTreeSet<String>) -> Result<()> {
-    for (member, drive) in world.drives.iter().enumerate() {
+/// Checks that the directories of every drive of `set` contain exactly the `expected` paths.
+pub fn check_files(set: &DriveSet, expected: &BTreeSet<String>) -> Result<()> {
+    let id = set.id.0;
+    for (member, drive) in set.drives.iter().enumerate() {
         let actual = list_nested_files(drive);
         let missing: Vec<_> = expected.difference(&actual).collect();
-        ensure!(missing.is_empty(), "member {member} lacks {missing:#?}");
+        ensure!(missing.is_empty(), "member {member} of set {id} lacks {missing:#?}");
         let leaked: Vec<_> = actual.difference(expected).collect();
-        ensure!(leaked.is_empty(), "member {member} has leaked {leaked:#?}");
+        ensure!(leaked.is_empty(), "member {member} of set {id} has leaked {leaked:#?}");
     }
     Ok(())
 }
 
-/// Returns the number of drives that have the file at `path`.
-pub fn count_copies(world: &World, path: &str) -> usize {
-    world.drives.iter().filter(|drive| list_nested_files(drive).contains(path)).count()
+/// Returns the path of the manifest `hash`, and then those of its shards if a drive still has it.
+pub fn read_object_paths(
+    set: &DriveSet,
+    upload: UploadRef,
+    hash: ManifestHash,
+) -> Result<Vec<String>> {
+    let mut paths = vec![UploadFile::Manifest(hash).get_path(upload)];
+    let mut copies = set.drives.iter().filter_map(|drive| drive.read_file(&paths[0]));
+    if let Some(bytes) = copies.find(|bytes| ManifestHash::from_encoded(bytes) == hash) {
+        let shards = Manifest::from_bytes(&bytes)?.parts.into_iter().map(UploadFile::Shard);
+        paths.extend(shards.map(|shard| shard.get_path(upload)));
+    }
+    Ok(paths)
 }
 
 /// Omits the label and the other files of the root directory.
 fn list_nested_files(drive: &Drive) -> BTreeSet<String> {
-    let paths = drive.take_snapshot(1.0).list_files();
+    let paths = drive.copy_files().list_files();
     let paths = paths.iter().map(|path| path.trim_start_matches('/'));
     paths.filter(|path| path.contains('/')).map(String::from).collect()
 }

@@ -3,24 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_disk::UploadFile;
-use barrow_types::encoding::Versioned;
-use barrow_types::{
-    Manifest, ManifestHash, MemberIndex, ObjectData, ObjectInfo, ObjectKey, UploadRef, WRITE_QUORUM,
-};
+use barrow_types::{ManifestHash, ObjectData, ObjectInfo, ObjectKey, UploadRef, WRITE_QUORUM};
 use tokio::time::{Instant, sleep};
 
-use crate::world::{Drive, Snapshot, World};
+use crate::files::read_object_paths;
+use crate::world::{Drive, DriveSet, Snapshot, StateLoss, World};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// A wipe or a rollback of one member.
-pub struct StateLoss {
-    pub time: Instant,
-    pub member: MemberIndex,
-    /// When the member served again, and what all drives held then.
-    pub recovery: Option<(Instant, Vec<Snapshot>)>,
-}
 
 impl StateLoss {
     /// Returns whether a read that began at `read_start` may still find the member recorded for the
@@ -41,13 +30,15 @@ impl StateLoss {
 pub async fn observe_recoveries(world: &World) -> ! {
     loop {
         sleep(POLL_INTERVAL).await;
-        for loss in world.state_losses.lock().iter_mut().filter(|loss| loss.recovery.is_none()) {
-            // A disk that is emptied while it runs serves until it notices.
-            if world.is_serving(loss.member)
-                && world.drives[loss.member].read_file("label").is_some()
-            {
-                let snapshots = world.drives.iter().map(Drive::copy_files).collect();
-                loss.recovery = Some((Instant::now(), snapshots));
+        for set in &world.sets {
+            for loss in set.state_losses.lock().iter_mut().filter(|loss| loss.recovery.is_none()) {
+                // A disk that is emptied while it runs serves until it notices.
+                if world.is_serving(set.disks[loss.member])
+                    && set.drives[loss.member].has_file("label")
+                {
+                    let snapshots = set.drives.iter().map(Drive::copy_files).collect();
+                    loss.recovery = Some((Instant::now(), snapshots));
+                }
             }
         }
     }
@@ -57,7 +48,7 @@ pub async fn observe_recoveries(world: &World) -> ! {
 /// synced the published manifest and its shards since it last lost state, unless that was after
 /// the publication.
 pub fn check_holders(
-    world: &World,
+    set: &DriveSet,
     key: &ObjectKey,
     object: &ObjectInfo,
     read_start: Instant,
@@ -67,15 +58,10 @@ pub fn check_holders(
     ensure!(members.len() >= WRITE_QUORUM, "P3: {key} records only the holders {members:?}");
 
     // If the object has been replaced and deleted since, only the manifest's path is known.
-    let mut paths = vec![UploadFile::Manifest(*hash).get_path(upload)];
-    let mut copies = world.drives.iter().filter_map(|drive| drive.read_file(&paths[0]));
-    if let Some(bytes) = copies.find(|bytes| ManifestHash::from_encoded(bytes) == *hash) {
-        let shards = Manifest::from_bytes(&bytes)?.parts.into_iter().map(UploadFile::Shard);
-        paths.extend(shards.map(|shard| shard.get_path(upload)));
-    }
-    let losses = world.state_losses.lock();
+    let paths = read_object_paths(set, upload, *hash)?;
+    let losses = set.state_losses.lock();
     for member in members.iter() {
-        let drive = &world.drives[member];
+        let drive = &set.drives[member];
         let Some(path) = paths.iter().find(|path| !drive.has_synced_since_state_loss(path)) else {
             continue;
         };

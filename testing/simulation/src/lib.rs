@@ -4,12 +4,16 @@
 //! time, drives and network (`world`). In each round, clients (`workload`) race with `faults`; then
 //! the cluster must converge. The seed decides everything, so a failure repeats exactly.
 
+mod addressing;
+mod admission;
 #[cfg(test)]
 mod clock_tests;
 mod convergence;
 mod faults;
 mod files;
 mod holders;
+mod lost_objects;
+mod survivors;
 mod workload;
 mod world;
 
@@ -21,7 +25,9 @@ use futures::FutureExt;
 use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
 use tokio::time::timeout;
 
-use convergence::{check_convergence, check_eight_survivors, wait_until};
+use addressing::check_addressing;
+use convergence::{check_convergence, wait_until};
+use survivors::check_eight_survivors;
 use workload::Workload;
 use world::World;
 
@@ -63,6 +69,9 @@ async fn run_rounds(world: &World) -> Result<Report> {
         async || Ok(node.administration.format_cluster().await.map_err(Into::into));
     wait_until("the cluster is formatted", format_cluster).await?;
     check_convergence(workload).await?;
+    check_addressing(world, world.random.choose_item(&world.nodes)).await?;
+    let [hot_set, cold_set] = [0, 1].map(|index| world.find_set(&workload.keys[index]).id);
+    workload.count_event("seeds with a bucket on several sets", (hot_set != cold_set).into());
 
     for round in 1..=world.random.generate_in(1..=2) {
         let window = MAX_ROUND_WINDOW / world.random.choose_item(&[1, 4, 15]);
@@ -80,8 +89,13 @@ async fn run_rounds(world: &World) -> Result<Report> {
         Ok(is_published.then_some(()).context("its retries were exhausted"))
     })
     .await?;
-    check_convergence(workload).await?;
-    check_eight_survivors(workload).await?;
+    let objects = check_convergence(workload).await?;
+    for &node in &world.nodes {
+        let status = world.get_endpoint(node).admission.get_status();
+        workload.count_event("nodes that queued a body", (status.queue_depth_peak > 0).into());
+        workload.count_event("bodies refused by admission", status.refused_count as usize);
+    }
+    check_eight_survivors(workload, &objects).await?;
     workload.history.borrow().check_linearizability()?;
     workload.count_event("simulated seconds", world.start.elapsed().as_secs() as usize);
     Ok(Report { statistics: workload.statistics.take(), fingerprint: world.random.generate_u64() })

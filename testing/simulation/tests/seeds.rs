@@ -11,7 +11,15 @@ fn check_seeds(seeds: impl IntoParallelIterator<Item = u64>) -> Vec<Report> {
 #[test]
 fn fixed_seeds_keep_every_promise() {
     let reports = check_seeds(0..300);
-    for event in ["uploads completed", "races won by Abort", "buckets deleted", "objects put"] {
+    for event in [
+        "uploads completed",
+        "races won by Abort",
+        "buckets deleted",
+        "objects put",
+        "reads of lost objects",
+        "seeds with a bucket on several sets",
+        "bodies refused by admission",
+    ] {
         let count: u64 = reports.iter().filter_map(|report| report.statistics.get(event)).sum();
         assert!(count > 0, "no seed reached the event {event:?}");
     }

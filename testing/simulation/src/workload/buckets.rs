@@ -42,7 +42,7 @@ impl Workload<'_> {
             self.put_object(key).await
         };
         futures::try_join!(deletion, write)?;
-        self.accept_result(key, retry_request(async || self.create_bucket(key).await).await)
+        self.accept_result(key, retry_request(async |_| self.create_bucket(key).await).await)
             .map(drop)
     }
 }

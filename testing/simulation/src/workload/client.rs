@@ -4,14 +4,17 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use barrow_gateway::PutRequest;
 use barrow_node::Node;
 use barrow_protocol::StoreError;
-use barrow_set_client::{Body, BodyDigests, BodyError};
-use barrow_types::Md5Digest;
+use barrow_protocol::records::PublishedObject;
+use barrow_set_client::{Body, BodyDigests, BodyError, PartRequest};
+use barrow_types::{Md5Digest, ObjectKey, PartInfo, PartNumber, UploadId};
 use bytes::Bytes;
 use md5::{Digest, Md5};
 use tokio::time::{sleep, timeout};
 
+use crate::admission::CheckedAdmission;
 use crate::world::{Endpoint, Random, World};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -41,12 +44,47 @@ impl Payload {
 /// The gateway's side of one request.
 pub struct Connection {
     pub node: Arc<Node>,
+    admission: Arc<CheckedAdmission>,
     random: Random,
     /// Dangles once the client has stopped waiting.
     client: Weak<()>,
 }
 
 impl Connection {
+    pub async fn create_upload(&self, key: &ObjectKey) -> Result<UploadId, StoreError> {
+        let gateway = &self.node.gateway;
+        self.admission.admit_new_upload(gateway.locate_key(key).set.id)?;
+        gateway.create_upload(key, Default::default(), None, "client").await
+    }
+
+    /// `attempt` counts the client's attempts from 1.
+    pub async fn upload_part(
+        &self,
+        key: &ObjectKey,
+        (id, number): (UploadId, PartNumber),
+        attempt: u32,
+        mut body: impl Body,
+    ) -> Result<PartInfo, StoreError> {
+        let gateway = &self.node.gateway;
+        let write = async {
+            let upload = gateway.open_upload(key, id).await?;
+            upload.upload_part(&PartRequest::new(number, None), &mut body).await
+        };
+        let set = gateway.locate_key(key).set.id;
+        self.admission.run_with_permit(set, Some((id, number)), attempt, write).await
+    }
+
+    pub async fn put_object(
+        &self,
+        request: PutRequest,
+        payload: Payload,
+    ) -> Result<PublishedObject, StoreError> {
+        let gateway = &self.node.gateway;
+        let (set, mut body) =
+            (gateway.locate_key(&request.key).set.id, self.open_body(payload, true));
+        self.admission.run_with_permit(set, None, 1, gateway.put_object(request, &mut body)).await
+    }
+
     /// A body that is not `is_valid` fails its checksum after the last byte.
     pub fn open_body(&self, payload: Payload, is_valid: bool) -> impl Body + use<> {
         let length = payload.bytes.len();
@@ -84,8 +122,8 @@ impl Body for ClientBody {
 
 /// Returns whether an S3 client gets a 5xx status, which says nothing about the outcome.
 pub fn is_retryable(error: &StoreError) -> bool {
-    use StoreError::{Contended, NoQuorum, ObjectLost, OutcomeUnknown};
-    matches!(error, NoQuorum { .. } | ObjectLost { .. } | Contended | OutcomeUnknown)
+    use StoreError::{Contended, NoQuorum, OutcomeUnknown};
+    matches!(error, NoQuorum { .. } | Contended | OutcomeUnknown)
 }
 
 /// Runs `request` on a random gateway.
@@ -95,10 +133,15 @@ where
     F: Future<Output = Result<T, StoreError>> + Send + 'static,
 {
     let random = &world.random;
-    let Endpoint { process, node, .. } = world.get_endpoint(random.choose_item(&world.nodes));
+    let Endpoint { process, node, admission, .. } =
+        world.get_endpoint(random.choose_item(&world.nodes));
     let client = Arc::new(());
-    let handling =
-        request(Connection { node, random: random.clone(), client: Arc::downgrade(&client) });
+    let handling = request(Connection {
+        node,
+        admission,
+        random: random.clone(),
+        client: Arc::downgrade(&client),
+    });
     let client_timeout = match random.generate_bool(EARLY_DISCONNECT_RATE) {
         true => random.generate_delay(REQUEST_TIMEOUT),
         false => REQUEST_TIMEOUT,
@@ -111,15 +154,15 @@ where
     }
 }
 
-/// Repeats `attempt` with backoff while it fails with a retryable error.
+/// Repeats `attempt` with backoff while it fails with a retryable error. It gets its number, from 1.
 pub async fn retry_request<T>(
-    attempt: impl AsyncFn() -> Result<T, StoreError>,
+    attempt: impl AsyncFn(u32) -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {
     for index in 1..MAX_ATTEMPT_COUNT {
-        match attempt().await {
+        match attempt(index).await {
             Err(error) if is_retryable(&error) => sleep(Duration::from_millis(25 << index)).await,
             result => return result,
         }
     }
-    attempt().await
+    attempt(MAX_ATTEMPT_COUNT).await
 }

@@ -45,9 +45,11 @@ pub struct Workload<'a> {
 impl<'a> Workload<'a> {
     pub fn new(world: &'a World) -> Self {
         let keys = [("masters", "hot"), ("masters", "reel/cold"), ("scratch", "key")];
+        // The suffix varies which keys and buckets share a set.
+        let suffix = world.random.generate_in(..1000);
         Self {
             world,
-            keys: keys.map(|(bucket, key)| ObjectKey::new(bucket, key)),
+            keys: keys.map(|(bucket, key)| ObjectKey::new(format!("{bucket}{suffix}"), key)),
             history: RefCell::default(),
             statistics: RefCell::default(),
             contents: RefCell::default(),

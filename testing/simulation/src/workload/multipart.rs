@@ -4,7 +4,6 @@ use anyhow::{Result, ensure};
 use barrow_gateway::{CompleteRequest, ListedPart};
 use barrow_linearizability::Effect;
 use barrow_protocol::StoreError;
-use barrow_set_client::PartRequest;
 use barrow_types::{
     ETag, MemberSet, ObjectKey, PartNumber, READ_QUORUM, SET_SIZE, UploadId, UploadRef,
     WRITE_QUORUM,
@@ -16,10 +15,12 @@ use tokio::time::Instant;
 use super::client::{Payload, retry_request, send_request};
 use super::{Content, Workload};
 use crate::files::{count_shards, find_durable_holders};
+use crate::world::DriveSet;
 
 struct Upload<'a> {
     workload: &'a Workload<'a>,
     key: &'a ObjectKey,
+    set: &'a DriveSet,
     id: UploadId,
     start: Instant,
 }
@@ -54,20 +55,14 @@ impl Workload<'_> {
         key: &'a ObjectKey,
     ) -> Result<Option<(Upload<'a>, Vec<Payload>)>> {
         let start = Instant::now();
-        let result = retry_request(async || {
+        let result = retry_request(async |_| {
             let key = key.clone();
-            send_request(self.world, async move |connection| {
-                connection
-                    .node
-                    .gateway
-                    .create_upload(&key, Default::default(), None, "client")
-                    .await
-            })
-            .await
+            send_request(self.world, async move |connection| connection.create_upload(&key).await)
+                .await
         })
         .await;
         let Some(id) = self.accept_result(key, result)? else { return Ok(None) };
-        let upload = Upload { workload: self, key, id, start };
+        let upload = Upload { workload: self, key, set: self.world.find_set(key), id, start };
         let numbers = 1..=self.world.random.generate_in(1..=4) as PartNumber;
         let parts = try_join_all(numbers.map(|number| upload.write_part(number))).await?;
         Ok(parts.into_iter().collect::<Option<_>>().map(|parts| (upload, parts)))
@@ -79,19 +74,19 @@ impl Upload<'_> {
     async fn write_part(&self, number: PartNumber) -> Result<Option<Payload>> {
         let random = &self.workload.world.random;
         if random.generate_bool(0.4) {
-            let result = self.send_part(number, &Payload::generate(random), true).await;
+            let result = self.send_part(number, &Payload::generate(random), true, 1).await;
             self.workload.accept_result(self.key, result)?;
         }
         let Some(mut payload) = self.store_body(number, Payload::generate(random)).await? else {
             return Ok(None);
         };
         if random.generate_bool(0.15) {
-            let result = self.send_part(number, &Payload::generate(random), false).await;
+            let result = self.send_part(number, &Payload::generate(random), false, 1).await;
             ensure!(result.is_err(), "an invalid body of part {number} was acknowledged");
         }
         if random.generate_bool(0.3) {
             let replacement = Payload::generate(random);
-            match self.send_part(number, &replacement, true).await {
+            match self.send_part(number, &replacement, true, 1).await {
                 Ok(()) => payload = replacement,
                 Err(StoreError::OutcomeUnknown) => return self.store_body(number, payload).await,
                 // ListParts and Complete will show whether it has taken effect after all.
@@ -106,7 +101,9 @@ impl Upload<'_> {
 
     /// Sends `payload` with retries, and returns it if it was acknowledged.
     async fn store_body(&self, number: PartNumber, payload: Payload) -> Result<Option<Payload>> {
-        let result = retry_request(async || self.send_part(number, &payload, true).await).await;
+        let result =
+            retry_request(async |attempt| self.send_part(number, &payload, true, attempt).await)
+                .await;
         if self.workload.accept_result(self.key, result)?.is_none() {
             return Ok(None);
         }
@@ -120,14 +117,13 @@ impl Upload<'_> {
         number: PartNumber,
         payload: &Payload,
         is_valid: bool,
+        attempt: u32,
     ) -> Result<(), StoreError> {
         let (key, id, payload) = (self.key.clone(), self.id, payload.clone());
         let etag = ETag { md5: payload.md5, part_count: None };
         let result = send_request(self.workload.world, async move |connection| {
-            let mut body = connection.open_body(payload, is_valid);
-            let request = PartRequest::new(number, None);
-            let upload = connection.node.gateway.open_upload(&key, id).await?;
-            upload.upload_part(&request, &mut body).await.map(|part| part.version)
+            let body = connection.open_body(payload, is_valid);
+            connection.upload_part(&key, (id, number), attempt, body).await.map(|part| part.version)
         })
         .await;
         tracing::info!(%id, number, %etag, is_valid, ?result, "part");
@@ -160,7 +156,7 @@ impl Upload<'_> {
             3 => {
                 let replacement = async {
                     self.workload.wait_for_race().await;
-                    Ok(self.send_part(1, &Payload::generate(random), true).await.is_ok())
+                    Ok(self.send_part(1, &Payload::generate(random), true, 1).await.is_ok())
                 };
                 let outcomes = futures::try_join!(self.complete(parts, true), replacement)?;
                 ensure!(outcomes != (true, true), "P2: upload {} has a replaced part", self.id);
@@ -195,15 +191,14 @@ impl Upload<'_> {
     /// Returns whether faults outside the fault model have left `part` with so few shards that its
     /// files equal those of an attempt that was never acknowledged.
     fn is_lost_beyond_tolerance(&self, part: &ListedPart) -> bool {
-        let world = self.workload.world;
-        *world.last_excess_loss.lock() >= Some(self.start)
-            && count_shards(world, UploadRef::new(self.key, self.id), part)
+        *self.set.last_excess_loss.lock() >= Some(self.start)
+            && count_shards(self.set, UploadRef::new(self.key, self.id), part)
                 <= SET_SIZE - READ_QUORUM
     }
 
     /// Returns whether the upload was published. Only if it `has_rival` may it fail definitely.
     async fn complete(&self, parts: &[Payload], has_rival: bool) -> Result<bool> {
-        let Self { workload, key, id, start } = *self;
+        let Self { workload, key, set, id, start } = *self;
         workload.wait_for_race().await;
         let md5 = Md5::digest(parts.iter().flat_map(|part| part.md5).collect::<Vec<_>>()).into();
         let etag = ETag { md5, part_count: Some(parts.len() as u16) };
@@ -212,7 +207,7 @@ impl Upload<'_> {
         let listed = build_part_list(parts);
 
         let call = workload.advance_tick();
-        let result = retry_request(async || {
+        let result = retry_request(async |_| {
             let request = CompleteRequest::new(key.clone(), id, listed.clone());
             send_request(workload.world, async move |connection| {
                 connection.node.gateway.complete_upload(request).await
@@ -224,8 +219,7 @@ impl Upload<'_> {
         workload.record_reply(key, effect, call, result.as_ref().err());
 
         // A part that was acknowledged at the write quorum cannot survive more losses than this.
-        let may_be_lost =
-            workload.world.find_state_losses(start).len() > WRITE_QUORUM - READ_QUORUM;
+        let may_be_lost = set.find_state_losses(start).len() > WRITE_QUORUM - READ_QUORUM;
         match &result {
             Err(StoreError::NoSuchUpload) if has_rival => return Ok(false),
             Err(StoreError::InvalidPart { .. }) if has_rival || may_be_lost => return Ok(false),
@@ -250,7 +244,7 @@ impl Upload<'_> {
     /// Looks at the drives themselves: 9 of them must have made all of `parts` durable.
     fn check_durability(&self, promise: &str, parts: &[ListedPart]) -> Result<()> {
         let upload = UploadRef::new(self.key, self.id);
-        let holders: MemberSet = find_durable_holders(self.workload.world, upload, parts);
+        let holders: MemberSet = find_durable_holders(self.set, upload, parts);
         ensure!(
             holders.len() >= WRITE_QUORUM,
             "{promise}: only members {holders:?} have synced the acknowledged parts of upload {}",

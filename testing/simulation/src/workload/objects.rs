@@ -1,8 +1,7 @@
 //! PutObject, GetObject, DeleteObject and listing.
 
 use anyhow::{Result, ensure};
-use barrow_gateway::PutRequest;
-use barrow_gateway::{ListEntry, ListRequest};
+use barrow_gateway::{ListEntry, ListRequest, PutRequest};
 use barrow_linearizability::{Effect, KeyState};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ETagPattern, WriteConditions};
@@ -13,6 +12,7 @@ use tokio::time::Instant;
 use super::client::{Payload, send_request};
 use super::{Content, Workload};
 use crate::holders::check_holders;
+use crate::lost_objects::FileCopies;
 
 pub enum ReadOutcome {
     Unavailable,
@@ -43,11 +43,7 @@ impl Workload<'_> {
         let send_attempt = async || {
             let (request, payload) = (request.clone(), payload.clone());
             send_request(self.world, async move |connection| {
-                connection
-                    .node
-                    .gateway
-                    .put_object(request, &mut connection.open_body(payload, true))
-                    .await
+                connection.put_object(request, payload).await
             })
             .await
         };
@@ -127,7 +123,7 @@ impl Workload<'_> {
             return Ok(ReadOutcome::Unavailable);
         };
         self.record_reply(key, Effect::Read(Some(self.find_content(object.etag)?.0)), call, None);
-        check_holders(self.world, key, &object, start)?;
+        check_holders(self.world.find_set(key), key, &object, start)?;
         Ok(ReadOutcome::Found(Box::new(object)))
     }
 
@@ -135,18 +131,27 @@ impl Workload<'_> {
     pub async fn get_object(&self, key: &ObjectKey, is_whole: bool) -> Result<ReadOutcome> {
         let outcome = self.head_object(key).await?;
         let ReadOutcome::Found(object) = &outcome else { return Ok(outcome) };
-        let (random, expected) = (&self.world.random, self.find_content(object.etag)?.1.bytes);
+        let (content_id, content) = self.find_content(object.etag)?;
+        let (random, expected) = (&self.world.random, content.bytes);
         ensure!(object.size == expected.len() as u64, "object {} has the wrong size", object.etag);
         let start = if is_whole { 0 } else { random.generate_in(..expected.len()) };
         let end =
             if is_whole { expected.len() } else { random.generate_in(start + 1..=expected.len()) };
-        let (name, info) = (key.clone(), object.clone());
+        let copies = FileCopies::from_drives(self.world.find_set(key), key, object)?;
+        let (call, name, info) = (self.advance_tick(), key.clone(), object.clone());
         let result = send_request(self.world, async move |connection| {
             let key = connection.node.gateway.locate_key(&name);
             let stream = key.set.read_object(key.register, &info, start as u64..end as u64).await?;
             stream.try_collect::<Vec<_>>().await
         })
         .await;
+        if let Err(StoreError::ObjectLost { .. }) = result {
+            copies.check_object_is_lost(content.start)?;
+            // The files of a replaced object are deleted too, so this one must still be current.
+            self.record_reply(key, Effect::Read(Some(content_id)), call, None);
+            self.count_event("reads of lost objects", 1);
+            return Ok(ReadOutcome::Unavailable);
+        }
         let Some(chunks) = self.accept_result(key, result)? else {
             return Ok(ReadOutcome::Unavailable);
         };

@@ -116,6 +116,10 @@ impl Drive {
         read_file(&self.state.lock().root, path)
     }
 
+    pub fn has_file(&self, path: &str) -> bool {
+        self.state.lock().root.resolve_path(path).is_ok()
+    }
+
     /// Returns the files as a running process sees them, and uses no random numbers.
     pub fn copy_files(&self) -> Snapshot {
         Snapshot(self.state.lock().root.copy_tree(&|| true))

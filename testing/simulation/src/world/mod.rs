@@ -1,6 +1,7 @@
 //! The simulated cluster: real nodes on modelled processes, drives and network.
 
 mod drive;
+mod drive_set;
 mod file_tree;
 mod network;
 mod process;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use barrow_admission::Limits;
 use barrow_config::StoreConfig;
 use barrow_disk::DiskState;
 use barrow_node::{Node, create_service};
@@ -17,38 +19,39 @@ use barrow_placement::ClusterMap;
 use barrow_protocol::reports::DiskStatus;
 use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
-use barrow_types::{ClusterId, MemberIndex, MemberSet, NodeId, SET_SIZE, SetId};
-use parking_lot::Mutex;
+use barrow_types::{ClusterId, DiskId, NodeId, ObjectKey};
 use tokio::time::Instant;
 
-use crate::holders::StateLoss;
+use crate::admission::{CheckedAdmission, choose_limits};
 pub use drive::{Drive, DriveFaults, Snapshot};
+pub use drive_set::{DriveSet, StateLoss};
 pub use network::{Endpoint, Network, NetworkFaults};
 pub use process::Process;
 pub use random::Random;
 
-/// One set of 12 drives, on 12, 6 or 3 nodes.
+/// (node count, disks per node). Half have one set. With 18 nodes, the 3 sets share only some.
+const LAYOUTS: [(usize, usize); 10] =
+    [(12, 1), (12, 1), (12, 1), (6, 2), (3, 4), (12, 2), (12, 2), (6, 4), (3, 8), (18, 2)];
+
 pub struct World {
     pub random: Random,
     pub network: Arc<Network>,
     pub nodes: Vec<NodeId>,
-    /// Indexed by member.
-    pub drives: Vec<Drive>,
+    /// Indexed by set id.
+    pub sets: Vec<DriveSet>,
     pub start: Instant,
-    /// When each member lost state, since the cluster last converged.
-    pub state_losses: Mutex<Vec<StateLoss>>,
-    /// The latest state loss that left more than 4 members not caught up with theirs.
-    pub last_excess_loss: Mutex<Option<Instant>>,
     map: Arc<ClusterMap>,
     config: StoreConfig,
+    limits: Limits,
 }
 
 impl World {
     /// Starts every node on blank drives.
     pub fn start_cluster(seed: u64) -> Result<Self> {
         let random = Random::from_seed(seed);
-        let node_count = random.choose_item(&[12, 12, 12, 6, 3]);
-        let map = ClusterMap::new_uniform(ClusterId([1; 16]), node_count, SET_SIZE / node_count)?;
+        let (node_count, disks_per_node) = random.choose_item(&LAYOUTS);
+        let map = ClusterMap::new_uniform(ClusterId([1; 16]), node_count, disks_per_node)?;
+        let create_set = |id| DriveSet::new(id, *map.get_members(id), &random);
         let mut config = StoreConfig::default();
         // Safety must not depend on these timers, so they are short enough to race with requests.
         config.garbage.grace_period = Duration::from_secs(random.choose_item(&[1, 15]));
@@ -56,10 +59,9 @@ impl World {
         let world = Self {
             network: Network::new(random.clone()),
             nodes: map.list_nodes().collect(),
-            drives: (0..SET_SIZE).map(|_| Drive::new(random.clone())).collect(),
+            sets: map.list_sets().map(create_set).collect(),
             start: Instant::now(),
-            state_losses: Mutex::default(),
-            last_excess_loss: Mutex::default(),
+            limits: choose_limits(&random),
             map: Arc::new(map),
             config,
             random,
@@ -68,13 +70,16 @@ impl World {
         Ok(world)
     }
 
-    pub fn get_node(&self, member: MemberIndex) -> NodeId {
-        self.map.get_members(SetId(0))[member].node
+    /// Returns the set that stores `key`. Every check finds a key's drives through this.
+    pub fn find_set(&self, key: &ObjectKey) -> &DriveSet {
+        let located = self.get_endpoint(self.nodes[0]).node.gateway.locate_key(key);
+        &self.sets[located.set.id.0 as usize]
     }
 
-    /// Returns the members on `node`, in the order of its disk indexes.
-    pub fn list_members(&self, node: NodeId) -> impl Iterator<Item = MemberIndex> {
-        self.map.list_disks(node).map(|disk| self.map.locate_disk(disk).1)
+    /// Returns the drives of `node`, in the order of its disk indexes.
+    fn list_drives(&self, node: NodeId) -> impl Iterator<Item = &Drive> {
+        let locations = self.map.list_disks(node).map(|disk| self.map.locate_disk(disk));
+        locations.map(|(set, member)| &self.sets[set.0 as usize].drives[member])
     }
 
     pub fn get_endpoint(&self, node: NodeId) -> Endpoint {
@@ -85,17 +90,16 @@ impl World {
         self.network.endpoints.lock().get(&node).is_some_and(|peer| peer.process.is_alive())
     }
 
-    pub fn is_serving(&self, member: MemberIndex) -> bool {
-        self.find_serving_status(member).is_some()
+    pub fn is_serving(&self, disk: DiskId) -> bool {
+        self.find_serving_status(disk).is_some()
     }
 
-    /// Returns whether `member` serves, and reports no missing register or undecided marker.
-    pub fn is_caught_up(&self, member: MemberIndex) -> bool {
-        self.find_serving_status(member).is_some_and(|status| status.lagging_registers == 0)
+    /// Returns whether `disk` serves, and reports no missing register or undecided marker.
+    pub fn is_caught_up(&self, disk: DiskId) -> bool {
+        self.find_serving_status(disk).is_some_and(|status| status.lagging_registers == 0)
     }
 
-    fn find_serving_status(&self, member: MemberIndex) -> Option<DiskStatus> {
-        let disk = self.map.get_members(SetId(0))[member];
+    fn find_serving_status(&self, disk: DiskId) -> Option<DiskStatus> {
         let mut statuses = self.get_endpoint(disk.node).node.list_disk_statuses();
         let status = statuses.swap_remove(usize::from(disk.index));
         (self.is_alive(disk.node) && status.state == DiskState::Serving).then_some(status)
@@ -107,8 +111,7 @@ impl World {
             return;
         }
         let process = Process::new(node, self.random.clone(), self.start);
-        let mount_volume = |member: MemberIndex| self.drives[member].mount_volume(process.clone());
-        let volumes = self.list_members(node).map(mount_volume).collect();
+        let volumes = self.list_drives(node).map(|it| it.mount_volume(process.clone())).collect();
         let options = ClusterOptions {
             node,
             map: self.map.clone(),
@@ -117,8 +120,12 @@ impl World {
             transport: self.network.create_transport(node, process.clone()),
         };
         let started = Node::new(options, volumes);
-        let endpoint =
-            Endpoint { process, node: started.clone(), service: create_service(started.clone()) };
+        let endpoint = Endpoint {
+            admission: Arc::new(CheckedAdmission::new(self.limits, process.clone())),
+            process,
+            node: started.clone(),
+            service: create_service(started.clone()),
+        };
         self.network.endpoints.lock().insert(node, endpoint);
         started.start_background_tasks();
     }
@@ -131,21 +138,9 @@ impl World {
     /// Kills the process of `node`, and drops all or some of its unsynced writes.
     pub fn cut_power(&self, node: NodeId) {
         self.kill_node(node);
-        for drive in self.list_members(node).map(|member| &self.drives[member]) {
+        for drive in self.list_drives(node) {
             drive.restore_snapshot(drive.take_snapshot(self.random.choose_item(&[0.0, 0.5])));
         }
-    }
-
-    /// Replaces the files of `member`, as a wipe or a rollback does.
-    pub fn replace_files(&self, member: MemberIndex, snapshot: Snapshot) {
-        self.drives[member].lose_state(snapshot);
-        self.state_losses.lock().push(StateLoss { time: Instant::now(), member, recovery: None });
-    }
-
-    /// Returns the members that have lost state at `time` or later.
-    pub fn find_state_losses(&self, time: Instant) -> MemberSet {
-        let losses = self.state_losses.lock();
-        losses.iter().filter(|loss| loss.time >= time).map(|loss| loss.member).collect()
     }
 }
 

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use super::{Process, Random};
+use crate::admission::CheckedAdmission;
 
 const MAX_HEALTHY_DELAY: Duration = Duration::from_millis(4);
 const MAX_LONG_DELAY: Duration = Duration::from_secs(20);
@@ -41,6 +42,7 @@ pub struct Endpoint {
     pub process: Process,
     pub node: Arc<Node>,
     pub service: Arc<dyn Service>,
+    pub admission: Arc<CheckedAdmission>,
 }
 
 pub struct Network {

@@ -22,6 +22,7 @@ const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
 struct ProcessState {
     /// The tasks to wake on resumption; `None` while the process runs.
     paused_tasks: Option<Vec<Waker>>,
+    resume_time: Option<Instant>,
     clock_offset_ms: i64,
 }
 
@@ -55,7 +56,15 @@ impl Process {
 
     pub fn resume(&self) {
         let paused_tasks = self.state.lock().paused_tasks.take();
-        paused_tasks.into_iter().flatten().for_each(Waker::wake);
+        if let Some(paused_tasks) = paused_tasks {
+            self.state.lock().resume_time = Some(Instant::now());
+            paused_tasks.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    /// Returns when the latest pause ended, or the start of the run.
+    pub fn get_resume_time(&self) -> Instant {
+        self.state.lock().resume_time.unwrap_or(self.run_start)
     }
 
     pub fn set_clock_offset(&self, offset_ms: i64) {

@@ -1,0 +1,60 @@
+//! The 12 drives of one set, and the state that they have lost.
+
+use barrow_types::{DiskId, MemberIndex, MemberSet, NodeId, SET_SIZE, SetId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Drive, Random, Snapshot};
+
+/// A wipe or a rollback of one member.
+pub struct StateLoss {
+    pub time: Instant,
+    pub member: MemberIndex,
+    /// When the member served again, and what the set's drives held then.
+    pub recovery: Option<(Instant, Vec<Snapshot>)>,
+}
+
+pub struct DriveSet {
+    pub id: SetId,
+    pub disks: [DiskId; SET_SIZE],
+    /// Indexed by member.
+    pub drives: [Drive; SET_SIZE],
+    /// When each member lost state, since the cluster last converged.
+    pub state_losses: Mutex<Vec<StateLoss>>,
+    /// The latest state loss that left more than 4 members not caught up with theirs.
+    pub last_excess_loss: Mutex<Option<Instant>>,
+}
+
+impl DriveSet {
+    pub fn new(id: SetId, disks: [DiskId; SET_SIZE], random: &Random) -> Self {
+        let drives = disks.map(|_| Drive::new(random.clone()));
+        Self {
+            id,
+            disks,
+            drives,
+            state_losses: Mutex::default(),
+            last_excess_loss: Mutex::default(),
+        }
+    }
+
+    pub fn get_node(&self, member: MemberIndex) -> NodeId {
+        self.disks[member].node
+    }
+
+    /// Replaces the files of `member`, as a wipe or a rollback does.
+    pub fn replace_files(&self, member: MemberIndex, snapshot: Snapshot) {
+        self.drives[member].lose_state(snapshot);
+        self.state_losses.lock().push(StateLoss { time: Instant::now(), member, recovery: None });
+    }
+
+    /// Returns the members that have lost state at `time` or later.
+    pub fn find_state_losses(&self, time: Instant) -> MemberSet {
+        let losses = self.state_losses.lock();
+        losses.iter().filter(|loss| loss.time >= time).map(|loss| loss.member).collect()
+    }
+
+    /// Returns the members that now have a file at `path`.
+    pub fn find_copies(&self, path: &str) -> MemberSet {
+        MemberSet::ALL.iter().filter(|&member| self.drives[member].has_file(path)).collect()
+    }
+}
