@@ -8,9 +8,9 @@ use barrow_protocol::messages::{
     GetConfigSummary, IsPutRunning, IsUploadIdle, ListChangedUploads, ListDiskStatuses, ListFiles,
     ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions, Ping, Propose, ReadCopies,
     ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest, ReadRevocations,
-    ReadShard, ReadVote, RebuildShards, ReleaseFiles, RenewLease, ReportVersion, ScanIndexes,
-    StartRepair, StartScrub, StoreManifest, StoreRecord, SummarizeSet, VerifyManifest,
-    VerifyRegister, VerifyShard, WriteRebuiltShard, WriteShard,
+    ReadShard, ReadVote, ReleaseFiles, RenewLease, ReportVersion, ScanIndexes, StartRepair,
+    StartScrub, StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister,
+    VerifyShard, WriteRebuiltShard, WriteShard,
 };
 use barrow_replica::Replica;
 use barrow_rpc::Service;
@@ -44,7 +44,6 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_disk_call::<Replica, VerifyManifest>();
     router.add_disk_call::<Replica, VerifyRegister>();
 
-    router.add_disk_call::<Replica, RebuildShards>();
     router.add_disk_call::<Replica, StoreManifest>();
 
     router.add_disk_call::<MaintainedReplica, IsUploadIdle>();
@@ -65,7 +64,7 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_disk_call::<Replica, ListChangedUploads>();
     router.add_disk_call::<Replica, DiscardWrongShard>();
     router.add_stream_call::<Replica, WriteRebuiltShard>();
-    router.add_disk_call::<MaintainedReplica, ClaimShard>();
+    router.add_disk_call::<Replica, ClaimShard>();
     router.add_disk_call::<MaintainedReplica, ListMissingHolders>();
 
     router.add_disk_call::<Replica, CancelShard>();

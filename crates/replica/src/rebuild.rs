@@ -1,15 +1,13 @@
-//! Receives rebuilt shards, and runs the rebuilds that Complete needs on this disk.
+//! Grants and receives rebuilt shards.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::{DiskError, DiskResult, IoClass};
+use barrow_disk::{DiskError, DiskResult};
 use barrow_erasure::PartLayout;
-use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskOutcome;
-use barrow_protocol::messages::{RebuildShards, WriteRebuiltShard};
+use barrow_protocol::messages::{Claim, ClaimShard, WriteRebuiltShard};
 use barrow_rpc::Stream;
-use barrow_types::MemberSet;
 use barrow_types::encoding::encode_value;
 use bytes::Bytes;
 use tokio::time::timeout;
@@ -17,19 +15,19 @@ use tokio::time::timeout;
 use crate::handler::{DiskHandler, StreamHandler};
 use crate::replica::Replica;
 
-impl DiskHandler<RebuildShards> for Replica {
-    async fn handle_call(
-        self: &Arc<Self>,
-        call: RebuildShards,
-    ) -> DiskResult<Result<MemberSet, StoreError>> {
-        let RebuildShards { upload, part, sources, targets } = call;
-        let lock = self.rebuild_locks.get_lock(upload, part.number);
-        let _guard = lock.lock().await;
-        if self.disk.get_part_inventory(upload, part.number).await?.committed.contains(&part) {
-            return Ok(Ok(targets));
+impl DiskHandler<ClaimShard> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: ClaimShard) -> DiskResult<Claim> {
+        let ClaimShard { upload, part } = call;
+        let inventory = self.disk.get_part_inventory(upload, part.number).await?;
+        if inventory.committed.contains(&part) {
+            return Ok(Claim::Committed);
         }
-        metrics::counter!("barrow_complete_rebuilt_shards_total").increment(targets.len() as u64);
-        Ok(self.set.rebuild_part(upload, &part, sources, targets, IoClass::Client).await)
+        if self.disk.get_report().is_full {
+            return Err(DiskError::Full);
+        }
+        let is_granted = !inventory.in_progress.contains(&(part.number, part.version))
+            && self.claims.acquire_claim(upload, part.number);
+        Ok(if is_granted { Claim::Granted } else { Claim::Busy })
     }
 }
 
@@ -46,6 +44,7 @@ impl Replica {
         let expected_length = PartLayout::new(part.size).get_shard_length();
         let mut writer =
             self.create_received_shard(upload, part.number, part.version, expected_length, class)?;
+        self.claims.release_claim(upload, part.number);
         let mut length = 0;
         while length < expected_length
             && let Ok(Ok(Some(frame))) =
@@ -59,7 +58,7 @@ impl Replica {
             return Err(DiskError::InvalidArgument(argument));
         }
         writer.stage(part.clone()).await?.commit().await?;
-        self.repair_listener.record_rebuilt_shard(upload, part.number, length);
+        self.repair_listener.record_rebuilt_shard(upload, length);
         Ok(())
     }
 }

@@ -10,7 +10,7 @@ use barrow_set_client::SetClient;
 use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
 use parking_lot::Mutex;
 
-use crate::state::{Activity, Backlog, DiskHedging, IncomingShard, RebuildLocks};
+use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
 use crate::workers::Workers;
 
 /// How a replica tells repair what has happened to its files.
@@ -20,7 +20,7 @@ pub trait RepairListener: Send + Sync + 'static {
     /// Any file may be missing, because the disk has just caught up.
     fn request_inventory(&self);
     /// A rebuilt shard of `size` bytes is committed.
-    fn record_rebuilt_shard(&self, upload: UploadRef, number: PartNumber, size: u64);
+    fn record_rebuilt_shard(&self, upload: UploadRef, size: u64);
 }
 
 pub struct Replica {
@@ -36,7 +36,7 @@ pub struct Replica {
     pub hedging: DiskHedging,
     /// The client shards that the disk is receiving.
     pub incoming_shards: Mutex<BTreeMap<PartVersion, Arc<IncomingShard>>>,
-    pub rebuild_locks: RebuildLocks,
+    pub claims: Claims,
     /// Deletions that are waiting for a grace period or for leases.
     pub pending_deletions: Mutex<BTreeSet<UploadRef>>,
 }
@@ -56,7 +56,7 @@ impl Replica {
             backlog: Mutex::default(),
             activity: Activity::default(),
             incoming_shards: Mutex::default(),
-            rebuild_locks: RebuildLocks::default(),
+            claims: Claims::default(),
             pending_deletions: Mutex::default(),
             set,
             member,

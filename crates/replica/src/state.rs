@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
@@ -45,22 +44,6 @@ impl Activity {
     }
 }
 
-pub type PartLock = tokio::sync::Mutex<()>;
-
-/// One lock for each part that this disk's node is rebuilding for a Complete.
-#[derive(Default)]
-pub struct RebuildLocks(pub Mutex<BTreeMap<(UploadRef, PartNumber), Weak<PartLock>>>);
-
-impl RebuildLocks {
-    pub(crate) fn get_lock(&self, upload: UploadRef, number: PartNumber) -> Arc<PartLock> {
-        let mut locks = self.0.lock();
-        locks.retain(|_, lock| lock.strong_count() > 0);
-        let lock = locks.get(&(upload, number)).and_then(Weak::upgrade).unwrap_or_default();
-        locks.insert((upload, number), Arc::downgrade(&lock));
-        lock
-    }
-}
-
 /// A stalled disk looks idle too, so its hedges need a bound.
 pub(crate) const MAX_HEDGES_PER_DISK: usize = 8;
 
@@ -92,4 +75,25 @@ pub struct IncomingShard {
     pub signed_at: Option<Timestamp>,
     pub handle: AbortHandle,
     pub is_awaited: AtomicBool,
+}
+
+/// A claim need only last until the claimant opens its stream, which marks the shard as in progress.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(2);
+
+/// When each claim on the rebuild of a shard expires.
+#[derive(Default)]
+pub struct Claims(Mutex<BTreeMap<(UploadRef, PartNumber), Instant>>);
+
+impl Claims {
+    pub(crate) fn acquire_claim(&self, upload: UploadRef, number: PartNumber) -> bool {
+        let (mut claims, now) = (self.0.lock(), Instant::now());
+        claims.retain(|_, expires_at| *expires_at > now);
+        let is_free = !claims.contains_key(&(upload, number));
+        claims.entry((upload, number)).or_insert(now + CLAIM_LIFETIME);
+        is_free
+    }
+
+    pub(crate) fn release_claim(&self, upload: UploadRef, number: PartNumber) {
+        self.0.lock().remove(&(upload, number));
+    }
 }

@@ -28,6 +28,7 @@ pub use cluster::{Cluster, ClusterOptions};
 pub use error::CallError;
 pub use health::{SetHealth, compute_median};
 pub use read::ObjectStream;
+pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use write::body::{Body, BodyDigests, BodyError};
 pub use write::request::PartRequest;
 pub use write::resolve::ResolvedParts;

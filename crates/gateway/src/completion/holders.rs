@@ -1,9 +1,10 @@
 //! Finds 9 members that hold every listed part, and rebuilds shards if there are fewer.
 
-use barrow_protocol::messages::RebuildShards;
-use barrow_protocol::versions::ResolvedPart;
+use barrow_disk::IoClass;
+use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
-use barrow_types::{Manifest, MemberIndex, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_set_client::Rebuild;
+use barrow_types::{Manifest, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::locate::LocatedKey;
@@ -62,9 +63,8 @@ impl<'a> HolderSearch<'a> {
             let error = StoreError::from_write_quorum(self.key.set.id, candidates.len());
             return Err(RoundFailure(MemberSet::EMPTY, error));
         }
-        let rebuilds: Vec<_> =
-            parts.iter().filter_map(|part| self.prepare_rebuild(part, candidates)).collect();
-        let results = stream::iter(rebuilds).map(|call| self.request_rebuild(call));
+        let results = stream::iter(0..parts.len())
+            .map(|index| self.rebuild_shards(&parts[index], candidates));
         results.buffer_unordered(REBUILD_CONCURRENCY).try_collect::<()>().await?;
 
         let mut stored = StoredManifest::send_manifest(self.key, manifest, candidates);
@@ -74,29 +74,26 @@ impl<'a> HolderSearch<'a> {
         }
     }
 
-    fn prepare_rebuild(&self, part: &ResolvedPart, candidates: MemberSet) -> Option<RebuildShards> {
-        let (upload, sources) = (self.upload, part.holders);
-        let targets = candidates - part.holders - part.pending;
-        (!targets.is_empty()).then(|| RebuildShards {
-            upload,
-            part: part.info.clone(),
-            sources,
-            targets,
-        })
-    }
-
-    async fn request_rebuild(&self, call: RebuildShards) -> Result<(), RoundFailure> {
-        let Some(first_target) = call.targets.iter().next() else { return Ok(()) };
-
-        let failed =
-            match self.key.set.call_member(first_target, &call).await.map(|reply| reply.value) {
-                Ok(Ok(rebuilt)) if rebuilt == call.targets => return Ok(()),
-                Ok(Ok(rebuilt)) => call.targets - rebuilt,
-                Ok(Err(error)) => return Err(RoundFailure(call.targets, error)),
-                Err(_) => MemberSet::from_iter([first_target]),
-            };
-        let available_count = WRITE_QUORUM.saturating_sub(failed.len());
-        Err(RoundFailure(failed, StoreError::from_write_quorum(self.key.set.id, available_count)))
+    /// A shard that another request is rebuilding is left to it, so that the retries of a Complete
+    /// share the work. Storing the manifest waits for such a shard, and verifies it.
+    async fn rebuild_shards(
+        &self,
+        part: &ResolvedPart,
+        candidates: MemberSet,
+    ) -> Result<(), RoundFailure> {
+        let (set, targets) = (&self.key.set, part.select_missing(candidates));
+        let rebuild = Rebuild::new(self.upload, &part.info, part.holders, targets, IoClass::Client);
+        let outcome = set
+            .rebuild_missing_shards(rebuild)
+            .await
+            .map_err(|error| RoundFailure(targets, error))?;
+        metrics::counter!("barrow_complete_rebuilt_shards_total")
+            .increment(outcome.rebuilt.len() as u64);
+        if outcome.failed.is_empty() {
+            return Ok(());
+        }
+        let error = StoreError::from_write_quorum(set.id, (candidates - outcome.failed).len());
+        Err(RoundFailure(outcome.failed, error))
     }
 }
 
@@ -107,28 +104,4 @@ fn check_parts_not_lost(parts: &[ResolvedPart], respondents: MemberSet) -> Resul
     parts.iter().find(is_lost).map_or(Ok(()), |part| {
         Err(StoreError::InvalidPart { number: part.info.number, defect: PartDefect::Lost })
     })
-}
-
-/// Returns the members of `respondents` that have or are writing every shard and, if they do not
-/// make a quorum, those that are cheapest to complete. Shards are rebuilt on an `unhealthy` member
-/// only if no other is left, and `failed_members` are relied on last of all.
-fn choose_holders(
-    parts: &[ResolvedPart],
-    respondents: MemberSet,
-    failed_members: MemberSet,
-    unhealthy: MemberSet,
-) -> MemberSet {
-    let complete = parts.iter().fold(respondents, |set, part| set & (part.holders | part.pending));
-    let count_missing = |member: MemberIndex| {
-        parts.iter().filter(|part| !(part.holders | part.pending).contains(member)).count()
-    };
-    let mut members: Vec<_> = respondents.iter().collect();
-    members.sort_by_cached_key(|&member| {
-        (
-            failed_members.contains(member),
-            (unhealthy - complete).contains(member),
-            count_missing(member),
-        )
-    });
-    complete | members.into_iter().take(WRITE_QUORUM).collect()
 }

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use barrow_disk::IoClass;
-use barrow_protocol::versions::ResolvedPart;
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_protocol::versions::{ResolvedPart, choose_holders};
+use barrow_set_client::Rebuild;
+use barrow_types::{MemberSet, READ_QUORUM, UploadRef};
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -87,7 +88,8 @@ impl<'a> BackfillRound<'a> {
         let health = self.replica.set.get_health();
         let live = respondents - health.failed;
         // Complete would have to rebuild the shards for a quorum at client priority anyway.
-        let quorum_members = select_targets(&parts, live, health.slow, WRITE_QUORUM);
+        let quorum_members =
+            choose_holders(&parts, live, MemberSet::EMPTY, health.slow) - health.slow;
         let mut result = self.rebuild_parts(upload, &parts, quorum_members, IoClass::Client).await;
         // A member that cannot be written must not keep the others from getting their shards.
         if !matches!(result, Some(Ok(()))) {
@@ -109,7 +111,7 @@ impl<'a> BackfillRound<'a> {
         let concurrency = compute_concurrency(parts, class);
         let rebuild_part = |index: usize| async move {
             let part = &parts[index];
-            let targets = members - part.holders - part.pending;
+            let targets = part.select_missing(members);
             if targets.is_empty() {
                 return None;
             }
@@ -131,16 +133,21 @@ impl<'a> BackfillRound<'a> {
         class: IoClass,
     ) -> Result<(), String> {
         let number = info.number;
-        let committed =
-            (self.replica.set.rebuild_part(upload, info, *holders, targets, class).await)
-                .map_err(|error| format!("part {number} cannot be rebuilt: {error}"))?;
-        if committed.is_empty() {
+        let rebuild = Rebuild::new(upload, info, *holders, targets, class);
+        let outcome = self
+            .replica
+            .set
+            .rebuild_missing_shards(rebuild)
+            .await
+            .map_err(|error| format!("part {number} cannot be rebuilt: {error}"))?;
+        if outcome.failed == targets {
             let disks = self.replica.set.list_member_names(targets).join(", ");
             return Err(format!(
                 "{disks}: the rebuilt shard of part {number} could not be written"
             ));
         }
-        metrics::counter!("barrow_backfill_rebuilt_shards_total").increment(committed.len() as u64);
+        metrics::counter!("barrow_backfill_rebuilt_shards_total")
+            .increment(outcome.rebuilt.len() as u64);
         Ok(())
     }
 }
@@ -152,33 +159,17 @@ fn compute_concurrency(parts: &[ResolvedPart], class: IoClass) -> usize {
     count.clamp(MIN_CONCURRENCY, MAX_CONCURRENCY) as usize
 }
 
-/// Returns the `live` members that are cheapest to complete, so that `holder_count` hold every
-/// part. A `slow` member counts if it has every part, but gets no rebuilt shards.
-fn select_targets(
-    parts: &[ResolvedPart],
-    live: MemberSet,
-    slow: MemberSet,
-    holder_count: usize,
-) -> MemberSet {
-    let complete = parts.iter().fold(live, |members, part| members & (part.holders | part.pending));
-    let mut candidates: Vec<MemberIndex> = (live - complete - slow).iter().collect();
-    candidates.sort_by_cached_key(|&member| {
-        parts.iter().filter(|part| !(part.holders | part.pending).contains(member)).count()
-    });
-    candidates.into_iter().take(holder_count.saturating_sub(complete.len())).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use barrow_types::{PartInfo, PartVersion, Timestamp};
 
     use super::*;
 
-    fn create_part(missing_member: MemberIndex) -> ResolvedPart {
+    fn create_part(size: u64) -> ResolvedPart {
         let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
-        let info = PartInfo { number: 1, version, size: 1, md5: [0; 16], checksum: None, modified };
-        let holders = !MemberSet::from_iter([missing_member]);
-        ResolvedPart { info, holders, pending: MemberSet::EMPTY }
+        let info = PartInfo { number: 1, version, size, md5: [0; 16], checksum: None, modified };
+
+        ResolvedPart { info, holders: MemberSet::ALL, pending: MemberSet::EMPTY }
     }
 
     #[test]
@@ -186,19 +177,7 @@ mod tests {
         for (size, class, expected) in
             [(0, IoClass::Client, 64), (64 << 20, IoClass::Client, 8), (1, IoClass::Repair, 8)]
         {
-            let mut part = create_part(0);
-            part.info.size = size;
-            assert_eq!(compute_concurrency(&[part], class), expected);
+            assert_eq!(compute_concurrency(&[create_part(size)], class), expected);
         }
-    }
-
-    #[test]
-    fn targets_are_the_cheapest_members_that_are_not_slow() {
-        let parts = [0, 0, 0, 1, 1, 2, 3, 3, 3, 3].map(create_part);
-        let select =
-            |slow, holder_count| select_targets(&parts, MemberSet::ALL, slow, holder_count);
-        assert_eq!(select(MemberSet::EMPTY, 8), MemberSet::EMPTY);
-        assert_eq!(select(MemberSet::EMPTY, 10), MemberSet::from_iter([1, 2]));
-        assert_eq!(select(MemberSet::from_iter([2]), 10), MemberSet::from_iter([0, 1]));
     }
 }

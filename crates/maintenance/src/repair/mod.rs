@@ -5,7 +5,6 @@
 //! twice. `inventory` compares the registers with the files and keeps the differences in a [`RepairQueue`].
 //! `rounds` orders them by the holders that remain, and `object` rebuilds them.
 
-pub(crate) mod claims;
 pub(crate) mod inventory;
 pub(crate) mod object;
 pub(crate) mod rounds;

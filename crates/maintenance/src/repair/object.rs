@@ -3,15 +3,12 @@
 use barrow_disk::{DiskError, DiskResult, Inventory, IoClass};
 use barrow_erasure::PartLayout;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::ClaimShard;
 use barrow_protocol::records::ManifestReceipts;
+use barrow_set_client::Rebuild;
 use barrow_types::encoding::Versioned;
-use barrow_types::{
-    Manifest, MemberSet, ObjectData, PartInfo, PartNumber, READ_QUORUM, RegisterId, UploadRef,
-};
+use barrow_types::{Manifest, MemberSet, ObjectData, PartInfo, PartNumber, RegisterId, UploadRef};
 use futures::{StreamExt, stream};
 
-use super::claims::{Claim, claim_shard};
 use super::rounds::Round;
 
 /// Enough to keep the disk writing while the next shards are read behind client traffic.
@@ -113,41 +110,25 @@ impl<'a> ObjectRepair<'a> {
         if !self.round.may_continue(upload.register) {
             return Ok(Outcome::Unfinished);
         }
-        match claim_shard(replica, upload, &part).await? {
-            Claim::Committed => return Ok(Outcome::Finished),
-            Claim::Busy => return Ok(Outcome::Unfinished),
-            Claim::Granted => {}
-        }
         let own = MemberSet::from_iter([replica.member]);
         let holders = scan.lock().get_sources(upload.register) - own;
         let lacking_peers = scan.lock().live - holders - own;
-        let targets = own | self.claim_peer_shards(&part, lacking_peers).await;
-
-        let rebuild =
-            |sources| replica.set.rebuild_part(upload, &part, sources, targets, IoClass::Repair);
-        // A member that lacks some of the object may still have this part.
-        let sources = if holders.len() >= READ_QUORUM { holders } else { !targets };
-        let mut result = rebuild(sources).await;
-        if result.is_err() && sources != !targets {
-            result = rebuild(!targets).await;
-        }
-        replica.repair_queue.claims.release_claim(upload, part.number);
-        match result {
-            Ok(committed) if committed.contains(replica.member) => Ok(Outcome::Finished),
-            Ok(_) => Err(RepairError::Unwritable { number: part.number }),
+        let rebuild = Rebuild {
+            // A shared rebuild runs at the speed of its slowest target.
+            optional_targets: lacking_peers - replica.set.get_health().slow,
+            ..Rebuild::new(upload, &part, holders, own, IoClass::Repair)
+        };
+        match replica.set.rebuild_missing_shards(rebuild).await {
+            Ok(outcome) if outcome.failed.contains(replica.member) => {
+                Err(match replica.disk.get_report().is_full {
+                    true => DiskError::Full.into(),
+                    false => RepairError::Unwritable { number: part.number },
+                })
+            }
+            Ok(outcome) if outcome.busy.contains(replica.member) => Ok(Outcome::Unfinished),
+            Ok(_) => Ok(Outcome::Finished),
             Err(source) => Err(RepairError::Unreadable { number: part.number, source }),
         }
-    }
-
-    /// Returns those of `peers` that let this member rebuild their shard of `part`.
-    async fn claim_peer_shards(&self, part: &PartInfo, peers: MemberSet) -> MemberSet {
-        let Round { replica, .. } = self.round;
-        let call = ClaimShard { upload: self.upload, part: part.clone() };
-        let replies: Vec<_> = replica.set.call_members(peers, &call).collect().await;
-        replies
-            .into_iter()
-            .filter_map(|(member, reply)| reply.ok()?.value.then_some(member))
-            .collect()
     }
 }
 

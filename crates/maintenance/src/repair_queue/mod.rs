@@ -1,7 +1,6 @@
 //! What one disk knows about the objects that lack holders. Healthy objects take no memory.
 
 pub(crate) mod checked;
-pub(crate) mod claims;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -10,13 +9,12 @@ use std::time::Duration;
 use barrow_protocol::messages::MissingHolders;
 use barrow_protocol::reports::RepairStatus;
 use barrow_replica::RepairListener;
-use barrow_types::{MemberSet, PartNumber, READ_QUORUM, RegisterId, UploadId, UploadRef};
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use self::checked::CheckedObjects;
-use self::claims::Claims;
 
 /// How long a new object is left to the gateway that published it, which records late holders.
 const SETTLE_DELAY: Duration = Duration::from_secs(2);
@@ -85,7 +83,6 @@ struct RepairQueueState {
 pub struct RepairQueue {
     state: Mutex<RepairQueueState>,
     pub checked_objects: CheckedObjects,
-    pub claims: Claims,
     pub check_added: Notify,
     pub check_is_urgent: Notify,
     pub task_added: Notify,
@@ -264,8 +261,7 @@ impl RepairListener for RepairQueue {
     }
 
     /// Counts a shard of `size` bytes as progress, if this disk is repairing its object.
-    fn record_rebuilt_shard(&self, upload: UploadRef, number: PartNumber, size: u64) {
-        self.claims.release_claim(upload, number);
+    fn record_rebuilt_shard(&self, upload: UploadRef, size: u64) {
         let mut state = self.state.lock();
         let entry =
             state.entries.get_mut(&upload.register).filter(|entry| entry.upload_id == upload.id);

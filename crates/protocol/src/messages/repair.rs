@@ -67,19 +67,6 @@ impl StreamCall for WriteRebuiltShard {
     const METHOD: &str = "rebuild.shard";
 }
 
-/// Replies whether the caller should rebuild this disk's shard too.
-#[derive(Serialize, Deserialize)]
-pub struct ClaimShard {
-    pub upload: UploadRef,
-    pub part: PartInfo,
-}
-
-impl DiskCall for ClaimShard {
-    const METHOD: &str = "repair.claim_shard";
-    const TIMEOUT: Duration = Duration::from_secs(1);
-    type Reply = bool;
-}
-
 /// The form in which peers and status learn of a [`CheckResult`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct MissingHolders {
@@ -102,4 +89,24 @@ impl DiskCall for ListMissingHolders {
     const METHOD: &str = "repair.list_missing_holders";
     const TIMEOUT: Duration = STALL_THRESHOLD;
     type Reply = MissingHoldersPage;
+}
+
+/// Reserves the rebuild of this disk's shard for the caller, so that no two write it.
+#[derive(Serialize, Deserialize)]
+pub struct ClaimShard {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    Granted,
+    /// A gateway or another member is writing the shard, or is about to.
+    Busy,
+    Committed,
+}
+
+impl DiskCall for ClaimShard {
+    const METHOD: &str = "rebuild.claim_shard";
+    type Reply = Claim;
 }

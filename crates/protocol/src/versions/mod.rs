@@ -13,6 +13,7 @@
 //! state one after another. Only winners get those: otherwise catch-up could multiply a single
 //! commit until it hid an acknowledged attempt.
 
+mod holders;
 mod staleness;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use barrow_types::{
     MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
 };
 
+pub use holders::choose_holders;
 pub use staleness::*;
 
 /// The fewest votes that leave fewer than 8 members without one.

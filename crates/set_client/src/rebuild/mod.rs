@@ -4,6 +4,7 @@
 //! streams the results to their disks while it reads the next window. It sends the last window
 //! only if the decoded part has its recorded MD5. Otherwise `diagnosis` finds the wrong shards.
 
+pub(crate) mod claims;
 pub(crate) mod diagnosis;
 pub(crate) mod locator;
 pub(crate) mod recoder;
@@ -29,7 +30,7 @@ pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 impl SetClient {
     /// Decodes `part` from 8 of `sources`, and stages and commits its shards on `targets`.
     /// Returns the targets that committed.
-    pub async fn rebuild_part(
+    async fn rebuild_part(
         &self,
         upload: UploadRef,
         part: &PartInfo,

@@ -1,0 +1,93 @@
+//! Drives a rebuild without duplicate work, for Complete, backfill and repair.
+//!
+//! Whoever reaches a part first claims the shards of all members that lack it. Otherwise each would
+//! read the same 8 shards, and the fewer holders an object had, the slower its repair would be.
+
+use std::time::Duration;
+
+use barrow_disk::IoClass;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{Claim, ClaimShard};
+use barrow_types::{MemberSet, PartInfo, READ_QUORUM, UploadRef};
+use futures::StreamExt;
+use tokio::time::sleep;
+
+use crate::client::SetClient;
+
+/// An optional target that takes longer to answer is left out.
+const OPTIONAL_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Rebuild<'a> {
+    pub upload: UploadRef,
+    pub part: &'a PartInfo,
+    /// The members that are expected to have their shard.
+    pub sources: MemberSet,
+    pub targets: MemberSet,
+    /// Members that get their shard only if one of `targets` does, from the same reads.
+    pub optional_targets: MemberSet,
+    pub class: IoClass,
+}
+
+impl<'a> Rebuild<'a> {
+    pub fn new(
+        upload: UploadRef,
+        part: &'a PartInfo,
+        sources: MemberSet,
+        targets: MemberSet,
+        class: IoClass,
+    ) -> Self {
+        Self { upload, part, sources, targets, optional_targets: MemberSet::EMPTY, class }
+    }
+}
+
+/// A target that is in no field had its shard already.
+#[derive(Default)]
+pub struct RebuildOutcome {
+    pub rebuilt: MemberSet,
+    /// Members whose shard someone else is writing.
+    pub busy: MemberSet,
+    /// Members that did not answer, or could not store their shard.
+    pub failed: MemberSet,
+}
+
+impl SetClient {
+    /// Rebuilds the targets' shards that are neither committed nor being written. Fails if the part
+    /// cannot be decoded.
+    pub async fn rebuild_missing_shards(
+        &self,
+        rebuild: Rebuild<'_>,
+    ) -> Result<RebuildOutcome, StoreError> {
+        let Rebuild { upload, part, sources, targets, optional_targets, class } = rebuild;
+        let call = ClaimShard { upload, part: part.clone() };
+        let (mut outcome, mut granted) = (RebuildOutcome::default(), MemberSet::EMPTY);
+        let mut replies = self.call_members(targets, &call);
+        while let Some((member, reply)) = replies.next().await {
+            match reply.map(|reply| reply.value) {
+                Ok(Claim::Granted) => granted.insert(member),
+                Ok(Claim::Busy) => outcome.busy.insert(member),
+                Ok(Claim::Committed) => {}
+                Err(_) => outcome.failed.insert(member),
+            }
+        }
+        if granted.is_empty() {
+            return Ok(outcome);
+        }
+        let replies = self.call_members(optional_targets, &call);
+        let replies: Vec<_> = replies.take_until(sleep(OPTIONAL_CLAIM_TIMEOUT)).collect().await;
+        for (member, reply) in replies {
+            if reply.is_ok_and(|reply| reply.value == Claim::Granted) {
+                granted.insert(member);
+            }
+        }
+
+        // A member that is not known to have its shard may still have it.
+        let sources = if sources.len() >= READ_QUORUM { sources } else { !granted };
+        let mut result = self.rebuild_part(upload, part, sources, granted, class).await;
+        if result.is_err() && sources != !granted {
+            result = self.rebuild_part(upload, part, !granted, granted, class).await;
+        }
+        outcome.rebuilt = result?;
+        outcome.failed = outcome.failed | (granted - outcome.rebuilt);
+        Ok(outcome)
+    }
+}
