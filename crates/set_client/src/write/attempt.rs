@@ -41,7 +41,7 @@ impl SetClient {
             fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
             return Ok(finish_commit(fanout, info).await?.0.info);
         }
-        if request.signed_at.is_some() && fanout.is_stale(&info) {
+        if request.signed_at.is_some() && fanout.states.is_stale(&info) {
             drop((fanout, segments));
             sleep(REFUSAL_DELAY).await;
             self.store_record(upload, Record::Refusal(info), WRITE_QUORUM, None).await?;
@@ -49,7 +49,7 @@ impl SetClient {
         }
         // Until 9 shards are staged, a failure is still definite.
         fanout.queue_frames(Command::Stage(info.clone()), segments);
-        fanout.wait_for_quorum(|fanout| fanout.staged).await?;
+        fanout.wait_for_quorum(|fanout| fanout.states.staged).await?;
         request.record_commit();
         fanout.queue_frames(Command::Commit, ShardSegments::default());
         let (ResolvedPart { info, .. }, starts) = finish_commit(fanout, info).await?;
@@ -105,10 +105,10 @@ impl SetClient {
         for _ in 0..MAX_OPEN_ROUNDS {
             let mut fanout = Fanout::new(self, target, members);
             match fanout.open_streams().await {
-                Ok(()) if may_commit(target.version, fanout.highest_other) => {
+                Ok(()) if may_commit(target.version, fanout.states.highest_other) => {
                     return Ok(fanout);
                 }
-                Ok(()) => target.version.counter = get_next_counter(fanout.highest_other),
+                Ok(()) => target.version.counter = get_next_counter(fanout.states.highest_other),
                 // The quorum may need a member that was skipped as slow.
                 Err(_) if members != MemberSet::ALL => members = MemberSet::ALL,
                 Err(error) => return Err(error),
@@ -123,7 +123,7 @@ impl SetClient {
         fanout: &mut Fanout,
         body: &mut dyn Body,
     ) -> Result<(PartInfo, ShardSegments), StoreError> {
-        let ShardTarget { upload, number, version, signed_at, .. } = fanout.target;
+        let ShardTarget { upload, number, version, signed_at, .. } = fanout.states.target;
         let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, number, version));
         let mut size = 0;
         while let Some(chunk) = fanout.run_alongside(body.read_chunk()).await?? {
@@ -146,11 +146,11 @@ async fn finish_commit(
     mut fanout: Fanout,
     info: PartInfo,
 ) -> Result<(ResolvedPart, StartVector), StoreError> {
-    fanout.wait_for_quorum(|fanout| fanout.committed).await?;
-    if fanout.is_overtaken {
+    fanout.wait_for_quorum(|fanout| fanout.states.committed).await?;
+    if fanout.states.is_overtaken {
         return Err(StoreError::Contended);
     }
-    let starts = fanout.starts.clone();
+    let starts = fanout.states.starts.clone();
     let (holders, pending) = fanout.release_stragglers().await;
     Ok((ResolvedPart { info, holders, pending }, starts))
 }

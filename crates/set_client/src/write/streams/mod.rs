@@ -1,0 +1,192 @@
+//! The decisions about the 12 shard streams of one attempt, as a state machine without I/O.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use barrow_consensus::{StartVector, Tally};
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{Progress, ShardTarget};
+use barrow_protocol::versions::{PartSurvey, find_highest_other, is_stale};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, PartVersion, SetId, WRITE_QUORUM};
+
+use crate::health::SetHealth;
+
+/// The time between two calls of [`StreamStates::review_streams`].
+pub const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// An attempt asks all of its disks for a report after this many reviews without progress.
+const REVIEWS_PER_FULL_POLL: u128 = 12;
+/// An attempt fails if no stream advances for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_mins(2);
+/// The same while fewer than 9 of its disks respond.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What a review knows apart from the streams' replies.
+#[derive(Clone, Copy, Default)]
+pub struct Review {
+    pub health: SetHealth,
+    /// The failed members whose requests fail at once.
+    pub refusing: MemberSet,
+    /// The members that have reached the step for which the attempt waits.
+    pub ready: MemberSet,
+    pub is_budget_scarce: bool,
+}
+
+pub struct StreamStates {
+    set: SetId,
+    pub target: ShardTarget,
+    /// The streams that have not committed, failed or been dropped.
+    pub unfinished: MemberSet,
+    pub opened: MemberSet,
+    pub staged: MemberSet,
+    pub committed: MemberSet,
+    /// The latest starts that the commit replies have reported.
+    pub starts: StartVector,
+    /// The highest other version that the members in `opened` have.
+    pub highest_other: Option<PartVersion>,
+    pub is_overtaken: bool,
+    commit_replies: Tally<()>,
+    surveys: Vec<(MemberIndex, PartSurvey)>,
+    is_version_final: bool,
+    has_full_disk: bool,
+    /// The dropped streams that [`Self::take_dropped`] has not returned yet.
+    dropped: MemberSet,
+    /// Counted in reviews, so that a pause of this process does not count.
+    time_without_progress: Duration,
+}
+
+impl StreamStates {
+    pub fn new(set: SetId, target: ShardTarget, members: MemberSet) -> Self {
+        Self {
+            set,
+            target,
+            unfinished: members,
+            opened: MemberSet::EMPTY,
+            staged: MemberSet::EMPTY,
+            committed: MemberSet::EMPTY,
+            starts: StartVector::default(),
+            highest_other: None,
+            is_overtaken: false,
+            commit_replies: Tally::default(),
+            surveys: Vec::new(),
+            is_version_final: false,
+            has_full_disk: false,
+            dropped: MemberSet::EMPTY,
+            time_without_progress: Duration::ZERO,
+        }
+    }
+
+    /// Records that the version was chosen from the surveys so far.
+    pub fn finalize_version(&mut self) {
+        self.is_version_final = true;
+    }
+
+    /// Returns whether `part` would undo a request that was signed later.
+    pub fn is_stale(&self, part: &PartInfo) -> bool {
+        is_stale(part, &self.surveys)
+    }
+
+    pub fn restart_timeout(&mut self) {
+        self.time_without_progress = Duration::ZERO;
+    }
+
+    pub fn record_progress(&mut self, member: MemberIndex, progress: Progress) {
+        self.restart_timeout();
+        match progress {
+            Progress::Opened(survey) => self.record_opening(member, *survey),
+            Progress::Staged => self.staged.insert(member),
+            Progress::Committed { is_overtaken, starts } => {
+                if self.committed.len() < WRITE_QUORUM {
+                    // A member that has started again since its commit may have lost the shard, and
+                    // caught up too early to store a marker for it.
+                    self.commit_replies.add_reply(member, &starts, ());
+                    self.committed = self.commit_replies.list_members().collect();
+                } else {
+                    self.committed.insert(member);
+                }
+                self.starts.merge(&starts);
+                self.is_overtaken |= is_overtaken;
+                self.unfinished.remove(member);
+            }
+        }
+    }
+
+    fn record_opening(&mut self, member: MemberIndex, survey: PartSurvey) {
+        let ShardTarget { number, version, .. } = self.target;
+        let other = find_highest_other(&survey.inventory, number, version);
+        // A stream that opens late can meet an attempt that began after this one's version was
+        // chosen. Committing there could help this attempt to outrank its own retry.
+        if self.is_version_final && other.is_some() && other != self.highest_other {
+            return self.drop_streams(MemberSet::from_iter([member]));
+        }
+        self.opened.insert(member);
+        self.highest_other = self.highest_other.max(other);
+        self.surveys.push((member, survey));
+    }
+
+    pub fn record_failure(&mut self, member: MemberIndex, is_disk_full: bool) {
+        self.has_full_disk |= is_disk_full;
+        self.remove_streams(MemberSet::from_iter([member]));
+    }
+
+    /// Fails once the attempt cannot reach 9 commits.
+    pub fn check_quorum(&self) -> Result<(), StoreError> {
+        match (self.unfinished | self.committed).len() {
+            WRITE_QUORUM.. => Ok(()),
+            _ if self.has_full_disk => Err(StoreError::StorageFull { set: self.set }),
+            usable_count => Err(StoreError::from_write_quorum(self.set, usable_count)),
+        }
+    }
+
+    /// Drops the streams to slow and failed disks that the quorum can spare. Fails if the attempt
+    /// has made no progress for too long.
+    pub fn review_streams(&mut self, review: Review) -> Result<(), StoreError> {
+        // A member that has committed has done its work, and one that refuses ends its own stream.
+        let health = review.health.restrict_to(self.unfinished - review.refusing);
+        let usable = self.unfinished | self.committed;
+        let mut dropped = usable - health.select_write_members(usable, self.target.upload.id);
+        // Most hangs end within seconds, so their streams stay while the budget can spare the
+        // memory.
+        if !review.is_budget_scarce && self.time_without_progress < OUTAGE_TIMEOUT {
+            dropped = dropped - health.failed;
+        }
+        self.drop_streams(dropped);
+
+        let has_quorum = (usable - health.failed).len() >= WRITE_QUORUM;
+        self.time_without_progress += REVIEW_INTERVAL;
+        if self.time_without_progress < if has_quorum { PROGRESS_TIMEOUT } else { OUTAGE_TIMEOUT } {
+            return Ok(());
+        }
+        let available_count = review.ready.len();
+        // With 9 ready members, the attempt has waited for the others for lack of budget.
+        let required_count =
+            if available_count < WRITE_QUORUM { WRITE_QUORUM } else { usable.len() };
+        Err(StoreError::NoQuorum { set: self.set, available_count, required_count })
+    }
+
+    /// Returns the members whose health is worth a call: those that are `behind` a quorum or, now
+    /// and then while the attempt makes no progress, all.
+    pub fn select_members_to_poll(&self, behind: MemberSet) -> MemberSet {
+        let review_count = self.time_without_progress.as_millis() / REVIEW_INTERVAL.as_millis();
+        let polls_all = self.committed.len() >= WRITE_QUORUM
+            || (review_count + 1).is_multiple_of(REVIEWS_PER_FULL_POLL);
+        if polls_all { self.unfinished } else { behind }
+    }
+
+    pub fn drop_streams(&mut self, members: MemberSet) {
+        self.dropped = self.dropped | members & self.unfinished;
+        self.remove_streams(members & self.unfinished);
+    }
+
+    /// Returns the streams that the caller has to cancel.
+    pub fn take_dropped(&mut self) -> MemberSet {
+        std::mem::take(&mut self.dropped)
+    }
+
+    fn remove_streams(&mut self, members: MemberSet) {
+        for streams in [&mut self.unfinished, &mut self.opened, &mut self.staged] {
+            *streams = *streams - members;
+        }
+    }
+}

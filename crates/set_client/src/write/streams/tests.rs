@@ -1,0 +1,98 @@
+use std::ops::Range;
+
+use barrow_types::{RegisterId, UploadId, UploadRef};
+
+use super::*;
+
+const SET: SetId = SetId(3);
+
+fn create_states() -> StreamStates {
+    let upload = UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce: 1 } };
+    let version = PartVersion { counter: 1, attempt_id: 1 };
+    let target = ShardTarget { upload, number: 1, version, length: 1, signed_at: None };
+    StreamStates::new(SET, target, MemberSet::ALL)
+}
+
+fn commit_shards(states: &mut StreamStates, members: Range<MemberIndex>, starts: &StartVector) {
+    for member in members {
+        let progress = Progress::Committed { is_overtaken: false, starts: starts.clone() };
+        states.record_progress(member, progress);
+    }
+}
+
+fn create_review(failed: Range<MemberIndex>) -> Review {
+    let health = SetHealth { failed: failed.collect(), ..SetHealth::default() };
+    Review { health, ..Review::default() }
+}
+
+/// Returns how long the reviews take to fail, and the error.
+fn review_until_failure(states: &mut StreamStates, review: Review) -> (Duration, StoreError) {
+    let mut results = (1..1000).map(|count| (count, states.review_streams(review)));
+    results.find_map(|(count, result)| Some((REVIEW_INTERVAL * count, result.err()?))).unwrap()
+}
+
+#[test]
+fn fourth_failure_ends_the_attempt_and_names_a_full_disk() {
+    for (is_disk_full, expected) in [
+        (false, StoreError::from_write_quorum(SET, 8)),
+        (true, StoreError::StorageFull { set: SET }),
+    ] {
+        let mut states = create_states();
+        (0..3).for_each(|member| states.record_failure(member, is_disk_full));
+        assert_eq!(states.check_quorum(), Ok(()));
+        states.record_failure(3, false);
+        assert_eq!(states.check_quorum(), Err(expected));
+    }
+}
+
+#[test]
+fn commit_from_before_a_reported_start_does_not_count() {
+    let (mut states, mut starts) = (create_states(), StartVector::default());
+    commit_shards(&mut states, 0..8, &starts);
+    starts.record_start(0);
+    commit_shards(&mut states, 8..9, &starts);
+    assert_eq!(states.committed, (1..9).collect());
+    assert_eq!(states.unfinished, (9..12).collect());
+}
+
+#[test]
+fn late_stream_that_meets_an_unknown_version_is_dropped() {
+    let mut states = create_states();
+    (0..9).for_each(|member| states.record_progress(member, Progress::Opened(Box::default())));
+    states.finalize_version();
+    let mut survey = PartSurvey::default();
+    survey.inventory.in_progress.push((1, PartVersion { counter: 1, attempt_id: 2 }));
+    states.record_progress(9, Progress::Opened(Box::new(survey)));
+    states.record_progress(10, Progress::Opened(Box::default()));
+    assert_eq!(states.take_dropped(), MemberSet::from_iter([9]));
+    assert_eq!((states.opened.len(), states.highest_other), (10, None));
+}
+
+#[test]
+fn stream_to_a_hanging_disk_stays_until_the_budget_is_scarce() {
+    let (mut states, review) = (create_states(), create_review(0..2));
+    states.review_streams(review).unwrap();
+    assert_eq!(states.take_dropped(), MemberSet::EMPTY);
+    states.review_streams(Review { is_budget_scarce: true, ..review }).unwrap();
+    assert_eq!(states.take_dropped(), (0..2).collect());
+}
+
+#[test]
+fn timeout_is_shorter_without_a_quorum_and_reports_the_members_that_advanced() {
+    for (failed, ready, timeout) in [(0..5, 5..11, OUTAGE_TIMEOUT), (0..0, 0..2, PROGRESS_TIMEOUT)]
+    {
+        let expected = StoreError::from_write_quorum(SET, ready.len());
+        let review = Review { ready: ready.collect(), ..create_review(failed) };
+        assert_eq!(review_until_failure(&mut create_states(), review), (timeout, expected));
+    }
+}
+
+#[test]
+fn only_lagging_members_are_polled_until_the_attempt_stops_advancing() {
+    let (mut states, behind) = (create_states(), MemberSet::from_iter([4]));
+    for _ in 1..REVIEWS_PER_FULL_POLL {
+        assert_eq!(states.select_members_to_poll(behind), behind);
+        states.review_streams(Review::default()).unwrap();
+    }
+    assert_eq!(states.select_members_to_poll(behind), MemberSet::ALL);
+}
