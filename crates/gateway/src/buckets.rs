@@ -10,10 +10,11 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     BucketInfo, BucketRecord, BucketSettings, IndexedUpload, KeyRecord,
 };
-use barrow_types::ObjectKey;
+use barrow_set_client::SetClient;
+use barrow_types::{ObjectKey, RegisterId};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::locate::LocatedKey;
+use crate::located_key::LocatedKey;
 use crate::state::Gateway;
 
 const MAX_DELETION_ATTEMPTS: usize = 5;
@@ -171,7 +172,8 @@ impl Gateway {
         change: fn(&mut KeyRecord, &IndexedUpload),
     ) -> Result<(), StoreError> {
         let change_upload = |(key, upload): (ObjectKey, IndexedUpload)| async move {
-            self.locate_key(&key).change_record(|record| change(record, &upload)).await
+            let key = self.locate_upload(&key, upload.summary.id).await?;
+            key.change_record(|record| change(record, &upload)).await
         };
         let changes = stream::iter(uploads).map(change_upload);
         changes.buffer_unordered(KEY_CONCURRENCY).try_collect().await
@@ -179,5 +181,31 @@ impl Gateway {
 
     async fn check_bucket_empty(&self, name: &str) -> Result<(), StoreError> {
         if self.has_objects(name).await? { Err(StoreError::BucketNotEmpty) } else { Ok(()) }
+    }
+}
+
+impl Gateway {
+    pub(crate) async fn read_bucket(&self, name: &str) -> Result<BucketRecord, StoreError> {
+        let register = RegisterId::for_bucket(name);
+        self.get_home_set(register).read_register(register).await
+    }
+
+    /// Returns a value that 9 members have accepted.
+    pub(crate) async fn read_durable_bucket(&self, name: &str) -> Result<BucketRecord, StoreError> {
+        let register = RegisterId::for_bucket(name);
+        self.get_home_set(register).read_durable_register(register).await
+    }
+
+    pub(crate) async fn change_bucket<T: Send>(
+        &self,
+        name: &str,
+        change: impl Fn(&mut BucketRecord) -> T + Send + Sync,
+    ) -> Result<T, StoreError> {
+        let register = RegisterId::for_bucket(name);
+        self.get_home_set(register).change_register(register, |record| Ok(change(record))).await
+    }
+
+    pub(crate) fn get_home_set(&self, register: RegisterId) -> SetClient {
+        self.cluster.get_set(self.cluster.map.get_set(register))
     }
 }

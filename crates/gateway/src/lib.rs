@@ -4,25 +4,28 @@
 //! races. This crate sequences those transitions with the work on shards and manifests, and
 //! `docs/uploads.md` explains why each sequence is safe.
 //!
-//! [`Gateway::locate_key`] is the only step from a key to a set. Each operation calls it once, and
-//! works on the resulting [`LocatedKey`].
+//! An operation gets from a key to a set with [`Gateway::locate_key`] to read, with
+//! [`Gateway::change_key`] to write, or with [`Gateway::locate_upload`] if it has an upload id. It
+//! then works on the resulting [`LocatedKey`].
 
 mod buckets;
 mod completion;
 mod listing;
 mod locate;
+mod located_key;
 mod manifests;
 mod objects;
 mod put;
 mod put_rules;
 mod requests;
 mod revocations;
+mod search;
 mod state;
 mod uploads;
 
 pub use buckets::BucketCreation;
 pub use listing::page::{ListEntry, ListPage, ListRequest};
-pub use locate::LocatedKey;
+pub use located_key::LocatedKey;
 pub use objects::OpenObject;
 pub use requests::{CompleteRequest, ListedPart, PutRequest, UploadParts};
 pub use revocations::{RevocationError, spread_revocations};

@@ -1,109 +1,219 @@
-//! The step from a key or a bucket to its set, and typed access to its register.
+//! The step from a key to the set that owns it. `docs/placement.md` explains why it is safe.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketRecord, KeyRecord};
+use barrow_protocol::records::{Forward, Handover, KeyRecord, Ownership, Transfer};
 use barrow_set_client::SetClient;
-use barrow_types::{ObjectKey, RegisterId, UploadId, UploadRef};
-use tokio::time::Instant;
+use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::time::timeout;
 
+use crate::located_key::{LocatedKey, repeat_until_outcome_known};
 use crate::state::Gateway;
 
-/// No repetition of a change starts after this long.
-const REPETITION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A set that has not answered a read after this long counts as silent, and others are asked too.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each step after the third has lost a race against another request.
+const MAX_CHANGE_STEPS: usize = 16;
+const OWNER_CACHE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 
-/// A key, and the set that has its record and its data.
+/// The sets that owned forwarded keys when this node last used them.
+pub struct OwnerCache(Mutex<LruCache<RegisterId, SetId>>);
+
+impl Default for OwnerCache {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::sparse(OWNER_CACHE_CAPACITY)))
+    }
+}
+
+/// The record that a change tries next.
 #[derive(Clone)]
-pub struct LocatedKey {
-    pub name: ObjectKey,
-    pub register: RegisterId,
-    pub set: SetClient,
+pub(crate) enum Route {
+    Home,
+    Cached(LocatedKey),
+    /// A forward that 9 members of the home have accepted.
+    Forward(Handover),
 }
 
 impl Gateway {
-    pub fn locate_key(&self, key: &ObjectKey) -> LocatedKey {
-        let register = RegisterId::for_key(key);
-        LocatedKey { name: key.clone(), register, set: self.get_home_set(register) }
+    /// Returns the set that owns `key`, and its record. Needs only 8 disks of that set, unless the
+    /// key is between two owners. Then the record is empty and is not the owner's.
+    ///
+    /// An empty key may change owner at any time, so add to it only with [`Self::change_key`].
+    pub async fn locate_key(&self, key: &ObjectKey) -> Result<(LocatedKey, KeyRecord), StoreError> {
+        let home = self.locate_home(key);
+        if let Some(cached) = self.find_cached_owner(&home) {
+            match timeout(SILENCE_TIMEOUT, cached.read_record()).await {
+                Ok(Ok(record)) if cached.is_owner(&record) => return Ok((cached, record)),
+                _ => self.forget_owner(&home),
+            }
+        }
+        let read_claim = |set: SetClient| {
+            let key = home.with_set(set);
+            async move {
+                let record = key.read_record().await?;
+                Ok((key.is_home() || key.is_owner(&record)).then_some((key, record)))
+            }
+        };
+        let (mut key, mut record) =
+            self.search_sets(&home.set, SILENCE_TIMEOUT, read_claim).await?;
+        if let Ownership::Forwarded(forward) = record.get_ownership() {
+            key = self.follow_forward(&home, forward).await?;
+            record = key.read_record().await?;
+        }
+        self.cache_owner(&key);
+        Ok((key, record))
     }
 
-    pub(crate) async fn read_bucket(&self, name: &str) -> Result<BucketRecord, StoreError> {
-        let register = RegisterId::for_bucket(name);
-        self.get_home_set(register).read_register(register).await
-    }
-
-    /// Returns a value that 9 members have accepted.
-    pub(crate) async fn read_durable_bucket(&self, name: &str) -> Result<BucketRecord, StoreError> {
-        let register = RegisterId::for_bucket(name);
-        self.get_home_set(register).read_durable_register(register).await
-    }
-
-    pub(crate) async fn change_bucket<T: Send>(
+    /// Returns the set that issued the upload `id`. It has the upload for as long as that exists.
+    pub async fn locate_upload(
         &self,
-        name: &str,
-        change: impl Fn(&mut BucketRecord) -> T + Send + Sync,
-    ) -> Result<T, StoreError> {
-        let register = RegisterId::for_bucket(name);
-        self.get_home_set(register).change_register(register, |record| Ok(change(record))).await
-    }
-
-    fn get_home_set(&self, register: RegisterId) -> SetClient {
-        self.cluster.get_set(self.cluster.map.get_set(register))
-    }
-}
-
-impl LocatedKey {
-    pub fn get_upload_ref(&self, id: UploadId) -> UploadRef {
-        UploadRef { register: self.register, id }
-    }
-
-    pub async fn read_record(&self) -> Result<KeyRecord, StoreError> {
-        self.set.read_register(self.register).await
-    }
-
-    /// Returns a value that 9 members have accepted.
-    pub(crate) async fn read_durable_record(&self) -> Result<KeyRecord, StoreError> {
-        self.set.read_durable_register(self.register).await
-    }
-
-    pub async fn change_record<T: Send>(
-        &self,
-        change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
-    ) -> Result<T, StoreError> {
-        self.set.change_key_record(self.register, change).await
-    }
-
-    /// Like [`Self::change_record`], for a `change` that recognizes its own effect. On a busy key an
-    /// outcome can leave the register's log, and repeating the change then finds it.
-    pub(crate) async fn change_record_idempotently<T: Send>(
-        &self,
-        change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
-    ) -> Result<T, StoreError> {
-        repeat_until_outcome_known(|| self.change_record(&change)).await
-    }
-
-    /// Like [`Self::change_record`], for a change that records holders.
-    pub(crate) async fn change_record_with_fence<T: Send>(
-        &self,
-        fence: Option<&StartVector>,
-        change: impl Fn(&mut KeyRecord, &StartVector) -> T + Send + Sync,
-    ) -> Result<T, StoreError> {
-        self.set.change_key_record_with_fence(self.register, fence, change).await
-    }
-}
-
-/// Repeats `commit_change`, which must recognize its own effect, while its outcome is unknown.
-pub(crate) async fn repeat_until_outcome_known<T, F: Future<Output = Result<T, StoreError>>>(
-    commit_change: impl Fn() -> F,
-) -> Result<T, StoreError> {
-    let deadline = Instant::now() + REPETITION_TIMEOUT;
-    let mut result = commit_change().await;
-    while matches!(result, Err(StoreError::OutcomeUnknown)) && Instant::now() < deadline {
-        match commit_change().await {
-            repeated @ (Ok(_) | Err(StoreError::OutcomeUnknown)) => result = repeated,
-            Err(_) => break,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<LocatedKey, StoreError> {
+        let home = self.locate_home(key);
+        let Some(set) = id.get_set() else { return Ok(home) };
+        match self.cluster.find_set(set) {
+            Some(set) => Ok(home.with_set(set)),
+            None => Err(self.explain_absence(&key.bucket, StoreError::NoSuchUpload).await),
         }
     }
-    result
+
+    /// Returns the set that a request for `key` or its `upload` asks first. It does no I/O.
+    pub fn guess_owner(&self, key: &ObjectKey, upload: Option<UploadId>) -> LocatedKey {
+        let home = self.locate_home(key);
+        let owner = match upload {
+            Some(id) => id.get_set().and_then(|set| self.find_key_on_set(&home, set)),
+            None => self.find_cached_owner(&home),
+        };
+        owner.unwrap_or(home)
+    }
+
+    /// Commits `change` on the record of the set that owns `key`, and returns that set.
+    pub async fn change_key<T: Send>(
+        &self,
+        key: &ObjectKey,
+        change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
+    ) -> Result<(LocatedKey, T), StoreError> {
+        let home = self.locate_home(key);
+        let route = self.find_cached_owner(&home).map_or(Route::Home, Route::Cached);
+        self.change_owner_record(&home, route, change).await
+    }
+
+    /// Like [`Self::change_key`], for a `change` that recognizes its own effect.
+    pub async fn change_key_idempotently<T: Send>(
+        &self,
+        key: &ObjectKey,
+        change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
+    ) -> Result<(LocatedKey, T), StoreError> {
+        repeat_until_outcome_known(|| self.change_key(key, &change)).await
+    }
+
+    /// Follows `route` to the owner, and finishes any transfer that it meets on the way.
+    pub(crate) async fn change_owner_record<T: Send>(
+        &self,
+        home: &LocatedKey,
+        mut route: Route,
+        change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
+    ) -> Result<(LocatedKey, T), StoreError> {
+        for _ in 0..MAX_CHANGE_STEPS {
+            route = match route {
+                Route::Home => {
+                    let change_unless_forwarded = |record: &mut KeyRecord| {
+                        record.get_handover().map_or_else(|| Ok(change(record)), Err)
+                    };
+                    match home.change_record(change_unless_forwarded).await? {
+                        Ok(result) => return Ok((home.clone(), result)),
+                        Err(handover) => Route::Forward(handover),
+                    }
+                }
+                Route::Cached(key) => {
+                    let change_if_owner =
+                        |record: &mut KeyRecord| key.is_owner(record).then(|| change(record));
+                    let outcome = key.change_record(change_if_owner).await;
+                    if let Ok(Some(result)) = outcome {
+                        return Ok((key, result));
+                    }
+                    self.forget_owner(home);
+                    if let Err(error @ StoreError::OutcomeUnknown) = outcome {
+                        return Err(error);
+                    }
+                    Route::Home
+                }
+                Route::Forward(handover) => {
+                    let key = self.follow_forward(home, handover.forward).await?;
+                    let adopt_and_change = |record: &mut KeyRecord| {
+                        record.adopt_key(&handover);
+                        if key.is_owner(record) {
+                            Ok(change(record))
+                        } else {
+                            Err(record.release_key(handover.forward))
+                        }
+                    };
+                    match key.change_record(adopt_and_change).await? {
+                        Ok(result) => {
+                            self.cache_owner(&key);
+                            return Ok((key, result));
+                        }
+                        Err(release) => {
+                            let release = release.expect("only an owner refuses a release");
+                            transfer_key(home, &Transfer::FromOtherSet(release), None).await?
+                        }
+                    }
+                }
+            };
+        }
+        Err(StoreError::Contended)
+    }
+
+    pub(crate) fn locate_home(&self, key: &ObjectKey) -> LocatedKey {
+        let register = RegisterId::for_key(key);
+        let set = self.get_home_set(register);
+        LocatedKey { name: key.clone(), register, home: set.id, set }
+    }
+
+    pub(crate) async fn follow_forward(
+        &self,
+        home: &LocatedKey,
+        Forward { set, .. }: Forward,
+    ) -> Result<LocatedKey, StoreError> {
+        let unknown_set = StoreError::from_write_quorum(set, 0);
+        self.find_key_on_set(home, set).ok_or(unknown_set)
+    }
+
+    fn find_key_on_set(&self, home: &LocatedKey, set: SetId) -> Option<LocatedKey> {
+        Some(home.with_set(self.cluster.find_set(set)?))
+    }
+
+    fn find_cached_owner(&self, home: &LocatedKey) -> Option<LocatedKey> {
+        let set = *self.owners.0.lock().get(&home.register)?;
+        self.find_key_on_set(home, set)
+    }
+
+    fn cache_owner(&self, key: &LocatedKey) {
+        if !key.is_home() {
+            self.owners.0.lock().put(key.register, key.set.id);
+        }
+    }
+
+    fn forget_owner(&self, key: &LocatedKey) {
+        self.owners.0.lock().pop(&key.register);
+    }
+}
+
+/// Commits [`KeyRecord::transfer_key`], and returns where the key is, even if another request has
+/// transferred it first.
+pub(crate) async fn transfer_key(
+    home: &LocatedKey,
+    transfer: &Transfer,
+    target: Option<Forward>,
+) -> Result<Route, StoreError> {
+    let transfer = |record: &mut KeyRecord| {
+        record.transfer_key(transfer, target);
+        record.get_handover().map_or(Route::Home, Route::Forward)
+    };
+    home.change_record_idempotently(transfer).await
 }

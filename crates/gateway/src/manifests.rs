@@ -13,7 +13,7 @@ use barrow_types::{Manifest, ManifestHash, MemberSet, UploadRef, WRITE_QUORUM};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::locate::LocatedKey;
+use crate::located_key::LocatedKey;
 
 /// Publication waits for healthy stragglers for this share of the time that the upload took, so
 /// that waiting never costs a large object more than that share of its rate.

@@ -11,7 +11,7 @@ use barrow_protocol::records::{
 use barrow_set_client::ObjectStream;
 use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey};
 
-use crate::locate::LocatedKey;
+use crate::located_key::LocatedKey;
 use crate::state::Gateway;
 
 impl Gateway {
@@ -22,14 +22,9 @@ impl Gateway {
 
     /// Like [`Self::get_object_info`], for a caller that also reads the object's bytes or parts.
     pub async fn open_object(&self, key: &ObjectKey) -> Result<OpenObject, StoreError> {
-        let key = self.locate_key(key);
-        let info = self.read_object_info(&key).await?;
-        Ok(OpenObject { key, info })
-    }
-
-    async fn read_object_info(&self, key: &LocatedKey) -> Result<ObjectInfo, StoreError> {
-        match key.read_record().await?.into_object() {
-            Some(object) => Ok(object),
+        let (key, record) = self.locate_key(key).await?;
+        match record.into_object() {
+            Some(info) => Ok(OpenObject { key, info }),
             None => Err(self.explain_absence(&key.name.bucket, StoreError::NoSuchKey).await),
         }
     }
@@ -41,8 +36,7 @@ impl Gateway {
         conditions: &WriteConditions,
         invocation: Option<InvocationId>,
     ) -> Result<(), StoreError> {
-        let key = &self.locate_key(key);
-        self.check_bucket_known(&key.name.bucket).await?;
+        self.check_bucket_known(&key.bucket).await?;
         // Even without an object this is a change, so that no earlier undecided write succeeds later.
         let delete = |record: &mut KeyRecord| {
             let had_object = record.get_object().is_some();
@@ -50,7 +44,8 @@ impl Gateway {
                 .apply_once(invocation, |record| record.delete_object(conditions).map(|_| None))?;
             Ok::<_, KeyError>(had_object)
         };
-        if !key.change_record(delete).await?? {
+        let (key, had_object) = self.change_key(key, delete).await?;
+        if !had_object? {
             self.get_bucket(&key.name.bucket).await?;
         }
         Ok(())
@@ -62,9 +57,14 @@ impl Gateway {
         key: &ObjectKey,
         invocation: InvocationId,
     ) -> Result<Option<PublishedObject>, StoreError> {
+        let (located, record) = self.locate_key(key).await?;
         // The answer acknowledges the publication, so 9 disks must have it.
-        let record = self.locate_key(key).read_durable_record().await?;
-        Ok(record.find_answer(Some(invocation)).and_then(Result::ok).flatten())
+        let answer = if located.is_owner(&record) {
+            located.read_durable_record().await?.find_answer(Some(invocation))
+        } else {
+            self.change_key(key, |record| record.find_answer(Some(invocation))).await?.1
+        };
+        Ok(answer.and_then(Result::ok).flatten())
     }
 
     pub async fn set_object_tags(
@@ -72,8 +72,7 @@ impl Gateway {
         key: &ObjectKey,
         tags: BTreeMap<String, String>,
     ) -> Result<(), StoreError> {
-        let key = &self.locate_key(key);
-        self.read_object_info(key).await?;
+        let key = self.open_object(key).await?.key;
         Ok(key.change_record(|record| record.set_tags(tags.clone())).await??)
     }
 }

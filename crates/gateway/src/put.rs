@@ -14,7 +14,7 @@ use bytes::BytesMut;
 use tokio::time::Instant;
 
 use crate::completion::MAX_EPOCH_ATTEMPTS;
-use crate::locate::{LocatedKey, repeat_until_outcome_known};
+use crate::located_key::{LocatedKey, repeat_until_outcome_known};
 use crate::manifests::StoredManifest;
 use crate::put_rules::PutAttempt;
 use crate::requests::PutRequest;
@@ -43,6 +43,7 @@ impl Gateway {
 /// One running PutObject. Dropping it aborts its upload, unless that was published.
 struct Put {
     gateway: Arc<Gateway>,
+    /// The owner, once the upload has begun.
     key: LocatedKey,
     request: PutRequest,
     attempt: PutAttempt,
@@ -59,7 +60,7 @@ impl Put {
             gateway: gateway.cluster.node,
             size,
         };
-        let key = gateway.locate_key(&request.key);
+        let key = gateway.guess_owner(&request.key, None);
         Self { gateway: gateway.clone(), key, request, attempt, unpublished_upload: None }
     }
 
@@ -116,9 +117,10 @@ impl Put {
     /// Returns an upload and its running epoch, or `None` for a repeated request. The caller must
     /// confirm the bucket before it publishes the upload.
     async fn begin_upload(&mut self) -> Result<Option<(UploadId, CompletionEpoch)>, StoreError> {
-        let Self { gateway, key, request, attempt, .. } = &*self;
+        let Self { gateway, request, attempt, .. } = &*self;
         let begin = |record: &mut KeyRecord| request.begin_attempt(record, *attempt);
-        let upload = match key.change_record_idempotently(begin).await? {
+        let (key, result) = gateway.change_key_idempotently(&request.key, begin).await?;
+        let upload = match result {
             Err(KeyError::NoSuchKey) => {
                 return Err(gateway
                     .explain_absence(&request.key.bucket, StoreError::NoSuchKey)
@@ -126,13 +128,14 @@ impl Put {
             }
             result => result.map_err(convert_error)?,
         };
-        self.unpublished_upload = upload.map(|(id, _)| id);
+        (self.key, self.unpublished_upload) = (key, upload.map(|(id, _)| id));
         Ok(upload)
     }
 
     async fn confirm_repeat(&self, body: &PublishedObject) -> Result<PublishedObject, StoreError> {
         let confirm = |record: &mut KeyRecord| self.request.confirm_repeat(record, body);
-        self.key.change_record_idempotently(confirm).await?.map_err(convert_error)
+        let (_, result) = self.gateway.change_key_idempotently(&self.request.key, confirm).await?;
+        result.map_err(convert_error)
     }
 
     /// Publishes in `epoch` or, if a DeleteBucket has ended it, in a later one. The holders of a

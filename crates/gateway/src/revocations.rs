@@ -2,8 +2,9 @@
 //!
 //! Every set stores the whole list in a register of its own, and a revocation succeeds once every
 //! set has committed it. A read of any one set that starts later therefore finds it. Each request
-//! waits for such a read of the set that it needs anyway, so neither a clock nor the history of the
-//! serving node matters. The list only grows, so a read is the union of 8 disks' copies.
+//! waits for such a read, of the set that it probably needs anyway or else of any other, so neither
+//! a clock nor the history of the serving node matters. The list only grows, so a read is the union
+//! of 8 disks' copies.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,17 +14,19 @@ use std::time::Duration;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ReadRevocations, RevocationCopy};
 use barrow_protocol::records::{REVOCATIONS_REGISTER, RevocationRecord};
+use barrow_set_client::SetClient;
 use barrow_types::encoding::Versioned;
 use barrow_types::{DiskId, MemberSet, READ_QUORUM, SET_SIZE, SetId};
-use futures::future::{join_all, select_ok};
-use futures::{FutureExt, StreamExt};
+use futures::future::join_all;
+use futures::{StreamExt, TryFutureExt};
 use tokio::time::{sleep, timeout};
 
+use crate::locate::SILENCE_TIMEOUT;
 use crate::state::Gateway;
 
 /// How long a request waits to share a read with others before it starts its own.
 const SHARED_READ_TIMEOUT: Duration = Duration::from_millis(250);
-/// A read of any set asks all sets if the first has not answered after this long.
+/// A read without a preferred set asks more sets if none has answered after this long.
 const OTHER_SETS_DELAY: Duration = Duration::from_millis(100);
 const SPREAD_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -49,21 +52,19 @@ impl Gateway {
         self.revocations.list.lock().0.key_ids.clone()
     }
 
-    /// Learns every revocation that succeeded before this call. Needs 8 disks of `set`, or of any
-    /// set if that is `None`.
-    pub async fn refresh_revocations(&self, set: Option<SetId>) -> Result<(), StoreError> {
-        if let Some(set) = set {
-            return self.share_revocation_read(set).await;
-        }
-        let (local_set, _) =
-            self.cluster.map.locate_disk(DiskId { node: self.cluster.node, index: 0 });
-        let read_set = async |set| {
-            if set != local_set {
-                sleep(OTHER_SETS_DELAY).await;
-            }
-            self.share_revocation_read(set).await
+    /// Learns every revocation that succeeded before this call. Needs 8 disks of any set, and asks
+    /// `preferred_set` first.
+    pub async fn refresh_revocations(
+        &self,
+        preferred_set: Option<SetId>,
+    ) -> Result<(), StoreError> {
+        let local_disk = DiskId { node: self.cluster.node, index: 0 };
+        let (first, round_timeout) = match preferred_set {
+            Some(set) => (set, SILENCE_TIMEOUT),
+            None => (self.cluster.map.locate_disk(local_disk).0, OTHER_SETS_DELAY),
         };
-        select_ok(self.cluster.map.list_sets().map(|set| read_set(set).boxed())).await.map(drop)
+        let read_set = |set: SetClient| self.share_revocation_read(set.id).map_ok(Some);
+        self.search_sets(&self.cluster.get_set(first), round_timeout, read_set).await
     }
 
     /// Revokes `key_id` for good, on behalf of the admin key `signer_id`. It can be repeated.

@@ -12,6 +12,8 @@ use barrow_types::{SetId, UploadId};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
+use crate::locate::OwnerCache;
+
 const MAX_KNOWN_BUCKETS: usize = 4096;
 
 /// Buckets that existed when this node last read them.
@@ -44,6 +46,7 @@ pub struct Gateway {
     pub cluster: Arc<Cluster>,
     pub environment: Environment,
     pub known_buckets: KnownBuckets,
+    pub(crate) owners: OwnerCache,
     pub running_puts: RunningPuts,
     pub revocations: KnownRevocations,
 }
@@ -54,6 +57,7 @@ impl Gateway {
             environment: cluster.environment.clone(),
             cluster,
             known_buckets: KnownBuckets::default(),
+            owners: OwnerCache::default(),
             running_puts: RunningPuts::default(),
             revocations: KnownRevocations::default(),
         }

@@ -11,7 +11,7 @@ use barrow_types::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::locate::LocatedKey;
+use crate::located_key::LocatedKey;
 use crate::requests::UploadParts;
 use crate::state::Gateway;
 
@@ -62,24 +62,18 @@ impl Gateway {
         checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
         creator: &str,
     ) -> Result<UploadId, StoreError> {
-        let key = &self.locate_key(key);
-        let bucket_generation = self.get_bucket(&key.name.bucket).await?.generation;
+        let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
         let creator = Some(creator.into());
         let settings = MultipartSettings { bucket_generation, attributes, checksum, creator };
         let initiated = self.environment.get_timestamp();
         let nonce = UploadId::build_nonce(initiated, self.environment.generate_u64());
-        let creation = key.change_record_idempotently(|record| {
+        let creation = self.change_key_idempotently(key, |record| {
             if let Some(upload) = record.find_upload_by_nonce(nonce) {
                 return Ok(upload.id);
             }
-            record.create_upload(
-                &key.name,
-                nonce,
-                initiated,
-                UploadKind::Multipart(settings.clone()),
-            )
+            record.create_upload(key, nonce, initiated, UploadKind::Multipart(settings.clone()))
         });
-        Ok(creation.await??)
+        Ok(creation.await?.1?)
     }
 
     /// Returns the upload once it is open, so that the caller can store a part.
@@ -88,7 +82,7 @@ impl Gateway {
         key: &ObjectKey,
         id: UploadId,
     ) -> Result<OpenUpload<'_>, StoreError> {
-        self.wait_until_open(&self.locate_key(key), id).await
+        self.wait_until_open(&self.locate_upload(key, id).await?, id).await
     }
 
     pub async fn list_parts(
@@ -96,7 +90,7 @@ impl Gateway {
         key: &ObjectKey,
         id: UploadId,
     ) -> Result<UploadParts, StoreError> {
-        let key = &self.locate_key(key);
+        let key = &self.locate_upload(key, id).await?;
         let resolved = key.set.resolve_parts(key.get_upload_ref(id)).await;
         // Read last: an upload that still exists had lost no file to garbage collection above.
         let (bucket, upload) =
@@ -113,7 +107,7 @@ impl Gateway {
 
     /// Success means that the upload will never be published.
     pub async fn abort_upload(&self, key: &ObjectKey, id: UploadId) -> Result<(), StoreError> {
-        let key = &self.locate_key(key);
+        let key = &self.locate_upload(key, id).await?;
         self.read_upload(key, id).await?;
         Ok(key.change_record(|record| record.abort_upload(id)).await??)
     }

@@ -135,7 +135,7 @@ impl Request {
     }
 
     pub fn get_set(&self) -> SetId {
-        self.get_gateway().locate_key(&self.target).set.id
+        self.get_gateway().guess_owner(&self.target, self.get_upload_id().ok()).set.id
     }
 }
 

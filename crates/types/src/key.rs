@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::Timestamp;
+use crate::{SetId, Timestamp};
 
 /// The full name of an object. It is never used as a file path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,13 +56,26 @@ impl fmt::Debug for RegisterId {
 /// Identifies one upload of a key. Clients see it as 32 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UploadId {
-    /// Issued in increasing order by the key's register.
+    /// Issued in increasing order by the key's register on one set. The bits above the lowest 40
+    /// name that set, and are zero for the key's home.
     pub number: u64,
     /// At least partly random, so that the id of one key's upload is not valid for another key.
     pub nonce: u64,
 }
 
 impl UploadId {
+    const COUNTER_BITS: u32 = 40;
+
+    /// Returns the number after which `set` starts to number the uploads of a key of another set.
+    pub fn get_base_number(set: SetId) -> u64 {
+        (u64::from(set.0) + 1) << Self::COUNTER_BITS
+    }
+
+    /// Returns the set that issued this id, or `None` if that was the key's home.
+    pub fn get_set(&self) -> Option<SetId> {
+        ((self.number >> Self::COUNTER_BITS) as u32).checked_sub(1).map(SetId)
+    }
+
     /// Returns the nonce of a multipart upload: its creation second, then 32 bits of `random`.
     /// Overloaded nodes can thus agree on which uploads are the newest without asking anyone.
     pub fn build_nonce(created: Timestamp, random: u64) -> u64 {

@@ -130,7 +130,8 @@ async fn list_object_paths(
     let ObjectData::Sharded { manifest: hash, .. } = object.data else { return Ok(Vec::new()) };
     let (upload, key) = (UploadRef::new(key, object.upload_id), key.clone());
     let manifest = send_request(world, async move |connection| {
-        connection.node.gateway.locate_key(&key).set.load_manifest(upload, hash).await
+        let key = connection.node.gateway.locate_upload(&key, upload.id).await?;
+        key.set.load_manifest(upload, hash).await
     })
     .await?;
     let shards = manifest.parts.iter().cloned().map(UploadFile::Shard);

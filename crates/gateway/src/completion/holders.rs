@@ -7,7 +7,7 @@ use barrow_set_client::Rebuild;
 use barrow_types::{Manifest, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::locate::LocatedKey;
+use crate::located_key::LocatedKey;
 use crate::manifests::StoredManifest;
 
 /// A set has 3 members more than a write needs, and each failed round replaces at least one.

@@ -19,7 +19,7 @@ use barrow_protocol::records::{
 use barrow_types::{Manifest, ObjectData};
 
 use self::holders::HolderSearch;
-use crate::locate::LocatedKey;
+use crate::located_key::LocatedKey;
 use crate::manifests::StoredManifest;
 use crate::requests::CompleteRequest;
 use crate::state::Gateway;
@@ -35,7 +35,8 @@ impl Gateway {
         request: CompleteRequest,
     ) -> Result<PublishedObject, StoreError> {
         request.check_part_order()?;
-        let (key, digest) = (self.locate_key(&request.key), request.compute_digest());
+        let key = self.locate_upload(&request.key, request.upload_id).await?;
+        let digest = request.compute_digest();
         let completion = Completion { gateway: self.clone(), key, digest, request };
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.environment.spawn_task(async move { _ = sender.send(completion.run_request().await) });

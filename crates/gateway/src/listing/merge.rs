@@ -82,7 +82,7 @@ impl<'a> Merge<'a> {
 
     /// Scans the sets that may have one of the next `count` names. Returns false at the end.
     async fn scan_further(&mut self, count: usize) -> Result<bool, StoreError> {
-        // Keys are hashed, so each set has about an equal share of a page. Common prefixes occur
+        // Keys are spread, so each set has about an equal share of a page. Common prefixes occur
         // in many sets at once, which the growth from round to round covers.
         let share = count.min(MAX_SCAN_LIMIT).div_ceil(self.positions.len());
         let limit =
@@ -112,6 +112,9 @@ impl<'a> Merge<'a> {
     }
 
     /// Decides whether the name that `candidates` share exists and passes the filter.
+    ///
+    /// A key that changes its owner during the listing can have a row on two sets. Only an owner
+    /// commits a row, so each was current when it was scanned, and either may be returned.
     async fn resolve_name<R: RegisterRecord>(
         &self,
         mut candidates: Vec<(SetId, Candidate)>,
@@ -125,9 +128,10 @@ impl<'a> Merge<'a> {
             };
             let summary = summary.filter(|summary| (self.filter)(&row.key, summary));
             if self.selection.find_common_prefix(&row.key).is_none() {
-                return Ok(summary.map(|summary| (name, Some(summary))));
-            }
-            if summary.is_some() || self.has_key_under::<R>(set, name.clone()).await? {
+                if summary.is_some() {
+                    return Ok(Some((name, summary)));
+                }
+            } else if summary.is_some() || self.has_key_under::<R>(set, name.clone()).await? {
                 return Ok(Some((name, None)));
             }
         }

@@ -44,7 +44,7 @@ impl Administration {
         key: &ObjectKey,
         id: UploadId,
     ) -> Result<Inspection, StoreError> {
-        let key = self.gateway.locate_key(key);
+        let key = self.gateway.locate_upload(key, id).await?;
         key.read_record().await?.find_upload(id).ok_or(StoreError::NoSuchUpload)?;
         let upload = key.get_upload_ref(id);
         let set = &key.set;

@@ -4,7 +4,8 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
 use barrow_protocol::records::{KeyRecord, WriteConditions};
 use barrow_protocol::reports::{Availability, KeyAtRisk};
-use barrow_types::{ObjectKey, READ_QUORUM, SET_SIZE, SetId, UploadId};
+use barrow_set_client::SetClient;
+use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, SetId, UploadId};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +49,7 @@ impl Administration {
         let no_quorum = StoreError::NoQuorum { set: id, available_count: 0, required_count: 1 };
         let (mut page, live_count) = page.ok_or(no_quorum)?;
         if live_count >= READ_QUORUM {
-            let checks = stream::iter(page.objects).map(|object| self.check_object(object));
+            let checks = stream::iter(page.objects).map(|object| self.check_object(&set, object));
             let objects: Vec<_> = checks.buffered(CHECK_CONCURRENCY).collect().await;
             page.objects = objects.into_iter().flatten().collect();
         }
@@ -61,7 +62,7 @@ impl Administration {
         key: &ObjectKey,
         id: UploadId,
     ) -> Result<LostObjectDeletion, StoreError> {
-        let located = self.gateway.locate_key(key);
+        let located = self.gateway.locate_upload(key, id).await?;
         let is_current =
             |record: &KeyRecord| record.get_object().is_some_and(|object| object.upload_id == id);
         let record = located.read_record().await?;
@@ -85,13 +86,13 @@ impl Administration {
 
     /// Fewer than 8 holders prove no loss: the other members may each lack another part. Returns
     /// `None` if the object has been deleted.
-    async fn check_object(&self, mut entry: KeyAtRisk) -> Option<KeyAtRisk> {
-        let key = self.gateway.locate_key(&ObjectKey::new(&entry.bucket, &entry.key));
+    async fn check_object(&self, set: &SetClient, mut entry: KeyAtRisk) -> Option<KeyAtRisk> {
+        let register = RegisterId::for_key(&ObjectKey::new(&entry.bucket, &entry.key));
         if entry.availability != Availability::Readable
-            && let Ok(record) = key.read_record().await
+            && let Ok(record) = set.read_register::<KeyRecord>(register).await
         {
             let object = record.into_object()?;
-            entry.availability = key.set.check_availability(key.register, &object).await;
+            entry.availability = set.check_availability(register, &object).await;
             entry.upload_id = Some(object.upload_id.to_string());
         }
         Some(entry)

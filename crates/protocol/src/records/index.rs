@@ -3,14 +3,16 @@
 //! | Index key | Summary |
 //! |---|---|
 //! | `b` bucket | [`BucketSummary`] |
+//! | `c` home set `/` bucket `/` key | None. The set owns or may adopt a key of that other set |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
 
 use barrow_consensus::IndexEntry;
 use barrow_types::encoding::Versioned;
 use barrow_types::{
-    ChecksumAlgorithm, ChecksumType, ETag, ObjectInfo, ObjectKey, Timestamp, UploadId,
+    ChecksumAlgorithm, ChecksumType, ETag, ObjectInfo, ObjectKey, SetId, Timestamp, UploadId,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::bucket::{BucketGeneration, BucketInfo, BucketRecord};
@@ -31,6 +33,12 @@ pub fn format_object_scope(bucket: &str) -> String {
 /// Returns the string that precedes the key in the index keys of the uploads of `bucket`.
 pub fn format_upload_scope(bucket: &str) -> String {
     format!("{ALL_UPLOADS_SCOPE}{bucket}/")
+}
+
+/// Returns the string that precedes `bucket/key` in the index keys of claims on the keys of `home`,
+/// or on any key if that is `None`.
+pub fn format_claim_scope(home: Option<SetId>) -> String {
+    home.map_or("c".into(), |home| format!("c{}/", home.0))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +73,10 @@ impl RegisterRecord for KeyRecord {
     fn get_index_entries(&self) -> Vec<IndexEntry> {
         let ObjectKey { bucket, key } = self.get_key();
         let mut entries = Vec::new();
+        if let home @ Some(_) = self.get_claimed_home() {
+            let key = format!("{}{bucket}/{key}", format_claim_scope(home)).into();
+            entries.push(IndexEntry { key, summary: Bytes::new() });
+        }
         if let Some(object) = self.get_object() {
             entries.push(create_entry(
                 format_object_scope(bucket) + key,

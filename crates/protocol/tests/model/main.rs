@@ -6,6 +6,7 @@
 
 mod bucket_deletion;
 mod completion;
+mod ownership;
 mod part_versions;
 
 use std::fmt::Debug;

@@ -140,7 +140,7 @@ impl Workload<'_> {
         let copies = FileCopies::from_drives(self.world.find_set(key), key, object)?;
         let (call, name, info) = (self.advance_tick(), key.clone(), object.clone());
         let result = send_request(self.world, async move |connection| {
-            let key = connection.node.gateway.locate_key(&name);
+            let key = connection.node.gateway.locate_upload(&name, info.upload_id).await?;
             let stream = key.set.read_object(key.register, &info, start as u64..end as u64).await?;
             stream.try_collect::<Vec<_>>().await
         })

@@ -72,7 +72,7 @@ impl World {
 
     /// Returns the set that stores `key`. Every check finds a key's drives through this.
     pub fn find_set(&self, key: &ObjectKey) -> &DriveSet {
-        let located = self.get_endpoint(self.nodes[0]).node.gateway.locate_key(key);
+        let located = self.get_endpoint(self.nodes[0]).node.gateway.guess_owner(key, None);
         &self.sets[located.set.id.0 as usize]
     }
 

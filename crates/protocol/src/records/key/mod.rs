@@ -9,6 +9,7 @@
 //! Each method is one compare-and-swap on the register. A method that returns an error leaves the
 //! object and the uploads unchanged.
 
+mod ownership;
 mod v1;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,6 +22,8 @@ use barrow_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::ownership::Placement;
+pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
 use super::bucket::BucketGeneration;
 use super::conditions::WriteConditions;
 use super::invocations::{Answer, InvocationId, InvocationLog};
@@ -173,6 +176,7 @@ pub struct KeyRecord {
     /// The record shows how every later upload ended.
     last_forgotten_number: u64,
     invocations: InvocationLog,
+    placement: Placement,
 }
 
 impl Versioned for KeyRecord {
@@ -185,9 +189,14 @@ impl Versioned for KeyRecord {
 }
 
 impl KeyRecord {
-    /// Returns the empty key until the first upload is created.
+    /// Returns the empty key until the first upload or invitation.
     pub fn get_key(&self) -> &ObjectKey {
         &self.key
+    }
+
+    /// Returns whether the record refers to no data, so that the key may change its owner.
+    pub fn is_empty(&self) -> bool {
+        self.object.is_none() && self.uploads.is_empty()
     }
 
     pub fn get_object(&self) -> Option<&ObjectInfo> {

@@ -69,6 +69,7 @@ impl From<KeyRecord> for super::KeyRecord {
             completions: record.completions.into_iter().map(Into::into).collect(),
             last_forgotten_number: record.last_forgotten_number,
             invocations: Default::default(),
+            placement: Default::default(),
         }
     }
 }

@@ -1,0 +1,211 @@
+//! Which set has a key's object and uploads, as a state machine without I/O.
+//!
+//! A key's hash selects its *home*, which is its *owner* until it forwards the key. The key has a
+//! record on each set that has been either. It changes owner only while it is empty:
+//!
+//! | Step | Record | Swap |
+//! |---|---|---|
+//! | 1 | The next owner's, unless that is the home | [`KeyRecord::invite_key`] |
+//! | 2 | The last owner's, unless that is the home | [`KeyRecord::release_key`] |
+//! | 3 | The home's | [`KeyRecord::transfer_key`] |
+//! | 4 | The next owner's, unless that is the home | [`KeyRecord::adopt_key`] |
+//!
+//! Anyone may finish a step, but only from a value that 9 members have accepted. A set stops being
+//! the owner only by a swap of its own record, so that record is authoritative without the home.
+
+use barrow_types::{ObjectKey, SetId, UploadId};
+use serde::{Deserialize, Serialize};
+
+use super::KeyRecord;
+use crate::records::invocations::InvocationLog;
+
+/// Identifies one period of ownership. It is random, so it does not repeat after a set is reset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
+/// The home's pointer to another set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Forward {
+    pub set: SetId,
+    pub generation: Generation,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ownership {
+    /// The home owns the key in this state, and any other set does not.
+    #[default]
+    Initial,
+    Owned(Generation),
+    /// Only on the home.
+    Forwarded(Forward),
+    /// Never on the home.
+    Released(Generation),
+}
+
+/// The part of a key's record that says where the key is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Placement {
+    ownership: Ownership,
+    /// The only generation that this set may adopt.
+    invitation: Option<Generation>,
+    /// `None` on the home, and before the first invitation.
+    home: Option<SetId>,
+}
+
+/// What a set needs from the home to become the owner.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Handover {
+    pub forward: Forward,
+    invocations: InvocationLog,
+}
+
+/// Proves that the set of a forward does not own the key in that generation, and never will.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Release {
+    forward: Forward,
+    /// `None` if the set never adopted the key, so that the home's log is still the latest.
+    invocations: Option<InvocationLog>,
+}
+
+/// The state from which the home may give a key another owner.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Transfer {
+    /// The home was read as the owner, in this state.
+    FromHome(Ownership),
+    FromOtherSet(Release),
+}
+
+impl KeyRecord {
+    pub fn get_ownership(&self) -> Ownership {
+        self.placement.ownership
+    }
+
+    /// Only the owner's record may gain an object or an upload, or answer an invocation.
+    pub fn is_owner(&self, is_home: bool) -> bool {
+        match self.get_ownership() {
+            Ownership::Initial => is_home,
+            Ownership::Owned(_) => true,
+            Ownership::Forwarded(_) | Ownership::Released(_) => false,
+        }
+    }
+
+    pub fn get_handover(&self) -> Option<Handover> {
+        let Ownership::Forwarded(forward) = self.get_ownership() else { return None };
+        Some(Handover { forward, invocations: self.invocations.clone() })
+    }
+
+    /// Returns the key's home if that is another set, and this set owns the key or may adopt it.
+    pub fn get_claimed_home(&self) -> Option<SetId> {
+        let Placement { invitation, home, .. } = self.placement;
+        home.filter(|_| invitation.is_some() || self.is_owner(false))
+    }
+
+    /// Returns the generation in which this set may adopt `key`, or `None` if it is the owner.
+    ///
+    /// An invitation precedes its forward, so a scan of the other sets finds every key that a lost
+    /// home may have forwarded, even if the gateway has paused before the adoption.
+    pub fn invite_key(
+        &mut self,
+        key: &ObjectKey,
+        home: SetId,
+        generation: Generation,
+    ) -> Option<Generation> {
+        if self.is_owner(false) {
+            return None;
+        }
+        self.key.clone_from(key);
+        self.placement.home = Some(home);
+        Some(*self.placement.invitation.get_or_insert(generation))
+    }
+
+    /// Ends the generation of `forward` on its set. Returns `None` if the key is not empty.
+    pub fn release_key(&mut self, forward: Forward) -> Option<Release> {
+        let generation = forward.generation;
+        if self.get_ownership() == Ownership::Owned(generation) {
+            if !self.is_empty() {
+                return None;
+            }
+            self.placement.ownership = Ownership::Released(generation);
+        }
+        self.placement.invitation.take_if(|invitation| *invitation == generation);
+        let was_adopted = self.get_ownership() == Ownership::Released(generation);
+        Some(Release { forward, invocations: was_adopted.then(|| self.invocations.clone()) })
+    }
+
+    /// Forwards the key to `target`, or takes it back if that is `None`. Returns false, without a
+    /// change, if the home has left the state of `transfer` or its key is not empty.
+    pub fn transfer_key(&mut self, transfer: &Transfer, target: Option<Forward>) -> bool {
+        let current = self.get_ownership();
+        let retained = match transfer {
+            Transfer::FromHome(expected)
+                if current == *expected && self.is_owner(true) && self.is_empty() =>
+            {
+                current
+            }
+            Transfer::FromOtherSet(Release { forward, invocations })
+                if current == Ownership::Forwarded(*forward) =>
+            {
+                self.invocations = invocations.as_ref().unwrap_or(&self.invocations).clone();
+                Ownership::Owned(forward.generation)
+            }
+            _ => return false,
+        };
+        self.placement.ownership = target.map_or(retained, Ownership::Forwarded);
+        true
+    }
+
+    /// Makes the set of `handover` the owner, if its invitation for that generation still stands.
+    pub fn adopt_key(&mut self, Handover { forward, invocations }: &Handover) {
+        if self.placement.invitation.take_if(|it| *it == forward.generation).is_some() {
+            self.placement.ownership = Ownership::Owned(forward.generation);
+            self.invocations.clone_from(invocations);
+            let base_number = UploadId::get_base_number(forward.set);
+            self.last_upload_number = self.last_upload_number.max(base_number);
+        }
+    }
+}
+
+/// The steps of resetting a lost set. Its own records may then be arbitrarily old.
+impl KeyRecord {
+    /// Keeps this set from adopting a forward of a lost home. Returns its generation if it has.
+    pub fn cancel_invitation(&mut self) -> Option<Generation> {
+        self.placement.invitation = None;
+        let Ownership::Owned(generation) = self.get_ownership() else { return None };
+        Some(generation)
+    }
+
+    /// Makes the record of a lost home point to the set that owns the key.
+    pub fn restore_forward(&mut self, forward: Forward) {
+        self.discard_contents();
+        self.placement.ownership = Ownership::Forwarded(forward);
+    }
+
+    /// If the home forwards to the lost set of `renewed`, replaces the generation and returns true.
+    /// That voids any release which the lost set has given and forgotten.
+    pub fn renew_forward(&mut self, renewed: Forward) -> bool {
+        let is_match = self.get_handover().is_some_and(|it| it.forward.set == renewed.set);
+        if is_match {
+            self.placement.ownership = Ownership::Forwarded(renewed);
+        }
+        is_match
+    }
+
+    /// Lets a lost set remain the owner in `generation`, or ends its claim if that is `None`.
+    pub fn restore_claim(&mut self, generation: Option<Generation>) {
+        match self.cancel_invitation().and(generation) {
+            Some(generation) => self.placement.ownership = Ownership::Owned(generation),
+            None => self.discard_contents(),
+        }
+    }
+
+    /// Keeps the upload numbers, so that the sweep deletes the files.
+    fn discard_contents(&mut self) {
+        let (key, number) = (std::mem::take(&mut self.key), self.last_upload_number);
+        *self = Self {
+            key,
+            last_upload_number: number,
+            last_forgotten_number: number,
+            ..Self::default()
+        };
+    }
+}
