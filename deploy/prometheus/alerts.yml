@@ -77,6 +77,14 @@ groups:
         annotations:
           summary: "A disk of set {{ $labels.set }} has {{ $value | humanizePercentage }} free"
           runbook: docs/runbook.md#full-cluster
+      - alert: BarrowBackgroundWorkFailing
+        expr: barrow_disk_failing_workers > 0 and barrow_disk_live == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Background work on {{ $labels.disk }} keeps failing; status names the error"
+          runbook: docs/repair.md#workers
+
       - alert: BarrowDiskFull
         expr: barrow_disk_full == 1
         for: 1m

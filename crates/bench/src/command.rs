@@ -1,6 +1,5 @@
 //! The command line of `barrow bench`.
 
-use std::fmt::Display;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
@@ -10,11 +9,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::Serialize;
 
 use crate::load::Load;
 use crate::local_cluster::{run_until_interrupt, wait_for_interrupt};
 use crate::metadata::{MetadataArguments, run_metadata};
+use crate::output::print_result;
 use crate::recording::Recording;
 use crate::report::Report;
 use crate::scenario::{ScenarioArguments, run_scenarios};
@@ -80,11 +79,6 @@ impl ReportArguments {
         print_result(&report, self.json)?;
         Ok(report.get_exit_status().into())
     }
-}
-
-pub(crate) fn print_result(result: &(impl Display + Serialize), as_json: bool) -> Result<()> {
-    let text = if as_json { serde_json::to_string(result)? } else { result.to_string() };
-    Ok(writeln!(std::io::stdout(), "{text}")?)
 }
 
 pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {

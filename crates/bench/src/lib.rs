@@ -11,6 +11,7 @@ mod histogram;
 mod load;
 mod local_cluster;
 mod metadata;
+mod output;
 mod recording;
 mod report;
 mod scenario;

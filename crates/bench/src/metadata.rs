@@ -11,7 +11,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Serialize, Serializer};
 
-use crate::command::print_result;
+use crate::output::print_result;
 use crate::target::TargetArguments;
 
 const CONCURRENCY: usize = 96;

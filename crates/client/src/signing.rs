@@ -1,7 +1,7 @@
 //! Signature and framing of a request in each payload mode.
 
 use std::iter;
-use std::str::FromStr;
+
 use std::time::SystemTime;
 
 use barrow_signature::{ChunkSigner, encode_component, encode_path, payload};
@@ -11,7 +11,7 @@ use crc_fast::CrcAlgorithm;
 use sha2::{Digest, Sha256};
 
 use crate::body::Chunks;
-use crate::{ClientOptions, Endpoint, Error, Payload, Request, Result};
+use crate::{ClientOptions, Endpoint, Payload, PayloadMode, Request, Result};
 
 /// Size of the aws-chunked chunks that mc and the Rust SDK send, and of every write.
 const CHUNK_SIZE: u64 = 64 << 10;
@@ -22,51 +22,7 @@ const TRAILER_SIGNATURE_PREFIX: &str = "x-amz-trailer-signature:";
 const SIGNATURE_LENGTH: usize = 64;
 const CRLF: &str = "\r\n";
 
-/// How a body is protected on the wire.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PayloadMode {
-    Unsigned,
-    /// The signature covers the SHA-256 of the whole body.
-    Signed,
-    /// aws-chunked framing with a CRC32 trailer.
-    UnsignedTrailer,
-    /// aws-chunked framing with a signature per chunk.
-    SignedChunks,
-    /// aws-chunked framing with a signature per chunk and a signed CRC32 trailer.
-    SignedTrailer,
-}
-
 impl PayloadMode {
-    pub const ALL: [Self; 5] = [
-        Self::Unsigned,
-        Self::Signed,
-        Self::UnsignedTrailer,
-        Self::SignedChunks,
-        Self::SignedTrailer,
-    ];
-
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Unsigned => "unsigned",
-            Self::Signed => "signed",
-            Self::UnsignedTrailer => "unsigned-trailer",
-            Self::SignedChunks => "signed-chunks",
-            Self::SignedTrailer => "signed-trailer",
-        }
-    }
-
-    fn has_trailer(self) -> bool {
-        matches!(self, Self::UnsignedTrailer | Self::SignedTrailer)
-    }
-
-    fn has_signed_chunks(self) -> bool {
-        matches!(self, Self::SignedChunks | Self::SignedTrailer)
-    }
-
-    fn is_chunked(self) -> bool {
-        self.has_trailer() || self.has_signed_chunks()
-    }
-
     /// Returns the `Content-Length` of a body that carries `data_length` bytes.
     fn compute_wire_length(self, data_length: u64) -> u64 {
         if !self.is_chunked() {
@@ -87,17 +43,6 @@ impl PayloadMode {
             overhead += (checksum + signature_count * signature) as u64;
         }
         data_length + overhead + compute_overhead(0)
-    }
-}
-
-impl FromStr for PayloadMode {
-    type Err = Error;
-
-    fn from_str(name: &str) -> Result<Self> {
-        Self::ALL.into_iter().find(|mode| mode.get_name() == name).ok_or_else(|| {
-            let names = Self::ALL.map(Self::get_name).join(", ");
-            Error::InvalidOption(format!("payload mode {name:?} is not one of {names}"))
-        })
     }
 }
 

@@ -17,7 +17,7 @@ mod s3;
 mod scrub;
 mod secret;
 mod storage;
-mod summary;
+
 mod tls;
 mod write;
 
@@ -35,6 +35,6 @@ pub use s3::*;
 pub use scrub::*;
 pub use secret::Secret;
 pub use storage::*;
-pub use summary::{ConfigSummary, SectionDigest};
+
 pub use tls::*;
 pub use write::*;

@@ -21,7 +21,7 @@ mod value;
 
 pub use acceptor::{AcceptorState, Reply, Request, Vote};
 pub use ballot::Ballot;
-pub use proposer::{Commit, OutcomeExpired, Progress, Proposer};
+pub use proposer::{Commit, Progress, Proposer};
 pub use quorum::{Quorums, StartVector, Tally};
 pub use read::ReadRound;
-pub use value::{IndexEntry, Payload, Proposal, Value};
+pub use value::{IndexEntry, OutcomeExpired, Payload, Proposal, Value};

@@ -1,15 +1,11 @@
 //! One change or write-back, through all of its rounds.
 
 use crate::quorum::Tally;
-use crate::{Ballot, Proposal, Reply, Request, StartVector};
+use crate::{Ballot, OutcomeExpired, Proposal, Reply, Request, StartVector};
 
 /// Rounds that other proposers may commit during a retry before its outcome becomes unknown. An
 /// entry takes about 12 bytes, and only registers with that many writes reach the limit.
 const OUTCOME_LOG_CAPACITY: usize = 128;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the outcome log no longer shows whether an earlier proposal took effect")]
-pub struct OutcomeExpired;
 
 /// A proposal that a quorum has accepted, and what the change returned when it took effect.
 #[derive(Clone, Debug, PartialEq, Eq)]

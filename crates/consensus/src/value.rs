@@ -3,7 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, OutcomeExpired};
+use crate::Ballot;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the outcome log no longer shows whether an earlier proposal took effect")]
+pub struct OutcomeExpired;
 
 /// One row that a register contributes to its disk's ordered listing index.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

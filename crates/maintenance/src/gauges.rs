@@ -33,6 +33,8 @@ fn export_disk(disk: &DiskStatus) {
     let labels = [("disk", disk.id.clone()), ("set", disk.set.to_string())];
     let is_live = disk.state == DiskState::Serving && !disk.is_stalled && disk.error.is_none();
     gauge!("barrow_disk_live", &labels).set(f64::from(is_live));
+    let failing_count = disk.workers.iter().filter(|worker| worker.is_failing).count();
+    gauge!("barrow_disk_failing_workers", &labels).set(failing_count as f64);
     gauge!("barrow_disk_slow", &labels).set(f64::from(disk.is_slow));
     gauge!("barrow_disk_full", &labels).set(f64::from(disk.is_full));
     gauge!("barrow_disk_total_bytes", &labels).set(disk.total_bytes as f64);

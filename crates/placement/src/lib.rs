@@ -6,5 +6,5 @@
 mod map;
 mod planner;
 
-pub use map::{ClusterMap, NodeLayout};
-pub use planner::LayoutError;
+pub use map::ClusterMap;
+pub use planner::{LayoutError, NodeLayout};

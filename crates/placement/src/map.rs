@@ -5,17 +5,7 @@ use barrow_types::{ClusterId, DiskId, MemberIndex, NodeId, RegisterId, SET_SIZE,
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::planner::{LayoutError, build_sets};
-
-pub(crate) const SLOT_COUNT: usize = 1 << 16;
-
-/// The properties of a node that placement depends on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeLayout {
-    pub name: String,
-    pub rack: Option<String>,
-    pub disk_count: usize,
-}
+use crate::planner::{LayoutError, NodeLayout, SLOT_COUNT, build_sets};
 
 /// The slots from `first_slot` up to the next range belong to `set`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

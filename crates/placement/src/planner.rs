@@ -11,7 +11,17 @@ use std::collections::BTreeMap;
 
 use barrow_types::{DiskId, NodeId, READ_QUORUM, SET_SIZE};
 
-use crate::map::NodeLayout;
+use serde::{Deserialize, Serialize};
+
+pub(crate) const SLOT_COUNT: usize = 1 << 16;
+
+/// The properties of a node that placement depends on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLayout {
+    pub name: String,
+    pub rack: Option<String>,
+    pub disk_count: usize,
+}
 
 /// A set must stay readable without any one node.
 const MAX_MEMBERS_PER_NODE: usize = SET_SIZE - READ_QUORUM;

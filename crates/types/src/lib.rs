@@ -11,8 +11,10 @@ mod checksum;
 mod cluster;
 pub mod encoding;
 mod key;
+mod manifest;
 mod object;
 mod part;
+mod time;
 pub mod v1;
 pub mod version;
 
@@ -22,7 +24,7 @@ pub use cluster::{
     WRITE_QUORUM,
 };
 pub use key::{InvalidUploadId, ObjectKey, RegisterId, UploadId, UploadRef};
-pub use object::{ETag, Holders, ObjectAttributes, ObjectData, ObjectInfo, Timestamp};
-pub use part::{
-    MAX_PART_COUNT, MAX_PART_SIZE, Manifest, ManifestHash, PartInfo, PartNumber, PartVersion,
-};
+pub use manifest::Manifest;
+pub use object::{ETag, Holders, ObjectAttributes, ObjectData, ObjectInfo};
+pub use part::{MAX_PART_COUNT, MAX_PART_SIZE, ManifestHash, PartInfo, PartNumber, PartVersion};
+pub use time::Timestamp;

@@ -2,28 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Checksum, ChecksumType, Incarnation, ManifestHash, Md5Digest, MemberSet, SET_SIZE, SetId,
-    UploadId,
+    Timestamp, UploadId,
 };
-
-/// Wall-clock time in milliseconds since the Unix epoch. Safety never depends on it.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Timestamp(pub u64);
-
-impl Timestamp {
-    /// Returns zero if `earlier` is later than `self`.
-    pub fn duration_since(self, earlier: Self) -> Duration {
-        Duration::from_millis(self.0.saturating_sub(earlier.0))
-    }
-}
 
 /// An S3 entity tag. It is displayed without quotes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

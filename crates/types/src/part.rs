@@ -1,10 +1,9 @@
-//! Parts of an upload, and the manifest that lists them.
+//! Parts of an upload, and the hash of the manifest that lists them.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::encoding::{DecodeError, Versioned, migrate_from};
-use crate::{Checksum, Md5Digest, MemberIndex, ObjectKey, SET_SIZE, Timestamp, UploadId};
+use crate::{Checksum, Md5Digest, MemberIndex, SET_SIZE, Timestamp};
 
 pub const MAX_PART_COUNT: PartNumber = 10_000;
 pub const MAX_PART_SIZE: u64 = 5 << 30;
@@ -40,24 +39,7 @@ pub struct PartInfo {
     pub modified: Timestamp,
 }
 
-/// The immutable part list of an object, in ascending part number. Every holder stores a copy.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
-    pub key: ObjectKey,
-    pub upload_id: UploadId,
-    pub parts: Vec<PartInfo>,
-}
-
-impl Versioned for Manifest {
-    const FORMAT_NAME: &str = "manifest";
-    const FORMAT_VERSION: u8 = 2;
-
-    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
-        migrate_from::<crate::v1::Manifest, _>(bytes)
-    }
-}
-
-/// SHA-256 of an encoded [`Manifest`].
+/// SHA-256 of an encoded [`Manifest`](crate::Manifest).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ManifestHash(pub [u8; 32]);
 

@@ -40,14 +40,8 @@ pub struct Manifest {
 }
 
 impl Versioned for Manifest {
-    const FORMAT_NAME: &str = crate::Manifest::FORMAT_NAME;
+    const FORMAT_NAME: &str = "manifest";
     const FORMAT_VERSION: u8 = 1;
-}
-
-impl From<Manifest> for crate::Manifest {
-    fn from(Manifest { key, upload_id, parts }: Manifest) -> Self {
-        Self { key, upload_id, parts: parts.into_iter().map(Into::into).collect() }
-    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,12 +12,12 @@ use indicatif::ProgressBar;
 use tokio::time::sleep;
 
 use super::output::{escape_name, summarize_first_lines, summarize_lines};
+use super::status::has_settled;
 use super::status::{
     count_pending_uploads, describe_repair, describe_scrub, list_disks, print_status,
 };
 use super::{AdminClient, warn_of_failures};
 use crate::ConfigArgument;
-use crate::cluster::has_settled;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);

@@ -20,6 +20,7 @@ use clap::{Args, Subcommand};
 pub use self::client::AdminClient;
 use self::output::print_report;
 pub use self::output::{summarize_lines, warn_of_failures};
+pub use self::status::has_settled;
 use crate::ConfigArgument;
 
 #[derive(Subcommand)]

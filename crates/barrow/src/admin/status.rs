@@ -57,6 +57,11 @@ pub fn list_disks(status: &ClusterStatus) -> impl Iterator<Item = &DiskStatus> +
     status.nodes.iter().flat_map(|node| &node.disks)
 }
 
+/// Returns whether a disk of a formatted cluster serves, or will not until an operator acts.
+pub fn has_settled(state: DiskState) -> bool {
+    !matches!(state, DiskState::Opening | DiskState::Blank | DiskState::CatchingUp)
+}
+
 fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()> {
     let StatusReport { cluster, gateways } = report;
     let up_count = cluster.nodes.iter().filter(|node| node.error.is_none()).count();
@@ -74,6 +79,7 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
     for (heading, lines) in [
         ("Nodes and disks with problems", list_hardware_problems(cluster)),
+        ("Background work that keeps failing", list_failing_workers(cluster)),
         ("Configurations that differ", list_configuration_differences(&cluster.configuration)),
         (
             "Revoked keys that are still configured",
@@ -212,6 +218,20 @@ fn describe_disk_problem(disk: &DiskStatus) -> Option<String> {
     let conditions: Vec<_> = conditions.into_iter().flatten().collect();
     (!conditions.is_empty())
         .then(|| format!("{} (set {}): {}", disk.id, disk.set, conditions.join("; ")))
+}
+
+fn list_failing_workers(status: &ClusterStatus) -> Vec<String> {
+    let mut lines = Vec::new();
+    for disk in list_disks(status) {
+        for worker in disk.workers.iter().filter(|worker| worker.is_failing) {
+            let error = worker.last_error.as_deref().unwrap_or_default();
+            lines.push(format!(
+                "{} {}: {} failures in a row: {error}",
+                disk.id, worker.name, worker.consecutive_failures
+            ));
+        }
+    }
+    lines
 }
 
 fn list_set_problems(status: &ClusterStatus) -> Vec<String> {

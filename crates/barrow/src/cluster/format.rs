@@ -9,7 +9,7 @@ use clap::Args;
 use tokio::time::{Instant, sleep};
 
 use crate::ConfigArgument;
-use crate::admin::{AdminClient, summarize_lines};
+use crate::admin::{AdminClient, has_settled, summarize_lines};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -43,11 +43,6 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
 
 pub fn has_opened(state: DiskState) -> bool {
     state != DiskState::Opening
-}
-
-/// Returns whether a disk of a formatted cluster serves, or will not until an operator acts.
-pub fn has_settled(state: DiskState) -> bool {
-    !matches!(state, DiskState::Opening | DiskState::Blank | DiskState::CatchingUp)
 }
 
 /// Waits until every node answers and the state of every disk satisfies `is_expected`.

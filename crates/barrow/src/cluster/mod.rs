@@ -11,7 +11,6 @@ mod up;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub use self::format::has_settled;
 use crate::ConfigArgument;
 
 #[derive(Subcommand)]

@@ -22,8 +22,9 @@ use toml_edit::DocumentMut;
 
 use super::document::{Setting, apply_settings, assign_ports, create_document};
 use super::files::{CONFIG_FILE_NAME, FileMode, write_certificates, write_file, write_secrets};
-use super::format::{has_opened, has_settled, wait_for_disks};
+use super::format::{has_opened, wait_for_disks};
 use crate::admin::AdminClient;
+use crate::admin::has_settled;
 use crate::signals::StopSignals;
 
 const START_TIMEOUT: Duration = Duration::from_mins(2);

@@ -184,25 +184,32 @@ async fn exactly_one_conditional_write_wins() -> Result<()> {
 #[tokio::test]
 async fn write_and_bucket_deletion_never_both_succeed() -> Result<()> {
     let (_cluster, client) = start_cluster().await?;
+    // The write's delay moves toward the point at which either side may win.
+    let (mut delay, mut win_counts) = (std::time::Duration::ZERO, [0, 0]);
     for round in 0..60 {
         let bucket = format!("race-{round}");
         let content = Content::new(round, if round % 2 == 0 { 100 } else { PART_SIZE });
         client.create_bucket(&bucket).await?;
         let put = async {
-            tokio::time::sleep(std::time::Duration::from_micros(round * 300)).await;
+            tokio::time::sleep(delay).await;
             client.put_object(&bucket, "key", content).await
         };
         match tokio::join!(put, client.delete_bucket(&bucket)) {
             (Ok(_), Err(error)) if error.get_code() == "BucketNotEmpty" => {
                 client.verify_object(&bucket, "key", content).await?;
+                win_counts[0] += 1;
+                delay = 2 * delay + std::time::Duration::from_micros(300);
             }
             (Err(error), Ok(())) if error.get_code() == "NoSuchBucket" => {
+                win_counts[1] += 1;
+                delay = (delay / 2).saturating_sub(std::time::Duration::from_micros(300));
                 client.create_bucket(&bucket).await?;
                 assert!(client.list_objects(&bucket, "").await?.is_empty());
             }
             results => panic!("round {round}: {results:?}"),
         }
     }
+    assert!(!win_counts.contains(&0), "wins of the write and of the deletion: {win_counts:?}");
     Ok(())
 }
 

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_client::{BodyFault, Client, Content, Method, Request};
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 use futures::{StreamExt, stream};
+use serde_json::Value;
 use tokio_util::sync::CancellationToken;
 
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster_with};
@@ -18,6 +18,41 @@ fn configure_garbage(sweep_interval: &str) -> ClusterBuilder {
     configure_cluster()
         .with_setting("garbage.grace_period", "1s")
         .with_setting("garbage.sweep_interval", sweep_interval)
+}
+
+/// Returns the fewest sweeps that any disk has finished since it was opened.
+async fn count_sweeps(cluster: &Cluster) -> Result<u64> {
+    let status = cluster.get_status().await?;
+    let list_items = |value: &Value| value.as_array().cloned().unwrap_or_default();
+    let disks =
+        list_items(&status["nodes"]).into_iter().flat_map(|node| list_items(&node["disks"]));
+    let counts = disks.map(|disk| {
+        let sweep = list_items(&disk["workers"]).into_iter().find(|it| it["name"] == "sweep");
+        sweep.and_then(|sweep| sweep["run_count"].as_u64()).unwrap_or(0)
+    });
+    Ok(counts.min().unwrap_or(0))
+}
+
+async fn wait_for_sweeps(cluster: &Cluster, count: u64) -> Result<()> {
+    wait_until("every disk has swept", || async { Ok(count_sweeps(cluster).await? >= count) }).await
+}
+
+#[tokio::test]
+async fn status_names_a_sweep_that_keeps_failing() -> Result<()> {
+    let (cluster, _) = start_cluster_with(configure_garbage("200ms")).await?;
+    let disk = cluster.list_disks()[0];
+    // The directory of an upload that no record names, which only a write quorum can decide.
+    let name = format!("{}-{}", "0".repeat(64), "0".repeat(32));
+    std::fs::create_dir_all(disk.path.join("uploads/00").join(name))?;
+    cluster.kill_nodes(8..12).await?;
+    wait_until("status names the sweep", || async {
+        let output = cluster.try_command(&["admin", "status"]).await?;
+        let text = String::from_utf8(output.stdout)?;
+        Ok(text.lines().any(|line| {
+            line.contains(&format!("{} sweep:", disk.id)) && line.contains("9 are required")
+        }))
+    })
+    .await
 }
 
 fn list_files_in(disks: &[&Disk], directory: &str) -> BTreeSet<PathBuf> {
@@ -176,7 +211,6 @@ async fn idle_upload_expires_but_an_active_one_does_not() -> Result<()> {
 
 #[tokio::test]
 async fn idle_upload_expires_although_nodes_restart_more_often() -> Result<()> {
-    const UPTIME: Duration = Duration::from_secs(2);
     let builder = configure_garbage("200ms").with_setting("garbage.upload_expiry", "6s");
     let (cluster, client) =
         start_cluster_with(builder.with_nodes(3).with_disks_per_node(4)).await?;
@@ -186,7 +220,8 @@ async fn idle_upload_expires_although_nodes_restart_more_often() -> Result<()> {
     wait_until("the idle upload expires", || async {
         cluster.kill_nodes(0..3).await?;
         cluster.start_nodes(0..3).await?;
-        tokio::time::sleep(UPTIME).await;
+        // About 2 s, which is a third of the expiry.
+        wait_for_sweeps(&cluster, 10).await?;
         Ok(client.list_parts(&idle).await.is_err_and(|error| error.get_code() == "NoSuchUpload"))
     })
     .await
@@ -204,7 +239,8 @@ async fn slow_get_survives_an_overwrite_and_a_delete() -> Result<()> {
     client.delete_object(BUCKET, "master").await?;
     // The second object has no reader. Once its files are gone, only a lease protects the first.
     wait_for_file_count(&cluster, 13).await?;
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    // The 4 intervals between 5 more sweeps last twice as long as the grace period.
+    wait_for_sweeps(&cluster, count_sweeps(&cluster).await? + 5).await?;
 
     response.verify_body(content).await?;
     wait_for_file_count(&cluster, 0).await

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Network, wait_until};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
@@ -73,8 +73,15 @@ async fn peer_that_starts_during_a_probe_counts_as_reachable() -> Result<()> {
     // Node 0 reaches 5 of 12 nodes, and the paused node keeps its probe running.
     cluster.pause_node(1);
     cluster.kill_nodes(2..8).await?;
+    let count_failed_probes = async || {
+        anyhow::Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_failed_node_probes_total"))
+    };
+    let initial_count = count_failed_probes().await?;
     let start_peer = async {
-        sleep(Duration::from_millis(500)).await;
+        wait_until("the probe has failed to reach the 6 nodes", || async {
+            Ok(count_failed_probes().await? >= initial_count + 6.0)
+        })
+        .await?;
         // The pause keeps the peer's startup time from counting toward the probe's timeout.
         cluster.pause_node(0);
         let result = cluster.start_node(2).await;

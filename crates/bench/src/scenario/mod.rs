@@ -9,9 +9,9 @@ mod failures;
 mod findings;
 mod gateways;
 mod harness;
-mod hoarding;
 mod maintenance;
 mod overload;
+mod permit_exhaustion;
 
 use std::process::ExitCode;
 
@@ -21,9 +21,9 @@ use clap::{Args, ValueEnum};
 use self::findings::Findings;
 use self::gateways::Starvation::{CpuShare, DutyCycle};
 use self::harness::{KIB, MB, MIB};
-use self::hoarding::ClientFault;
-use crate::command::print_result;
+use self::permit_exhaustion::ClientFault;
 use crate::local_cluster::LocalClusterArguments;
+use crate::output::print_result;
 
 #[derive(Args, Debug)]
 #[command(arg_required_else_help = true)]
@@ -121,11 +121,13 @@ impl Scenario {
             Self::Drift10 => drift::run_stragglers(arguments, 10).await,
             Self::DriftSlowDisk => drift::run_moving_slow_disk(arguments).await,
             Self::DriftRestarts => drift::run_restarts(arguments).await,
-            Self::SlowSet => hoarding::run_slow_set(arguments).await,
-            Self::TricklingClients => hoarding::run_clients(arguments, ClientFault::Trickle).await,
-            Self::IdleClients => hoarding::run_clients(arguments, ClientFault::Idle).await,
+            Self::SlowSet => permit_exhaustion::run_slow_set(arguments).await,
+            Self::TricklingClients => {
+                permit_exhaustion::run_clients(arguments, ClientFault::Trickle).await
+            }
+            Self::IdleClients => permit_exhaustion::run_clients(arguments, ClientFault::Idle).await,
             Self::VanishingClients => {
-                hoarding::run_clients(arguments, ClientFault::Disconnect).await
+                permit_exhaustion::run_clients(arguments, ClientFault::Disconnect).await
             }
             Self::StalledDisk => failures::run_stalled_disk(arguments).await,
             Self::PausedNode => failures::run_paused_node(arguments).await,

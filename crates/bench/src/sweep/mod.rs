@@ -18,8 +18,8 @@ use tokio::process::{Child, Command};
 
 use self::case::{Case, Mode};
 use self::result::{CaseResult, Summary};
-use crate::command::print_result;
 use crate::local_cluster::LocalClusterArguments;
+use crate::output::print_result;
 use crate::workload::build_count_parser;
 
 #[derive(Args, Debug)]

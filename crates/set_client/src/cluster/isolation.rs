@@ -42,6 +42,7 @@ impl Cluster {
             let mut replies = pin!(probes.by_ref().take_until(sleep(STEP_DURATION)));
             while let Some((node, reply)) = replies.next().await {
                 if reply.is_err() {
+                    metrics::counter!("barrow_failed_node_probes_total").increment(1);
                     failed_nodes.push(node);
                     continue;
                 }

@@ -7,7 +7,9 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ReadInventory, Record};
 use barrow_protocol::versions::{Resolution, ResolvedPart, resolve_versions};
-use barrow_types::{Holders, MemberSet, PartNumber, READ_QUORUM, SetId, UploadRef, WRITE_QUORUM};
+use barrow_types::{
+    Holders, MemberSet, PartNumber, READ_QUORUM, SET_SIZE, SetId, UploadRef, WRITE_QUORUM,
+};
 use futures::StreamExt;
 use tokio::time::timeout;
 
@@ -37,12 +39,9 @@ impl ResolvedParts {
         if numbers.into_iter().all(|number| !self.undecided.contains(&number)) {
             return Ok(());
         }
+        // Only the inventories of all members are certain to decide a part.
         let available_count = self.respondents.get_members().len();
-        Err(StoreError::NoQuorum {
-            set: self.set,
-            available_count,
-            required_count: available_count + 1,
-        })
+        Err(StoreError::NoQuorum { set: self.set, available_count, required_count: SET_SIZE })
     }
 }
 

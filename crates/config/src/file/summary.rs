@@ -7,7 +7,8 @@ use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{AccessKey, Config, ConfigFile, Secret};
+use super::{Config, ConfigFile};
+use crate::{AccessKey, Secret};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ConfigSummary {

@@ -1,4 +1,4 @@
-//! Permit hoarding: requests that make no progress take the permits of those that could.
+//! Permit exhaustion: requests that make no progress take the permits of those that could.
 
 use std::sync::Arc;
 

@@ -1,5 +1,7 @@
 //! The whole file: parsing, validation, and what follows from several sections.
 
+mod summary;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,33 +13,34 @@ use serde::Deserialize;
 use crate::error::{ErrorKind, InvalidValue};
 use crate::*;
 use barrow_placement::ClusterMap;
+pub use summary::{ConfigSummary, SectionDigest};
 
 /// The file as it is written.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct ConfigFile {
-    pub cluster: ClusterConfig,
-    pub nodes: Vec<NodeConfig>,
-    pub access_keys: Vec<AccessKeyConfig>,
-    pub tls: Option<TlsConfig>,
+struct ConfigFile {
+    cluster: ClusterConfig,
+    nodes: Vec<NodeConfig>,
+    access_keys: Vec<AccessKeyConfig>,
+    tls: Option<TlsConfig>,
     #[serde(default)]
-    pub admission: AdmissionConfig,
+    admission: AdmissionConfig,
     #[serde(default)]
-    pub s3: S3Config,
+    s3: S3Config,
     #[serde(default)]
-    pub faults: FaultsConfig,
+    faults: FaultsConfig,
     #[serde(default)]
-    pub write: WriteConfig,
+    write: WriteConfig,
     #[serde(default)]
-    pub read: ReadConfig,
+    read: ReadConfig,
     #[serde(default)]
-    pub repair: RepairConfig,
+    repair: RepairConfig,
     #[serde(default)]
-    pub scrub: ScrubConfig,
+    scrub: ScrubConfig,
     #[serde(default)]
-    pub garbage: GarbageConfig,
+    garbage: GarbageConfig,
     #[serde(default)]
-    pub storage: StorageConfig,
+    storage: StorageConfig,
 }
 
 impl ConfigFile {
@@ -96,8 +99,8 @@ pub struct Config {
     pub s3: S3Config,
     pub faults: FaultsConfig,
     pub store: StoreConfig,
-    pub(crate) access_keys: Vec<AccessKeyConfig>,
-    pub(crate) section_digests: BTreeMap<String, SectionDigest>,
+    access_keys: Vec<AccessKeyConfig>,
+    section_digests: BTreeMap<String, SectionDigest>,
 }
 
 impl Config {

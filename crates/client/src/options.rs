@@ -1,0 +1,60 @@
+//! The settings of a client.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use barrow_config::Config;
+
+use crate::{Credentials, Endpoint, PayloadMode, Result};
+
+/// Settings of a [`Client`](crate::Client). Attempts, backoff and timeouts default to those of boto3.
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// Attempts go to these in turn. An endpoint that is listed twice gets twice the share.
+    pub endpoints: Vec<Endpoint>,
+    pub credentials: Credentials,
+    /// PEM file of the authorities to trust for HTTPS, in place of the system's.
+    pub ca_certificate: Option<PathBuf>,
+    /// How PutObject and UploadPart send their bodies.
+    pub payload_mode: PayloadMode,
+    pub max_attempts: u32,
+    /// Upper bound of the random delay before the first retry. It doubles with each retry.
+    pub initial_backoff: Duration,
+    /// An attempt fails when no byte moves for this long.
+    pub timeout: Duration,
+    /// How long a body waits for `100 Continue`.
+    pub continue_timeout: Duration,
+    /// `SO_SNDBUF` of each socket; `None` leaves it to the kernel.
+    pub send_buffer_size: Option<usize>,
+}
+
+impl ClientOptions {
+    pub fn new(endpoints: Vec<Endpoint>, credentials: Credentials) -> Self {
+        Self {
+            endpoints,
+            credentials,
+            ca_certificate: None,
+            payload_mode: PayloadMode::Unsigned,
+            max_attempts: 3,
+            initial_backoff: Duration::from_secs(1),
+            timeout: Duration::from_secs(60),
+            continue_timeout: Duration::from_secs(1),
+            send_buffer_size: None,
+        }
+    }
+
+    /// Uses the admin key of `config` and the endpoints of all its nodes, in their order.
+    pub fn from_config(config: &Config) -> Result<Self> {
+        let key = config.load_admin_key().map_err(Box::new)?;
+        let credentials = Credentials {
+            secret_key: key.secret.expose_value().to_owned(),
+            access_key: key.id,
+            region: config.s3.region.clone(),
+        };
+        let endpoints = config.map.list_nodes().map(|node| config.get_endpoint(node).parse());
+        Ok(Self {
+            ca_certificate: config.get_s3_tls().map(|tls| tls.ca_certificate.clone()),
+            ..Self::new(endpoints.collect::<Result<_>>()?, credentials)
+        })
+    }
+}
