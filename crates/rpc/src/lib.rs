@@ -1,6 +1,6 @@
 //! Authenticated node-to-node calls and streams.
 //!
-//! This crate moves opaque bytes; the messages belong to `barrow-store`. A node sends through a
+//! This crate moves opaque bytes; the messages belong to `barrow-protocol`. A node sends through a
 //! [`Transport`] and answers through a [`Service`]. Calls are small and share one connection per
 //! peer. A [`Stream`] has a connection to itself, so neither a call nor another stream ever waits
 //! behind its bytes.
