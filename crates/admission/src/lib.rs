@@ -3,12 +3,13 @@
 //! Stock S3 clients try a part three times and then abort the whole upload, so a refusal is
 //! expensive and a wait is cheap. [`Admission`] therefore puts a long queue in front of a fixed
 //! number of permits for request bodies. All of its decisions are made by a synchronous state
-//! machine, `Scheduler`. Every other class of request has a plain FIFO [`Pool`] of its own, so that
-//! it stays prompt while the queue of bodies is full.
+//! machine, `Scheduler`. Every other class of request has a [`Pool`] of its own, so that
+//! it stays prompt while the queue of bodies is full. Downloads also need [`ReadCredits`].
 
 mod admission;
 mod hold_times;
 mod pool;
+mod read_credit;
 mod refusals;
 mod scheduler;
 
@@ -18,7 +19,8 @@ use barrow_types::{PartNumber, SetId, UploadId};
 use serde::{Deserialize, Serialize};
 
 pub use admission::{Admission, Permit};
-pub use pool::{Pool, PoolPermit};
+pub use pool::{Pool, PoolPermit, Requester};
+pub use read_credit::{Download, ReadCredits};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {

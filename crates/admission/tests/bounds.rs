@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{Admission, Limits, Pool, QueueOrder, Refusal, Request};
+use barrow_admission::{Admission, Limits, Pool, QueueOrder, Refusal, Request, Requester};
 use barrow_types::{SetId, UploadId};
 use fastrand::Rng;
 use tokio::sync::Semaphore;
@@ -76,11 +76,13 @@ async fn random_traffic_stays_within_every_bound() {
 async fn pool_bounds_its_queue_and_its_wait() {
     let queue_timeout = Duration::from_secs(5);
     let pool = Pool::new("test", Limits { permits: 1, queue_limit: 1, queue_timeout });
-    let permit = pool.acquire_permit(Instant::now()).await.unwrap();
+    let requester = Requester { set: None, client: [127, 0, 0, 1].into() };
+    let acquire_permit = || pool.acquire_permit(requester, Instant::now());
+    let permit = acquire_permit().await.unwrap();
     let start = Instant::now();
-    let (first, second) = tokio::join!(biased; pool.acquire_permit(Instant::now()), pool.acquire_permit(Instant::now()));
+    let (first, second) = tokio::join!(biased; acquire_permit(), acquire_permit());
     assert_eq!((first.err(), second.err()), (Some(Refusal::Timeout), Some(Refusal::QueueFull)));
     assert_eq!(start.elapsed(), queue_timeout);
     drop(permit);
-    assert!(pool.acquire_permit(Instant::now()).await.is_ok());
+    assert!(acquire_permit().await.is_ok());
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use barrow_admission::{Admission, Limits, Permit, Pool, PoolPermit, Refusal};
+use barrow_admission::{
+    Admission, Download, Limits, Permit, Pool, PoolPermit, ReadCredits, Refusal, Requester,
+};
 use barrow_config::S3Config;
 use barrow_types::{PartNumber, SetId, UploadId};
 use tokio::time::Instant;
@@ -22,6 +24,7 @@ pub(crate) struct Pools {
     bodies: Admission,
     /// GetObject, until the last byte is sent.
     reads: Pool,
+    read_credits: ReadCredits,
     /// Complete and Abort.
     completions: Pool,
     /// Every other S3 operation.
@@ -38,7 +41,8 @@ impl Pools {
         };
         Self {
             bodies,
-            reads: create_pool("read", 256, 2048),
+            reads: create_pool("read", 512, 2048),
+            read_credits: ReadCredits::default(),
             completions: create_pool("completion", 128, 1024),
             metadata: create_pool("metadata", 128, 2048),
             admin: create_pool("admin", 64, 256),
@@ -69,10 +73,18 @@ impl Request {
             return Err(Refusal::Isolated.into());
         }
         // A retry waits with its permit, so that the pool bounds how many do.
-        let permit = pool.acquire_permit(self.arrival).await?;
+        let requester = Requester { set: Some(self.get_set()), client: self.client };
+        let permit = pool.acquire_permit(requester, self.arrival).await?;
         self.isolation.wait_until_connected(deadline).await?;
         self.check_revocations().await?;
         Ok(Some(permit))
+    }
+
+    /// Waits until the key's set can serve a GetObject of `size` bytes without delaying others.
+    pub async fn start_download(&self, size: u64) -> Result<Download> {
+        let (credits, deadline) =
+            (&self.service.pools.read_credits, self.arrival + SHORT_QUEUE_TIMEOUT);
+        Ok(credits.start_download(self.get_set(), self.client, size, deadline).await?)
     }
 
     /// Waits for the right to write a part, or an object if `part` is `None`.

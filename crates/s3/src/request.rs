@@ -1,6 +1,7 @@
 //! An authenticated request, and the checks of its key's rights.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -37,6 +38,7 @@ impl fmt::Display for RequestId {
 pub(crate) struct Request {
     pub id: RequestId,
     pub arrival: Instant,
+    pub client: IpAddr,
     pub head: Parts,
     pub query: Query,
     /// The key is empty in a request for a bucket, and so is the bucket in ListBuckets.

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 use async_trait::async_trait;
+use barrow_admission::Requester;
 use barrow_config::{AccessKey, S3Config};
 use barrow_gateway::Gateway;
 use http::header::{CONNECTION, SERVER};
@@ -113,12 +114,14 @@ impl Service {
         mut payload: Payload,
         exchange: &mut Exchange,
     ) -> Result<Response> {
+        let client = exchange.connection.client.ip();
+        let requester = Requester { set: None, client };
         let target = parse_target(&head, &self.config.domains)?;
         let is_admin_call =
             target.bucket.starts_with('_') && head.uri.path().starts_with(ADMIN_PATH_PREFIX);
         if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
             exchange.operation = "Monitor";
-            let _permit = self.pools.monitoring.acquire_permit(exchange.arrival).await?;
+            let _permit = self.pools.monitoring.acquire_permit(requester, exchange.arrival).await?;
             return self.admin.handle_request(&head, &[], "").await;
         }
 
@@ -135,14 +138,15 @@ impl Service {
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
         let isolation = self.isolation.start_watch();
-        let request = Request { id, arrival, head, query, target, access_key, isolation, service };
+        let request =
+            Request { id, arrival, client, head, query, target, access_key, isolation, service };
 
         if is_admin_call {
             exchange.operation = "Admin";
             if !request.access_key.admin {
                 return Err(ErrorCode::AccessDenied.with_message("This call needs an admin key."));
             }
-            let _permit = self.pools.admin.acquire_permit(exchange.arrival).await?;
+            let _permit = self.pools.admin.acquire_permit(requester, exchange.arrival).await?;
             request.check_admin_revocations().await?;
             let body = payload.read_document(&request).await?;
             return self.admin.handle_request(&request.head, &body, &request.access_key.id).await;

@@ -21,6 +21,7 @@ mod repair;
 mod replaced_parts;
 mod s3_api;
 mod setup;
+mod slow_readers;
 mod stored_formats;
 mod stragglers;
 

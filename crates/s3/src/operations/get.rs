@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 
 use barrow_gateway::OpenObject;
 use barrow_types::Manifest;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, LAST_MODIFIED};
 use http::{Method, StatusCode};
 use metrics::counter;
@@ -79,7 +80,17 @@ async fn open_body(
     range: Range<u64>,
 ) -> Result<ResponseBody> {
     let (request_id, sent_bytes) = (request.id, counter!("barrow_s3_sent_bytes_total"));
-    let chunks = opened.read_range(range).await?;
+    let mut download = request.start_download(range.end - range.start).await?;
+    let mut chunks = opened.read_range(range).await?;
+    let chunks = stream::poll_fn(move |context| {
+        let progress = chunks.poll_next_unpin(context);
+        match &progress {
+            Poll::Pending => download.record_wait(),
+            Poll::Ready(Some(Ok(chunk))) => download.record_delivery(chunk.len() as u64),
+            Poll::Ready(_) => {}
+        }
+        progress
+    });
     let chunks = chunks
         .inspect_ok(move |chunk| sent_bytes.increment(chunk.len() as u64))
         .inspect_err(move |error| tracing::warn!(%request_id, %error, "aborted a response body"));

@@ -3,8 +3,10 @@
 use std::array;
 use std::ops::Range;
 
-use barrow_erasure::{PartIdentity, PartLayout, STRIPE_SIZE, reconstruct_shards};
-use barrow_types::{MemberIndex, MemberSet, PartInfo, SET_SIZE, UploadRef};
+use barrow_erasure::{
+    PartIdentity, PartLayout, STORED_BLOCK_SIZE, STRIPE_SIZE, reconstruct_shards,
+};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, SET_SIZE, UploadRef};
 use bytes::Bytes;
 
 /// Stripes in a window. It makes each disk read 1 MiB, which amortizes a seek.
@@ -41,6 +43,22 @@ impl Window {
             let start = std::mem::replace(&mut range.start, end);
             Some(Self { upload, part: part.clone(), range: start..end })
         })
+    }
+
+    /// Returns the bytes of the 8 shards that the window is decoded from.
+    pub(crate) fn get_memory_size(&self) -> usize {
+        READ_QUORUM * self.get_shard_length()
+    }
+
+    /// Shortens the window to `memory_size`, but not below one stripe, and returns the remainder.
+    pub(crate) fn split_off(&mut self, memory_size: usize) -> Option<Self> {
+        let stripe_count = (memory_size / (READ_QUORUM * STORED_BLOCK_SIZE)).max(1) as u64;
+        let offset = (self.get_stripes().start + stripe_count) * STRIPE_SIZE as u64;
+        if self.get_memory_size() <= memory_size || offset >= self.range.end {
+            return None;
+        }
+        let range = offset..std::mem::replace(&mut self.range.end, offset);
+        Some(Self { range, ..self.clone() })
     }
 
     /// Cuts the window into windows of one stripe each.

@@ -2,23 +2,21 @@
 
 pub(crate) mod manifest_cache;
 pub(crate) mod proposer_locks;
+pub(crate) mod read_budget;
 pub(crate) mod straggler_budget;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_config::StoreConfig;
 use barrow_types::{DiskId, PartNumber, UploadRef};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use self::manifest_cache::ManifestCache;
 use self::proposer_locks::ProposerLocks;
+use self::read_budget::ReadBudget;
 use self::straggler_budget::StragglerBudget;
-
-/// Bytes that all readers of a node may fetch before their consumers ask for them.
-const NODE_READ_AHEAD_BYTES: usize = 256 << 20;
 
 pub struct Resources {
     pub locks: ProposerLocks,
@@ -26,7 +24,7 @@ pub struct Resources {
     /// Each part whose stragglers outlive its request holds a receiver.
     pub background_writes: watch::Sender<()>,
     pub manifests: Mutex<ManifestCache>,
-    pub read_ahead_bytes: Arc<Semaphore>,
+    pub read_budget: ReadBudget,
     /// Moving average of the time that a successful shard read takes.
     pub typical_latency: Mutex<Duration>,
     /// The bad shards that their disks are verifying at this node's request.
@@ -40,7 +38,7 @@ impl Resources {
             budget: StragglerBudget::new(config.write.straggler_budget.as_u64()),
             background_writes: watch::Sender::new(()),
             manifests: Mutex::default(),
-            read_ahead_bytes: Arc::new(Semaphore::new(NODE_READ_AHEAD_BYTES)),
+            read_budget: ReadBudget::default(),
             typical_latency: Mutex::default(),
             pending_reports: Mutex::default(),
         }
