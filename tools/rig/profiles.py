@@ -21,6 +21,8 @@ class Variant:
     permits: tuple = (0,)
     # Arguments of a second s3load, which uploads first and reads during the ingest phase.
     reader_arguments: str = ""
+    # Whether clients and nodes all connect with TLS.
+    uses_tls: bool = False
 
 
 CPU_LOAD = "--clients 24 --parts-in-flight 8 --parts 16"
@@ -34,6 +36,7 @@ PROFILES = {
         Variant(payload, f"{CPU_LOAD} --payload {payload}", "tmpfs", 64 * MIB)
         for payload in ("unsigned", "signed")
     ],
+    "tls": [Variant("default", CPU_LOAD, "tmpfs", 64 * MIB, uses_tls=True)],
     "disk": [Variant("default", "--clients 12 --parts 18", "disk", 64 * MIB)],
     "healthy": [Variant("default", STEADY_LOAD)],
     "straggle": [Variant("default", STEADY_LOAD, faults=("straggle",))],

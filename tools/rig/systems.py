@@ -6,6 +6,10 @@ import http.client
 import json
 import os
 import secrets
+import shutil
+import ssl
+import subprocess
+from pathlib import Path
 
 from processes import start_process, terminate_process, wait_until
 from profiles import DATA_SHARD_COUNT, NODE_COUNT
@@ -17,11 +21,28 @@ class Cluster:
     pids: list
     access_key: str
     secret_key: str
+    ca_certificate: Path | None
 
 
-def is_minio_ready(endpoint):
+def create_minio_certificate(directory):
+    """Create a self-signed P-256 certificate in MinIO's `--certs-dir`, and return its path."""
+    certificate = directory / "public.crt"
+    (directory / "CAs").mkdir(parents=True)
+    command = ["openssl", "req", "-x509", "-nodes", "-subj", "/CN=minio", "-newkey", "ec"]
+    command += ["-pkeyopt", "ec_paramgen_curve:P-256", "-addext", "subjectAltName=IP:127.0.0.1"]
+    command += ["-addext", "basicConstraints=CA:FALSE"]
+    command += ["-keyout", directory / "private.key", "-out", certificate]
+    subprocess.run(command, check=True, capture_output=True)
+    shutil.copy(certificate, directory / "CAs")
+    return certificate
+
+
+def is_minio_ready(endpoint, certificate):
     """Return whether the node at `endpoint` is initialized and has write quorum."""
     connection = http.client.HTTPConnection(endpoint, timeout=5)
+    if certificate:
+        context = ssl.create_default_context(cafile=certificate)
+        connection = http.client.HTTPSConnection(endpoint, timeout=5, context=context)
     try:
         connection.request("GET", "/minio/health/cluster")
         return connection.getresponse().status == 200
@@ -31,10 +52,12 @@ def is_minio_ready(endpoint):
         connection.close()
 
 
-def start_minio(stack, options, directory, permits, log_file):
+def start_minio(stack, options, variant, directory, permits, log_file):
     endpoints = [f"127.0.0.1:{options.base_port + index}" for index in range(NODE_COUNT)]
+    certificate = create_minio_certificate(directory / "certs") if variant.uses_tls else None
+    scheme = "https" if certificate else "http"
     drives = [
-        f"http://{endpoint}{directory}/node{index}/disk0"
+        f"{scheme}://{endpoint}{directory}/node{index}/disk0"
         for index, endpoint in enumerate(endpoints)
     ]
     access_key, secret_key = "benchmark", secrets.token_hex(16)
@@ -58,15 +81,22 @@ def start_minio(stack, options, directory, permits, log_file):
         command = [options.server_binary, "server", "--address", endpoint]
         command += ["--certs-dir", directory / "certs", *drives]
         processes.append(start_process(stack, options.server_cpus, command, **popen_options))
-    wait_until(lambda: all(map(is_minio_ready, endpoints)), "MinIO readiness", processes)
-    return Cluster(endpoints, [process.pid for process in processes], access_key, secret_key)
+    wait_until(
+        lambda: all(is_minio_ready(endpoint, certificate) for endpoint in endpoints),
+        "MinIO readiness",
+        processes,
+    )
+    pids = [process.pid for process in processes]
+    return Cluster(endpoints, pids, access_key, secret_key, certificate)
 
 
-def start_barrow(stack, options, directory, permits, log_file):
+def start_barrow(stack, options, variant, directory, permits, log_file):
     command = [options.server_binary, "cluster", "up", "--dir", directory, "--nodes", NODE_COUNT]
     command += ["--disks-per-node", 1, "--base-port", options.base_port]
     if permits:
         command += ["--set", f"admission.permits={permits}"]
+    if variant.uses_tls:
+        command += ["--tls"]
     if options.maintenance:
         command += ["--set", "storage.require_mount_point=true"]
     process = start_process(stack, options.server_cpus, command, stdout=log_file, stderr=log_file)
@@ -81,7 +111,8 @@ def start_barrow(stack, options, directory, permits, log_file):
     wait_until(load_manifest, "cluster.json", [process])
     endpoints = [node["endpoint"] for node in manifest["nodes"]]
     pids = [node["pid"] for node in manifest["nodes"]]
-    return Cluster(endpoints, pids, manifest["access_key"], manifest["secret_key"])
+    certificate = directory / "tls" / "ca.crt" if variant.uses_tls else None
+    return Cluster(endpoints, pids, manifest["access_key"], manifest["secret_key"], certificate)
 
 
 SYSTEMS = {"minio": start_minio, "barrow": start_barrow}
