@@ -1,0 +1,263 @@
+#!/usr/bin/env python3
+"""Cut the power of all 12 hddsim disks of a Barrow cluster under load, repeatedly.
+
+After each cut, every acknowledged part must have 9 shard files, and every acknowledged part and
+object must read back unchanged. Prints one JSON line, and exits with status 3 after a violation.
+"""
+
+import argparse
+import collections
+import concurrent.futures
+import contextlib
+import dataclasses
+import hashlib
+import json
+import os
+import random
+import signal
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import boto3
+import hdd
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+from disks import map_disks
+from processes import wait_until
+from profiles import MIB, NODE_COUNT
+from run import build_binaries
+from systems import Cluster, start_barrow
+
+BUCKET = "power-loss"
+WRITE_QUORUM = 9
+UPLOAD_COUNT = 3
+PARTS_IN_FLIGHT = 3
+PART_SIZE = 5 * MIB
+# In the register, fsynced by its own write, and fsynced in a group.
+PUT_SIZES = (1000, 100_000, 2 * MIB)
+MAX_PARTS_BEFORE_CUT = 12
+MAX_CUT_DELAY_S = 0.3
+REQUEST_ERRORS = (BotoCoreError, ClientError)
+
+
+class Violation(Exception):
+    """Acknowledged data is missing or changed."""
+
+
+@dataclasses.dataclass
+class Upload:
+    key: str
+    upload_id: str
+    # The acknowledged bodies by part number.
+    parts: dict[int, bytes] = dataclasses.field(default_factory=dict)
+
+    def complete_upload(self, client: Any) -> str:
+        """Complete the upload with its acknowledged parts, and return the object's MD5."""
+        parts = sorted(self.parts.items())
+        listed = [{"PartNumber": number, "ETag": compute_md5(body)} for number, body in parts]
+        client.complete_multipart_upload(
+            Bucket=BUCKET, Key=self.key, UploadId=self.upload_id, MultipartUpload={"Parts": listed}
+        )
+        return compute_md5(b"".join(body for _, body in parts))
+
+
+def compute_md5(body: bytes) -> str:
+    return hashlib.md5(body).hexdigest()
+
+
+def create_client(cluster: Cluster, node_index: int, attempt_count: int) -> Any:
+    return boto3.client(
+        "s3",
+        endpoint_url=f"http://{cluster.endpoints[node_index].removeprefix('http://')}",
+        aws_access_key_id=cluster.access_key,
+        aws_secret_access_key=cluster.secret_key,
+        region_name="us-east-1",
+        config=Config(retries={"total_max_attempts": attempt_count}, max_pool_connections=32),
+    )
+
+
+class Load:
+    """The requests between two cuts, and what was acknowledged of them."""
+
+    def __init__(self, client: Any, seed: str) -> None:
+        self.client, self.seed = client, seed
+        self.uploads: dict[str, Upload] = {}
+        # The MD5 of each acknowledged object, by key.
+        self.objects: dict[str, str] = {}
+        self.part_count = 0
+        self.is_cut = threading.Event()
+
+    def generate_keys(self, name: str) -> Iterator[tuple[str, random.Random]]:
+        index = 0
+        while not self.is_cut.is_set():
+            key = f"{self.seed}/{name}/{index}"
+            yield key, random.Random(key)
+            index += 1
+
+    def put_objects(self, size: int) -> None:
+        for key, generator in self.generate_keys(f"put-{size}"):
+            body = generator.randbytes(size)
+            with contextlib.suppress(*REQUEST_ERRORS):
+                self.client.put_object(Bucket=BUCKET, Key=key, Body=body)
+                self.objects[key] = compute_md5(body)
+
+    def upload_part(self, upload: Upload, number: int) -> None:
+        body = random.Random(f"{upload.key}/{number}").randbytes(PART_SIZE)
+        self.client.upload_part(
+            Bucket=BUCKET, Key=upload.key, UploadId=upload.upload_id, PartNumber=number, Body=body
+        )
+        upload.parts[number] = body
+        self.part_count += 1
+
+    def upload_masters(self, index: int) -> None:
+        for key, generator in self.generate_keys(f"master-{index}"):
+            with contextlib.suppress(*REQUEST_ERRORS):
+                upload_id = self.client.create_multipart_upload(Bucket=BUCKET, Key=key)["UploadId"]
+                upload = self.uploads[key] = Upload(key, upload_id)
+                numbers = range(1, generator.randint(1, 2 * PARTS_IN_FLIGHT) + 1)
+                with concurrent.futures.ThreadPoolExecutor(PARTS_IN_FLIGHT) as executor:
+                    list(executor.map(self.upload_part, [upload] * len(numbers), numbers))
+                self.objects[key] = upload.complete_upload(self.client)
+
+
+def cut_power_under_load(
+    load: Load, cluster: Cluster, disks: list[hdd.HardDisk], faults: dict[str, bool]
+) -> None:
+    generator = random.Random(load.seed)
+    part_count = generator.randint(1, MAX_PARTS_BEFORE_CUT)
+    for disk in disks:
+        disk.set_faults(faults)
+    time.sleep(hdd.CONTROL_RELOAD_DELAY_S)
+    with concurrent.futures.ThreadPoolExecutor(len(PUT_SIZES) + UPLOAD_COUNT) as executor:
+        futures = [executor.submit(load.put_objects, size) for size in PUT_SIZES]
+        futures += [executor.submit(load.upload_masters, index) for index in range(UPLOAD_COUNT)]
+        try:
+            wait_until(lambda: load.part_count >= part_count, f"{part_count} parts", [])
+            time.sleep(generator.uniform(0, MAX_CUT_DELAY_S))
+        finally:
+            for disk in disks:
+                disk.set_faults({"power_loss": True})
+            # The nodes outlive their disks, so they can also mistake an I/O error for success.
+            time.sleep(hdd.CONTROL_RELOAD_DELAY_S)
+            load.is_cut.set()
+            for pid in cluster.pids:
+                os.kill(pid, signal.SIGKILL)
+    for future in futures:
+        future.result()
+
+
+def check_shard_files(load: Load, disks: list[hdd.HardDisk]) -> None:
+    """Count shards before any node starts, because repair would replace a missing one."""
+    counts: collections.Counter[tuple[str, str]] = collections.Counter()
+    for upload in load.uploads.values():
+        register = hashlib.sha256(f"{BUCKET}/{upload.key}".encode()).hexdigest()
+        for disk in disks:
+            paths = disk.mount_point.glob(f"uploads/{register[:2]}/{register}-*/*.shard")
+            names = {path.stem for path in paths if path.stat().st_size > PART_SIZE // 8}
+            counts.update((upload.key, name.split("-")[5]) for name in names)
+        for number, body in upload.parts.items():
+            if (count := counts[upload.key, compute_md5(body)]) < WRITE_QUORUM:
+                raise Violation(f"part {number} of {upload.key} has {count} shard files")
+
+
+def check_objects(client: Any, uploads: list[Upload], objects: dict[str, str]) -> None:
+    """Complete `uploads`, add them to `objects`, and compare all of those."""
+
+    def complete_upload(upload: Upload) -> None:
+        objects[upload.key] = upload.complete_upload(client)
+
+    def compare_object(key: str) -> None:
+        if compute_md5(client.get_object(Bucket=BUCKET, Key=key)["Body"].read()) != objects[key]:
+            raise Violation(f"{key} has changed")
+
+    try:
+        with concurrent.futures.ThreadPoolExecutor(8) as executor:
+            list(executor.map(complete_upload, uploads))
+            list(executor.map(compare_object, objects))
+    except REQUEST_ERRORS as error:
+        raise Violation(f"acknowledged data is unavailable: {error}") from error
+
+
+def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: dict) -> None:
+    scratch = tempfile.TemporaryDirectory(prefix="rig-", dir=options.tmpfs_directory)
+    root = Path(stack.enter_context(scratch))
+    mount_points = [root / "cluster" / f"node{index}" / "disk0" for index in range(NODE_COUNT)]
+    disks = []
+    for index, mount_point in enumerate(mount_points):
+        mount_point.mkdir(parents=True)
+        arguments = (options.server_cpus, root / f"disk{index}", options.time_scale)
+        disks.append(hdd.HardDisk(stack, options.binary_directory, *arguments))
+    indexes = range(NODE_COUNT)
+    map_disks(lambda i: disks[i].create_file_system(options.file_system, mount_points[i]), indexes)
+    log_file = stack.enter_context((root / "server.log").open("a"))
+
+    load: Load | None = None
+    all_objects: dict[str, str] = {}
+    while True:
+        with contextlib.ExitStack() as processes:
+            (root / "cluster" / "cluster.json").unlink(missing_ok=True)
+            cluster = start_barrow(processes, options, root / "cluster", 0, log_file)
+            node_index = report["cuts"] % NODE_COUNT
+            client = create_client(cluster, node_index, attempt_count=5)
+            if load is None:
+                client.create_bucket(Bucket=BUCKET)
+            else:
+                uploads = [it for it in load.uploads.values() if it.key not in load.objects]
+                check_objects(client, [upload for upload in uploads if upload.parts], load.objects)
+                all_objects |= load.objects
+            if report["cuts"] == options.cuts:
+                return check_objects(client, [], all_objects)
+            seed = f"{options.seed}-{report['cuts']}"
+            load = Load(create_client(cluster, node_index, attempt_count=1), seed)
+            cut_power_under_load(load, cluster, disks, {"ignore_flushes": options.ignore_flushes})
+        report["cuts"] += 1
+        report["acknowledged_parts"] += load.part_count
+        report["acknowledged_objects"] += len(load.objects)
+        map_disks(hdd.HardDisk.discard_host_state, disks)
+        for disk in disks:
+            disk.set_faults(hdd.UNTHROTTLED)
+        time.sleep(hdd.CONTROL_RELOAD_DELAY_S)
+        map_disks(
+            lambda i: disks[i].mount_file_system(options.file_system, mount_points[i]), indexes
+        )
+        check_shard_files(load, disks)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_option = parser.add_argument
+    add_option("--cuts", type=int, default=100)
+    add_option("--file-system", choices=hdd.MKFS_COMMANDS, default="xfs")
+    add_option("--seed", type=int, default=1)
+    add_option("--time-scale", type=int, default=2, help="slowdown of each disk under load")
+    add_option("--ignore-flushes", action="store_true", help="disks ignore FLUSH, so the run fails")
+    add_option("--base-port", type=int, default=12000)
+    add_option("--tmpfs-directory", default="/dev/shm")
+    add_option("--binary-directory", type=Path, help="use a prebuilt hddsim binary")
+    cpus = ",".join(map(str, os.sched_getaffinity(0)))
+    server_binary = os.environ.get("BARROW_BIN", "barrow")
+    parser.set_defaults(server_cpus=cpus, server_binary=server_binary, maintenance=False)
+    options = parser.parse_args()
+    options.binary_directory = options.binary_directory or build_binaries()
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+
+    report = {"file_system": options.file_system, "seed": options.seed, "violation": None}
+    report |= dict.fromkeys(("cuts", "acknowledged_parts", "acknowledged_objects"), 0)
+    try:
+        with contextlib.ExitStack() as stack:
+            run_cuts(stack, options, report)
+    except Violation as violation:
+        report["violation"] = str(violation)
+    print(json.dumps(report))
+    return 3 if report["violation"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
