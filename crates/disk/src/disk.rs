@@ -41,7 +41,7 @@ pub struct Disk(pub(crate) Arc<OpenDisk>);
 
 pub(crate) struct OpenDisk {
     pub io: DiskIo,
-    environment: Environment,
+    pub environment: Environment,
     /// As it was at the opening. `cluster_version` can have risen since.
     pub label: Label,
     pub cluster_version: Mutex<ClusterVersion>,
@@ -187,10 +187,12 @@ impl Disk {
     /// Never blocks.
     pub fn get_report(&self) -> DiskReport {
         let (space, is_full) = self.0.space.get_usage();
+        let mut load = self.0.io.get_load();
+        load.backlog_bytes += self.0.uploads.group_commit.get_unsynced_bytes();
         DiskReport {
             incarnation: self.get_incarnation(),
             state: self.get_state(),
-            load: self.0.io.get_load(),
+            load,
             space,
             // A quota, for example, does not show in `space`.
             is_full: is_full || self.0.probes.check_writes() == Err(DiskError::Full),
@@ -267,6 +269,11 @@ impl Disk {
             result
         };
         self.0.io.run_request(request, job).await
+    }
+
+    /// Tells the device probes about an outcome that its job does not return.
+    pub(crate) fn record_job_result(&self, result: &DiskResult<()>) {
+        self.0.probes.record_job(Transfer::None, result);
     }
 
     fn mark_replaced(&self) -> DiskError {

@@ -159,9 +159,9 @@ async fn sweep_deletes_what_a_disk_missed_while_it_was_down() -> Result<()> {
 #[tokio::test]
 async fn put_of_a_crashed_gateway_is_aborted_but_a_paused_one_is_not() -> Result<()> {
     let (cluster, client) = start_cluster_with(configure_garbage("500ms")).await?;
-    let (content, resume) = (Content::new(1, 64 * MIB), CancellationToken::new());
+    let (content, resume) = (Content::new(1, 128 * MIB), CancellationToken::new());
     let put = async |node_index, key| {
-        let fault = BodyFault::Pause { offset: 60 * MIB, resume: resume.clone() };
+        let fault = BodyFault::Pause { offset: 120 * MIB, resume: resume.clone() };
         let request = Request::for_object(Method::PUT, BUCKET, key).with_body(content);
         let client = cluster.create_node_client(node_index);
         client.send_once(&request.with_body_fault(fault)).await?.check_status().await.map(drop)

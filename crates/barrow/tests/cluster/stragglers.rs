@@ -107,8 +107,8 @@ async fn paused_attempt_cannot_outrank_its_retry() -> Result<()> {
     let upload = client.create_upload(BUCKET, "master").await?;
     let resume = CancellationToken::new();
     // The pause follows the first extent, so that files on the disks show the attempt to be open.
-    let paused = (client.build_part_request(&upload, 1, Content::new(1, 64 * MIB)))
-        .with_body_fault(BodyFault::Pause { offset: 63 * MIB, resume: resume.clone() });
+    let paused = (client.build_part_request(&upload, 1, Content::new(1, 128 * MIB)))
+        .with_body_fault(BodyFault::Pause { offset: 127 * MIB, resume: resume.clone() });
     let retry_content = Content::new(2, PART_SIZE);
     let send_retry = async {
         let _resume_on_drop = resume.clone().drop_guard();

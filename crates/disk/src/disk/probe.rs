@@ -92,7 +92,9 @@ pub struct Probes(Mutex<State>);
 impl Probes {
     pub fn record_job<T>(&self, transfer: Transfer, result: &DiskResult<T>) {
         match (transfer, result) {
-            (Transfer::Write(_), Ok(_)) => self.0.lock().has_written_shard = true,
+            (Transfer::Write(_) | Transfer::GroupedWrite(_), Ok(_)) => {
+                self.0.lock().has_written_shard = true
+            }
             (_, Err(DiskError::Io(_) | DiskError::Full)) => self.0.lock().has_failed_job = true,
             _ => {}
         }

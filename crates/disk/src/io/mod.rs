@@ -31,13 +31,15 @@ pub(crate) enum Transfer {
     None,
     Read(u64),
     Write(u64),
+    /// A write whose service time is complete only at [`DiskIo::record_sync`].
+    GroupedWrite(u64),
 }
 
 impl Transfer {
     fn get_size(self) -> u64 {
         match self {
             Self::None => 0,
-            Self::Read(size) | Self::Write(size) => size,
+            Self::Read(size) | Self::Write(size) | Self::GroupedWrite(size) => size,
         }
     }
 }
@@ -127,6 +129,17 @@ impl DiskIo {
         let _ = self.submit_job(Request::new(IoClass::Metadata, Transfer::None), job);
     }
 
+    /// Starts only metadata jobs until the returned guard is dropped.
+    pub(crate) fn pause_transfers(&self) -> TransferPause<'_> {
+        self.0.queue.lock().is_paused = true;
+        TransferPause(self)
+    }
+
+    /// Records the end of the fsyncs of the `write_count` oldest [`Transfer::GroupedWrite`]s.
+    pub(crate) fn record_sync(&self, write_count: usize, succeeded: bool, started_at: Instant) {
+        self.0.queue.lock().finish_sync(write_count, succeeded, started_at, Instant::now());
+    }
+
     fn submit_job(&self, request: Request, job: QueuedJob) -> DiskResult<JobId> {
         let pushed = self.0.queue.lock().push_job(request, job, Instant::now());
         self.start_jobs();
@@ -144,6 +157,15 @@ impl DiskIo {
                 io.start_jobs();
             }));
         }
+    }
+}
+
+pub(crate) struct TransferPause<'a>(&'a DiskIo);
+
+impl Drop for TransferPause<'_> {
+    fn drop(&mut self) {
+        self.0.0.queue.lock().is_paused = false;
+        self.0.start_jobs();
     }
 }
 

@@ -4,7 +4,7 @@
 //! small window of their jobs runs at once, so that the device's queue stays short. A job that
 //! later jobs have overtaken is a straggler: it keeps its thread but leaves the window.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tokio::time::Instant;
 
@@ -59,6 +59,10 @@ pub struct Queue<J> {
     job_finished_at: Instant,
     transfer_finished_at: Instant,
     client_active_at: Option<Instant>,
+    /// Whether only metadata jobs may start.
+    pub is_paused: bool,
+    /// Of the grouped writes that wait for their fsync, oldest first.
+    unsynced_samples: VecDeque<Sample>,
     write_rate: RateEstimator,
     read_rate: RateEstimator,
 }
@@ -78,6 +82,8 @@ impl<J> Queue<J> {
             job_finished_at: now,
             transfer_finished_at: now,
             client_active_at: None,
+            is_paused: false,
+            unsynced_samples: VecDeque::new(),
             write_rate: RateEstimator::default(),
             read_rate: RateEstimator::default(),
         }
@@ -90,7 +96,7 @@ impl<J> Queue<J> {
         }
         let index = match (request.class, request.transfer) {
             (IoClass::Metadata, _) => METADATA_LANE,
-            (IoClass::Client, Transfer::Write(_)) => 1,
+            (IoClass::Client, Transfer::Write(_) | Transfer::GroupedWrite(_)) => 1,
             (IoClass::Client, _) => 2,
             (IoClass::Repair, _) => 3,
             (IoClass::Scrub, _) => 4,
@@ -149,7 +155,7 @@ impl<J> Queue<J> {
         let is_window_full = window.clone().count() >= factor * WINDOW_JOB_COUNT
             && window.map(|job| get_cost(job.transfer)).sum::<u64>()
                 >= factor as u64 * WINDOW_BYTES;
-        if is_window_full || data_job_count >= MAX_RUNNING_DATA_JOBS {
+        if self.is_paused || is_window_full || data_job_count >= MAX_RUNNING_DATA_JOBS {
             return None;
         }
         (METADATA_LANE + 1..self.lanes.len())
@@ -163,17 +169,43 @@ impl<J> Queue<J> {
         let job = self.running.remove(index);
         self.backlog_bytes -= job.transfer.get_size();
         self.job_finished_at = now;
-        let (estimator, bytes) = match job.transfer {
-            Transfer::Read(bytes) if succeeded => (&mut self.read_rate, bytes),
-            Transfer::Write(bytes) if succeeded => (&mut self.write_rate, bytes),
-            _ => return,
-        };
         let service_time = now - job.started_at.max(self.transfer_finished_at);
-        estimator.record_sample(Sample { bytes, service_time, latency: now - job.started_at }, now);
+        let sample =
+            Sample { bytes: job.transfer.get_size(), service_time, latency: now - job.started_at };
+        match job.transfer {
+            Transfer::Read(_) if succeeded => self.read_rate.record_sample(sample, now),
+            Transfer::Write(_) if succeeded => self.write_rate.record_sample(sample, now),
+            Transfer::GroupedWrite(_) if succeeded => self.unsynced_samples.push_back(sample),
+            _ => return,
+        }
         self.transfer_finished_at = now;
         for earlier in &mut self.running[..index] {
             earlier.overtaking_cost += get_cost(job.transfer);
         }
+    }
+
+    /// Shares the time of a group's fsyncs among its `write_count` writes, which may have reached
+    /// only the device's cache before.
+    pub fn finish_sync(
+        &mut self,
+        write_count: usize,
+        succeeded: bool,
+        started_at: Instant,
+        now: Instant,
+    ) {
+        let write_count = write_count.min(self.unsynced_samples.len());
+        let samples: Vec<_> = self.unsynced_samples.drain(..write_count).collect();
+        if !succeeded {
+            return;
+        }
+        let total_bytes: u64 = samples.iter().map(|sample| sample.bytes).sum();
+        let sync_time = now - started_at.max(self.transfer_finished_at);
+        for mut sample in samples {
+            sample.service_time += sync_time.mul_f64(sample.bytes as f64 / total_bytes as f64);
+            sample.latency += now - started_at;
+            self.write_rate.record_sample(sample, now);
+        }
+        self.transfer_finished_at = now;
     }
 
     pub fn get_load(&self, now: Instant) -> DiskLoad {

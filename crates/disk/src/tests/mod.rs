@@ -1,7 +1,7 @@
 //! Tests of a [`Disk`] on a real directory.
 
 mod faults;
-mod fixture;
+pub mod fixture;
 mod formats;
 mod migration;
 mod objects;

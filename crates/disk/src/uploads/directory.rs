@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::writer::PendingCommit;
+use super::commit::PendingCommit;
 use crate::files::{create_if_missing, ignore_error, remove_if_present};
 use crate::format::{UPLOADS_DIRECTORY, UploadFile, get_prefix_path, get_upload_path};
-use crate::{Disk, DiskResult, FileSystem, Inventory};
+use crate::{Disk, DiskError, DiskResult, FileSystem, Inventory};
 
 /// How long a listing is kept after the last query about a single part.
 const CACHE_LIFETIME: Duration = Duration::from_secs(30);
@@ -50,6 +50,10 @@ impl Directory {
             state: Mutex::default(),
             writer_finished: Notify::new(),
         }
+    }
+
+    pub fn has_only_own_shards(&self) -> bool {
+        self.state.lock().has_only_own_shards
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
@@ -131,6 +135,17 @@ impl DirectoryAccess<'_> {
     pub fn add_files(
         &self,
         files: &[UploadFile],
+        create_entry: impl FnMut(usize, &str) -> std::io::Result<()>,
+    ) -> DiskResult<()> {
+        let result =
+            self.create_entries(files, create_entry).and_then(|()| self.sync_new_entries());
+        self.finish_entries(files, result)
+    }
+
+    /// The first step of [`Self::add_files`]. [`Self::finish_entries`] must follow in the same job.
+    pub fn create_entries(
+        &self,
+        files: &[UploadFile],
         mut create_entry: impl FnMut(usize, &str) -> std::io::Result<()>,
     ) -> DiskResult<()> {
         self.create_directory()?;
@@ -140,13 +155,29 @@ impl DirectoryAccess<'_> {
             self.directory.state.lock().has_only_own_shards = true;
         }
         let paths = files.iter().map(|file| file.get_path(self.directory.upload));
-        let created = paths.enumerate().try_for_each(|(index, path)| create_entry(index, &path));
-        if let Err(error) = created.and_then(|()| self.sync_entries()) {
-            files.iter().for_each(|file| self.revoke_file(file));
-            if error.kind() == ErrorKind::NotFound {
+        Ok(paths.enumerate().try_for_each(|(index, path)| create_entry(index, &path))?)
+    }
+
+    pub fn sync_new_entries(&self) -> DiskResult<()> {
+        if !self.directory.state.lock().is_durable {
+            self.sync_parents()?;
+        }
+        self.sync_entries()?;
+        self.directory.state.lock().is_durable = true;
+        Ok(())
+    }
+
+    /// Reports `files` from now on if `result` is a success, and otherwise revokes them.
+    pub fn finish_entries(&self, files: &[UploadFile], result: DiskResult<()>) -> DiskResult<()> {
+        if let Err(error) = result {
+            // Without a listing, no entry was created, and one that exists may be durable.
+            if self.directory.state.lock().is_loaded {
+                files.iter().for_each(|file| self.revoke_file(file));
+            }
+            if error == DiskError::NotFound {
                 self.directory.state.lock().is_loaded = false;
             }
-            return Err(error.into());
+            return Err(error);
         }
         let mut state = self.directory.state.lock();
         for file in files {
@@ -214,8 +245,6 @@ impl DirectoryAccess<'_> {
             create_if_missing(self.file_system, &get_prefix_path(prefix))?;
             create()?;
         }
-        self.sync_parents()?;
-        self.directory.state.lock().is_durable = true;
         Ok(())
     }
 

@@ -4,9 +4,11 @@
 //! only after that directory is fsynced.
 
 mod changes;
+mod commit;
 mod deletion;
 mod directory;
 mod extent;
+mod group_commit;
 mod queries;
 mod reader;
 mod records;
@@ -21,13 +23,16 @@ use barrow_types::UploadRef;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+pub use commit::StagedShard;
 pub use deletion::Deletion;
-pub use writer::{ShardWriter, StagedShard};
+pub use writer::ShardWriter;
 
 use crate::{Disk, DiskResult, FileSystem, IoClass};
 use changes::ChangeLog;
 use deletion::Retention;
 use directory::{Directory, DirectoryAccess};
+use extent::BufferedBytes;
+use group_commit::GroupCommit;
 
 /// What a disk keeps in memory about its uploads.
 pub(crate) struct Uploads {
@@ -36,7 +41,9 @@ pub(crate) struct Uploads {
     changes: Mutex<ChangeLog>,
     /// Which prefix directories are known to be durable.
     durable_prefixes: [AtomicBool; 256],
+    pub group_commit: GroupCommit,
     writer_count: AtomicUsize,
+    buffered_bytes: BufferedBytes,
     corrupt_shard_count: AtomicU64,
 }
 
@@ -47,7 +54,9 @@ impl Uploads {
             retentions: Mutex::default(),
             changes: Mutex::default(),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
+            group_commit: GroupCommit::default(),
             writer_count: AtomicUsize::new(0),
+            buffered_bytes: BufferedBytes::default(),
             corrupt_shard_count: AtomicU64::new(0),
         }
     }

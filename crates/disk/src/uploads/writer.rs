@@ -1,34 +1,39 @@
 //! Writes a shard: append, stage, commit.
 //!
-//! A shard of up to one extent takes two jobs. The first creates, writes and fsyncs its file. The
-//! second renames it and fsyncs the directory, together with the upload's other waiting shards.
+//! A shard normally stays in memory until it is complete, so that one write gives it one extent on
+//! the device. It is then fsynced with its [group](super::group_commit). The commit renames it and
+//! fsyncs the directory, together with the upload's other waiting shards.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 
 use barrow_erasure::{PartIdentity, ShardVerifier};
 use barrow_types::{PartInfo, PartNumber, PartVersion, UploadRef};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::directory::{Directory, DirectoryAccess};
+use super::commit::StagedShard;
+use super::directory::Directory;
 use super::extent::ExtentBuffer;
-use crate::format::UploadFile;
+use super::group_commit::GroupedWrite;
 use crate::io::{Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode};
 
 const MAX_WRITER_COUNT: usize = 4096;
-/// The memory that the writers of one disk share for collecting extents.
-const BUFFER_BUDGET_BYTES: u64 = 64 << 20;
+/// The memory in which the writers of one disk collect extents of [`MAX_EXTENT_SIZE`].
+pub const BUFFER_BUDGET_BYTES: u64 = 288 << 20;
+/// Once that is used up, each writer still collects its share of this, or [`MIN_EXTENT_SIZE`].
+pub const BUFFER_RESERVE_BYTES: u64 = 64 << 20;
 const MIN_EXTENT_SIZE: u64 = 256 << 10;
-const MAX_EXTENT_SIZE: u64 = 4 << 20;
+const MAX_EXTENT_SIZE: u64 = 8 << 20;
+/// The job that writes a smaller file also fsyncs it, which saves two handoffs between threads.
+const MIN_GROUPED_FILE_SIZE: u64 = 64 << 10;
 
 /// A file under `tmp/`. Jobs share it, so it is removed only after the last of them has finished.
 pub struct TemporaryShard {
-    disk: Disk,
-    directory: Arc<Directory>,
+    pub disk: Disk,
+    pub directory: Arc<Directory>,
     attempt: (PartNumber, PartVersion),
     path: String,
     /// Present between two writes.
@@ -37,23 +42,25 @@ pub struct TemporaryShard {
 }
 
 impl TemporaryShard {
-    fn write_chunks(
+    pub fn rename_file(&self, file_system: &dyn FileSystem, path: &str) -> std::io::Result<()> {
+        file_system.rename_file(&self.path, path)?;
+        self.exists.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns the file, which is not fsynced.
+    fn write_pages(
         &self,
         file_system: &dyn FileSystem,
-        chunks: &[Bytes],
+        pages: ExtentBuffer,
         offset: u64,
-        is_last: bool,
-    ) -> DiskResult<()> {
+    ) -> DiskResult<Box<dyn File>> {
         self.exists.store(true, Ordering::Relaxed);
         let file = self.file.lock().take();
         let file = file.map_or_else(|| file_system.open_file(&self.path, OpenMode::Create), Ok)?;
-        file.write_extent_at(&chunks.iter().map(Bytes::as_ref).collect::<Vec<_>>(), offset)?;
-        if is_last {
-            file.sync_data()?;
-        } else {
-            *self.file.lock() = Some(file);
-        }
-        Ok(())
+        let write = || Ok(file.write_extent_at(&pages.get_chunks(), offset)?);
+        self.disk.0.space.charge_write(pages.get_size(), write)?;
+        Ok(file)
     }
 }
 
@@ -72,6 +79,9 @@ impl Drop for TemporaryShard {
         }
     }
 }
+
+/// Writes pages to a [`TemporaryShard`] and releases their memory.
+type PageWrite<'a> = Box<dyn FnOnce() -> DiskResult<Box<dyn File>> + 'a>;
 
 /// Writes one shard file. Dropping it removes the file.
 pub struct ShardWriter {
@@ -119,7 +129,8 @@ impl Disk {
             file: Mutex::new(None),
             exists: AtomicBool::new(false),
         });
-        let (created_at, buffer) = (Instant::now(), ExtentBuffer::default());
+        let (created_at, buffer) =
+            (Instant::now(), ExtentBuffer::new(uploads.buffered_bytes.clone()));
         let (verifier, written_size) = (None, Some(0));
         Ok(ShardWriter { shard, class, created_at, size_hint, buffer, verifier, written_size })
     }
@@ -155,17 +166,32 @@ impl ShardWriter {
             return Err(DiskError::Corrupt(format!("received block {}", block.stripe_index)));
         }
         self.buffer.push_chunk(data);
-        let writer_count = self.shard.disk.0.uploads.writer_count.load(Ordering::Relaxed) as u64;
-        let extent_size =
-            (BUFFER_BUDGET_BYTES / writer_count).clamp(MIN_EXTENT_SIZE, MAX_EXTENT_SIZE);
+        let uploads = &self.shard.disk.0.uploads;
+        let has_memory = || uploads.buffered_bytes.get_total() <= BUFFER_BUDGET_BYTES;
+        let writer_count = uploads.writer_count.load(Ordering::Relaxed) as u64;
+        let own_share =
+            (BUFFER_RESERVE_BYTES / writer_count).clamp(MIN_EXTENT_SIZE, MAX_EXTENT_SIZE);
+        if !self.has_full_extent(own_share) {
+            return Ok(());
+        }
+        if !has_memory() {
+            uploads.group_commit.wait_for_memory(has_memory).await;
+        }
+        if !has_memory() || self.has_full_extent(MAX_EXTENT_SIZE) {
+            let write = self.write_pages(Transfer::Write, |shard, write| {
+                write().map(|file| *shard.file.lock() = Some(file))
+            });
+            write.await?;
+        }
+        Ok(())
+    }
+
+    fn has_full_extent(&self, extent_size: u64) -> bool {
         // The end of the shard is written together with the footer.
         let remaining = self.size_hint.and_then(|size| size.checked_sub(self.get_size().ok()?));
         let is_near_end = remaining.is_some_and(|size| size <= extent_size / 2);
         let is_small = self.size_hint.is_some_and(|size| size <= Self::MAX_SINGLE_WRITE_SIZE);
-        if self.buffer.get_size() >= extent_size && !is_near_end && !is_small {
-            self.write_extent(false).await?;
-        }
-        Ok(())
+        self.buffer.get_size() >= extent_size && !is_near_end && !is_small
     }
 
     /// Adds the footer and fsyncs the file.
@@ -179,8 +205,16 @@ impl ShardWriter {
             )));
         }
         self.buffer.push_chunk(footer.to_file_tail().into());
-        self.write_extent(true).await?;
-        Ok(StagedShard { shard: self.shard, part })
+        let requester = if self.get_size()? < MIN_GROUPED_FILE_SIZE {
+            self.write_pages(Transfer::Write, |_, write| Ok(write()?.sync_data()?)).await?;
+            None
+        } else {
+            let grouped = GroupedWrite::new(&self.shard.disk, self.buffer.get_size());
+            let write =
+                self.write_pages(Transfer::GroupedWrite, |_, write| grouped.run_write(write));
+            Some(write.await?.wait_until_synced().await?)
+        };
+        Ok(StagedShard { shard: self.shard, part, requester })
     }
 
     fn get_written_size(&self) -> DiskResult<u64> {
@@ -192,79 +226,23 @@ impl ShardWriter {
         Ok(self.get_written_size()? + self.buffer.get_size())
     }
 
-    async fn write_extent(&mut self, is_last: bool) -> DiskResult<()> {
+    /// Runs `job` as a transfer. Its second argument writes the buffer's whole pages.
+    async fn write_pages<T: Send + 'static>(
+        &mut self,
+        create_transfer: fn(u64) -> Transfer,
+        job: impl FnOnce(&TemporaryShard, PageWrite) -> DiskResult<T> + Send + 'static,
+    ) -> DiskResult<T> {
         let offset = self.get_written_size()?;
         self.written_size = None;
-        let chunks = self.buffer.take_pages();
-        let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
-
+        let (shard, pages) = (self.shard.clone(), self.buffer.take_pages());
+        let size = pages.get_size();
         let request =
-            Request { class: self.class, transfer: Transfer::Write(size), since: self.created_at };
-        let shard = self.shard.clone();
-        let job = move |disk: &Disk, file_system: &dyn FileSystem| {
-            disk.0
-                .space
-                .charge_write(size, || shard.write_chunks(file_system, &chunks, offset, is_last))
+            Request { class: self.class, transfer: create_transfer(size), since: self.created_at };
+        let job = move |_: &Disk, file_system: &dyn FileSystem| {
+            job(&shard, Box::new(|| shard.write_pages(file_system, pages, offset)))
         };
-        self.shard.disk.run_request(request, job).await?;
+        let output = self.shard.disk.run_request(request, job).await?;
         self.written_size = Some(offset + size);
-        Ok(())
+        Ok(output)
     }
-}
-
-/// A complete, fsynced shard file. Dropping it removes the file.
-pub struct StagedShard {
-    shard: Arc<TemporaryShard>,
-    part: PartInfo,
-}
-
-pub struct PendingCommit {
-    /// Weak, so that cancelling the commit removes the file.
-    shard: Weak<TemporaryShard>,
-    part: PartInfo,
-    sender: oneshot::Sender<DiskResult<()>>,
-}
-
-impl StagedShard {
-    /// Makes the shard a durable part of its upload.
-    pub async fn commit(self) -> DiskResult<()> {
-        let Self { shard, part } = self;
-        let (sender, mut receiver) = oneshot::channel();
-        let commit = PendingCommit { shard: Arc::downgrade(&shard), part, sender };
-        shard.directory.state.lock().pending_commits.push(commit);
-        let own_batch = shard.disk.access_directory(shard.directory.upload, commit_pending_shards);
-        let outcome = tokio::select! {
-            biased;
-            outcome = &mut receiver => outcome,
-            result = own_batch => {
-                result?;
-                receiver.await
-            }
-        };
-        outcome.unwrap_or_else(|_| Err(DiskError::Io("the commit was aborted".into())))
-    }
-}
-
-fn commit_pending_shards(access: &DirectoryAccess) -> DiskResult<()> {
-    let commits = std::mem::take(&mut access.directory.state.lock().pending_commits);
-    let (shards, files, senders): (Vec<_>, Vec<_>, Vec<_>) = commits
-        .into_iter()
-        .filter_map(|commit| {
-            Some((commit.shard.upgrade()?, UploadFile::Shard(commit.part), commit.sender))
-        })
-        .collect();
-    if files.is_empty() {
-        return Ok(());
-    }
-    let result = access.add_files(&files, |index, path| {
-        access.file_system.rename_file(&shards[index].path, path)?;
-        shards[index].exists.store(false, Ordering::Relaxed);
-        Ok(())
-    });
-    drop(shards);
-    access.remove_replaced_shards();
-    for sender in senders {
-        let _ = sender.send(result.clone());
-    }
-    result
 }

@@ -1,7 +1,8 @@
 //! A directory of the host's file system, and the threads that access it.
 
 use std::fs;
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::num::NonZero;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Once, Weak};
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use rustix::fs::{
     Advice, AtFlags, CWD, FallocateFlags, OFlags, StatVfs, StatxAttributes, StatxFlags,
 };
+use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{File, FileSystem, OpenMode, PREALLOCATED_BYTES, RootLock, Space};
 
@@ -19,6 +21,8 @@ use super::{File, FileSystem, OpenMode, PREALLOCATED_BYTES, RootLock, Space};
 const MAX_GROWTH_DIVISOR: u64 = 16;
 /// Free inodes limit the free space once their share is this many times smaller than that of bytes.
 const INODE_SCARCITY_FACTOR: u128 = 16;
+/// The kernel shortens a prefetch to the device's largest request, which is rarely less than this.
+const PREFETCH_STEP_BYTES: usize = 256 << 10;
 const STAT_BLOCK_SIZE: u64 = 512;
 
 pub struct LocalFileSystem {
@@ -135,6 +139,24 @@ impl LocalFile {
         });
     }
 
+    /// Submits all reads of an uncached range at once, so that a hard disk serves them in one pass.
+    /// The kernel's read-ahead would submit 128 KiB at a time, between the requests of others.
+    fn prefetch_range(&self, offset: u64, length: usize) {
+        let is_uncached = || {
+            let mut byte = [0];
+            let buffers = &mut [IoSliceMut::new(&mut byte)];
+            rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT)
+                == Err(Errno::AGAIN)
+        };
+        if length > PREFETCH_STEP_BYTES && is_uncached() {
+            let end = offset + length as u64;
+            for start in (offset..end).step_by(PREFETCH_STEP_BYTES) {
+                let step = NonZero::new((end - start).min(PREFETCH_STEP_BYTES as u64));
+                let _ = rustix::fs::fadvise(&self.file, start, step, Advice::WillNeed);
+            }
+        }
+    }
+
     /// Allocates blocks up to and beyond `size`, so that the register database can record deletions
     /// after another program has filled the file system. A failure only forgoes that.
     ///
@@ -156,6 +178,7 @@ impl File for LocalFile {
     }
 
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
+        self.prefetch_range(offset, length);
         FileBytes::read_file(&self.file, offset, length)
     }
 

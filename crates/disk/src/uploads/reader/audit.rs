@@ -18,6 +18,9 @@ use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 const FOOTER_SAMPLE_SIZE: usize = 32;
 /// Footers that are read of an object which the disk already holds.
 const HOLDER_FOOTER_SAMPLE_SIZE: usize = 1;
+/// From this part size, which masters have, shards that are known to be this member's get no footer
+/// check. A sample would cost a master of 24 parts a sixth of the time of writing it.
+const MIN_TRUSTED_PART_SIZE: u64 = 8 << 20;
 /// One job checks or discards at most this many shards.
 const BATCH_SIZE: usize = 256;
 const MAX_FOOTERS_PER_BATCH: usize = 8;
@@ -30,7 +33,11 @@ impl Disk {
         upload: UploadRef,
         parts: Vec<PartInfo>,
     ) -> DiskResult<Vec<PartInfo>> {
-        let audit = self.finish_audit(Audit::new(upload, parts, FOOTER_SAMPLE_SIZE)).await?;
+        let audit = Audit {
+            has_only_own_shards: self.0.uploads.get_directory(upload).has_only_own_shards(),
+            ..Audit::new(upload, parts, FOOTER_SAMPLE_SIZE)
+        };
+        let audit = self.finish_audit(audit).await?;
         Ok(audit.unreadable.into_iter().collect())
     }
 
@@ -131,6 +138,7 @@ struct Audit {
     next_index: usize,
     /// A footer is read at each multiple of this index.
     footer_stride: usize,
+    has_only_own_shards: bool,
     is_intact: bool,
     corrupt: BTreeSet<PartInfo>,
     unreadable: BTreeSet<PartInfo>,
@@ -139,14 +147,24 @@ struct Audit {
 impl Audit {
     fn new(upload: UploadRef, parts: Vec<PartInfo>, footer_count: usize) -> Self {
         let footer_stride = parts.len().div_ceil(footer_count);
-        let (corrupt, unreadable) = Default::default();
-        Self { upload, parts, next_index: 0, footer_stride, is_intact: true, corrupt, unreadable }
+        let (has_only_own_shards, corrupt, unreadable) = Default::default();
+        Self {
+            upload,
+            parts,
+            next_index: 0,
+            footer_stride,
+            has_only_own_shards,
+            is_intact: true,
+            corrupt,
+            unreadable,
+        }
     }
 
     fn check_batch(mut self, disk: &Disk, file_system: &dyn FileSystem) -> DiskResult<Self> {
         for _ in 0..BATCH_SIZE.min(MAX_FOOTERS_PER_BATCH * self.footer_stride) {
             let Some(part) = self.parts.get(self.next_index) else { break };
-            let reads_footer = self.next_index.is_multiple_of(self.footer_stride);
+            let is_trusted = self.has_only_own_shards && part.size >= MIN_TRUSTED_PART_SIZE;
+            let reads_footer = !is_trusted && self.next_index.is_multiple_of(self.footer_stride);
             let verdict = disk.check_shard(file_system, self.upload, part, reads_footer)?;
             self.next_index += 1;
             self.is_intact &= verdict == Verdict::Intact;

@@ -1,0 +1,132 @@
+//! Renames staged shards into their uploads' directories, and fsyncs those.
+
+use std::sync::{Arc, Weak};
+
+use barrow_types::PartInfo;
+use tokio::sync::oneshot;
+
+use super::directory::{Directory, DirectoryAccess};
+use super::writer::TemporaryShard;
+use crate::format::UploadFile;
+use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass};
+
+/// Asks a shard's group to commit it. The group listens only briefly after its fsyncs.
+pub type CommitRequester = oneshot::Sender<Arc<Directory>>;
+
+/// A complete, fsynced shard file. Dropping it removes the file.
+pub struct StagedShard {
+    pub(super) shard: Arc<TemporaryShard>,
+    pub(super) part: PartInfo,
+    pub(super) requester: Option<CommitRequester>,
+}
+
+pub struct PendingCommit {
+    /// Weak, so that cancelling the commit removes the file.
+    shard: Weak<TemporaryShard>,
+    part: PartInfo,
+    sender: ResultSender,
+}
+
+type ResultSender = oneshot::Sender<DiskResult<()>>;
+
+impl StagedShard {
+    /// Makes the shard a durable part of its upload.
+    pub async fn commit(self) -> DiskResult<()> {
+        let Self { shard, part, requester } = self;
+        let (sender, mut receiver) = oneshot::channel();
+        let commit = PendingCommit { shard: Arc::downgrade(&shard), part, sender };
+        shard.directory.state.lock().pending_commits.push(commit);
+        let is_grouped = requester.is_some_and(|it| it.send(shard.directory.clone()).is_ok());
+        let own_batch = async {
+            if !is_grouped {
+                shard.disk.commit_pending_shards(vec![shard.directory.clone()]).await;
+            }
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = &mut receiver => outcome,
+            never = own_batch => never,
+        };
+        outcome.unwrap_or_else(|_| Err(DiskError::Io("the commit was aborted".into())))
+    }
+}
+
+impl Disk {
+    /// Gives every pending commit of `directories` its result. All renames precede the first fsync,
+    /// so that a journalling file system makes them durable with one write.
+    pub(super) async fn commit_pending_shards(&self, mut directories: Vec<Arc<Directory>>) {
+        // The order prevents a deadlock between two calls.
+        directories.sort_unstable_by_key(|directory| directory.upload);
+        directories.dedup_by_key(|directory| directory.upload);
+        let locked = directories.clone();
+        let commit = async {
+            self.check_available()?;
+            let mut guards = Vec::new();
+            for directory in &locked {
+                guards.push(directory.lock.clone().lock_owned().await);
+            }
+            // The job owns the guards, because it keeps running if this future is dropped.
+            self.run_job(IoClass::Metadata, move |disk, file_system| {
+                let _guards = guards;
+                commit_directories(disk, file_system, &locked)
+            })
+            .await
+        };
+        if let Err(error) = commit.await {
+            for directory in directories {
+                let commits = std::mem::take(&mut directory.state.lock().pending_commits);
+                commits.into_iter().for_each(|commit| _ = commit.sender.send(Err(error.clone())));
+            }
+        }
+    }
+}
+
+/// The shards of one directory that commit together.
+struct Batch<'a> {
+    access: DirectoryAccess<'a>,
+    shards: Vec<Arc<TemporaryShard>>,
+    files: Vec<UploadFile>,
+    senders: Vec<ResultSender>,
+    result: DiskResult<()>,
+}
+
+impl<'a> Batch<'a> {
+    /// Takes the directory's pending commits, if it has any, and renames their files.
+    fn rename_shards(access: DirectoryAccess<'a>) -> Option<Self> {
+        let commits = std::mem::take(&mut access.directory.state.lock().pending_commits);
+        let (shards, files, senders): (Vec<_>, Vec<_>, Vec<_>) = commits
+            .into_iter()
+            .filter_map(|commit| {
+                Some((commit.shard.upgrade()?, UploadFile::Shard(commit.part), commit.sender))
+            })
+            .collect();
+        if files.is_empty() {
+            return None;
+        }
+        let rename = |index: usize, path: &str| shards[index].rename_file(access.file_system, path);
+        let result = access.create_entries(&files, rename);
+        Some(Self { access, shards, files, senders, result })
+    }
+}
+
+/// One failed fsync fails every shard, as in a [group](super::group_commit).
+fn commit_directories(
+    disk: &Disk,
+    file_system: &dyn FileSystem,
+    directories: &[Arc<Directory>],
+) -> DiskResult<()> {
+    let accesses =
+        directories.iter().map(|directory| DirectoryAccess { disk, directory, file_system });
+    let batches: Vec<_> = accesses.filter_map(Batch::rename_shards).collect();
+    let mut renamed = batches.iter().filter(|batch| batch.result.is_ok());
+    let synced = renamed.try_for_each(|batch| batch.access.sync_new_entries());
+    for Batch { access, shards, files, senders, result } in batches {
+        let result = access.finish_entries(&files, result.and(synced.clone()));
+        drop(shards);
+        access.remove_replaced_shards();
+        disk.record_job_result(&result);
+        senders.into_iter().for_each(|sender| _ = sender.send(result.clone()));
+    }
+    Ok(())
+}

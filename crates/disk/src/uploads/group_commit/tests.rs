@@ -1,0 +1,131 @@
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Barrier};
+
+use barrow_types::{UploadId, UploadRef};
+use futures::FutureExt;
+use futures::future::try_join_all;
+
+use super::*;
+use crate::tests::fixture::{Fixture, UPLOAD, encode_part, wait_until};
+use crate::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
+
+/// A part of this size has shards that are fsynced in groups.
+const PART_SIZE: u64 = 1 << 20;
+
+/// A file whose fsync calls a function.
+struct FakeFile<F>(F);
+
+impl<F: Fn() -> io::Result<()> + Send + Sync + 'static> File for FakeFile<F> {
+    fn sync_data(&self) -> io::Result<()> {
+        self.0()
+    }
+    fn read_exact_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
+        unreachable!("a group only fsyncs")
+    }
+    fn write_all_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+        unreachable!("a group only fsyncs")
+    }
+    fn get_size(&self) -> io::Result<u64> {
+        unreachable!("a group only fsyncs")
+    }
+    fn set_size(&self, _: u64) -> io::Result<()> {
+        unreachable!("a group only fsyncs")
+    }
+}
+
+/// Files that are added without an `await` between them form one group.
+fn add_file(disk: &Disk, sync: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> PendingSync {
+    GroupedWrite::new(disk, 1).run_write(|| Ok(Box::new(FakeFile(sync)))).unwrap()
+}
+
+#[tokio::test]
+async fn one_failed_fsync_fails_its_whole_group_and_no_later_one() {
+    let fixture = Fixture::new().await;
+    for failing_index in 0..9 {
+        let add = |index| {
+            let sync = move || match index == failing_index {
+                true => Err(io::Error::other("injected")),
+                false => Ok(()),
+            };
+            add_file(&fixture.disk, sync).wait_until_synced()
+        };
+        for result in join_all((0..9).map(add)).await {
+            assert_eq!(result.err(), Some(DiskError::Io("injected".into())));
+        }
+    }
+    fixture.commit_part(1, 0, PART_SIZE).await.unwrap();
+    assert_eq!(fixture.disk.get_report().load.backlog_bytes, 0);
+}
+
+#[tokio::test]
+async fn stuck_fsync_delays_only_its_own_group() {
+    let fixture = Fixture::new().await;
+    let barrier = Arc::new(Barrier::new(2));
+    let file_barrier = barrier.clone();
+    let stuck = add_file(&fixture.disk, move || {
+        file_barrier.wait();
+        Ok(())
+    });
+    wait_until(|| fixture.disk.0.uploads.group_commit.state.lock().members.is_empty()).await;
+    fixture.commit_part(1, 0, PART_SIZE).await.unwrap();
+
+    let mut stuck = Box::pin(stuck.wait_until_synced());
+    assert!((&mut stuck).now_or_never().is_none());
+    barrier.wait();
+    stuck.await.unwrap();
+}
+
+#[tokio::test]
+async fn one_failed_directory_fsync_fails_the_shards_of_every_upload_in_the_commit() {
+    let fixture = Fixture::new().await;
+    let uploads = [1, 2, 3].map(|number| UploadRef { id: UploadId { number, nonce: 2 }, ..UPLOAD });
+    let (part, shard) = encode_part(1, 0, PART_SIZE);
+    let (mut commits, mut requests) = (Vec::new(), Vec::new());
+    for upload in uploads {
+        let writer = fixture.disk.create_shard(upload, 1, part.version, None, IoClass::Client);
+        let mut writer = writer.unwrap();
+        writer.append(shard.clone()).await.unwrap();
+        let mut staged = writer.stage(part.clone()).await.unwrap();
+        let (requester, request) = oneshot::channel();
+        staged.requester = Some(requester);
+        commits.push(staged.commit());
+        requests.push(request);
+    }
+    let interceptor = &fixture.interceptor;
+    interceptor.directory_sync_count.store(0, SeqCst);
+    interceptor.fails_directory_syncs.store(true, SeqCst);
+    let commit_all = async {
+        fixture.disk.commit_pending_shards(try_join_all(requests).await.unwrap()).await;
+    };
+    let (results, ()) = tokio::join!(join_all(commits), commit_all);
+
+    assert_eq!(results, [(); 3].map(|()| Err(DiskError::Io("injected".into()))));
+    assert_eq!(interceptor.directory_sync_count.load(SeqCst), 1, "no fsync follows a failed one");
+    interceptor.fails_directory_syncs.store(false, SeqCst);
+    for upload in uploads {
+        assert_eq!(fixture.disk.get_inventory(upload).await.unwrap().committed, []);
+    }
+}
+
+#[tokio::test]
+async fn shards_stay_in_memory_up_to_the_budget_and_are_written_beyond_it() {
+    let fixture = Fixture::new().await;
+    let buffered_bytes = &fixture.disk.0.uploads.buffered_bytes;
+    let (part, shard) = encode_part(1, 0, 48 << 20);
+    // Writers share these pages, so the test needs little memory.
+    let shard = barrow_buffer::AlignedBuffer::from_chunks(&[shard]).freeze();
+    let fitting_count = BUFFER_BUDGET_BYTES as usize / shard.len();
+    let mut writers = Vec::new();
+    for index in 0..fitting_count + 16 {
+        let mut writer = fixture.create_writer(&part).unwrap();
+        writer.append(shard.clone()).await.unwrap();
+        writers.push(writer);
+        assert_eq!(fixture.count_temporary_files(), (index + 1).saturating_sub(fitting_count));
+        assert!(buffered_bytes.get_total() <= BUFFER_BUDGET_BYTES + BUFFER_RESERVE_BYTES);
+    }
+    writers.pop().unwrap().stage(part.clone()).await.unwrap().commit().await.unwrap();
+    assert_eq!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(true));
+    drop(writers);
+    assert_eq!(buffered_bytes.get_total(), 0);
+}
