@@ -1,30 +1,38 @@
-"""The HAProxy example in front of a cluster that restarts one node at a time."""
+"""HAProxy with the configuration that `barrow cluster haproxy` prints."""
 
 import os
 import random
-import re
+import selectors
 import signal
 import socket
 import subprocess
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from io import BytesIO
 from pathlib import Path
 
-from cluster import find_base_port, run_cluster, wait_until
-from programs import REPOSITORY, build_command, run_process
+from cluster import DEFAULT_BINARY, find_base_port, run_cluster, wait_until
+from programs import build_command, run_process
 
 MASTER = random.Random(1).randbytes(33 << 20)
 
 
-def adapt_example(cluster, port):
-    """Returns the example with only its addresses and its CA path replaced."""
-    text = (REPOSITORY / "deploy/haproxy/haproxy.cfg").read_text()
-    text = re.sub(r" +server store.*\n", "", text).replace("bind :9000", f"bind 127.0.0.1:{port}")
-    for node in cluster.description["nodes"]:
-        text += f"    server {node['name']} {node['endpoint'].removeprefix('https://')}\n"
-    return text.replace("/etc/haproxy/barrow-ca.crt", cluster.ca_certificate)
+def write_configuration(command, directory):
+    path = directory / "haproxy.cfg"
+    path.write_text(subprocess.check_output(command, text=True))
+    return str(path)
+
+
+def start_haproxy(cluster, directory, processes, *options):
+    port = find_base_port(1)
+    options += ("--instance=0", f"--bind=127.0.0.1:{port}")
+    options += (f"--ca-certificate={cluster.ca_certificate}",)
+    path = write_configuration(build_command(cluster, "cluster", "haproxy", *options), directory)
+    processes.enter_context(run_process(["haproxy", "-f", path]))
+    wait_until(lambda: is_listening(port))
+    return port
 
 
 def is_listening(port):
@@ -43,11 +51,7 @@ def restart_node(cluster, node, processes):
 
 def test_uploads_spread_over_nodes_and_survive_a_rolling_restart(tmp_path):
     with run_cluster("https", node_count=6) as cluster, ExitStack() as processes:
-        nodes, port = cluster.description["nodes"], find_base_port(1)
-        config_path = tmp_path / "haproxy.cfg"
-        config_path.write_text(adapt_example(cluster, port))
-        processes.enter_context(run_process(["haproxy", "-f", str(config_path)]))
-        wait_until(lambda: is_listening(port))
+        nodes, port = cluster.description["nodes"], start_haproxy(cluster, tmp_path, processes)
         s3 = replace(cluster, endpoint=f"https://127.0.0.1:{port}").create_client()
         s3.create_bucket(Bucket="masters")
 
@@ -67,3 +71,84 @@ def test_uploads_spread_over_nodes_and_survive_a_rolling_restart(tmp_path):
 
         for key in set(keys):
             assert s3.get_object(Bucket="masters", Key=key)["Body"].read() == MASTER
+
+
+def test_nodes_log_the_address_of_a_proxied_client(tmp_path):
+    setting = "s3.trusted_proxies=['127.0.0.1']"
+    with run_cluster("https", setting) as cluster, ExitStack() as processes:
+        port = start_haproxy(cluster, tmp_path, processes, "--proxy-protocol")
+        connection = replace(cluster, endpoint=f"https://127.0.0.1:{port}").open_connection()
+        connection.source_address = ("127.0.0.77", 0)
+        connection.request("GET", "/")
+        assert connection.getresponse().status == 403
+        connection.close()
+        logs = list(Path(cluster.description["config"]).parent.glob("node*/server.log"))
+        wait_until(lambda: any("client=127.0.0.77:" in log.read_text() for log in logs))
+
+
+def describe_nodes(directory, addresses):
+    """Returns the generator's command for a cluster whose nodes have these hosts and S3 ports."""
+    text = f'[cluster]\nid = "{"1" * 32}"\nsecret.file = "absent"\n'
+    text += '[[access_keys]]\nid = "admin"\nsecret.file = "absent"\nadmin = true\n'
+    for index, (host, port) in enumerate(addresses):
+        text += f'[[nodes]]\nname = "n{index}"\nhost = "{host}"\ndisks = ["/d{index}"]\n'
+        text += f"s3_port = {port}\nrpc_port = {index + 1}\n"
+    (directory / "cluster.toml").write_text(text)
+    program = os.environ.get("BARROW_BIN", str(DEFAULT_BINARY))
+    return [program, "cluster", "haproxy", f"--config={directory}/cluster.toml"]
+
+
+def accept_request(selector, expected):
+    """Answers health checks, and returns the connection on which a mock node gets `expected`."""
+    while True:
+        events = selector.select(timeout=60)
+        assert events, "no mock node got the request"
+        for key, _ in events:
+            connection = key.fileobj.accept()[0]
+            with suppress(ConnectionError):
+                if connection.recv(1024) == expected:
+                    return connection
+                connection.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+            connection.close()
+
+
+def connect_when_listening(port):
+    client = socket.socket()
+    wait_until(lambda: client.connect_ex(("127.0.0.1", port)) == 0)
+    return client
+
+
+def test_100_fresh_instances_load_48_nodes_within_a_quarter_of_the_mean(tmp_path):
+    with ExitStack() as resources:
+        selector = resources.enter_context(selectors.DefaultSelector())
+        nodes = [resources.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(48)]
+        for node in nodes:
+            selector.register(node, selectors.EVENT_READ)
+        command = describe_nodes(tmp_path, [node.getsockname() for node in nodes])
+        loads = Counter()
+        for instance in range(1, 101):
+            port = find_base_port(1)
+            options = [f"--instance={instance}", f"--bind=127.0.0.1:{port}"]
+            path = write_configuration(command + options, tmp_path)
+            with run_process(["haproxy", "-f", path]), ExitStack() as connections:
+                for _ in range(10):
+                    connections.enter_context(connect_when_listening(port)).sendall(b"part")
+                    accepted = connections.enter_context(accept_request(selector, b"part"))
+                    loads[accepted.getsockname()] += 1
+        print(f"connections per node: {min(loads.values())} to {max(loads.values())}")
+        assert len(loads) == 48
+        assert all(abs(load * 48 / 1000 - 1) <= 0.25 for load in loads.values()), loads
+
+
+def test_qualified_names_follow_dns_and_need_not_resolve_at_the_start(tmp_path):
+    hosts = ["::1", "localhost", *(f"store{index}.invalid" for index in range(10))]
+    command = [*describe_nodes(tmp_path, [(host, 9000) for host in hosts]), "--instance=1"]
+    text = subprocess.check_output(command, text=True)
+    assert text.count(":9000 resolvers system") == 10
+    assert "resolvers" not in subprocess.check_output([*command, "--no-dns"], text=True)
+    # Without libc and name servers, no name resolves and no query leaves this machine.
+    text = text.replace("last,libc,none", "last,none")
+    (tmp_path / "haproxy.cfg").write_text(
+        text.replace("parse-resolv-conf", "nameserver n 127.0.0.1:1")
+    )
+    subprocess.run(["haproxy", "-c", "-f", tmp_path / "haproxy.cfg"], check=True)

@@ -4,6 +4,7 @@ mod certificates;
 mod document;
 mod files;
 mod format;
+mod haproxy;
 mod init;
 mod name_list;
 mod up;
@@ -23,6 +24,8 @@ pub enum ClusterCommand {
     Check(ConfigArgument),
     /// Format a new cluster once its nodes run. Never touches a disk that has data
     Format(format::FormatArguments),
+    /// Print the configuration of an HAProxy that spreads clients over the nodes
+    Haproxy(haproxy::HaproxyArguments),
 }
 
 pub async fn run_command(command: ClusterCommand) -> Result<()> {
@@ -36,6 +39,7 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
             println!("The configuration is valid.\n{}", init::describe_layout(&config.map));
             Ok(())
         }
+        ClusterCommand::Haproxy(arguments) => haproxy::print_configuration(arguments),
         ClusterCommand::Format(arguments) => format::run_format(arguments).await,
     }
 }

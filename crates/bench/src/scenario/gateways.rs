@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_testkit::{Cluster, Network, Signal};
+use barrow_testkit::{Cluster, LoadBalancer, Network, Signal, wait_until};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
@@ -13,8 +13,11 @@ use super::ScenarioArguments;
 use super::findings::{Findings, Limit};
 use super::harness::{
     ALL_NODES, CLIENTS_AT_CAPACITY, CLIENTS_AT_PEAK, Harness, KIB, WINDOW_SECONDS,
+    build_health_request,
 };
+use crate::load::Load;
 use crate::recording::Outcome;
+use crate::target::Target;
 use crate::workload::Workload;
 
 const FAULTY_NODES: Range<usize> = 0..2;
@@ -38,6 +41,23 @@ pub(super) async fn run_starved(
     starvation: Starvation,
 ) -> Result<Findings> {
     let harness = Harness::start(arguments, 1).await?;
+    starve_gateways(&harness, harness.build_target(ALL_NODES, 0.0)?, starvation).await
+}
+
+pub(super) async fn run_starved_behind_haproxy(arguments: &ScenarioArguments) -> Result<Findings> {
+    let harness = Harness::start(arguments, 1).await?;
+    let load_balancer = LoadBalancer::start(&harness.cluster).await?;
+    let mut target = harness.build_target(ALL_NODES, 0.0)?;
+    let endpoints = vec![load_balancer.endpoint.clone()];
+    target.client = target.client.with_options(|options| options.endpoints = endpoints)?;
+    starve_gateways(&harness, target, Starvation::DutyCycle).await
+}
+
+async fn starve_gateways(
+    harness: &Harness,
+    target: Target,
+    starvation: Starvation,
+) -> Result<Findings> {
     let cluster = &harness.cluster;
     let workload = Workload {
         clients: 2 * CLIENTS_AT_PEAK,
@@ -45,7 +65,7 @@ pub(super) async fn run_starved(
         parts: 300..=3000,
         ..harness.build_peak_workload()
     };
-    let load = harness.start_load(ALL_NODES, workload).await?;
+    let load = Load::start(target, workload, None).await?;
     let warmup = load.run_window(WINDOW_SECONDS / 2).await;
     let initial_cpu_time = get_cpu_time(cluster, FAULTY_NODES.start)?;
     let before = load.run_window(WINDOW_SECONDS / 2).await;
@@ -58,8 +78,12 @@ pub(super) async fn run_starved(
             Starvation::CpuShare(share) => limit_cpu(cluster, index, share * core_count).await,
         }
     }));
-    let during = tokio::select! {
-        window = load.run_window(8 * WINDOW_SECONDS) => window,
+    let observation = async {
+        let withdrawal = measure_withdrawal_seconds(cluster, FAULTY_NODES.start);
+        tokio::join!(load.run_window(8 * WINDOW_SECONDS), withdrawal)
+    };
+    let (during, withdrawal_seconds) = tokio::select! {
+        observed = observation => observed,
         Err(error) = limits => return Err(error),
     };
     FAULTY_NODES.for_each(|index| cluster.resume_node(index));
@@ -67,6 +91,7 @@ pub(super) async fn run_starved(
     let recording = harness.stop_and_verify(&load).await?;
 
     let mut findings = Findings::new(&recording);
+    findings.add_figure("Time until a starved node fails its health check, s", withdrawal_seconds);
     let queue_depth = metrics.sum_values("barrow_admission_queue_depth_peak");
     findings.add_figure("Peak queue depth of a starved node", queue_depth);
     findings.add_share(
@@ -75,6 +100,14 @@ pub(super) async fn run_starved(
         harness.get_set_roofline(),
     );
     Ok(findings)
+}
+
+/// Returns NaN if the node keeps passing its health check.
+async fn measure_withdrawal_seconds(cluster: &Cluster, index: usize) -> f64 {
+    let (client, start) = (cluster.create_node_client(index), Instant::now());
+    let is_withdrawn = || async { Ok(client.send(&build_health_request()).await.is_err()) };
+    let result = wait_until("the health check fails", is_withdrawn).await;
+    result.map_or(f64::NAN, |()| start.elapsed().as_secs_f64())
 }
 
 async fn run_duty_cycle(cluster: &Cluster, index: usize) -> ! {

@@ -80,6 +80,8 @@ enum Scenario {
     /// The same with 50%
     #[value(name = "starved-gateways-50")]
     StarvedGateways50,
+    /// The fault of starved-gateways behind HAProxy, which must be installed
+    StarvedGatewaysHaproxy,
     /// 2 nodes are cut off from the others, but not from their clients
     IsolatedGateways,
     /// A few nodes get most connections, and a few keys most range reads
@@ -136,6 +138,7 @@ impl Scenario {
             Self::StarvedGateways => gateways::run_starved(arguments, DutyCycle).await,
             Self::StarvedGateways70 => gateways::run_starved(arguments, CpuShare(0.7)).await,
             Self::StarvedGateways50 => gateways::run_starved(arguments, CpuShare(0.5)).await,
+            Self::StarvedGatewaysHaproxy => gateways::run_starved_behind_haproxy(arguments).await,
             Self::IsolatedGateways => gateways::run_isolated(arguments).await,
             Self::Skew => overload::run_skew(arguments).await,
             Self::Recovery => overload::run_recovery(arguments).await,
