@@ -1,0 +1,58 @@
+# A sweep of faults that nobody tuned for
+
+## Problem
+
+The named scenarios kept 94 to 96% of the roofline, and their neighbours did not: one disk with 2 s of
+latency gave 8%. Every rule of the write path had been added for one scenario, so the scenarios could
+not judge the rules. `barrow bench sweep` draws the load and the faults from a seed instead.
+
+## Choices
+
+These were decided by argument; the alternatives were not built.
+
+| Question | Chosen | Why not the alternative |
+|---|---|---|
+| Which time counts | From the first request to each set's last Complete | A steady-state window does not see rebuilds that are put off until Complete, and parts that finish in bursts move it by their whole time in flight. The price is that a tail of 2 s costs a short case 3 points |
+| Roofline | A store that knows all faults in advance | Without foresight there is no single best policy to compare with. With moving faults this bound is not reachable |
+| Buffering | The roofline has none | The disks are scaled down and the straggler budget is not, so it could hold a whole case. A store that uses it can exceed 100% |
+| Block padding | Counted as disk work | It takes up to 20% at these part sizes, and 0.05% at 64 MiB |
+| Missed shards | Files absent from normal disks at the end | The counters of skipped and dropped shards do not name the disk. Repair during the run can hide a miss |
+| 4 or more bad disks | Constant faults, no restarts | The rebuild model lets any idle disk pay for a rebuild, which is wrong when its target is the bottleneck |
+| Parallel cases | One process each | A case has up to 4,608 connections |
+
+## Baseline
+
+Commit a4fa88e, debug build, `--seed 1 --count 24 --jobs 8`, one run of 8.4 minutes, on 32 cores that
+other builds and tests also used (load average 150 to 210). The median is **79%** of the roofline and the
+minimum 0%. 16 cases are under 85%, 71 masters fail in 5 cases, and Complete's p99 exceeds 10 s in 8.
+
+| Seed | Times the permits | In flight, s | Roofline, % | Masters failed | Shards missed | Complete p99, s | Duration, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 3.2 | 49 | 69 | 0 of 76 | 0 | 47.5 | 152 |
+| 2 | 0.7 | 39 | 11 | 9 of 16 | 0 | 39.7 | 210 |
+| 3 | 2.5 | 12 | 88 | 0 of 60 | 0 | 4.2 | 65 |
+| 4 | 7.6 | 78 | 77 | 8 of 182 | 0 | 7 | 166 |
+| 5 | 7.2 | 73 | 74 | 0 of 172 | 0 | 19.4 | 174 |
+| 6 | 2.5 | 65 | 79 | 0 of 59 | 0 | 10 | 129 |
+| 7 | 2.1 | 54 | 93 | 0 of 50 | 0 | 1.1 | 99 |
+| 8 | 1.0 | 62 | 73 | 0 of 23 | 0 | 2.3 | 115 |
+| 9 | 1.1 | 28 | 58 | 0 of 26 | 0 | 62.1 | 142 |
+| 10 | 2.0 | 19 | 79 | 0 of 49 | 0 | 12.2 | 83 |
+| 11 | 0.8 | 9 | 98 | 0 of 18 | 0 | 0.1 | 60 |
+| 12 | 2.2 | 49 | 55 | 0 of 54 | 0 | 127.2 | 225 |
+| 13 | 0.8 | 99 | 0 | 19 of 19 | 0 | none | 181 |
+| 14 | 3.6 | 38 | 90 | 0 of 87 | 0 | 2.1 | 94 |
+| 15 | 7.6 | 64 | 52 | 19 of 183 | 0 | 12.9 | 169 |
+| 16 | 1.9 | 24 | 91 | 0 of 46 | 0 | 1.8 | 74 |
+| 17 | 5.6 | 50 | 83 | 0 of 134 | 0 | 10.8 | 119 |
+| 18 | 0.9 | 13 | 94 | 0 of 39 | 0 | 1.1 | 61 |
+| 19 | 9.0 | 88 | 83 | 0 of 216 | 0 | 9 | 159 |
+| 20 | 1.2 | 9 | 90 | 0 of 30 | 0 | 1.4 | 61 |
+| 21 | 2.4 | 54 | 79 | 0 of 57 | 0 | 3.7 | 129 |
+| 22 | 3.5 | 24 | 37 | 0 of 84 | 0 | 7.3 | 116 |
+| 23 | 7.8 | 83 | 87 | 0 of 186 | 0 | 2.6 | 150 |
+| 24 | 7.7 | 55 | 42 | 16 of 184 | 0 | 4.4 | 168 |
+
+The guess was 60 to 90 s per case. The mean is 129 s, because the parts in flight must drain after the
+50 s of load, and because a store below its roofline drains them slowly. 100 seeds in 10 minutes need
+`--jobs 24`.
