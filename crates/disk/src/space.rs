@@ -36,6 +36,15 @@ impl DiskReport {
         !self.is_full && self.space.available_bytes > get_reserve(self.space) + size
     }
 
+    /// Returns the space for shards, which excludes the reserve.
+    pub fn get_usable_space(&self) -> Space {
+        let (Space { total_bytes, available_bytes }, reserve) =
+            (self.space, get_reserve(self.space));
+        let available_bytes =
+            if self.is_full { 0 } else { available_bytes.saturating_sub(reserve) };
+        Space { total_bytes: total_bytes - reserve, available_bytes }
+    }
+
     /// Whether what is left of the reserve is needed to complete, abort and delete.
     pub fn is_reserve_low(&self) -> bool {
         self.space.available_bytes < get_reserve(self.space) / 4 * 3

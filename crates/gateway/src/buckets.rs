@@ -205,7 +205,7 @@ impl Gateway {
         self.get_home_set(register).change_register(register, |record| Ok(change(record))).await
     }
 
-    pub(crate) fn get_home_set(&self, register: RegisterId) -> SetClient {
+    pub fn get_home_set(&self, register: RegisterId) -> SetClient {
         self.cluster.get_set(self.cluster.map.get_set(register))
     }
 }

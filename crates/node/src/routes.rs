@@ -8,9 +8,9 @@ use barrow_protocol::messages::{
     GetConfigSummary, IsPutRunning, IsUploadIdle, ListChangedUploads, ListDiskStatuses, ListFiles,
     ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions, Ping, Propose, ReadCopies,
     ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest, ReadRevocations,
-    ReadShard, ReadVote, ReleaseFiles, RenewLease, ReportVersion, ScanIndexes, StartRepair,
-    StartScrub, StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister,
-    VerifyShard, WriteRebuiltShard, WriteShard,
+    ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion, ReserveUpload,
+    RestoreRegisters, ScanClaims, ScanIndexes, StartRepair, StartScrub, StoreManifest, StoreRecord,
+    SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard, WriteRebuiltShard, WriteShard,
 };
 use barrow_replica::Replica;
 use barrow_rpc::Service;
@@ -51,6 +51,11 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_node_call::<IsPutRunning>();
 
     router.add_node_call::<ScanIndexes>();
+
+    router.add_disk_call::<Replica, ReadUploadLoad>();
+    router.add_disk_call::<Replica, ReserveUpload>();
+    router.add_disk_call::<Replica, ScanClaims>();
+    router.add_disk_call::<Replica, RestoreRegisters>();
 
     router.add_disk_call::<Replica, RenewLease>();
     router.add_disk_call::<Replica, ListFiles>();

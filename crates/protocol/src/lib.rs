@@ -7,10 +7,12 @@
 //! | [`records`] | The values of the registers, as state machines, and their index entries |
 //! | [`versions`] | The rules that decide which attempt of a part wins |
 //! | [`selection`] | The index keys that a listing covers |
+//! | [`load`] | What a set offers to a new upload |
 //! | [`reports`] | What status and the admin commands show |
 
 pub mod envelope;
 mod error;
+pub mod load;
 pub mod messages;
 pub mod records;
 pub mod reports;

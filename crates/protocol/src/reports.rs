@@ -208,6 +208,9 @@ pub struct DegradedObject {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inspection {
+    /// The set that the key's hash selects.
+    pub home: u32,
+    /// The set that owns the key.
     pub set: u32,
     /// The 12 disks of the set.
     pub disks: Vec<String>,

@@ -10,6 +10,7 @@ use barrow_set_client::SetClient;
 use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
 use parking_lot::Mutex;
 
+use crate::active_uploads::ActiveUploads;
 use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
 use crate::workers::Workers;
 
@@ -32,6 +33,7 @@ pub struct Replica {
     pub workers: Workers,
     pub repair_listener: Arc<dyn RepairListener>,
     pub backlog: Mutex<Backlog>,
+    pub active_uploads: Mutex<ActiveUploads>,
     pub activity: Activity,
     pub hedging: DiskHedging,
     /// The client shards that the disk is receiving.
@@ -54,6 +56,7 @@ impl Replica {
             workers: Workers::new(set.get_member_name(member)),
             hedging: DiskHedging::new(set.config.write.hedge_writes),
             backlog: Mutex::default(),
+            active_uploads: Mutex::default(),
             activity: Activity::default(),
             incoming_shards: Mutex::default(),
             claims: Claims::default(),

@@ -27,7 +27,8 @@ pub fn write_inspection(output: &mut dyn Write, inspection: &Inspection) -> io::
         writeln!(output, "ETag     {etag}")?;
     }
     writeln!(output, "Upload   {}", inspection.upload_id)?;
-    writeln!(output, "Set      {}", inspection.set)?;
+    writeln!(output, "Home     set {}", inspection.home)?;
+    writeln!(output, "Owner    set {}", inspection.set)?;
     writeln!(output, "Disks    {}", inspection.disks.join(" "))?;
     writeln!(output, "Holders  {}", describe_holders(&inspection.holders))?;
     if !inspection.parts.is_empty() {

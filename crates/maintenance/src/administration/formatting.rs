@@ -1,15 +1,17 @@
 //! The two operator steps that let a blank disk count as one that has lost nothing: formatting a
 //! new cluster, and resetting a set that has too few disks with state left to catch up from.
 
+use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskFormatState, FormatDisk, ReadFormatState};
 use barrow_protocol::reports::SetStatus;
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SetId, WRITE_QUORUM};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::Administration;
+use super::forwards::LostSet;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
@@ -29,6 +31,11 @@ pub enum FormatError {
     SetNotLost { set: u32, formatted_count: usize },
     #[error("set {set} does not exist")]
     UnknownSet { set: u32 },
+    #[error(
+        "set {set} cannot be reset until every other set accepts writes, or is lost and has all \
+         its disks open, because they may own its keys: {source}"
+    )]
+    OwnersUnknown { set: u32, source: StoreError },
     #[error("formatting {disk} failed: {source}")]
     Disk { disk: String, source: CallError },
 }
@@ -94,6 +101,9 @@ impl Administration {
             return Err(FormatError::SetNotLost { set: set.id.0, formatted_count });
         }
         let previous_status = self.get_set_status(set, state.formatted).await;
+        let target = LostSet { set: set.clone(), survivors: state.formatted };
+        let restored = self.restore_ownership(&target, &self.list_lost_sets().await).await;
+        restored.map_err(|source| FormatError::OwnersUnknown { set: id.0, source })?;
         self.format_members(set, state.blank).await?;
         tracing::warn!(
             set = set.id.0,
@@ -101,6 +111,18 @@ impl Administration {
             "a set was reset"
         );
         Ok(ResetReport { formatted_disks: set.list_member_names(state.blank), previous_status })
+    }
+
+    async fn list_lost_sets(&self) -> Vec<LostSet> {
+        let find_lost_set = async |set: SetClient| {
+            let survivors = self.read_format_state(&set, SET_SIZE).await.ok()?.formatted;
+            (survivors.len() < READ_QUORUM).then_some(LostSet { set, survivors })
+        };
+        join_all(self.cluster.list_sets().into_iter().map(find_lost_set))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     async fn read_format_state(

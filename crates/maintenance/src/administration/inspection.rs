@@ -1,7 +1,7 @@
 //! Where one object or upload is stored, and whether its shards are intact.
 
 use barrow_disk::IoClass;
-use barrow_gateway::OpenObject;
+use barrow_gateway::{LocatedKey, OpenObject};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Ping, VerifyManifest, VerifyRegister, VerifyShard};
 use barrow_protocol::reports::{
@@ -35,7 +35,7 @@ impl Administration {
             size: object.size,
             etag: Some(object.etag.to_string()),
             is_inline: matches!(object.data, ObjectData::Inline(_)),
-            ..create_inspection(set, object.upload_id, holders)
+            ..create_inspection(&key, object.upload_id, holders)
         })
     }
 
@@ -60,7 +60,7 @@ impl Administration {
         Ok(Inspection {
             size: parts.values().map(|part| part.info.size).sum(),
             parts: inspections.collect(),
-            ..create_inspection(set, id, holders)
+            ..create_inspection(&key, id, holders)
         })
     }
 
@@ -182,8 +182,10 @@ async fn exclude_replaced_disks(set: &SetClient, holders: &Holders) -> MemberSet
     members
 }
 
-fn create_inspection(set: &SetClient, id: UploadId, holders: MemberSet) -> Inspection {
+fn create_inspection(key: &LocatedKey, id: UploadId, holders: MemberSet) -> Inspection {
+    let set = &key.set;
     Inspection {
+        home: key.home.0,
         set: set.id.0,
         disks: set.list_member_names(MemberSet::ALL),
         holders: set.list_member_names(holders),

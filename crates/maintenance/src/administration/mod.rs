@@ -3,6 +3,7 @@
 pub(crate) mod configuration;
 pub(crate) mod faults;
 pub(crate) mod formatting;
+mod forwards;
 pub(crate) mod inspection;
 pub(crate) mod risks;
 pub(crate) mod status;

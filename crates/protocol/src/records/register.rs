@@ -17,6 +17,10 @@ pub trait RegisterRecord: Versioned + Clone + Default + PartialEq + Send + Sync 
     }
 }
 
+pub fn encode_record(record: &impl RegisterRecord) -> Payload {
+    Payload { body: record.to_bytes(), index_entries: record.get_index_entries() }
+}
+
 pub fn decode_record<R: RegisterRecord>(payload: &Payload) -> Result<R, StoreError> {
     if payload.body.is_empty() { Ok(R::default()) } else { Ok(R::from_bytes(&payload.body)?) }
 }

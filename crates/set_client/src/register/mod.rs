@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{RegisterRecord, decode_record};
+use barrow_protocol::records::{RegisterRecord, decode_record, encode_record};
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -190,6 +190,5 @@ fn apply_change<R: RegisterRecord, T>(
     let current: R = decode_record(payload)?;
     let mut record = current.clone();
     let outcome = change(&mut record)?;
-    let encode = || Payload { body: record.to_bytes(), index_entries: record.get_index_entries() };
-    Ok(((record != current).then(encode), outcome))
+    Ok(((record != current).then(|| encode_record(&record)), outcome))
 }

@@ -6,18 +6,22 @@
 use std::time::Duration;
 
 use barrow_disk::DiskReport;
+use barrow_erasure::PartLayout;
 use barrow_protocol::StoreError;
+use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Ping;
 use barrow_protocol::records::{RegisterRecord, SpaceDemand};
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
-use crate::client::SetClient;
+use crate::client::{DiskReply, SetClient};
 
 /// Full disks never leave a new object with fewer holders than this.
 const MIN_NEW_HOLDERS: usize = 11;
-const MAX_FULL_DISKS: usize = SET_SIZE - MIN_NEW_HOLDERS;
+pub(crate) const MAX_FULL_DISKS: usize = SET_SIZE - MIN_NEW_HOLDERS;
+/// How many parts of equal size a set is assumed to receive at a time.
+const CONCURRENT_PART_COUNT: u64 = 16;
 /// How long a set whose disks had ample space is not asked again.
 const AMPLE_SPACE_LIFETIME: Duration = Duration::from_secs(1);
 /// The longest wait for reports, which need no I/O.
@@ -55,33 +59,53 @@ impl SetClient {
         }
     }
 
+    /// Returns whether the set may be unable to store a part of `size` bytes beside a few others
+    /// that it is receiving. It needs no message while the set is far from full.
+    pub async fn lacks_room(&self, size: u64) -> bool {
+        let required_bytes = PartLayout::new(size).get_shard_length() * CONCURRENT_PART_COUNT;
+        let scarce_disks = self.find_scarce_disks().await;
+        scarce_disks.iter().filter(|(_, it)| !it.has_room(required_bytes)).count() > MAX_FULL_DISKS
+    }
+
     /// Returns the members without ample space. It may omit a single one.
     async fn find_scarce_disks(&self) -> Vec<(MemberIndex, DiskReport)> {
         let now = Instant::now();
         if self.ample_space_until.lock().is_some_and(|expiry| now < expiry) {
             return Vec::new();
         }
-        let mut awaited = !self.get_health().failed;
-        let mut replies = self.call_members(MemberSet::ALL, &Ping);
-        let (mut scarce_disks, mut ample_count) = (Vec::new(), 0);
-        let mut deadline = now + REPORT_TIMEOUT;
-        while ample_count < MIN_NEW_HOLDERS
-            && let Ok(Some((member, reply))) = timeout_at(deadline, replies.next()).await
-        {
-            awaited.remove(member);
-            match reply {
-                Ok(reply) if reply.report.has_ample_space() => ample_count += 1,
-                Ok(reply) => scarce_disks.push((member, reply.report)),
-                Err(_) => {}
-            }
-            if ample_count + scarce_disks.len() >= WRITE_QUORUM {
-                let timeout = if awaited.is_empty() { Duration::ZERO } else { STRAGGLER_TIMEOUT };
-                deadline = deadline.min(Instant::now() + timeout);
-            }
-        }
+        let count_ample = |replies: &[(MemberIndex, DiskReply<()>)]| {
+            replies.iter().filter(|(_, reply)| reply.report.has_ample_space()).count()
+        };
+        let replies = self.poll_members(&Ping, |it| count_ample(it) >= MIN_NEW_HOLDERS).await;
+        let ample_count = count_ample(&replies);
+        let reports = replies.into_iter().map(|(member, reply)| (member, reply.report));
+        let scarce_disks: Vec<_> = reports.filter(|(_, it)| !it.has_ample_space()).collect();
         if ample_count >= READ_QUORUM && scarce_disks.len() <= MAX_FULL_DISKS {
             *self.ample_space_until.lock() = Some(Instant::now() + AMPLE_SPACE_LIFETIME);
         }
         scarce_disks
+    }
+
+    /// Sends `call`, which needs no I/O, to all members. Returns the replies once they satisfy
+    /// `is_enough`, or when the other members are known to have failed or are late.
+    pub(crate) async fn poll_members<C: DiskCall>(
+        &self,
+        call: &C,
+        is_enough: impl Fn(&[(MemberIndex, DiskReply<C::Reply>)]) -> bool,
+    ) -> Vec<(MemberIndex, DiskReply<C::Reply>)> {
+        let mut awaited = !self.get_health().failed;
+        let (mut pending, mut replies) = (self.call_members(MemberSet::ALL, call), Vec::new());
+        let mut deadline = Instant::now() + REPORT_TIMEOUT;
+        while !is_enough(&replies)
+            && let Ok(Some((member, reply))) = timeout_at(deadline, pending.next()).await
+        {
+            awaited.remove(member);
+            replies.extend(reply.map(|reply| (member, reply)));
+            if replies.len() >= WRITE_QUORUM {
+                let timeout = if awaited.is_empty() { Duration::ZERO } else { STRAGGLER_TIMEOUT };
+                deadline = deadline.min(Instant::now() + timeout);
+            }
+        }
+        replies
     }
 }

@@ -118,14 +118,13 @@ impl KeyRecord {
         Some(*self.placement.invitation.get_or_insert(generation))
     }
 
-    /// Ends the generation of `forward` on its set. Returns `None` if the key is not empty.
+    /// Ends the generation of `forward` on its set. Returns `None` if the set remains the owner.
     pub fn release_key(&mut self, forward: Forward) -> Option<Release> {
         let generation = forward.generation;
-        if self.get_ownership() == Ownership::Owned(generation) {
-            if !self.is_empty() {
-                return None;
-            }
+        if self.get_ownership() == Ownership::Owned(generation) && self.is_empty() {
             self.placement.ownership = Ownership::Released(generation);
+        } else if self.is_owner(false) {
+            return None;
         }
         self.placement.invitation.take_if(|invitation| *invitation == generation);
         let was_adopted = self.get_ownership() == Ownership::Released(generation);

@@ -1,0 +1,42 @@
+//! What a set offers to a new upload: its live disks, rate, active uploads and free space.
+
+use std::time::Duration;
+
+use barrow_types::MemberIndex;
+
+use crate::messages::UploadCounts;
+
+/// Sizes and rates count the bytes of objects, of which each disk stores an eighth.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SetLoad {
+    /// The members that have answered and are neither slow nor stalled.
+    pub live_disk_count: usize,
+    /// The live members and the slow ones.
+    pub writable_disk_count: usize,
+    pub uploads: UploadCounts,
+    /// The member that `uploads` comes from. Gateways use the first live one, so they agree on it.
+    pub counting_member: MemberIndex,
+    /// `None` if the set has written no part lately.
+    pub bytes_per_second: Option<u64>,
+    /// How long the median disk needs for the I/O that it has queued.
+    pub backlog: Duration,
+    pub free_bytes: u64,
+    pub capacity_bytes: u64,
+}
+
+impl SetLoad {
+    pub fn is_full(&self) -> bool {
+        self.free_bytes == 0 && self.capacity_bytes > 0
+    }
+
+    pub fn get_free_fraction(&self) -> f64 {
+        self.free_bytes as f64 / self.capacity_bytes.max(1) as f64
+    }
+
+    /// Returns the load after `count` more reservations.
+    pub fn with_reservations(mut self, count: u32) -> Self {
+        self.uploads.active_count += count;
+        self.uploads.reserved_count += count;
+        self
+    }
+}

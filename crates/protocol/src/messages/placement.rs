@@ -1,0 +1,73 @@
+//! The load of a set, and the keys that it owns for other sets.
+
+use barrow_consensus::AcceptorState;
+use barrow_disk::STALL_THRESHOLD;
+use barrow_types::RegisterId;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+use super::listing::DiskScan;
+use crate::envelope::DiskCall;
+
+/// The keys of one set that are being uploaded, as one member sees them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadCounts {
+    pub active_count: u32,
+    /// Those of the active uploads that have been placed but have not sent a part yet.
+    pub reserved_count: u32,
+}
+
+/// Needs no I/O.
+#[derive(Serialize, Deserialize)]
+pub struct ReadUploadLoad;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct UploadLoad {
+    pub uploads: UploadCounts,
+    /// The bytes per second at which the disk has written parts, if it has lately.
+    pub write_rate: Option<u64>,
+}
+
+impl DiskCall for ReadUploadLoad {
+    const METHOD: &str = "placement.read_load";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = UploadLoad;
+}
+
+/// Counts an upload of `register` as active, unless over `max_active_count` are.
+#[derive(Serialize, Deserialize)]
+pub struct ReserveUpload {
+    pub register: RegisterId,
+    pub max_active_count: u32,
+}
+
+impl DiskCall for ReserveUpload {
+    const METHOD: &str = "placement.reserve";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    /// The counts before the call.
+    type Reply = UploadCounts;
+}
+
+/// Lists a page of the index rows with `prefix` from `start`, even on a survivor of a lost set.
+#[derive(Serialize, Deserialize)]
+pub struct ScanClaims {
+    pub prefix: Bytes,
+    pub start: Bytes,
+}
+
+impl DiskCall for ScanClaims {
+    const METHOD: &str = "placement.scan_claims";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = DiskScan;
+}
+
+/// Stores registers on a blank disk of a lost set, before it is formatted. Any other disk refuses.
+#[derive(Serialize, Deserialize)]
+pub struct RestoreRegisters(pub Vec<(RegisterId, AcceptorState)>);
+
+impl DiskCall for RestoreRegisters {
+    const METHOD: &str = "placement.restore_registers";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = ();
+}
