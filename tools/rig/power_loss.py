@@ -16,21 +16,17 @@ import os
 import random
 import signal
 import sys
-import tempfile
 import threading
 import time
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
-import boto3
 import hdd
-from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from disks import map_disks
 from processes import wait_until
-from profiles import MIB, NODE_COUNT
-from run import build_binaries
+from profiles import MIB, NODE_COUNT, Variant
+from restarts import create_client, create_scratch_directory, parse_restart_options
 from systems import Cluster, start_barrow
 
 BUCKET = "power-loss"
@@ -68,17 +64,6 @@ class Upload:
 
 def compute_md5(body: bytes) -> str:
     return hashlib.md5(body).hexdigest()
-
-
-def create_client(cluster: Cluster, node_index: int, attempt_count: int) -> Any:
-    return boto3.client(
-        "s3",
-        endpoint_url=f"http://{cluster.endpoints[node_index].removeprefix('http://')}",
-        aws_access_key_id=cluster.access_key,
-        aws_secret_access_key=cluster.secret_key,
-        region_name="us-east-1",
-        config=Config(retries={"total_max_attempts": attempt_count}, max_pool_connections=32),
-    )
 
 
 class Load:
@@ -184,8 +169,7 @@ def check_objects(client: Any, uploads: list[Upload], objects: dict[str, str]) -
 
 
 def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: dict) -> None:
-    scratch = tempfile.TemporaryDirectory(prefix="rig-", dir=options.tmpfs_directory)
-    root = Path(stack.enter_context(scratch))
+    root, log_file = create_scratch_directory(stack, options)
     mount_points = [root / "cluster" / f"node{index}" / "disk0" for index in range(NODE_COUNT)]
     disks = []
     for index, mount_point in enumerate(mount_points):
@@ -194,14 +178,13 @@ def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: d
         disks.append(hdd.HardDisk(stack, options.binary_directory, *arguments))
     indexes = range(NODE_COUNT)
     map_disks(lambda i: disks[i].create_file_system(options.file_system, mount_points[i]), indexes)
-    log_file = stack.enter_context((root / "server.log").open("a"))
+    variant = Variant("power-loss", "", "hddsim")
 
     load: Load | None = None
     all_objects: dict[str, str] = {}
     while True:
         with contextlib.ExitStack() as processes:
-            (root / "cluster" / "cluster.json").unlink(missing_ok=True)
-            cluster = start_barrow(processes, options, root / "cluster", 0, log_file)
+            cluster = start_barrow(processes, options, variant, root / "cluster", 0, log_file)
             node_index = report["cuts"] % NODE_COUNT
             client = create_client(cluster, node_index, attempt_count=5)
             if load is None:
@@ -232,21 +215,10 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_option = parser.add_argument
     add_option("--cuts", type=int, default=100)
-    add_option("--file-system", choices=hdd.MKFS_COMMANDS, default="xfs")
     add_option("--seed", type=int, default=1)
     add_option("--time-scale", type=int, default=2, help="slowdown of each disk under load")
     add_option("--ignore-flushes", action="store_true", help="disks ignore FLUSH, so the run fails")
-    add_option("--base-port", type=int, default=12000)
-    add_option("--tmpfs-directory", default="/dev/shm")
-    add_option("--binary-directory", type=Path, help="use a prebuilt hddsim binary")
-    cpus = ",".join(map(str, os.sched_getaffinity(0)))
-    server_binary = os.environ.get("BARROW_BIN", "barrow")
-    parser.set_defaults(server_cpus=cpus, server_binary=server_binary, maintenance=False)
-    options = parser.parse_args()
-    options.binary_directory = options.binary_directory or build_binaries()
-    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+    options = parse_restart_options(parser)
 
     report = {"file_system": options.file_system, "seed": options.seed, "violation": None}
     report |= dict.fromkeys(("cuts", "acknowledged_parts", "acknowledged_objects"), 0)

@@ -21,6 +21,8 @@ class Variant:
     permits: tuple = (0,)
     # Arguments of a second s3load, which uploads first and reads during the ingest phase.
     reader_arguments: str = ""
+    # Barrow's configuration keys, each as KEY=VALUE.
+    settings: tuple = ()
     # Whether clients and nodes all connect with TLS.
     uses_tls: bool = False
 

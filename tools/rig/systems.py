@@ -95,10 +95,12 @@ def start_barrow(stack, options, variant, directory, permits, log_file):
     command += ["--disks-per-node", 1, "--base-port", options.base_port]
     if permits:
         command += ["--set", f"admission.permits={permits}"]
+    command += [f"--set={setting}" for setting in variant.settings]
     if variant.uses_tls:
         command += ["--tls"]
     if options.maintenance:
         command += ["--set", "storage.require_mount_point=true"]
+    (directory / "cluster.json").unlink(missing_ok=True)
     process = start_process(stack, options.server_cpus, command, stdout=log_file, stderr=log_file)
     stack.callback(terminate_process, process)
     manifest = {}
