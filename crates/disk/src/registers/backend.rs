@@ -211,6 +211,15 @@ pub(super) fn rewrite_file(file: &dyn File) -> io::Result<()> {
     file.sync_data()
 }
 
+/// Fills the page cache in one pass. redb's check on opening would read a page per seek.
+pub(super) fn preload_file(file: &dyn File) -> io::Result<()> {
+    let file_size = file.get_size()?;
+    let mut extent = vec![0; get_extent_size(0, file_size)];
+    (0..file_size).step_by(EXTENT_SIZE as usize).try_for_each(|offset| {
+        file.read_exact_at(&mut extent[..get_extent_size(offset, file_size)], offset)
+    })
+}
+
 fn get_extent_size(offset: u64, file_size: u64) -> usize {
     file_size.saturating_sub(offset).min(EXTENT_SIZE) as usize
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table};
 
-use super::backend::{CheckedFile, rewrite_file};
+use super::backend::{CheckedFile, preload_file, rewrite_file};
 use super::batch::Batch;
 use super::digests::{DigestTree, RegisterVersion};
 use super::format::{
@@ -117,7 +117,10 @@ impl Database {
 
     fn open_file(file_system: &dyn FileSystem) -> DiskResult<Self> {
         let open = |path| file_system.open_file(path, OpenMode::ReadWrite);
-        let file = CheckedFile::new(open(DATABASE_PATH)?, open(LOG_PATH)?);
+        let database_file = open(DATABASE_PATH)?;
+        // redb reports a bad sector itself, if it uses that page.
+        let _ = preload_file(&*database_file);
+        let file = CheckedFile::new(database_file, open(LOG_PATH)?);
         let redb = redb::Builder::new()
             .set_cache_size(CACHE_SIZE)
             .set_check_integrity_on_open(true)
