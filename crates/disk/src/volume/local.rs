@@ -11,7 +11,7 @@ use barrow_buffer::{ALIGNMENT, AlignedBuffer, FileBytes};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{
-    Advice, AtFlags, CWD, FallocateFlags, OFlags, StatVfs, StatxAttributes, StatxFlags,
+    Advice, AtFlags, CWD, FallocateFlags, FsWord, OFlags, StatVfs, StatxAttributes, StatxFlags,
 };
 use rustix::io::{Errno, ReadWriteFlags};
 
@@ -23,6 +23,9 @@ const MAX_GROWTH_DIVISOR: u64 = 16;
 const INODE_SCARCITY_FACTOR: u128 = 16;
 /// The kernel shortens a prefetch to the device's largest request, which is rarely less than this.
 const PREFETCH_STEP_BYTES: usize = 256 << 10;
+const EXT4_MAGIC: FsWord = 0xef53;
+/// ext4 packs smaller files by itself.
+const MIN_ALLOCATED_BYTES: u64 = 64 << 10;
 const STAT_BLOCK_SIZE: u64 = 512;
 
 pub struct LocalFileSystem {
@@ -157,6 +160,16 @@ impl LocalFile {
         }
     }
 
+    /// For a write, ext4 rounds the allocation up to a power of two and frees the rest later. That
+    /// leaves a gap of 8 MiB behind each shard of a 64 MiB part. It does not round for `fallocate`.
+    fn allocate_exactly(&self, offset: u64, length: u64) {
+        let is_ext4 = || rustix::fs::fstatfs(&self.file).is_ok_and(|it| it.f_type == EXT4_MAGIC);
+        if length >= MIN_ALLOCATED_BYTES && is_ext4() {
+            // The write reports any error that matters.
+            let _ = rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length);
+        }
+    }
+
     /// Allocates blocks up to and beyond `size`, so that the register database can record deletions
     /// after another program has filled the file system. A failure only forgoes that.
     ///
@@ -220,6 +233,7 @@ impl File for LocalFile {
 
     fn write_extent_at(&self, chunks: &[&[u8]], mut offset: u64) -> io::Result<()> {
         self.request_direct_io();
+        self.allocate_exactly(offset, chunks.iter().map(|chunk| chunk.len() as u64).sum());
         let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
         let mut remaining = &mut slices[..];
         while !remaining.is_empty() {
