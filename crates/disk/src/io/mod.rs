@@ -6,6 +6,7 @@ mod rate;
 mod tests;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -127,6 +128,11 @@ impl DiskIo {
             report_outcome(true);
         });
         let _ = self.submit_job(Request::new(IoClass::Metadata, Transfer::None), job);
+    }
+
+    /// Returns whether a client has requested shard bytes within the last `duration`.
+    pub(crate) fn has_client_reads(&self, duration: Duration) -> bool {
+        self.0.queue.lock().client_read_at.is_some_and(|time| time.elapsed() < duration)
     }
 
     /// Starts only metadata jobs until the returned guard is dropped.

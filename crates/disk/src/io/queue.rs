@@ -59,6 +59,7 @@ pub struct Queue<J> {
     job_finished_at: Instant,
     transfer_finished_at: Instant,
     client_active_at: Option<Instant>,
+    pub client_read_at: Option<Instant>,
     /// Whether only metadata jobs may start.
     pub is_paused: bool,
     /// Of the grouped writes that wait for their fsync, oldest first.
@@ -82,6 +83,7 @@ impl<J> Queue<J> {
             job_finished_at: now,
             transfer_finished_at: now,
             client_active_at: None,
+            client_read_at: None,
             is_paused: false,
             unsynced_samples: VecDeque::new(),
             write_rate: RateEstimator::default(),
@@ -93,6 +95,9 @@ impl<J> Queue<J> {
     pub fn push_job(&mut self, request: Request, job: J, now: Instant) -> Result<JobId, J> {
         if request.class == IoClass::Client {
             self.client_active_at = Some(now);
+            if let Transfer::Read(_) = request.transfer {
+                self.client_read_at = Some(now);
+            }
         }
         let index = match (request.class, request.transfer) {
             (IoClass::Metadata, _) => METADATA_LANE,

@@ -23,6 +23,9 @@ use crate::{Disk, DiskError, DiskResult, File, IoClass};
 
 /// A group of this size is due. It bounds how long one flush keeps other requests waiting.
 const MAX_GROUP_BYTES: u64 = 128 << 20;
+/// The same while clients read, or did so within [`READER_IDLE_TIME`].
+const MAX_GROUP_BYTES_BESIDE_READS: u64 = 24 << 20;
+const READER_IDLE_TIME: Duration = Duration::from_secs(10);
 /// Threads that share the fsyncs of a group.
 const SYNC_JOB_COUNT: usize = 4;
 /// Limits the collection of a group and the pause for its commit, in units of the last fsync time.
@@ -148,12 +151,6 @@ impl Drop for GroupedWrite {
 async fn run_groups(disk: Disk) {
     let uploads = &disk.0.uploads;
     let group_commit = &uploads.group_commit;
-    // A group starts while as many bytes are still in memory. They keep the disk busy until the
-    // group's clients have sent their next parts.
-    let is_due = |state: &State| {
-        let member_bytes: u64 = state.members.iter().map(|member| member.size).sum();
-        member_bytes >= uploads.buffered_bytes.get_total().min(MAX_GROUP_BYTES)
-    };
     loop {
         let sync_time = {
             let mut state = group_commit.state.lock();
@@ -162,6 +159,14 @@ async fn run_groups(disk: Disk) {
                 return;
             }
             state.last_sync_time.unwrap_or(INITIAL_SYNC_TIME)
+        };
+        let has_readers = disk.0.io.has_client_reads(READER_IDLE_TIME);
+        let max_bytes = if has_readers { MAX_GROUP_BYTES_BESIDE_READS } else { MAX_GROUP_BYTES };
+        // A group starts while as many bytes are still in memory. They keep the disk busy until the
+        // group's clients have sent their next parts.
+        let is_due = |state: &State| {
+            let member_bytes: u64 = state.members.iter().map(|member| member.size).sum();
+            member_bytes >= uploads.buffered_bytes.get_total().min(max_bytes)
         };
         let limit = sync_time.max(TIMER_RESOLUTION) * TIMEOUT_FACTOR;
         let _ = timeout(limit.min(MAX_COLLECTION_TIME), group_commit.wait_until(is_due)).await;
