@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The low bits of a start number are a nonce, and the others a counter.
+const NONCE_BITS: u32 = u32::BITS;
+
 /// The sizes that define a register's fault tolerance. Any read quorum and any write quorum share
 /// `read + write - member_count` members, which masks one fewer members that have lost state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,10 +38,13 @@ impl StartVector {
         self.0.get(member).copied().unwrap_or(0)
     }
 
-    /// The caller must first merge the vectors of a catch-up quorum, which know the previous start.
-    pub fn record_start(&mut self, member: usize) {
+    /// The caller must first merge the vectors of a catch-up quorum. They know every start that has
+    /// counted toward a write quorum, but may have lost others; the random `nonce` keeps the new
+    /// number distinct from those.
+    pub fn record_start(&mut self, member: usize, nonce: u32) {
         self.0.resize(self.0.len().max(member + 1), 0);
-        self.0[member] += 1;
+        let counter = (self.0[member] >> NONCE_BITS) + 1;
+        self.0[member] = counter << NONCE_BITS | u64::from(nonce);
     }
 
     /// Raises each number to that in `other`.
@@ -56,11 +62,15 @@ impl StartVector {
 }
 
 /// The replies of one phase, without those that predate a known start of their sender.
+///
+/// A start that only a read quorum has stored can be erased by successive state losses. A reply
+/// therefore also counts only if it knows the starts of the other senders, which proves that none
+/// of them has lost state since it was sent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tally<T> {
     known_starts: StartVector,
     /// Indexed by member.
-    replies: Vec<Option<T>>,
+    replies: Vec<Option<(StartVector, T)>>,
 }
 
 impl<T> Default for Tally<T> {
@@ -74,7 +84,7 @@ impl<T: PartialEq> Tally<T> {
         self.replies.resize_with(self.replies.len().max(member + 1), || None);
         self.merge_starts(starts);
         if starts.get_start_number(member) == self.known_starts.get_start_number(member) {
-            self.replies[member] = Some(reply);
+            self.replies[member] = Some((starts.clone(), reply));
         }
     }
 
@@ -94,16 +104,20 @@ impl<T: PartialEq> Tally<T> {
 
     /// Returns the reply of `member`, if it counts.
     pub fn get_reply(&self, member: usize) -> Option<&T> {
-        self.replies.get(member)?.as_ref()
+        let (starts, reply) = self.replies.get(member)?.as_ref()?;
+        let mut senders = (0..self.replies.len()).filter(|&sender| self.replies[sender].is_some());
+        senders
+            .all(|it| starts.get_start_number(it) == self.known_starts.get_start_number(it))
+            .then_some(reply)
     }
 
     /// Returns the members whose reply counts.
     pub fn list_members(&self) -> impl Iterator<Item = usize> {
-        (0..self.replies.len()).filter(|&member| self.replies[member].is_some())
+        (0..self.replies.len()).filter(|&member| self.get_reply(member).is_some())
     }
 
     pub fn count_replies(&self, expected: &T) -> usize {
-        self.replies.iter().flatten().filter(|&reply| reply == expected).count()
+        (0..self.replies.len()).filter(|&member| self.get_reply(member) == Some(expected)).count()
     }
 }
 
@@ -115,7 +129,7 @@ mod tests {
     fn reply_from_before_a_start_is_not_counted_in_either_arrival_order() {
         let before = StartVector::default();
         let mut after = StartVector::default();
-        after.record_start(0);
+        after.record_start(0, 7);
 
         for replies in [[(0, &before), (1, &after)], [(1, &after), (0, &before)]] {
             let mut tally = Tally::default();
@@ -124,5 +138,12 @@ mod tests {
             tally.add_reply(2, &before, ());
             assert_eq!(tally.count_replies(&()), 2);
         }
+    }
+
+    #[test]
+    fn start_number_exceeds_the_plain_counter_of_an_earlier_format() {
+        let mut starts = StartVector(vec![1000]);
+        starts.record_start(0, 0);
+        assert!(starts.get_start_number(0) > 1000);
     }
 }

@@ -6,14 +6,18 @@ use std::time::Duration;
 
 use barrow_disk::{DiskReport, DiskResult};
 use barrow_protocol::messages::{ListMissingHolders, MissingHolders, MissingHoldersPage};
+use barrow_protocol::records::KeyRecord;
 use barrow_replica::DiskHandler;
 use barrow_set_client::CallError;
-use barrow_types::{MemberIndex, MemberSet, RegisterId};
+use barrow_types::{MemberIndex, MemberSet, RegisterId, UploadRef};
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use crate::maintained::MaintainedReplica;
+use crate::repair_queue::Check;
 
+const READ_CONCURRENCY: usize = 8;
 const PAGE_SIZE: usize = 16_384;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A disk that has had client I/O within this time counts as busy.
@@ -73,6 +77,32 @@ impl MaintainedReplica {
         }
         Ok((report, merged))
     }
+
+    /// Returns whether the disk has compared its files with every object that was being published
+    /// while it caught up. Such an object can record the disk for files that a rollback has taken,
+    /// and the disk would not report that before its own copy of the register has the object.
+    async fn check_interrupted_uploads(&self) -> bool {
+        let uploads = self.backlog.lock().interrupted_uploads.clone();
+        let checks = stream::iter(uploads).map(|upload| self.check_interrupted_upload(upload));
+        let results: Vec<_> = checks.buffer_unordered(READ_CONCURRENCY).collect().await;
+        results.iter().all(Option::is_some)
+    }
+
+    async fn check_interrupted_upload(&self, upload: UploadRef) -> Option<()> {
+        let is_published =
+            |record: &KeyRecord| record.get_object().is_some_and(|it| it.upload_id == upload.id);
+        let committed: KeyRecord = self.set.read_register(upload.register).await.ok()?;
+        if is_published(&committed) {
+            self.read_local_key(upload.register).await.ok().filter(is_published)?;
+            self.repair_queue.add_check(upload.register, Check::Record);
+            self.repair_queue.flush_checks().await;
+        }
+        // A later epoch begins with a prepare phase that reveals this disk's start.
+        if committed.find_upload(upload.id).is_none_or(|it| it.get_running_epoch().is_none()) {
+            self.backlog.lock().interrupted_uploads.remove(&upload);
+        }
+        Some(())
+    }
 }
 
 impl DiskHandler<ListMissingHolders> for MaintainedReplica {
@@ -80,12 +110,18 @@ impl DiskHandler<ListMissingHolders> for MaintainedReplica {
         self: &Arc<Self>,
         call: ListMissingHolders,
     ) -> DiskResult<MissingHoldersPage> {
+        let mut knows_all_objects = true;
         if call.after.is_none() {
             // The repair queue is in memory, and would answer for a disk that has just died.
             self.disk.check_volume().await?;
-            let _ = timeout(FLUSH_TIMEOUT, self.repair_queue.flush_checks()).await;
+            let (_, is_checked) = tokio::join!(
+                biased;
+                timeout(FLUSH_TIMEOUT, self.repair_queue.flush_checks()),
+                timeout(FLUSH_TIMEOUT, self.check_interrupted_uploads()),
+            );
+            knows_all_objects = is_checked == Ok(true);
         }
-        let is_audited = self.repair_queue.is_complete();
+        let is_audited = knows_all_objects && self.repair_queue.is_complete();
         Ok(MissingHoldersPage {
             is_audited,
             missing_holders: self.repair_queue.list_missing_holders(call.after, PAGE_SIZE),

@@ -29,20 +29,14 @@ impl DiskHandler<ReadRevocations> for Replica {
 
 impl DiskHandler<ReadVote> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReadVote) -> DiskResult<(Vote, StartVector)> {
-        self.extend_catch_up(call.quorum).await?;
-        self.disk.get_registers().read_vote(call.id).await
+        self.run_vote(call.quorum, self.disk.get_registers().read_vote(call.id)).await
     }
 }
 
 impl DiskHandler<Propose> for Replica {
     async fn handle_call(self: &Arc<Self>, call: Propose) -> DiskResult<(Reply, StartVector)> {
-        self.extend_catch_up(call.quorum).await?;
-        if let Some(fence) = &call.fence {
-            let starts = self.disk.get_registers().get_starts()?;
-            if !fence.includes(&starts) {
-                return Ok((Reply::Rejected(call.request.get_ballot()), starts));
-            }
-        }
-        self.disk.get_registers().handle_request(call.id, call.request).await
+        let Propose { id, quorum, request, fence } = call;
+        self.run_vote(quorum, self.disk.get_registers().handle_fenced_request(id, request, fence))
+            .await
     }
 }

@@ -19,8 +19,12 @@ pub struct Backlog {
     pub lagging_counts: BTreeMap<DigestGroup, usize>,
     /// Uploads whose markers depend on a peer that did not answer.
     pub undecided_uploads: BTreeSet<UploadRef>,
-    /// The disk's start, while it has merged too few peers to count toward a write quorum.
-    pub read_only_start: Option<StartVector>,
+    /// Uploads that were open at the catch-up, and may have a receipt from before it.
+    pub interrupted_uploads: BTreeSet<UploadRef>,
+    /// The starts that the disk knew when it chose its own start number.
+    pub start: StartVector,
+    /// Whether it has stored `start` on enough peers, and merged them, to count in a write quorum.
+    pub is_start_confirmed: bool,
 }
 
 /// The shard writes of one local disk.

@@ -15,6 +15,8 @@ const MAX_FAULT_COUNT: usize = 24;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(40);
 /// A healthy drive has stored a manifest this long after it was sent.
 const MANIFEST_WRITE_DURATION: Duration = Duration::from_millis(50);
+/// Longer than a catch-up that misses a peer, and shorter than most waits for anti-entropy.
+const PUBLICATION_DELAY: Duration = Duration::from_millis(1200);
 const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,6 +40,9 @@ enum Fault {
     Rollback,
     /// A gateway that has sent a manifest is paused while the member is rolled back.
     RollbackBeforePublication,
+    /// The accept phase that records holders is delayed while the member is rolled back. Another
+    /// node misses the member's start, and the member misses the record.
+    RollbackDuringPublication,
 }
 
 const NODE_FAULTS: [Fault; 10] = [
@@ -54,7 +59,12 @@ const NODE_FAULTS: [Fault; 10] = [
 ];
 const DRIVE_FAULTS: [Fault; 4] =
     [Fault::SlowDrive, Fault::StalledDrive, Fault::FailingDrive, Fault::SyncErrors];
-const STATE_LOSSES: [Fault; 3] = [Fault::Wipe, Fault::Rollback, Fault::RollbackBeforePublication];
+const STATE_LOSSES: [Fault; 4] = [
+    Fault::Wipe,
+    Fault::Rollback,
+    Fault::RollbackBeforePublication,
+    Fault::RollbackDuringPublication,
+];
 
 /// Starts overlapping faults within `window`, and returns their count once all have ended.
 ///
@@ -215,11 +225,21 @@ async fn inject_fault(
                 gateway.resume();
             }
         }
+        Fault::RollbackDuringPublication => {
+            let snapshot = drive.take_snapshot(1.0);
+            let delay = world.network.publications.delay_next_phase(PUBLICATION_DELAY);
+            if let Ok(gateway) = timeout(MAX_FAULT_DURATION, delay).await {
+                restart_with_files(world, set, member, snapshot);
+                let uninformed = random.choose_item(nodes);
+                let links = [(node, uninformed), (uninformed, node), (gateway, node)];
+                cut_links(world, &links, duration).await;
+            }
+        }
     }
 }
 
 async fn partition_network(world: &World, is_one_way: bool, duration: Duration) {
-    let World { random, nodes, network, .. } = world;
+    let World { random, nodes, .. } = world;
     let side = random.choose_indexes(random.generate_in(1..nodes.len()), nodes.len());
     let mut links = Vec::new();
     for outside in (0..nodes.len()).filter(|index| !side.contains(index)) {
@@ -228,7 +248,11 @@ async fn partition_network(world: &World, is_one_way: bool, duration: Duration) 
             links.extend(side.iter().map(|&inside| (nodes[outside], nodes[inside])));
         }
     }
-    network.faults.lock().cut_links.extend(&links);
+    cut_links(world, &links, duration).await;
+}
+
+async fn cut_links(world: &World, links: &[(NodeId, NodeId)], duration: Duration) {
+    world.network.faults.lock().cut_links.extend(links);
     sleep(duration).await;
-    network.faults.lock().cut_links.retain(|link| !links.contains(link));
+    world.network.faults.lock().cut_links.retain(|link| !links.contains(link));
 }

@@ -13,8 +13,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl StateLoss {
     /// Returns whether a read that began at `read_start` may still find the member recorded for the
-    /// manifest `hash`. It may not if the member had recovered before any drive accepted the record.
-    fn may_follow_publication(&self, hash: ManifestHash, read_start: Instant) -> bool {
+    /// manifest `hash`. It may not if the member had recovered before any drive accepted the record,
+    /// unless a drive that could not know it accepted a round that was running by then.
+    fn may_follow_publication(
+        &self,
+        set: &DriveSet,
+        hash: ManifestHash,
+        read_start: Instant,
+    ) -> bool {
         let Some((time, snapshots)) = &self.recovery else { return true };
         let has_record = |snapshot: &Snapshot| {
             let paths = snapshot.list_files();
@@ -22,7 +28,9 @@ impl StateLoss {
             let mut contents = databases.filter_map(|path| snapshot.read_file(&path[1..]));
             contents.any(|bytes| bytes.windows(hash.0.len()).any(|window| window == hash.0))
         };
-        *time >= read_start || snapshots.iter().any(has_record)
+        *time >= read_start
+            || snapshots.iter().any(has_record)
+            || set.publications.was_accepted_in_round_before(hash, *time)
     }
 }
 
@@ -67,7 +75,7 @@ pub fn check_holders(
         };
         let mut own_losses = losses.iter().filter(|loss| loss.member == member);
         ensure!(
-            own_losses.any(|loss| loss.may_follow_publication(*hash, read_start)),
+            own_losses.any(|loss| loss.may_follow_publication(set, *hash, read_start)),
             "P3: {key} records member {member} as a holder, but it lacks {path}"
         );
     }

@@ -17,6 +17,7 @@ fn fixed_seeds_keep_every_promise() {
         "buckets deleted",
         "objects put",
         "reads of lost objects",
+        "statuses while a recorded holder lacks files",
         "seeds with a bucket on several sets",
         "bodies refused by admission",
     ] {

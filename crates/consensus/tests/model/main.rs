@@ -6,6 +6,7 @@
 mod client;
 mod member;
 mod scenario;
+mod start_numbers;
 mod system;
 
 use barrow_consensus::Quorums;

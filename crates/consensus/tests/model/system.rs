@@ -261,7 +261,7 @@ impl State {
             Action::ChooseStartNumber { member, peers } => {
                 let mut starts = StartVector::default();
                 peers.into_iter().for_each(|peer| starts.merge(&self.members[peer].starts));
-                starts.record_start(member);
+                starts.record_start(member, 0);
                 self.members[member].starts = starts;
                 self.members[member].unmerged_peers =
                     (0..self.members.len()).filter(|&peer| peer != member).collect();

@@ -191,15 +191,30 @@ impl Registers {
         id: RegisterId,
         request: Request,
     ) -> DiskResult<(Reply, StartVector)> {
+        self.handle_fenced_request(id, request, None).await
+    }
+
+    /// Like [`Self::handle_request`], but rejects `request` if `fence` lacks a start that the disk
+    /// has stored by then. That includes the starts that waited in the same queue.
+    pub async fn handle_fenced_request(
+        &self,
+        id: RegisterId,
+        request: Request,
+        fence: Option<StartVector>,
+    ) -> DiskResult<(Reply, StartVector)> {
         let writer = self.get_writer();
         writer.database.check_voting()?;
         let space = self.0.space.clone();
         let reply = writer.submit_operation(move |batch| {
+            let starts = batch.member_state.starts.clone();
+            if fence.is_some_and(|fence| !fence.includes(&starts)) {
+                return Ok(Ok((Reply::Rejected(request.get_ballot()), starts)));
+            }
             let reply = batch.update_register(id, |state| {
                 growth::charge_request(&space, state, &request)
                     .map(|()| state.handle_request(request))
             })?;
-            Ok(reply.map(|reply| (reply, batch.member_state.starts.clone())))
+            Ok(reply.map(|reply| (reply, starts)))
         });
         reply.await?
     }

@@ -6,7 +6,9 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::ManifestReceipts;
 use barrow_set_client::Rebuild;
 use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, MemberSet, ObjectData, PartInfo, PartNumber, RegisterId, UploadRef};
+use barrow_types::{
+    Manifest, MemberSet, ObjectData, PartInfo, PartNumber, RegisterId, UploadRef, WRITE_QUORUM,
+};
 use futures::{StreamExt, stream};
 
 use super::rounds::Round;
@@ -60,8 +62,8 @@ impl<'a> ObjectRepair<'a> {
             return Ok(Outcome::Unfinished);
         }
         replica.disk.store_manifest(upload, encoded_manifest).await?;
-        let starts = replica.disk.get_registers().get_starts()?;
         if holders.0[replica.member] != Some(replica.disk.get_incarnation()) {
+            let starts = replica.extend_catch_up(WRITE_QUORUM).await?;
             let mut receipts = ManifestReceipts::new(replica.set.id, *hash);
             receipts.add_receipt(replica.member, replica.disk.get_incarnation(), &starts);
             let _ = replica.set.record_holders(upload, &receipts).await?;

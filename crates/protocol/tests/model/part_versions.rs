@@ -349,7 +349,7 @@ impl State {
         let is_starting = self.groups[group].status == Status::CatchingUp;
         if is_starting {
             self.read_starts(group, respondents);
-            self.groups[group].starts.record_start(group);
+            self.groups[group].starts.record_start(group, 0);
             self.groups[group].is_read_only =
                 respondents.len() < WRITE_QUORUM && protocol != Protocol::CommitsAfterSevenPeers;
         }

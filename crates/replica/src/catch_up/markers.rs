@@ -26,6 +26,7 @@ impl Replica {
         for (_, peer_uploads) in self.call_peers(peers, ListOpenUploads).await? {
             uploads.extend(peer_uploads);
         }
+        self.update_backlog(|backlog| backlog.interrupted_uploads.extend(&uploads));
         self.copy_markers_of(peers, uploads).await
     }
 

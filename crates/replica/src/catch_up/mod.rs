@@ -73,29 +73,73 @@ impl Replica {
         for (_, summary) in self.call_peers(peers, query).await? {
             starts.merge(&summary.starts);
         }
-        starts.record_start(self.member);
-        let starts = registers.merge_starts(starts).await?;
+        let starts = self.choose_start(starts);
+        registers.merge_starts(starts.clone()).await?;
 
         let members = self.merge_peers(peers, starts.clone()).await?;
-        let read_only_start = (members.len() < WRITE_PEER_COUNT).then_some(starts);
-        self.update_backlog(|backlog| backlog.read_only_start = read_only_start);
+        if members.len() >= WRITE_PEER_COUNT {
+            self.confirm_start(&starts);
+        }
 
         self.copy_markers(Peers { members, ..peers }).await?;
         Ok(registers.start_voting().await?)
     }
 
-    /// Fails unless `disk` may take part in a quorum of `quorum_size`. A disk that caught up with
-    /// only 7 peers first merges an eighth: two such catch-ups can miss each other's start.
-    pub(crate) async fn extend_catch_up(&self, quorum_size: usize) -> DiskResult<()> {
-        if quorum_size > READ_QUORUM
-            && let Some(starts) = self.update_backlog(|it| it.read_only_start.clone())
-        {
+    /// Fails unless the disk may take part in a quorum of `quorum_size`, and returns the starts for
+    /// its reply. A write quorum needs a start number that the disk has chosen and 8 peers have
+    /// stored, so that its next one is certain to be higher.
+    pub async fn extend_catch_up(&self, quorum_size: usize) -> DiskResult<StartVector> {
+        let registers = self.disk.get_registers();
+        loop {
+            let starts = registers.get_starts()?;
+            let number = starts.get_start_number(self.member);
+            let (chosen_number, is_confirmed) = self.update_backlog(|it| {
+                (it.start.get_start_number(self.member), it.is_start_confirmed)
+            });
+            if quorum_size <= READ_QUORUM || (is_confirmed && number == chosen_number) {
+                return Ok(starts);
+            }
+            // A peer can reveal a higher number from before a rollback, which few others know.
+            let starts = match number > chosen_number {
+                true => self.choose_start(starts),
+                false => self.update_backlog(|it| it.start.clone()),
+            };
+            let starts = registers.merge_starts(starts).await?;
             let peers = Peers { required_count: WRITE_PEER_COUNT, ..Peers::for_replica(self) };
             let merge = Box::pin(self.merge_peers(peers, starts.clone()));
             merge.await.map_err(|_| DiskError::NotServing(DiskState::CatchingUp))?;
-            self.update_backlog(|it| it.read_only_start.take_if(|latest| *latest == starts));
+            self.confirm_start(&starts);
         }
-        Ok(())
+    }
+
+    /// Runs `vote` once the disk may take part in a quorum of `quorum_size`. Fails if its reply has
+    /// another start number than the one that permitted it.
+    pub(crate) async fn run_vote<T>(
+        &self,
+        quorum_size: usize,
+        vote: impl Future<Output = DiskResult<(T, StartVector)>>,
+    ) -> DiskResult<(T, StartVector)> {
+        let number = self.extend_catch_up(quorum_size).await?.get_start_number(self.member);
+        let (reply, starts) = vote.await?;
+        if starts.get_start_number(self.member) != number {
+            return Err(DiskError::NotServing(DiskState::CatchingUp));
+        }
+        Ok((reply, starts))
+    }
+
+    /// Returns `starts` with a new, unconfirmed start of this disk.
+    fn choose_start(&self, mut starts: StartVector) -> StartVector {
+        starts.record_start(self.member, self.environment.generate_u64() as u32);
+        self.update_backlog(|it| (it.start, it.is_start_confirmed) = (starts.clone(), false));
+        starts
+    }
+
+    /// Records that 8 peers have stored `starts`, unless the disk has chosen another number since.
+    fn confirm_start(&self, starts: &StartVector) {
+        let number = starts.get_start_number(self.member);
+        self.update_backlog(|it| {
+            it.is_start_confirmed |= it.start.get_start_number(self.member) == number;
+        });
     }
 
     /// Stores `starts` on the peers, merges them, and returns those that were merged completely.

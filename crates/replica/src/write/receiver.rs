@@ -159,8 +159,7 @@ impl ShardReceiver<'_> {
         let inventory =
             self.replica.disk.get_part_inventory(self.target.upload, part.number).await?;
         let is_overtaken = barrow_protocol::versions::is_overtaken(&inventory, part);
-        self.replica.extend_catch_up(WRITE_QUORUM).await?;
-        let starts = self.replica.disk.get_registers().get_starts()?;
+        let starts = self.replica.extend_catch_up(WRITE_QUORUM).await?;
         self.send_reply(Ok(Progress::Committed { is_overtaken, starts })).await
     }
 
@@ -186,8 +185,7 @@ impl DiskHandler<StoreRecord> for Replica {
             Record::Markers(parts) => self.disk.store_markers(call.upload, parts).await?,
             Record::Refusal(part) => self.disk.store_refusal(call.upload, part).await?,
         }
-        self.extend_catch_up(call.quorum_size).await?;
-        self.disk.get_registers().get_starts()
+        self.extend_catch_up(call.quorum_size).await
     }
 }
 

@@ -5,6 +5,7 @@ pub mod client;
 mod invocations;
 mod multipart;
 pub mod objects;
+mod status;
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -71,7 +72,7 @@ impl<'a> Workload<'a> {
         // The clients above wait while a fault lasts. These reads do not, and so see its middle.
         let observers = (0..OBSERVATION_COUNT).map(async |_| {
             sleep(random.generate_offset(window)).await;
-            self.head_object(self.choose_key()).await
+            self.check_status_of_object(self.choose_key()).await
         });
         futures::try_join!(try_join_all(clients), try_join_all(observers)).map(drop)
     }

@@ -1,9 +1,12 @@
 //! The 12 drives of one set, and the state that they have lost.
 
+use std::sync::Arc;
+
 use barrow_types::{DiskId, MemberIndex, MemberSet, NodeId, SET_SIZE, SetId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::publications::Publications;
 use super::{Drive, Random, Snapshot};
 
 /// A wipe or a rollback of one member.
@@ -23,15 +26,22 @@ pub struct DriveSet {
     pub state_losses: Mutex<Vec<StateLoss>>,
     /// The latest state loss that left more than 4 members not caught up with theirs.
     pub last_excess_loss: Mutex<Option<Instant>>,
+    pub publications: Arc<Publications>,
 }
 
 impl DriveSet {
-    pub fn new(id: SetId, disks: [DiskId; SET_SIZE], random: &Random) -> Self {
+    pub fn new(
+        id: SetId,
+        disks: [DiskId; SET_SIZE],
+        random: &Random,
+        publications: Arc<Publications>,
+    ) -> Self {
         let drives = disks.map(|_| Drive::new(random.clone()));
         Self {
             id,
             disks,
             drives,
+            publications,
             state_losses: Mutex::default(),
             last_excess_loss: Mutex::default(),
         }

@@ -5,6 +5,7 @@ mod drive_set;
 mod file_tree;
 mod network;
 mod process;
+mod publications;
 mod random;
 
 use std::sync::Arc;
@@ -51,15 +52,17 @@ impl World {
         let random = Random::from_seed(seed);
         let (node_count, disks_per_node) = random.choose_item(&LAYOUTS);
         let map = ClusterMap::new_uniform(ClusterId([1; 16]), node_count, disks_per_node)?;
-        let create_set = |id| DriveSet::new(id, *map.get_members(id), &random);
+        let network = Network::new(random.clone());
+        let create_set =
+            |id| DriveSet::new(id, *map.get_members(id), &random, network.publications.clone());
         let mut config = StoreConfig::default();
         // Safety must not depend on these timers, so they are short enough to race with requests.
         config.garbage.grace_period = Duration::from_secs(random.choose_item(&[1, 15]));
         config.garbage.sweep_interval = Duration::from_secs(random.choose_item(&[10, 60]));
         let world = Self {
-            network: Network::new(random.clone()),
             nodes: map.list_nodes().collect(),
             sets: map.list_sets().map(create_set).collect(),
+            network,
             start: Instant::now(),
             limits: choose_limits(&random),
             map: Arc::new(map),

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
+use super::publications::Publications;
 use super::{Process, Random};
 use crate::admission::CheckedAdmission;
 
@@ -51,6 +52,7 @@ pub struct Network {
     pub endpoints: Mutex<BTreeMap<NodeId, Endpoint>>,
     /// The node that last sent a manifest to a disk.
     pub manifest_sender: watch::Sender<NodeId>,
+    pub publications: Arc<Publications>,
 }
 
 impl Network {
@@ -60,6 +62,7 @@ impl Network {
             faults: Mutex::default(),
             endpoints: Mutex::default(),
             manifest_sender: watch::Sender::new(NodeId(0)),
+            publications: Arc::default(),
         })
     }
 
@@ -167,12 +170,19 @@ impl Transport for NodeTransport {
         if request.starts_with(STORE_MANIFEST_PREFIX) {
             self.network.manifest_sender.send_replace(self.node);
         }
+        let publication = self.network.publications.observe_request(self.node, &request);
         let connection = self.connect_to(node);
         // The exchange is not a task of the caller: a message in flight outlives its sender.
         let exchange = tokio::spawn(async move {
             let (link, Endpoint { process, service, .. }) = connection?;
+            if let Some(publication) = &publication {
+                sleep(publication.delay).await;
+            }
             link.carry_message().await?;
             let reply = process.run_task(async move { service.handle_call(request).await }).await;
+            if let Some((publication, reply)) = publication.zip(reply.as_ref()) {
+                link.network.publications.observe_reply(publication, reply);
+            }
             link.to_reverse().carry_message().await?;
             reply.ok_or(RpcError::Disconnected)
         });

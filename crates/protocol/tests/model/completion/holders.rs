@@ -151,7 +151,7 @@ impl State {
             Action::RollBack(group) => {
                 (self.starts == StartVector::default()).then_some(())?;
                 self.files[group].clear();
-                GROUPS[group].clone().for_each(|member| self.starts.record_start(member));
+                GROUPS[group].clone().for_each(|member| self.starts.record_start(member, 0));
                 self.lost_holders.extend(self.is_recorded(group).then_some(group));
             }
         }
