@@ -47,6 +47,12 @@ pub enum Event {
         recorded: Nodes,
         files: Files,
     },
+    /// The holders in the register of an object that was current before and after its files were
+    /// listed, under random faults.
+    SampledHolders {
+        object: ObjectFiles,
+        recorded: Nodes,
+    },
     /// A part of a current object has fewer than 8 shards left.
     ObjectLoss(ObjectFiles),
     /// A Complete and its competitor overlapped in time.

@@ -2,6 +2,7 @@
 
 use barrow_rpc::wire::{FrameReader, PREFIX_SIZE, encode_prefix, read_messages};
 use bytes::Bytes;
+use crc_fast::crc32_iscsi;
 use futures::executor::block_on;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -9,7 +10,7 @@ use crate::Target;
 
 pub const FRAMES: Target = Target {
     name: "frames",
-    check_input: check_frames,
+    check_input: |input| [input, &repair_checksums(input)].into_iter().for_each(check_frames),
     create_seeds: || {
         vec![
             [encode_frame(b"header", &[7; 300]), encode_frame(b"", b""), vec![0xff; PREFIX_SIZE]]
@@ -20,9 +21,21 @@ pub const FRAMES: Target = Target {
 
 pub const CALLS: Target = Target {
     name: "calls",
-    check_input: check_calls,
+    check_input: |input| [input, &repair_checksums(input)].into_iter().for_each(check_calls),
     create_seeds: || vec![[encode_call(1, b"request"), encode_call(u64::MAX, b"")].concat()],
 };
+
+/// Returns `input` with valid checksums in its first prefix. Without them, no mutated size or tag
+/// would reach the code that uses it.
+fn repair_checksums(input: &[u8]) -> Vec<u8> {
+    let Some((prefix, rest)) = input.split_first_chunk::<PREFIX_SIZE>() else { return Vec::new() };
+    let body_size = u32::from_be_bytes(*prefix.first_chunk().unwrap()) as usize;
+    let mut output = prefix[..PREFIX_SIZE - 2 * size_of::<u32>()].to_vec();
+    output.extend(crc32_iscsi(&rest[..body_size.min(rest.len())]).to_be_bytes());
+    output.extend(crc32_iscsi(&output).to_be_bytes());
+    output.extend(rest);
+    output
+}
 
 /// Returns a reader that delivers `input` in two reads.
 fn split_input(input: &[u8]) -> impl AsyncRead + Unpin {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::sleep;
 
-use crate::convergence::{check_convergence, wait_until};
+use crate::prepare_cluster;
 use crate::workload::Workload;
 use crate::workload::client::{Payload, retry_request, send_request};
 use crate::world::World;
@@ -19,17 +19,7 @@ async fn wrong_clocks_on_all_nodes_abort_no_active_upload() -> Result<()> {
     let world = &World::start_cluster(1)?;
     let workload = &Workload::new(world);
     let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
-    wait_until("the cluster is formatted", async || {
-        Ok(world
-            .get_endpoint(world.nodes[0])
-            .node
-            .administration
-            .format_cluster()
-            .await
-            .map_err(Into::into))
-    })
-    .await?;
-    check_convergence(workload).await?;
+    prepare_cluster(workload).await?;
     let key = &workload.keys[0];
     let id = gateway.create_upload(key, Default::default(), None, "client").await?;
 

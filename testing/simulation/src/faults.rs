@@ -20,7 +20,7 @@ const PUBLICATION_DELAY: Duration = Duration::from_millis(1200);
 const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
+pub enum Fault {
     Crash,
     PowerLoss,
     ClusterPowerLoss,
@@ -146,7 +146,7 @@ fn restart_with_files(world: &World, set: &DriveSet, member: MemberIndex, snapsh
     world.start_node(set.get_node(member));
 }
 
-async fn inject_fault(
+pub async fn inject_fault(
     world: &World,
     fault: Fault,
     set: &DriveSet,

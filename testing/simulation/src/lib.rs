@@ -13,6 +13,8 @@ mod faults;
 mod files;
 mod holders;
 mod lost_objects;
+#[cfg(test)]
+mod publication_tests;
 mod survivors;
 mod workload;
 mod world;
@@ -46,6 +48,10 @@ pub struct Report {
 
 /// Runs one simulation, and returns the first violation as an error. Panics if any task panics.
 pub fn run_seed(seed: u64) -> Result<Report> {
+    run_in_world(seed, run_rounds)
+}
+
+fn run_in_world<T>(seed: u64, run: impl AsyncFnOnce(&Workload<'_>) -> Result<T>) -> Result<T> {
     let runtime = Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
@@ -54,21 +60,28 @@ pub fn run_seed(seed: u64) -> Result<Report> {
         .build()?;
     runtime.block_on(async {
         let world = &World::start_cluster(seed)?;
+        let workload = &Workload::new(world);
         tokio::select! {
             biased;
-            report = run_rounds(world) => report,
+            result = run(workload) => result,
             never = holders::observe_recoveries(world) => never,
         }
     })
 }
 
-async fn run_rounds(world: &World) -> Result<Report> {
-    let workload = &Workload::new(world);
+/// Formats the cluster and creates the buckets.
+async fn prepare_cluster(workload: &Workload<'_>) -> Result<()> {
+    let world = workload.world;
     let node = world.get_endpoint(world.nodes[0]).node;
     let format_cluster =
         async || Ok(node.administration.format_cluster().await.map_err(Into::into));
     wait_until("the cluster is formatted", format_cluster).await?;
-    check_convergence(workload).await?;
+    check_convergence(workload).await.map(drop)
+}
+
+async fn run_rounds(workload: &Workload<'_>) -> Result<Report> {
+    let world = workload.world;
+    prepare_cluster(workload).await?;
     check_addressing(world, world.random.choose_item(&world.nodes)).await?;
     let [hot_set, cold_set] = [0, 1].map(|index| world.find_set(&workload.keys[index]).id);
     workload.count_event("seeds with a bucket on several sets", (hot_set != cold_set).into());

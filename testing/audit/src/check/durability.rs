@@ -46,6 +46,37 @@ pub fn check_holders(key: &ObjectKey, recorded: &Nodes, files: &Files, report: &
     );
 }
 
+/// Excuses a recorded holder only for its own state loss, after the publishing request began and
+/// after the latest recovery.
+pub fn check_sampled_holders(
+    events: &[Event],
+    calls: &[&Call],
+    object: &ObjectFiles,
+    recorded: &Nodes,
+    report: &mut Report,
+) {
+    let end = object.files.end;
+    let write_start = list_writes(calls, object).iter().map(|call| call.start).min().unwrap_or(0);
+    let recovery_ends = events.iter().filter_map(|event| match event {
+        Event::Recovery { period, is_healthy: true } if period.end < end => Some(period.end),
+        _ => None,
+    });
+    let lost_nodes = list_state_losses(events, &(recovery_ends.fold(write_start, Time::max)..end));
+    report.check_rule(
+        Promise::P3,
+        "a recorded holder has the object's files, or has lost state since",
+        (recorded - &lost_nodes).is_subset(&object.files.object_holders),
+        (object, recorded),
+    );
+}
+
+fn list_writes<'a>(calls: &[&'a Call], object: &ObjectFiles) -> Vec<&'a Call> {
+    let is_write = |call: &&Call| {
+        call.key == object.key && call.request.compute_object_etag().as_ref() == Some(&object.etag)
+    };
+    calls.iter().copied().filter(is_write).collect()
+}
+
 /// An object may be lost only if, before its first repair, fewer than 8 of its holders survived.
 pub fn check_object_loss(
     events: &[Event],
@@ -53,13 +84,7 @@ pub fn check_object_loss(
     object: &ObjectFiles,
     report: &mut Report,
 ) {
-    let writes: Vec<_> = calls
-        .iter()
-        .filter(|call| {
-            call.key == object.key
-                && call.request.compute_object_etag().as_ref() == Some(&object.etag)
-        })
-        .collect();
+    let writes = list_writes(calls, object);
     let period = writes.iter().map(|call| call.start).min().unwrap_or(0)..object.files.end;
     let was_repaired = events.iter().any(|event| matches!(event, Event::Recovery { period: recovery, .. } if period.contains(&recovery.end)));
     let lost_nodes = list_state_losses(events, &period);

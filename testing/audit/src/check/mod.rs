@@ -56,6 +56,9 @@ fn check_events(events: &[Event]) -> Report {
             Event::Holders { key, recorded, files } => {
                 durability::check_holders(key, recorded, files, &mut report)
             }
+            Event::SampledHolders { object, recorded } => {
+                durability::check_sampled_holders(events, &calls, object, recorded, &mut report)
+            }
             Event::ObjectLoss(object) => {
                 durability::check_object_loss(events, &calls, object, &mut report)
             }

@@ -9,6 +9,7 @@ use super::Promise;
 use crate::history::{Competitor, Event};
 
 const SHARD_COMBINATION_COUNT: usize = 495;
+const HOLDER_SAMPLES: &str = "samples of recorded holders";
 const MAX_PRINTED_VIOLATIONS: usize = 3;
 
 #[derive(Default)]
@@ -40,7 +41,8 @@ impl Report {
         let races = Competitor::ALL.into_iter().flat_map(|competitor| {
             [true, false].map(|has_complete_won| Event::Race { competitor, has_complete_won })
         });
-        let categories = races.filter_map(|race| categorize_event(&race));
+        let categories =
+            races.filter_map(|race| categorize_event(&race)).chain([HOLDER_SAMPLES.to_owned()]);
         report.coverage_gaps =
             categories.filter(|it| !report.event_counts.contains_key(it)).collect();
         if combinations.len() != SHARD_COMBINATION_COUNT {
@@ -88,6 +90,7 @@ fn categorize_event(event: &Event) -> Option<String> {
         Event::ObjectLoss(_) => {
             "objects that lost so many holders that fewer than 8 remained".to_owned()
         }
+        Event::SampledHolders { .. } => HOLDER_SAMPLES.to_owned(),
         Event::StateLoss { .. } => "wipes and rollbacks".to_owned(),
         _ => return None,
     })

@@ -231,6 +231,23 @@ fn object_survives_with_8_holders() {
 }
 
 #[test]
+fn recorded_holder_is_excused_only_by_its_own_later_state_loss() {
+    let with_sample = |history: HistoryBuilder| {
+        let files = build_files(history.get_time(), 11);
+        let object = ObjectFiles { key: get_key(), etag: build_body(1).md5, files };
+        history.with_event(Event::SampledHolders { object, recorded: (0..12).collect() })
+    };
+    let (rule, put) = ("a recorded holder has", build_put(1, None));
+    let history = HistoryBuilder::default().with_call(put.clone());
+    with_sample(history.with_state_loss([11])).assert_valid();
+    with_sample(history.with_state_loss([10])).assert_violation(rule);
+    let recovery = Event::Recovery { period: 20..21, is_healthy: true };
+    with_sample(history.with_state_loss([11]).with_event(recovery)).assert_violation(rule);
+    with_sample(HistoryBuilder::default().with_state_loss([11]).with_call(put))
+        .assert_violation(rule);
+}
+
+#[test]
 fn cluster_answers_and_recovers() {
     let history = HistoryBuilder::default();
     history.with_error(Request::GET_WHOLE, "ServiceUnavailable").assert_valid();

@@ -7,6 +7,7 @@ use barrow_testkit::DiskSnapshot;
 use fastrand::Rng;
 use tokio::time::{sleep, timeout};
 
+use super::holders::sample_holders;
 use super::recovery::{get_status, read_shared_keys};
 use super::session::Session;
 use crate::history::{Event, Nodes, Status};
@@ -94,6 +95,7 @@ impl<'a> FaultRound<'a> {
             })
             .await?;
             recorder.record_fault("none".to_owned());
+            sample_holders(self.session).await;
         }
         Ok(())
     }

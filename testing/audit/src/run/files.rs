@@ -67,21 +67,34 @@ impl DiskReader {
 
     /// Returns `None` if `request` stores no files.
     pub async fn find_files(&self, key: &ObjectKey, request: &Request) -> Option<Files> {
+        self.find_upload_files(key, request, request.get_upload_id()).await
+    }
+
+    /// Like [`Self::find_files`], but only in the directories of `upload_id`, if there is one.
+    pub async fn find_upload_files(
+        &self,
+        key: &ObjectKey,
+        request: &Request,
+        upload_id: Option<&str>,
+    ) -> Option<Files> {
         let is_inline =
             matches!(request, Request::Put { body, .. } if body.size <= MAX_INLINE_SIZE);
         if is_inline || request.get_parts().is_empty() {
             return None;
         }
         let (reader, key, request) = (self.clone(), key.clone(), request.clone());
-        let scan = tokio::task::spawn_blocking(move || reader.scan_disks(&key, &request));
+        let upload_id = upload_id.map(String::from);
+        let scan = tokio::task::spawn_blocking(move || {
+            reader.scan_disks(&key, &request, upload_id.as_deref())
+        });
         Some(scan.await.expect("the scan does not panic"))
     }
 
-    fn scan_disks(&self, key: &ObjectKey, request: &Request) -> Files {
+    fn scan_disks(&self, key: &ObjectKey, request: &Request, upload_id: Option<&str>) -> Files {
         let parts = request.get_parts();
         let mut attempt_holders = vec![BTreeMap::<u64, Nodes>::new(); parts.len()];
         let mut manifest_holders = BTreeMap::<_, Nodes>::new();
-        for (node, entries) in self.list_directories(key, request.get_upload_id()) {
+        for (node, entries) in self.list_directories(key, upload_id) {
             let shards: Vec<_> = entries.iter().filter_map(ShardFile::from_entry).collect();
             let has_part = |part| shards.iter().any(|shard| shard.is_shard_of(part));
             for (part, holders) in parts.iter().zip(&mut attempt_holders) {

@@ -1,18 +1,22 @@
-//! Disks lose files just before a publication, which must then not record them as holders.
+//! Compares recorded holders with files: under random faults, and after disks have lost files just
+//! before a publication, which must then not record them.
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use barrow_testkit::{DiskSnapshot, wait_until};
 use barrow_types::ObjectKey;
 use fastrand::Rng;
+use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::files::ShardFile;
 use super::recovery::wait_for_repair;
 use super::session::{ANSWER_TIMEOUT, Session};
-use super::workload::LoadClient;
-use crate::history::{BUCKET, Body, Call, Event, Nodes, Request, Time};
+use super::workload::{LoadClient, SHARED_PREFIX};
+use crate::history::{BUCKET, Body, Call, Event, Nodes, ObjectFiles, Request, Time};
 use crate::{READ_QUORUM, SHARD_COUNT};
 
 const GATEWAY: usize = 0;
@@ -20,6 +24,34 @@ const DAMAGED_NODES: [usize; 4] = [1, 2, 3, 4];
 const OBJECT_SIZE: u64 = 1 << 20;
 /// Delays the ninth manifest reply, so that the gateway can be paused before it publishes.
 const SLOW_DISK_FAULT: &str = "--latency 150ms";
+const SAMPLE_KEY_COUNT: usize = 16;
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Records the holders and the files of the newest shared keys, as far as the cluster answers.
+pub async fn sample_holders(session: &Session) {
+    let keys = session.written_keys.lock().clone();
+    let keys = keys.iter().rev().filter(|it| it.key.starts_with(SHARED_PREFIX));
+    let samples = keys.take(SAMPLE_KEY_COUNT).map(|key| sample_object(session, key));
+    _ = timeout(SAMPLE_TIMEOUT, join_all(samples)).await;
+}
+
+async fn sample_object(session: &Session, key: &ObjectKey) -> Option<()> {
+    let cluster = &session.cluster;
+    let inspection = cluster.inspect_object(&key.bucket, &key.key).await.ok()?;
+    let (upload_id, etag) = (&inspection["upload_id"], inspection["etag"].as_str()?);
+    let etag = etag.trim_matches('"').to_owned();
+    let find_node = |id: &serde_json::Value| Some(cluster.find_disk(id.as_str()?).ok()?.node_index);
+    let recorded =
+        inspection["holders"].as_array()?.iter().map(find_node).collect::<Option<_>>()?;
+    let write = session.writes.lock().get(&etag)?.clone();
+    let files = session.disks.find_upload_files(key, &write, upload_id.as_str()).await?;
+    // The files of a replaced object are garbage.
+    if cluster.inspect_object(&key.bucket, &key.key).await.ok()?["upload_id"] == *upload_id {
+        let object = ObjectFiles { key: key.clone(), etag, files };
+        session.recorder.record_event(&Event::SampledHolders { object, recorded });
+    }
+    Some(())
+}
 
 pub async fn lose_files_before_publication(session: &Arc<Session>, random: &mut Rng) -> Result<()> {
     let get_key = |name| ObjectKey::new(BUCKET, format!("holders/{name}"));

@@ -5,7 +5,7 @@ pub mod client;
 mod invocations;
 mod multipart;
 pub mod objects;
-mod status;
+pub mod status;
 
 use std::cell::RefCell;
 use std::time::Duration;

@@ -10,10 +10,12 @@ use super::client::send_request;
 use super::objects::ReadOutcome;
 use crate::files::read_object_paths;
 
+pub const STATUS_EVENT: &str = "statuses while a recorded holder lacks files";
+
 impl Workload<'_> {
     /// Reads `key`. If a recorded holder has recovered from a state loss without the object's
     /// files, the status must not be healthy until they are repaired or the object is replaced.
-    pub(super) async fn check_status_of_object(&self, key: &ObjectKey) -> Result<()> {
+    pub async fn check_status_of_object(&self, key: &ObjectKey) -> Result<()> {
         let ReadOutcome::Found(object) = self.head_object(key).await? else { return Ok(()) };
         let ObjectData::Sharded { manifest, holders, .. } = &object.data else { return Ok(()) };
         let set = self.world.find_set(key);
@@ -36,7 +38,7 @@ impl Workload<'_> {
             Ok(connection.node.administration.get_cluster_status().await)
         });
         let Ok(status) = status.await else { return Ok(()) };
-        self.count_event("statuses while a recorded holder lacks files", 1);
+        self.count_event(STATUS_EVENT, 1);
         let lacking: MemberSet =
             (lacking - set.find_state_losses(start)).iter().filter(lacks_files).collect();
         if status.health == Health::Healthy && !lacking.is_empty() {

@@ -84,8 +84,12 @@ proptest! {
         tag in 0..300u64,
         body in generate_input(),
         rest in generate_input(),
+        has_valid_prefix in any::<bool>(),
     ) {
-        let input = [&encode_prefix(tag, &body)[..], &body, &rest].concat();
+        let input = match has_valid_prefix {
+            true => [&encode_prefix(tag, &body)[..], &body, &rest].concat(),
+            false => rest,
+        };
         let (frames, _) = parse_frames(&input);
         let frame_sizes = frames.iter().map(|frame| PREFIX_SIZE + frame.header.len() + frame.payload.len());
         prop_assert!(frame_sizes.sum::<usize>() <= input.len());

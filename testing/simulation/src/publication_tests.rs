@@ -1,0 +1,35 @@
+//! A holder that is rolled back during the publishing round, which the random faults seldom cause.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use barrow_types::SET_SIZE;
+use rayon::prelude::*;
+
+use crate::faults::{Fault, inject_fault};
+use crate::workload::status::STATUS_EVENT;
+use crate::{prepare_cluster, run_in_world};
+
+const FAULT_DURATION: Duration = Duration::from_secs(3);
+
+#[test]
+fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result<()> {
+    let count_checks = |seed| {
+        run_in_world(seed, async |workload| {
+            prepare_cluster(workload).await?;
+            let (world, key) = (workload.world, &workload.keys[0]);
+            let (set, member) = (world.find_set(key), world.random.generate_in(..SET_SIZE));
+            let fault = Fault::RollbackDuringPublication;
+            let publish = async {
+                workload.upload_master(key).await?;
+                workload.check_status_of_object(key).await
+            };
+            tokio::join!(biased; inject_fault(world, fault, set, member, FAULT_DURATION), publish)
+                .1?;
+            Ok(workload.statistics.take().get(STATUS_EVENT).copied().unwrap_or(0))
+        })
+    };
+    let check_count: u64 = (0..60).into_par_iter().map(count_checks).sum::<Result<_>>()?;
+    assert!(check_count > 0, "no seed recorded the member that was rolled back");
+    Ok(())
+}
