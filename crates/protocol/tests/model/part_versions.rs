@@ -62,9 +62,7 @@ fn acknowledged_part_never_looks_absent_after_successive_rollbacks() {
         assert_safe(run(Protocol::Real));
         assert_caught(run(Protocol::NoMarkers));
         assert_caught(run(Protocol::VotesIgnoreStarts));
-        if is_replacement {
-            assert_caught(run(Protocol::RestartedMembersVote));
-        } else {
+        if !is_replacement {
             assert_caught(run(Protocol::CommitsAfterSevenPeers));
             assert_caught(run(Protocol::MarkerRetrySendsNoStarts));
         }
@@ -83,7 +81,6 @@ enum Protocol {
     ReaderStoresNoMarkers,
     AcknowledgesAtEightVotes,
     VotesIgnoreStarts,
-    RestartedMembersVote,
     CommitsAfterSevenPeers,
     MarkerRetrySendsNoStarts,
 }
@@ -151,8 +148,6 @@ struct Attempt {
     may_commit: bool,
     /// The members that have committed at some time.
     committed: MemberSet,
-    /// The latest starts that the commits of a replacement have reported.
-    known_starts: StartVector,
     /// The members that have stored its vote at some time: its commit, or its marker if it needs one.
     voters: MemberSet,
     /// Indexed by group.
@@ -168,7 +163,6 @@ impl Attempt {
             highest_other: None,
             may_commit: false,
             committed: MemberSet::EMPTY,
-            known_starts: StartVector::default(),
             voters: MemberSet::EMPTY,
             vote_replies: Tally::default(),
         }
@@ -297,9 +291,6 @@ impl State {
     fn commit_shard(&mut self, protocol: Protocol, index: usize, group: usize) {
         self.groups[group].committed[index] = self.groups[group].in_progress[index].take();
         let attempt = &mut self.attempts[index];
-        if needs_markers(attempt.version) && attempt.committed.len() < WRITE_QUORUM {
-            attempt.known_starts.merge(&self.groups[group].starts);
-        }
         attempt.committed = attempt.committed | get_members(group);
         if !needs_markers(attempt.version) {
             self.count_vote(protocol, index, group);
@@ -307,13 +298,9 @@ impl State {
     }
 
     fn count_vote(&mut self, protocol: Protocol, index: usize, group: usize) {
-        let Attempt { version, known_starts, voters, vote_replies, .. } = &mut self.attempts[index];
+        let Attempt { voters, vote_replies, .. } = &mut self.attempts[index];
         *voters = *voters | get_members(group);
-        let has_restarted = needs_markers(*version)
-            && protocol != Protocol::RestartedMembersVote
-            && self.groups[group].starts.get_start_number(group)
-                > known_starts.get_start_number(group);
-        if !self.groups[group].is_read_only && !has_restarted {
+        if !self.groups[group].is_read_only {
             vote_replies.add_reply(group, &self.groups[group].starts, ());
         }
         let vote_count: usize = vote_replies.list_members().map(|group| GROUP_SIZES[group]).sum();
@@ -388,7 +375,7 @@ impl State {
             (group.starts, group.is_read_only) = Default::default();
         }
         for attempt in &mut self.attempts {
-            (attempt.vote_replies, attempt.known_starts) = Default::default();
+            attempt.vote_replies = Tally::default();
         }
     }
 

@@ -49,7 +49,7 @@ fn fourth_failure_ends_the_attempt_and_names_a_full_disk() {
 fn commit_from_before_a_reported_start_does_not_count() {
     let (mut states, mut starts) = (create_states(), StartVector::default());
     commit_shards(&mut states, 0..8, &starts);
-    starts.record_start(0);
+    starts.record_start(0, 0);
     commit_shards(&mut states, 8..9, &starts);
     assert_eq!(states.committed, (1..9).collect());
     assert_eq!(states.unfinished, (9..12).collect());
