@@ -4,6 +4,7 @@ use barrow_types::encoding::encode_value;
 use barrow_types::{PartNumber, PartVersion, UploadId};
 use crc_fast::{CrcAlgorithm, Digest};
 
+use crate::crc::update_digest;
 use crate::{CHECKSUM_SIZE, STORED_BLOCK_SIZE};
 
 /// A digest of the upload id, part number and version of one attempt. Each block checksum covers
@@ -62,7 +63,7 @@ impl PartIdentity {
         chunks: &[impl AsRef<[u8]>],
     ) -> [u8; CHECKSUM_SIZE] {
         let mut digest = self.create_digest(shard_index, stripe_index);
-        chunks.iter().for_each(|chunk| digest.update(chunk.as_ref()));
+        chunks.iter().for_each(|chunk| update_digest(&mut digest, chunk.as_ref()));
         digest.finalize().to_le_bytes()
     }
 

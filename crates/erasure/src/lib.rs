@@ -17,6 +17,7 @@
 //! stored format; `docs/erasure-coding.md` specifies it.
 
 mod checksum;
+mod crc;
 mod encoder;
 mod layout;
 mod reed_solomon;

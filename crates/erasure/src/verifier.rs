@@ -2,6 +2,7 @@
 
 use crc_fast::Digest;
 
+use crate::crc::update_digest;
 use crate::{CHECKSUM_SIZE, CorruptBlock, PartIdentity, STORED_BLOCK_SIZE};
 
 /// Verifies each block of one shard as soon as its checksum has arrived. It copies no block.
@@ -30,7 +31,7 @@ impl ShardVerifier {
             let consumed_size;
             if remaining_size > CHECKSUM_SIZE {
                 consumed_size = chunk.len().min(remaining_size - CHECKSUM_SIZE);
-                self.digest.update(&chunk[..consumed_size]);
+                update_digest(&mut self.digest, &chunk[..consumed_size]);
             } else {
                 consumed_size = chunk.len().min(remaining_size);
                 let expected =
