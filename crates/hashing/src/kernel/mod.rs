@@ -63,12 +63,15 @@ impl HashState {
 pub(crate) struct LaneStates {
     md5: [[u32; MAX_LANE_COUNT]; 4],
     sha256: [[u32; MAX_LANE_COUNT]; 8],
+    /// The number of lanes that were loaded.
+    lane_count: usize,
     has_md5: bool,
     has_sha256: bool,
 }
 
 impl LaneStates {
     pub fn load_lane(&mut self, lane: usize, state: &HashState) {
+        self.lane_count = self.lane_count.max(lane + 1);
         self.has_md5 |= state.md5.is_some();
         self.has_sha256 |= state.sha256.is_some();
         let md5 = self.md5.iter_mut().zip(state.md5.iter().flatten());

@@ -1,6 +1,6 @@
-//! The AVX-512 kernel with 16 lanes, and the AVX2 kernel with 8.
+//! The AVX-512 kernel and the AVX2 kernel, each with 16 lanes.
 //!
-//! The vector types are private, and their methods run only below the two `target_feature`
+//! The vector types are private, and their methods run only below the `target_feature`
 //! functions, which [`list_kernels`] offers only if the CPU has the feature.
 
 #![allow(unsafe_code)]
@@ -24,7 +24,7 @@ pub(super) fn list_kernels() -> Vec<Kernel> {
         compress: |states, inputs| unsafe { compress_with_avx512(states, inputs) },
     });
     let avx2 = is_x86_feature_detected!("avx2").then_some(Kernel {
-        lane_count: 8,
+        lane_count: 16,
         // SAFETY: this kernel exists only if the CPU has AVX2.
         compress: |states, inputs| unsafe { compress_with_avx2(states, inputs) },
     });
@@ -38,7 +38,32 @@ fn compress_with_avx512(states: &mut LaneStates, inputs: &LaneInputs) {
 
 #[target_feature(enable = "avx2")]
 fn compress_with_avx2(states: &mut LaneStates, inputs: &LaneInputs) {
+    if states.lane_count <= 8 {
+        compress_low_lanes(states, inputs);
+    } else if !states.has_sha256 {
+        compress_md5_pair(states, inputs);
+    } else {
+        // The state of SHA-256 for a pair does not fit in the registers.
+        let mut inputs = *inputs;
+        for _ in 0..2 {
+            compress_low_lanes(states, &inputs);
+            inputs.rotate_left(8);
+            states.md5.iter_mut().chain(&mut states.sha256).for_each(|row| row.rotate_left(8));
+        }
+    }
+}
+
+// These two are separate functions, because one of their combined size takes minutes to compile.
+#[inline(never)]
+#[target_feature(enable = "avx2")]
+fn compress_low_lanes(states: &mut LaneStates, inputs: &LaneInputs) {
     select_algorithms::<Avx2>(states, inputs);
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx2")]
+fn compress_md5_pair(states: &mut LaneStates, inputs: &LaneInputs) {
+    compress_lanes::<Avx2Pair, true, false>(states, inputs);
 }
 
 trait Vector: Words {
@@ -175,7 +200,7 @@ impl Vector for Avx2 {
 
     #[inline(always)]
     fn store_lanes(self, words: &mut [u32; 16]) {
-        *words = cast([self.0; 2]);
+        words[..8].copy_from_slice(&cast::<_, [u32; 8]>(self.0));
     }
 
     /// Each 128-bit half holds 4 lanes, and is transposed as a 4 x 4 matrix by interleaving twice.
@@ -201,6 +226,52 @@ impl Avx2 {
     define_methods! {
         fn unpack_low(self, other: Self) { _mm256_unpacklo_epi32(self.0, other.0) }
         fn unpack_high(self, other: Self) { _mm256_unpackhi_epi32(self.0, other.0) }
+    }
+}
+
+/// Two vectors. A step of MD5 waits for the previous one, so a second vector costs much less.
+#[derive(Clone, Copy)]
+struct Avx2Pair(Avx2, Avx2);
+
+/// Defines methods that apply to both vectors. Parameters after `;` are not vectors.
+macro_rules! define_pair_methods {
+    ($($name:ident($($vector:ident)? $(; $count:ident)?)),*) => {$(
+        #[inline(always)]
+        fn $name(self $(, $vector: Self)? $(, $count: u32)?) -> Self {
+            Self(self.0.$name($($vector.0)? $($count)?), self.1.$name($($vector.1)? $($count)?))
+        }
+    )*};
+}
+
+impl Words for Avx2Pair {
+    #[inline(always)]
+    fn splat(value: u32) -> Self {
+        Self(Avx2::splat(value), Avx2::splat(value))
+    }
+
+    define_pair_methods! {
+        add(other), and(other), or(other), xor(other),
+        shift_right(; count), rotate_right(; count), make_opaque()
+    }
+}
+
+impl Vector for Avx2Pair {
+    #[inline(always)]
+    fn load_lanes(words: &[u32; 16]) -> Self {
+        let [low, high]: [__m256i; 2] = cast(*words);
+        Self(Avx2(low), Avx2(high))
+    }
+
+    #[inline(always)]
+    fn store_lanes(self, words: &mut [u32; 16]) {
+        *words = cast([self.0.0, self.1.0]);
+    }
+
+    #[inline(always)]
+    fn load_block(inputs: &LaneInputs, index: usize) -> [Self; 16] {
+        let high_inputs = seq!(LANE in 8..16 { [#(inputs[LANE],)* #(inputs[LANE],)*] });
+        let (low, high) = (Avx2::load_block(inputs, index), Avx2::load_block(&high_inputs, index));
+        seq!(WORD in 0..16 { [#(Self(low[WORD], high[WORD]),)*] })
     }
 }
 
