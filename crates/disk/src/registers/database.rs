@@ -27,6 +27,9 @@ const CACHE_SIZE: usize = 2 << 20;
 /// Either limit triggers a checkpoint. Writes wait for it, so it must stay short on a hard disk.
 const MAX_LOGGED_REGISTERS: usize = 64;
 const MAX_LOG_SIZE: u64 = 256 << 10;
+/// The log grows by zeros in steps of this size. An fsync that changes no file size does not write
+/// the file system's journal, which saves a hard disk two seeks.
+const LOG_GROWTH_BYTES: u64 = 32 << 10;
 
 /// How an index scan continues after a row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -283,8 +286,12 @@ impl Database {
     }
 
     fn append_to_log(&self, frame: LogFrame) -> DiskResult<()> {
-        let bytes = frame.encode_with_header();
+        let mut bytes = frame.encode_with_header();
         let offset = self.log_offset.fetch_add(bytes.len() as u64, Ordering::AcqRel);
+        let padded_size = (offset + bytes.len() as u64).next_multiple_of(LOG_GROWTH_BYTES);
+        if padded_size > offset.next_multiple_of(LOG_GROWTH_BYTES) {
+            bytes.resize((padded_size - offset) as usize, 0);
+        }
         self.file
             .access_log(|log| log.write_all_at(&bytes, offset).and_then(|()| log.sync_data()))?;
         metrics::counter!("barrow_register_log_appends_total").increment(1);

@@ -34,7 +34,7 @@ impl LogFrame {
         [header.as_flattened(), &body].concat()
     }
 
-    /// Decodes the frames before the first one that is torn or corrupt.
+    /// Decodes the frames before the first one that is torn or corrupt, or the zeros at the end.
     pub fn decode_log(mut log: &[u8]) -> Result<Vec<Self>, DecodeError> {
         let take_body = || {
             let (length, rest) = log.split_first_chunk()?;

@@ -126,8 +126,11 @@ async fn corrupt_log_frame_rolls_the_disk_back_to_the_frame_before() {
     let accept = Request::Accept(create_proposal(2, "00000", 100));
     registers.handle_request(create_id(0), accept).await.unwrap();
     registers.close().await;
-    let log = fs::File::options().write(true).open(directory.path().join(LOG_PATH)).unwrap();
-    log.write_all_at(b"x", log.metadata().unwrap().len() - 50).unwrap();
+    let path = directory.path().join(LOG_PATH);
+    let mut log = fs::read(&path).unwrap();
+    let last_frame_end = log.iter().rposition(|&byte| byte != 0).unwrap();
+    log[last_frame_end - 50] ^= 1;
+    fs::write(path, log).unwrap();
 
     let state = open_registers(&directory).await.read_local(create_id(0)).await.unwrap();
     assert_eq!(state.accepted, create_proposal(1, "00000", 100));

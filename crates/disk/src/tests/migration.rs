@@ -121,7 +121,11 @@ async fn disk_with_a_file_of_an_unknown_version_is_refused_and_unchanged() {
     let append_frame: Edit = |log| {
         let body = FutureRecord.to_bytes();
         let header = [body.len() as u32, crc_fast::crc32_iscsi(&body)].map(u32::to_le_bytes);
-        log.extend([header.as_flattened(), &body].concat());
+        let mut offset = 0;
+        while let Some(length) = log[offset..].first_chunk().filter(|length| **length != [0; 4]) {
+            offset += size_of_val(&header) + u32::from_le_bytes(*length) as usize;
+        }
+        log.splice(offset..offset, [header.as_flattened(), &body].concat());
     };
     let cases: [(&str, Edit, &str); 5] = [
         ("label", replace_record, "disk label has format version 200"),
