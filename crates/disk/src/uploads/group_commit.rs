@@ -5,12 +5,13 @@
 //! by then. So written files wait for each other, and transfers pause while the group is fsynced
 //! and committed, which keeps the head at the journal.
 //!
-//! Every wait is limited to a multiple of the previous group's fsync time. A device with a quick
-//! fsync therefore hardly waits, and one stuck operation does not stop the disk.
+//! Every wait is limited to a multiple of the previous group's fsync time, so one stuck operation
+//! does not stop the disk. A device with a quick fsync gains nothing from groups, and gets none.
 
 #[cfg(test)]
 mod tests;
 
+use std::io;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -26,13 +27,16 @@ const MAX_GROUP_BYTES: u64 = 128 << 20;
 /// The same while clients read, or did so within [`READER_IDLE_TIME`].
 const MAX_GROUP_BYTES_BESIDE_READS: u64 = 24 << 20;
 const READER_IDLE_TIME: Duration = Duration::from_secs(10);
+/// A hard disk takes longer to fsync a new file: two seeks, and the file's own transfer.
+const SLOW_SYNC_TIME: Duration = Duration::from_millis(15);
+/// The bound of [`State::quick_sync_balance`], in both directions.
+const MAX_SYNC_BALANCE: i32 = 4;
 /// Threads that share the fsyncs of a group.
 const SYNC_JOB_COUNT: usize = 4;
 /// Limits the collection of a group and the pause for its commit, in units of the last fsync time.
 const TIMEOUT_FACTOR: u32 = 4;
 /// What a small group takes on a hard disk.
 const INITIAL_SYNC_TIME: Duration = Duration::from_millis(100);
-const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const MAX_COLLECTION_TIME: Duration = Duration::from_secs(1);
 /// A shard that requests no commit within this fraction of the fsync time waits for its gateway.
 const COMMIT_REQUEST_DIVISOR: u32 = 32;
@@ -56,6 +60,8 @@ struct State {
     group_number: u64,
     /// How long the fsyncs of the last group took, or a lower bound of that.
     last_sync_time: Option<Duration>,
+    /// Recent quick fsyncs, less the slow ones.
+    quick_sync_balance: i32,
     has_task: bool,
 }
 
@@ -66,6 +72,21 @@ struct Member {
 }
 
 impl GroupCommit {
+    /// Returns whether the device behaves like a hard disk. It is assumed to until it is measured.
+    pub fn has_slow_syncs(&self) -> bool {
+        self.state.lock().quick_sync_balance <= 0
+    }
+
+    /// Fsyncs `file`, and measures the device by it.
+    pub fn sync_and_measure(&self, file: &dyn File) -> io::Result<()> {
+        let started_at = Instant::now();
+        file.sync_data()?;
+        let step = if started_at.elapsed() < SLOW_SYNC_TIME { 1 } else { -1 };
+        let balance = &mut self.state.lock().quick_sync_balance;
+        *balance = (*balance + step).clamp(-MAX_SYNC_BALANCE, MAX_SYNC_BALANCE);
+        Ok(())
+    }
+
     pub fn get_unsynced_bytes(&self) -> u64 {
         self.state.lock().unsynced_bytes
     }
@@ -168,7 +189,7 @@ async fn run_groups(disk: Disk) {
             let member_bytes: u64 = state.members.iter().map(|member| member.size).sum();
             member_bytes >= uploads.buffered_bytes.get_total().min(max_bytes)
         };
-        let limit = sync_time.max(TIMER_RESOLUTION) * TIMEOUT_FACTOR;
+        let limit = sync_time.max(SLOW_SYNC_TIME) * TIMEOUT_FACTOR;
         let _ = timeout(limit.min(MAX_COLLECTION_TIME), group_commit.wait_until(is_due)).await;
         let _pause = disk.0.io.pause_transfers();
         let _ = timeout(sync_time, group_commit.wait_until(|state| state.running_count == 0)).await;
@@ -177,12 +198,24 @@ async fn run_groups(disk: Disk) {
             (state.group_number, state.running_count) = (state.group_number + 1, 0);
             std::mem::take(&mut state.members)
         };
-        let mut commit = Box::pin(commit_group(disk.clone(), members));
-        if timeout(limit, &mut commit).await.is_err() {
+        if !run_or_detach(&disk, limit, commit_group(disk.clone(), members)).await {
             group_commit.state.lock().last_sync_time = Some(limit);
-            disk.0.environment.spawn_task(commit);
         }
     }
+}
+
+/// Returns whether `task` has finished within `limit`. If not, it continues in the background.
+async fn run_or_detach(
+    disk: &Disk,
+    limit: Duration,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> bool {
+    let mut task = Box::pin(task);
+    let is_finished = timeout(limit, &mut task).await.is_ok();
+    if !is_finished {
+        disk.0.environment.spawn_task(task);
+    }
+    is_finished
 }
 
 /// Fsyncs the files of `members`, and commits those whose writers then request it.
@@ -221,7 +254,9 @@ async fn commit_group(disk: Disk, members: Vec<Member>) {
         directories.extend(request.try_recv());
     }
     if !directories.is_empty() {
-        disk.commit_pending_shards(directories).await;
+        let owner = disk.clone();
+        let commit = async move { owner.commit_pending_shards(directories).await };
+        run_or_detach(&disk, sync_time, commit).await;
     }
 }
 
@@ -233,8 +268,10 @@ async fn sync_files(disk: &Disk, mut files: Vec<Box<dyn File>>) -> DiskResult<()
     while !files.is_empty() {
         // The job also closes its files, which may block.
         let batch = files.split_off(files.len().saturating_sub(batch_size));
-        jobs.push(disk.run_job(IoClass::Metadata, move |_, _| {
-            Ok(batch.iter().try_for_each(|file| file.sync_data())?)
+        jobs.push(disk.run_job(IoClass::Metadata, move |disk, _| {
+            // The first fsync does the work of the others too.
+            disk.0.uploads.group_commit.sync_and_measure(&*batch[0])?;
+            Ok(batch[1..].iter().try_for_each(|file| file.sync_data())?)
         }));
     }
     join_all(jobs).await.into_iter().collect()

@@ -1,6 +1,6 @@
 //! Writes a shard: append, stage, commit.
 //!
-//! A shard normally stays in memory until it is complete, so that one write gives it one extent on
+//! On a hard disk, a shard normally stays in memory until it is complete, so that one write gives it one extent on
 //! the device. It is then fsynced with its [group](super::group_commit). The commit renames it and
 //! fsyncs the directory, together with the upload's other waiting shards.
 
@@ -21,11 +21,12 @@ use crate::io::{Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode};
 
 const MAX_WRITER_COUNT: usize = 4096;
-/// The memory in which the writers of one disk collect extents of [`MAX_EXTENT_SIZE`].
+/// The memory in which the writers of a disk with slow fsyncs collect extents of [`MAX_EXTENT_SIZE`].
 pub const BUFFER_BUDGET_BYTES: u64 = 288 << 20;
-/// Once that is used up, each writer still collects its share of this, or [`MIN_EXTENT_SIZE`].
+/// Without that, each writer collects its share of this. Reusing little memory saves CPU time.
 pub const BUFFER_RESERVE_BYTES: u64 = 64 << 20;
 const MIN_EXTENT_SIZE: u64 = 256 << 10;
+const MAX_SHARED_EXTENT_SIZE: u64 = 4 << 20;
 const MAX_EXTENT_SIZE: u64 = 8 << 20;
 /// The job that writes a smaller file also fsyncs it, which saves two handoffs between threads.
 const MIN_GROUPED_FILE_SIZE: u64 = 64 << 10;
@@ -170,14 +171,15 @@ impl ShardWriter {
         let has_memory = || uploads.buffered_bytes.get_total() <= BUFFER_BUDGET_BYTES;
         let writer_count = uploads.writer_count.load(Ordering::Relaxed) as u64;
         let own_share =
-            (BUFFER_RESERVE_BYTES / writer_count).clamp(MIN_EXTENT_SIZE, MAX_EXTENT_SIZE);
+            (BUFFER_RESERVE_BYTES / writer_count).clamp(MIN_EXTENT_SIZE, MAX_SHARED_EXTENT_SIZE);
         if !self.has_full_extent(own_share) {
             return Ok(());
         }
-        if !has_memory() {
+        let needs_large_extents = uploads.group_commit.has_slow_syncs();
+        if needs_large_extents && !has_memory() {
             uploads.group_commit.wait_for_memory(has_memory).await;
         }
-        if !has_memory() || self.has_full_extent(MAX_EXTENT_SIZE) {
+        if !needs_large_extents || !has_memory() || self.has_full_extent(MAX_EXTENT_SIZE) {
             let write = self.write_pages(Transfer::Write, |shard, write| {
                 write().map(|file| *shard.file.lock() = Some(file))
             });
@@ -207,6 +209,12 @@ impl ShardWriter {
         self.buffer.push_chunk(footer.to_file_tail().into());
         let requester = if self.get_size()? < MIN_GROUPED_FILE_SIZE {
             self.write_pages(Transfer::Write, |_, write| Ok(write()?.sync_data()?)).await?;
+            None
+        } else if !self.shard.disk.0.uploads.group_commit.has_slow_syncs() {
+            let write = self.write_pages(Transfer::Write, |shard, write| {
+                Ok(shard.disk.0.uploads.group_commit.sync_and_measure(&*write()?)?)
+            });
+            write.await?;
             None
         } else {
             let grouped = GroupedWrite::new(&self.shard.disk, self.buffer.get_size());

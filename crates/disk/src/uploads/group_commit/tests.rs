@@ -1,4 +1,3 @@
-use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Barrier};
 
@@ -7,6 +6,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::*;
+use crate::Faults;
 use crate::tests::fixture::{Fixture, UPLOAD, encode_part, wait_until};
 use crate::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
 
@@ -56,6 +56,23 @@ async fn one_failed_fsync_fails_its_whole_group_and_no_later_one() {
     }
     fixture.commit_part(1, 0, PART_SIZE).await.unwrap();
     assert_eq!(fixture.disk.get_report().load.backlog_bytes, 0);
+}
+
+#[tokio::test]
+async fn disk_uses_groups_only_while_its_fsyncs_are_slow() {
+    let fixture = Fixture::new().await;
+    let group_commit = &fixture.disk.0.uploads.group_commit;
+    let count_groups = || group_commit.state.lock().group_number;
+    wait_until(|| {
+        group_commit.sync_and_measure(&FakeFile(|| Ok(()))).unwrap();
+        !group_commit.has_slow_syncs()
+    })
+    .await;
+    fixture.set_faults(Faults { sync_time: Some(SLOW_SYNC_TIME), ..Faults::default() });
+    for (number, expected_count) in [(1, 0), (2, 1), (3, 2)] {
+        fixture.commit_part(number, 0, PART_SIZE).await.unwrap();
+        assert_eq!(count_groups(), expected_count);
+    }
 }
 
 #[tokio::test]
