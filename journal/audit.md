@@ -209,3 +209,32 @@ read the client test and the scenarios.
 | `8e2554f` | 90% of the disk roofline | Yes, with a second target. `small-parts` must miss it: the shard format allows 67% |
 | `5149841` | 90% of a whole run without faults; send buffers of 256 KiB | Yes, with a second target |
 | `bfa7eae` | `starved-gateways` | Yes: the same load, targets and 160 s of 5 ms in every 305 ms. The fault starts after 20 s instead of 10 s, and each node has its own timer |
+
+## Review of the tests that changed after 0.1.0
+
+A model that had written none of these changes read the diff of every existing Rust test since
+`4694984`, except the renames in the bucket and disk fixtures. It ran no mutations for this review.
+
+| Change | As strict? |
+|---|---|
+| `paused_attempt_cannot_outrank_its_retry` expects 500 | Yes. The attempt has sent Commit, so 503 would now be a false promise. The status is still exact, and the retry's body must still complete and read back |
+| `shard_commit_of_a_disk_wiped_since_does_not_count` expects 500 | Yes, for the same reason. Counting the wiped disk still gives 200 and fails |
+| The archive generator of `stored_formats` | Stricter. The first archive is unchanged and keeps all its assertions. The new one adds two sets, repair, trim and scrub |
+| `arbitrary_input_yields_no_more_bytes_than_it_has` | No: every input began with a valid prefix. Half are arbitrary from the first byte again |
+| The fuzz encoders | No. They follow the new format, but a mutated size failed the prefix's CRC and never reached the size checks. Each input now also runs with repaired checksums |
+| The part model | Stricter: a later winner needs 9 commits instead of 5, and an undecided answer needs fewer than 8 shards. Its new step, a late open that drops an outranked shard, is what the disk does |
+| The audit's part rules and manifests | Stricter: a part that got 503 may not win, and holders must share one manifest |
+| Tests that slept | Each waits for the event that the sleep stood for, and the bucket race must have both outcomes |
+| `connections_past_the_limit_are_closed_until_others_end` was removed | The behaviour changed. Its replacements still check the limit |
+| The unit test of backfill's target choice was removed | The function is gone; the test of `choose_holders` has its cases for a quorum |
+
+Under random faults the audit compared only a count of files with 9, and added every disk that had
+lost state during the request. It now also samples the recorded holders after each fault, and requires
+the files on each one. A holder is excused only by its own loss, after the publishing request began
+and after the last recovery. A loss *during* that request is still excused: from outside, it cannot be
+told from one during the publishing round, which [cannot be excluded](holders.md#the-remaining-interval).
+The directed phase and the simulation, which sees the rounds, excuse less.
+
+The same model changed two checks itself, and nobody has reviewed that: the simulation's holder check
+(see [holders.md](holders.md#the-remaining-interval)), and the part model, which lost the weakening
+`RestartedMembersVote` to the [checks of start numbers](start-numbers.md).

@@ -26,12 +26,36 @@ The wrong guess was that a member which misses a start is rare. The disk of a pa
 is one. It accepted the outdated holders that the other 11 rejected, and Paxos made the retry adopt
 them. The model has atomic registers and cannot see this; the simulation did.
 
-One interval remains. If a holder is rolled back and catches up between the prepare and accept
-phases, and a member that missed its start accepts, the holder is recorded. A proposer cannot take an
-accept back, since anti-entropy may spread it. The holder's own check then reports the loss. The
-simulation's check flags such a seed, although `docs/promises.md` lists the limit. The one that still
-failed had 4 stalled drives, which probably checked the fence while the start was in their queue;
-that was not traced. Checking it inside the register writer would close that case, but not a partition.
+## The remaining interval
+
+If a holder is rolled back and catches up between the prepare and accept phases, and a member that
+missed its start accepts, the holder is recorded. The fence is now checked inside the register
+writer, so a start that waits in the same queue is no longer missed. A partition still causes it: with
+a fault directed at it, 3 of 600 seeds failed the check that a holder may lack files only if a drive
+had the record before it recovered.
+
+No acceptor can pass that check. Let X be the first to accept and H the holder. Compare two runs in
+which X is cut off from H: in one X accepts and then H is rolled back and catches up, and in the other
+the order is reversed. X and H receive the same messages in both, so every disk ends in the same
+state. The first run is a loss just after the publication began to spread, which any protocol must
+tolerate. A further round before the accept only moves the interval.
+
+| Option | Result |
+|---|---|
+| The retry removes the holders that it knows to have started again | Not built. Any reader can commit the record first, and a plain restart would remove a good holder |
+| Record a start number with each holder | Not built. Every restart would invalidate every record of the disk, and its own check of the files says more |
+| Make the effect equal to that of a later loss (chosen) | See below |
+
+The two differed in one way. A disk that is rolled back later gets the record in its catch-up, and
+checks its files before status counts it. H had caught up before the record existed. If it also missed
+the accept, status counted it and was healthy until anti-entropy delivered the record. H now remembers
+the uploads that were open at its catch-up, and reads their committed records before it reports to
+status. MUTATION_RESULT
+
+The simulation's holder check now also excuses this interval, and only this: a member must have
+accepted the record in a round that began before the recovery, without knowing a start that the round
+lacked. The completion model has atomic registers and was not extended; the argument above and the
+simulation decided this case.
 
 ## Which footers are read
 

@@ -32,6 +32,7 @@ The model check found a mistake in the first design, which counted marker replie
 replies. After 4 state losses, every member but one had forgotten the start that voided an early
 reply, and a part was acknowledged with 8 markers. A commit cannot get there, because its stream ends
 when its disk restarts. A marker now counts only from a member that has not started since the commits.
+Other quorums had the same hole; [start-numbers.md](start-numbers.md) has the general rule.
 
 ## Which request is later
 
