@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::ListVersions;
 use barrow_types::SET_SIZE;
 use rayon::prelude::*;
+use tokio::time::sleep;
 
 use crate::faults::{Fault, inject_fault};
 use crate::workload::status::STATUS_EVENT;
 use crate::{prepare_cluster, run_in_world};
 
-const FAULT_DURATION: Duration = Duration::from_secs(3);
+const FAULT_DURATION: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[test]
 fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result<()> {
@@ -24,8 +28,21 @@ fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result
                 workload.upload_master(key).await?;
                 workload.check_status_of_object(key).await
             };
-            tokio::join!(biased; inject_fault(world, fault, set, member, FAULT_DURATION), publish)
-                .1?;
+            // Otherwise anti-entropy delivers the record before Complete returns.
+            let stop_anti_entropy = async {
+                while !set.state_losses.lock().iter().any(|loss| loss.recovery.is_some()) {
+                    sleep(POLL_INTERVAL).await;
+                }
+                let node = set.get_node(member);
+                world.network.faults.lock().failing_method = Some((node, ListVersions::METHOD));
+                std::future::pending().await
+            };
+            let fault = inject_fault(world, fault, set, member, FAULT_DURATION);
+            tokio::select! {
+                biased;
+                ((), result) = futures::future::join(fault, publish) => result?,
+                () = stop_anti_entropy => {}
+            }
             Ok(workload.statistics.take().get(STATUS_EVENT).copied().unwrap_or(0))
         })
     };

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use barrow_node::Node;
+use barrow_protocol::envelope::Envelope;
 use barrow_rpc::{Frame, FrameReceiver, FrameSender, RpcError, Service, Stream, Transport};
 use barrow_runtime::Host;
 use barrow_types::NodeId;
@@ -35,6 +36,8 @@ pub struct NetworkFaults {
     pub long_delay_rate: f64,
     /// (source, destination) pairs that lose every message.
     pub cut_links: BTreeSet<(NodeId, NodeId)>,
+    /// The calls of this node with this method fail.
+    pub failing_method: Option<(NodeId, &'static str)>,
 }
 
 /// The latest process of a node, which may be dead.
@@ -169,6 +172,12 @@ impl Transport for NodeTransport {
     fn call(&self, node: NodeId, request: Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> {
         if request.starts_with(STORE_MANIFEST_PREFIX) {
             self.network.manifest_sender.send_replace(self.node);
+        }
+        if let Some((caller, method)) = self.network.faults.lock().failing_method
+            && caller == self.node
+            && Envelope::from_bytes(&request).is_ok_and(|envelope| envelope.method == method)
+        {
+            return std::future::ready(Err(RpcError::Disconnected)).boxed();
         }
         let publication = self.network.publications.observe_request(self.node, &request);
         let connection = self.connect_to(node);
