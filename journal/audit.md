@@ -212,8 +212,8 @@ read the client test and the scenarios.
 
 ## Review of the tests that changed after 0.1.0
 
-A model that had written none of these changes read the diff of every existing Rust test since
-`4694984`, except the renames in the bucket and disk fixtures. It ran no mutations for this review.
+A model that had written none of these changes read what the existing Rust tests have lost or
+changed since `4694984`. It ran no mutations for this review.
 
 | Change | As strict? |
 |---|---|
@@ -233,7 +233,8 @@ lost state during the request. It now also samples the recorded holders after ea
 the files on each one. A holder is excused only by its own loss, after the publishing request began
 and after the last recovery. A loss *during* that request is still excused: from outside, it cannot be
 told from one during the publishing round, which [cannot be excluded](holders.md#the-remaining-interval).
-The directed phase and the simulation, which sees the rounds, excuse less.
+The directed phase and the simulation, which sees the rounds, excuse less. The short audit took 71
+samples, with no violation.
 
 The same model changed two checks itself, and nobody has reviewed that: the simulation's holder check
 (see [holders.md](holders.md#the-remaining-interval)), and the part model, which lost the weakening

@@ -50,7 +50,11 @@ The two differed in one way. A disk that is rolled back later gets the record in
 checks its files before status counts it. H had caught up before the record existed. If it also missed
 the accept, status counted it and was healthy until anti-entropy delivered the record. H now remembers
 the uploads that were open at its catch-up, and reads their committed records before it reports to
-status. MUTATION_RESULT
+status.
+
+600 random seeds did not notice the removal of that check, and neither did the first directed test:
+the retry's backoff let anti-entropy deliver the record before Complete returned.
+`status_shows_a_holder_that_was_rolled_back_during_the_publication` now blocks it, and fails without the check.
 
 The simulation's holder check now also excuses this interval, and only this: a member must have
 accepted the record in a round that began before the recovery, without knowing a start that the round
