@@ -21,6 +21,9 @@ pub struct GarbageConfig {
     /// A multipart upload that gets no part for this long is aborted.
     #[serde(with = "humantime_serde")]
     pub upload_expiry: Duration,
+    /// The length of a day in lifecycle rules. Tests shorten it, which needs `faults.enabled`.
+    #[serde(with = "humantime_serde")]
+    pub lifecycle_day: Duration,
 }
 
 impl Default for GarbageConfig {
@@ -29,15 +32,18 @@ impl Default for GarbageConfig {
             grace_period: Duration::from_secs(15),
             sweep_interval: Duration::from_mins(10),
             upload_expiry: 7 * DAY,
+            lifecycle_day: DAY,
         }
     }
 }
 
 impl GarbageConfig {
-    pub(crate) fn validate_values(&self) -> Result<(), InvalidValue> {
+    pub(crate) fn validate_values(&self, allows_faults: bool) -> Result<(), InvalidValue> {
         let minimum = Duration::from_millis(100);
+        let shortest_day = if allows_faults { Duration::from_secs(1) } else { DAY };
         check_range("garbage.grace_period", self.grace_period, minimum..=DAY)?;
         check_range("garbage.sweep_interval", self.sweep_interval, minimum..=7 * DAY)?;
+        check_range("garbage.lifecycle_day", self.lifecycle_day, shortest_day..=DAY)?;
         check_range("garbage.upload_expiry", self.upload_expiry, minimum..=3650 * DAY)
     }
 }

@@ -35,6 +35,16 @@ impl Gateway {
         name: &str,
         owner: &str,
     ) -> Result<BucketCreation, StoreError> {
+        self.create_bucket_with_settings(name, owner, &BucketSettings::default()).await
+    }
+
+    /// An existing bucket keeps its settings.
+    pub async fn create_bucket_with_settings(
+        &self,
+        name: &str,
+        owner: &str,
+        settings: &BucketSettings,
+    ) -> Result<BucketCreation, StoreError> {
         // Some clients send CreateBucket before every upload, so that case must not write.
         // It may also be the retry that acknowledges the creation, so 9 disks must have it.
         let record = self.read_durable_bucket(name).await?;
@@ -44,6 +54,10 @@ impl Gateway {
         let created = self.environment.get_timestamp();
         self.change_bucket(name, |record| {
             let is_new = record.get_bucket().is_none();
+            record.create_bucket(name, owner, created);
+            if let Some(initial) = record.get_settings_mut().filter(|_| is_new) {
+                initial.clone_from(settings);
+            }
             BucketCreation { bucket: record.create_bucket(name, owner, created).clone(), is_new }
         })
         .await

@@ -10,6 +10,7 @@
 
 mod buckets;
 mod completion;
+mod deletion;
 mod listing;
 mod locate;
 mod located_key;
@@ -22,9 +23,11 @@ mod revocations;
 mod search;
 mod state;
 mod uploads;
+mod versions;
 
 pub use buckets::BucketCreation;
 pub use listing::page::{ListEntry, ListPage, ListRequest};
+pub use listing::versions::ListedVersion;
 pub use located_key::LocatedKey;
 pub use objects::OpenObject;
 pub use requests::{CompleteRequest, ListedPart, PutRequest, UploadParts};

@@ -1,15 +1,12 @@
-//! Operations on the current object of a key.
+//! Reads of the objects of a key.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{
-    InvocationId, KeyError, KeyRecord, PublishedObject, WriteConditions,
-};
+use barrow_protocol::records::{InvocationId, PublishedObject, Version};
 use barrow_set_client::ObjectStream;
-use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey};
+use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey, VersionId};
 
 use crate::located_key::LocatedKey;
 use crate::state::Gateway;
@@ -22,33 +19,23 @@ impl Gateway {
 
     /// Like [`Self::get_object_info`], for a caller that also reads the object's bytes or parts.
     pub async fn open_object(&self, key: &ObjectKey) -> Result<OpenObject, StoreError> {
-        let (key, record) = self.locate_key(key).await?;
-        match record.into_object() {
-            Some(info) => Ok(OpenObject { key, info }),
-            None => Err(self.explain_absence(&key.name.bucket, StoreError::NoSuchKey).await),
-        }
+        self.open_version(key, None).await
     }
 
-    /// Succeeds if the bucket exists but the object does not, whatever the `conditions`.
-    pub async fn delete_object(
+    /// Like [`Self::open_object`] for the version `id`, if there is one. It reports a delete marker.
+    pub async fn open_version(
         &self,
         key: &ObjectKey,
-        conditions: &WriteConditions,
-        invocation: Option<InvocationId>,
-    ) -> Result<(), StoreError> {
-        self.check_bucket_known(&key.bucket).await?;
-        // Even without an object this is a change, so that no earlier undecided write succeeds later.
-        let delete = |record: &mut KeyRecord| {
-            let had_object = record.get_object().is_some();
-            record
-                .apply_once(invocation, |record| record.delete_object(conditions).map(|_| None))?;
-            Ok::<_, KeyError>(had_object)
+        id: Option<VersionId>,
+    ) -> Result<OpenObject, StoreError> {
+        let (key, record) = self.locate_key(key).await?;
+        let view = key.set.read_archive(key.register, &record, id).await?;
+        let Some(Version { label, object, .. }) = record.find_version(id, &view)? else {
+            return Err(self.explain_absence(&key.name.bucket, StoreError::NoSuchKey).await);
         };
-        let (key, had_object) = self.change_key(key, delete).await?;
-        if !had_object? {
-            self.get_bucket(&key.name.bucket).await?;
-        }
-        Ok(())
+        let version = label.get_version_id();
+        let info = object.ok_or(StoreError::NoSuchKey)?;
+        Ok(OpenObject { key, info, version: record.has_history().then_some(version) })
     }
 
     /// Returns the object that an attempt of `invocation` has published, if the key remembers one.
@@ -64,23 +51,16 @@ impl Gateway {
         } else {
             self.change_key(key, |record| record.find_answer(Some(invocation))).await?.1
         };
-        Ok(answer.and_then(Result::ok).flatten())
-    }
-
-    pub async fn set_object_tags(
-        &self,
-        key: &ObjectKey,
-        tags: BTreeMap<String, String>,
-    ) -> Result<(), StoreError> {
-        let key = self.open_object(key).await?.key;
-        Ok(key.change_record(|record| record.set_tags(tags.clone())).await??)
+        Ok(answer.and_then(|answer| answer.ok()?.into_published()))
     }
 }
 
-/// An object that was current when a request looked it up.
+/// An object that existed when a request looked it up.
 pub struct OpenObject {
     pub key: LocatedKey,
     pub info: ObjectInfo,
+    /// `None` if the key has no history.
+    pub version: Option<VersionId>,
 }
 
 impl OpenObject {

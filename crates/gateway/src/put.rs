@@ -6,7 +6,7 @@ use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
-    PublishedObject, WriteConditions,
+    PublishedObject, WriteConditions, WritePolicy,
 };
 use barrow_set_client::{Body, BodyDigests};
 use barrow_types::{ChecksumType, ETag, Manifest, ObjectData, ObjectInfo, UploadId};
@@ -73,10 +73,10 @@ impl Put {
         let Some((id, epoch)) = self.begin_upload().await? else {
             return self.confirm_repeat(&summary).await;
         };
-        self.gateway.confirm_bucket(&self.key).await?;
+        let policy = self.gateway.read_policy(&self.key).await?;
         let data = ObjectData::Inline(content.freeze());
         let object = summary.into_info(id, self.request.attributes.clone(), data);
-        self.publish_object(epoch, object, None).await
+        self.publish_object(epoch, policy, object, None).await
     }
 
     async fn store_sharded(&mut self, body: &mut dyn Body) -> Result<PublishedObject, StoreError> {
@@ -94,13 +94,13 @@ impl Put {
         let mut manifest =
             StoredManifest::send_manifest(key, &manifest, part.holders | part.pending);
         // The disks store the manifest meanwhile.
-        gateway.confirm_bucket(key).await?;
+        let policy = gateway.read_policy(key).await?;
         manifest.wait_for_quorum().await?;
         manifest.wait_for_stragglers(started.elapsed()).await;
         let receipts = manifest.get_receipts();
         let data = receipts.build_object_data(receipts.get_fence())?;
         let object = summary.into_info(upload_id, attributes.clone(), data);
-        let published = self.publish_object(epoch, object, Some(receipts)).await?;
+        let published = self.publish_object(epoch, policy, object, Some(receipts)).await?;
         manifest.record_late_holders();
         Ok(published)
     }
@@ -111,6 +111,7 @@ impl Put {
             etag: ETag { md5: digests.md5, part_count: None },
             checksum: digests.checksum.map(|checksum| (ChecksumType::FullObject, checksum)),
             modified: self.attempt.initiated,
+            version: None,
         }
     }
 
@@ -143,6 +144,7 @@ impl Put {
     async fn publish_object(
         &mut self,
         mut epoch: CompletionEpoch,
+        mut policy: WritePolicy,
         object: ObjectInfo,
         receipts: Option<&ManifestReceipts>,
     ) -> Result<PublishedObject, StoreError> {
@@ -154,7 +156,7 @@ impl Put {
                 if let Some(receipts) = receipts.filter(|_| record.find_upload(id).is_some()) {
                     object.data = receipts.build_object_data(starts)?;
                 }
-                let result = request.publish_attempt(record, epoch, &object);
+                let result = request.publish_attempt(record, epoch, &object, &policy);
                 // The upload remains after a refusal, and after the answer of another attempt.
                 Ok::<_, StoreError>((result, record.find_upload(id).is_some()))
             };
@@ -173,7 +175,7 @@ impl Put {
                 CompletionStart::Running(upload) => epoch = upload.epoch,
                 CompletionStart::Published(published) => return Ok(published),
             }
-            gateway.confirm_bucket(key).await?;
+            policy = gateway.read_policy(key).await?;
         }
         Err(StoreError::Contended)
     }

@@ -63,8 +63,10 @@ impl Gateway {
         creator: &str,
     ) -> Result<UploadId, StoreError> {
         let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
+        let created = self.guess_owner(key, None).set.read_clock().await?;
         let creator = Some(creator.into());
-        let settings = MultipartSettings { bucket_generation, attributes, checksum, creator };
+        let settings =
+            MultipartSettings { bucket_generation, attributes, checksum, creator, created };
         let initiated = self.environment.get_timestamp();
         let nonce = UploadId::build_nonce(initiated, self.environment.generate_u64());
         let creation = self.change_key_idempotently(key, |record| {

@@ -23,6 +23,8 @@ impl Opening for MaintainedReplica {
             self.environment.spawn_scoped(run_backfill(self.clone())),
             self.environment.spawn_scoped(run_scrub(self.clone())),
             self.environment.spawn_scoped(self.clone().run_sweeps()),
+            self.environment.spawn_scoped(self.clone().run_flushes()),
+            self.environment.spawn_scoped(self.clone().run_lifecycle()),
         ]
     }
 }

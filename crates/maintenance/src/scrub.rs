@@ -96,7 +96,7 @@ impl Scrub {
                     // One damaged directory on a working disk must not stop the pass.
                     Err(DiskError::Io(_)) => {
                         self.replica.disk.check_device().await?;
-                        self.replica.repair_queue.schedule_file_check(upload.register);
+                        self.replica.report_damage(upload);
                     }
                     result => return result,
                 }
@@ -130,7 +130,7 @@ impl Scrub {
         let inventory = self.replica.disk.get_unsynced_inventory(upload).await?;
         for hash in inventory.manifests {
             if self.replica.disk.scrub_manifest(upload, hash).await.is_err() {
-                self.replica.repair_queue.schedule_file_check(upload.register);
+                self.replica.report_damage(upload);
             }
         }
         for part in inventory.committed {

@@ -93,7 +93,7 @@ impl MaintainedReplica {
             |record: &KeyRecord| record.get_object().is_some_and(|it| it.upload_id == upload.id);
         let committed: KeyRecord = self.set.read_register(upload.register).await.ok()?;
         if is_published(&committed) {
-            self.read_local_key(upload.register).await.ok().filter(is_published)?;
+            self.read_local_record(upload.register).await.ok().filter(is_published)?;
             self.repair_queue.add_check(upload.register, Check::Record);
             self.repair_queue.flush_checks().await;
         }

@@ -6,11 +6,12 @@ use barrow_maintenance::MaintainedReplica;
 use barrow_protocol::messages::{
     CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard, ExchangeStarts, FormatDisk,
     GetConfigSummary, IsPutRunning, IsUploadIdle, ListChangedUploads, ListDiskStatuses, ListFiles,
-    ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions, Ping, Propose, ReadCopies,
-    ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest, ReadRevocations,
-    ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion, ReserveUpload,
-    RestoreRegisters, ScanClaims, ScanIndexes, StartRepair, StartScrub, StoreManifest, StoreRecord,
-    SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard, WriteRebuiltShard, WriteShard,
+    ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions, Ping, Propose, ReadClock,
+    ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest,
+    ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion,
+    ReserveUpload, RestoreRegisters, ScanClaims, ScanIndexes, StartRepair, StartScrub,
+    StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard,
+    WriteRebuiltShard, WriteShard,
 };
 use barrow_replica::Replica;
 use barrow_rpc::Service;
@@ -40,6 +41,7 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_disk_call::<Replica, ReadInventoryForCatchUp>();
 
     router.add_disk_call::<Replica, Ping>();
+    router.add_disk_call::<Replica, ReadClock>();
     router.add_disk_call::<Replica, VerifyShard>();
     router.add_disk_call::<Replica, VerifyManifest>();
     router.add_disk_call::<Replica, VerifyRegister>();

@@ -262,6 +262,8 @@ pub struct DiskVerification {
 pub struct KeyAtRisk {
     pub bucket: String,
     pub key: String,
+    /// `None` for a current object and for an upload.
+    pub version_id: Option<String>,
     pub set: u32,
     pub availability: Availability,
     pub live_holders: usize,
@@ -276,6 +278,7 @@ impl KeyAtRisk {
         Self {
             bucket: bucket.clone(),
             key: key.clone(),
+            version_id: None,
             set: set.0,
             availability: if is_readable {
                 Availability::Readable

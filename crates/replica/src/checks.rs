@@ -5,10 +5,10 @@ use std::sync::Arc;
 use barrow_disk::registers::ScanStep;
 use barrow_disk::{DiskError, DiskResult, IoClass};
 use barrow_protocol::messages::{
-    DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadFormatState, VerifyManifest,
-    VerifyRegister, VerifyShard,
+    DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock, ReadFormatState,
+    VerifyManifest, VerifyRegister, VerifyShard,
 };
-use barrow_types::{PartInfo, UploadRef};
+use barrow_types::{PartInfo, Timestamp, UploadRef};
 use bytes::Bytes;
 
 use crate::handler::DiskHandler;
@@ -30,7 +30,7 @@ impl DiskHandler<DiscardWrongShard> for Replica {
     async fn handle_call(self: &Arc<Self>, call: DiscardWrongShard) -> DiskResult<()> {
         let DiscardWrongShard { upload, part, expected: ExpectedBlock { range, sha256 } } = call;
         let result = self.disk.discard_wrong_shard(upload, &part, range, sha256).await;
-        self.repair_listener.schedule_file_check(upload.register);
+        self.report_damage(upload);
         result
     }
 }
@@ -39,6 +39,13 @@ impl DiskHandler<DiscardWrongShard> for Replica {
 const READ_ATTEMPT_COUNT: usize = 3;
 
 impl Replica {
+    /// Has repair check the files of `upload`, whether its version is current or not.
+    pub fn report_damage(&self, upload: UploadRef) {
+        for register in upload.list_registers() {
+            self.repair_listener.schedule_file_check(register);
+        }
+    }
+
     /// Reads a whole shard and returns whether it is intact. If it is not, repair replaces it.
     pub async fn scrub_shard(
         &self,
@@ -57,7 +64,7 @@ impl Replica {
                 Err(error) => return Err(error),
             }
         }
-        self.repair_listener.schedule_file_check(upload.register);
+        self.report_damage(upload);
         Ok(false)
     }
 }
@@ -65,6 +72,12 @@ impl Replica {
 impl DiskHandler<Ping> for Replica {
     async fn handle_call(self: &Arc<Self>, _: Ping) -> DiskResult<()> {
         Ok(())
+    }
+}
+
+impl DiskHandler<ReadClock> for Replica {
+    async fn handle_call(self: &Arc<Self>, _: ReadClock) -> DiskResult<Timestamp> {
+        Ok(self.environment.get_timestamp())
     }
 }
 
@@ -77,7 +90,7 @@ impl DiskHandler<VerifyShard> for Replica {
 impl DiskHandler<VerifyManifest> for Replica {
     async fn handle_call(self: &Arc<Self>, call: VerifyManifest) -> DiskResult<()> {
         let result = self.disk.read_manifest(call.upload, call.hash).await.map(drop);
-        result.inspect_err(|_| self.repair_listener.schedule_file_check(call.upload.register))
+        result.inspect_err(|_| self.report_damage(call.upload))
     }
 }
 

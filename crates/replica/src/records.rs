@@ -1,13 +1,16 @@
 //! This disk's own copies of its set's records. They may be outdated or uncommitted.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
+use barrow_consensus::Payload;
 use barrow_disk::registers::{IndexRow, ScanStep};
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{ChangeCursor, ChangedUploads, ListChangedUploads};
-use barrow_protocol::records::{ALL_OBJECTS_SCOPE, KeyRecord, decode_record};
-use barrow_types::RegisterId;
-use barrow_types::encoding::Versioned;
+use barrow_protocol::records::{
+    ALL_OBJECTS_SCOPE, HeldObject, KeyRecord, VersionRecord, decode_record,
+};
+use barrow_types::{RegisterId, UploadRef};
 use bytes::Bytes;
 
 use crate::handler::DiskHandler;
@@ -26,27 +29,31 @@ impl DiskHandler<ListChangedUploads> for Replica {
 impl Replica {
     /// Returns the value that the disk has accepted for a key's register.
     pub async fn read_local_record(&self, register: RegisterId) -> DiskResult<KeyRecord> {
-        let state = self.disk.get_registers().read_local(register).await?;
-        decode_record(&state.accepted.value.payload)
-            .map_err(|error| DiskError::Corrupt(format!("register {register:?} ({error})")))
+        self.read_local_value(register, decode_record).await
     }
-}
 
-impl Replica {
-    /// Returns this disk's copy of a key record, which may be outdated or uncommitted. A register
-    /// without an object, such as that of a bucket, yields an empty record.
-    pub async fn read_local_key(&self, register: RegisterId) -> DiskResult<KeyRecord> {
-        let payload = self.disk.get_registers().read_local(register).await?.accepted.value.payload;
-        let mut keys = payload.index_entries.iter().map(|entry| &entry.key);
-        if !keys.any(|key| key.starts_with(ALL_OBJECTS_SCOPE.as_bytes())) {
-            return Ok(KeyRecord::default());
-        }
-        KeyRecord::from_bytes(&payload.body)
+    /// Returns the value that the disk has accepted for the version register of `upload`.
+    pub async fn read_local_version(&self, upload: UploadRef) -> DiskResult<VersionRecord> {
+        self.read_local_value(upload.get_version_register(), decode_record).await
+    }
+
+    /// Returns the current or noncurrent object in any register, if it has one.
+    pub async fn read_local_object(&self, register: RegisterId) -> DiskResult<Option<HeldObject>> {
+        self.read_local_value(register, HeldObject::from_payload).await
+    }
+
+    async fn read_local_value<T, E: Display>(
+        &self,
+        register: RegisterId,
+        decode: fn(&Payload) -> Result<T, E>,
+    ) -> DiskResult<T> {
+        let state = self.disk.get_registers().read_local(register).await?;
+        decode(&state.accepted.value.payload)
             .map_err(|error| DiskError::Corrupt(format!("register {register:?} ({error})")))
     }
 
     /// Shows `visit` the objects in this disk's index, from index key `start` until it returns
-    /// `false`. The key of a row is [`ALL_OBJECTS_SCOPE`] followed by `bucket/key`.
+    /// `false`. They include the noncurrent ones, and `ObjectName` parses the key of a row.
     pub async fn scan_objects<S: Send + 'static>(
         &self,
         start: Bytes,

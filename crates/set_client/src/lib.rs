@@ -6,13 +6,16 @@
 //! | Module | Job |
 //! |---|---|
 //! | `client` | The handle, and single calls to members, whose replies feed `health` |
+//! | `clock` | The time by the clocks of the members |
 //! | `register` | Linearizable reads and changes of a register |
+//! | `versions` | The registers of noncurrent versions |
 //! | `write` | One attempt to write a part, and the resolution of all attempts |
 //! | `read` | Byte ranges from any 8 members |
 //! | `rebuild` | Shards from 8 others |
 //! | `resources` | The memory budgets, caches and locks that all sets of a node share |
 
 mod client;
+mod clock;
 mod cluster;
 mod error;
 mod health;
@@ -21,6 +24,7 @@ mod read;
 mod rebuild;
 mod register;
 mod resources;
+mod versions;
 mod write;
 
 pub use client::{MemberReplies, SetClient};

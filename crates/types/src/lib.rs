@@ -11,12 +11,14 @@ mod checksum;
 mod cluster;
 pub mod encoding;
 mod key;
+mod lock;
 mod manifest;
 mod object;
 mod part;
 mod time;
 pub mod v1;
 pub mod version;
+mod version_id;
 
 pub use checksum::{Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest};
 pub use cluster::{
@@ -24,7 +26,9 @@ pub use cluster::{
     WRITE_QUORUM,
 };
 pub use key::{InvalidUploadId, ObjectKey, RegisterId, UploadId, UploadRef};
+pub use lock::{ObjectLock, Retention, RetentionMode};
 pub use manifest::Manifest;
 pub use object::{ETag, Holders, ObjectAttributes, ObjectData, ObjectInfo};
 pub use part::{MAX_PART_COUNT, MAX_PART_SIZE, ManifestHash, PartInfo, PartNumber, PartVersion};
 pub use time::Timestamp;
+pub use version_id::{InvalidVersionId, VersionId};

@@ -6,6 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::lock::ObjectLock;
 use crate::{
     Checksum, ChecksumType, Incarnation, ManifestHash, Md5Digest, MemberSet, SET_SIZE, SetId,
     Timestamp, UploadId,
@@ -27,12 +28,13 @@ impl fmt::Display for ETag {
     }
 }
 
-/// What a client attaches to an object. The store does not interpret it.
+/// What a client attaches to an object. The store interprets only `lock`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectAttributes {
     /// Headers that a GET returns, by lower-case name: `content-type`, `x-amz-meta-*` and others.
     pub headers: BTreeMap<String, Bytes>,
     pub tags: BTreeMap<String, String>,
+    pub lock: ObjectLock,
 }
 
 /// For each member of a set, the incarnation that was recorded as holding every part.

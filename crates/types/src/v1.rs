@@ -52,7 +52,7 @@ pub struct ObjectAttributes {
 
 impl From<ObjectAttributes> for crate::ObjectAttributes {
     fn from(ObjectAttributes { headers, tags }: ObjectAttributes) -> Self {
-        Self { headers, tags }
+        Self { headers, tags, lock: Default::default() }
     }
 }
 

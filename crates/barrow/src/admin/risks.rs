@@ -110,7 +110,7 @@ async fn list_set(client: &AdminClient, set: SetId) -> RiskReport {
 }
 
 fn write_risks(output: &mut dyn Write, report: &RiskReport) -> io::Result<()> {
-    let objects = report.objects.iter().map(|entry| (entry, String::new()));
+    let objects = report.objects.iter().map(|entry| (entry, format_version_suffix(entry)));
     let uploads = report.uploads.iter().map(|entry| {
         (entry, format!(" (upload {})", entry.upload_id.as_deref().unwrap_or_default()))
     });
@@ -140,26 +140,36 @@ fn write_risks(output: &mut dyn Write, report: &RiskReport) -> io::Result<()> {
     report.errors.iter().try_for_each(|error| writeln!(output, "Error: {error}"))
 }
 
+fn format_version_suffix(entry: &KeyAtRisk) -> String {
+    let id = entry.version_id.as_deref();
+    id.map_or_else(String::new, |id| format!(" (version {})", escape_name(id)))
+}
+
 pub async fn delete_lost_objects(arguments: DeleteLostArguments) -> Result<ExitCode> {
     let mut objects = read_report(&arguments.list_path)?.objects;
     objects.retain(|object| object.availability == Availability::Lost);
     let client = &arguments.config.create_admin_client()?;
     let delete_object = |object: KeyAtRisk| async move {
+        let suffix = format_version_suffix(&object);
         let key = ObjectKey::new(object.bucket, object.key);
         let call = DeleteLostObject { key, upload_id: object.upload_id.unwrap_or_default() };
-        (client.call_cluster(&call).await, escape_name(&call.key.to_string()))
+        (client.call_cluster(&call).await, escape_name(&call.key.to_string()) + &suffix)
     };
     let (listed_count, mut deleted_count, mut failed_count) = (objects.len(), 0, 0);
     let mut results = stream::iter(objects).map(delete_object).buffered(CALL_CONCURRENCY);
     let mut output = io::stdout();
     while let Some((result, name)) = results.next().await {
         deleted_count += usize::from(matches!(result, Ok(LostObjectDeletion::Deleted)));
-        failed_count += usize::from(matches!(result, Ok(LostObjectDeletion::Unproven) | Err(_)));
+        failed_count += usize::from(matches!(
+            result,
+            Ok(LostObjectDeletion::Unproven | LostObjectDeletion::Locked) | Err(_)
+        ));
         let outcome = match result {
             Ok(LostObjectDeletion::Deleted) => "deleted".to_owned(),
             Ok(LostObjectDeletion::Changed) => "skipped: it was replaced or deleted".to_owned(),
             Ok(LostObjectDeletion::Readable) => "kept: it is readable".to_owned(),
             Ok(LostObjectDeletion::Unproven) => "kept: unavailable disks may have it".to_owned(),
+            Ok(LostObjectDeletion::Locked) => "kept: object lock protects it".to_owned(),
             Err(error) => format!("failed: {error:#}"),
         };
         writeln!(output, "{name}: {outcome}")?;

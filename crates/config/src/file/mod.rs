@@ -55,7 +55,7 @@ impl ConfigFile {
 
     fn validate_values(&self) -> Result<(), InvalidValue> {
         self.admission.validate_values()?;
-        self.garbage.validate_values()?;
+        self.garbage.validate_values(self.faults.enabled)?;
         self.read.validate_values()?;
         self.repair.validate_values()?;
         self.scrub.validate_values()?;

@@ -93,6 +93,7 @@ impl CompleteRequest {
             etag: combine_etags(parts),
             checksum: checksum.transpose()?,
             modified,
+            version: None,
         };
         self.check_expectations(&object)?;
         Ok(object)

@@ -14,7 +14,7 @@ use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
-    Upload,
+    Upload, WritePolicy,
 };
 use barrow_types::{Manifest, ObjectData};
 
@@ -65,6 +65,7 @@ impl Completion {
             object
         } else if let Some(object) = record.get_object()
             && let ObjectData::Sharded { manifest, .. } = object.data
+            && let Some(published) = record.describe_object()
             && object.upload_id == *upload_id
             && object.etag.part_count.map(usize::from) == Some(self.request.parts.len())
         {
@@ -72,7 +73,7 @@ impl Completion {
             let upload = key.get_upload_ref(*upload_id);
             let manifest = self.key.set.load_manifest(upload, manifest).await?;
             self.request.check_published_parts(&manifest.parts)?;
-            object.into()
+            published
         } else {
             return Err(self
                 .gateway
@@ -125,22 +126,24 @@ impl Completion {
 
     async fn publish_upload(&self, upload: &Upload) -> Result<PublishedObject, StoreError> {
         let (key, CompleteRequest { conditions, .. }) = (&self.key, &self.request);
-        let generation = self.gateway.confirm_bucket(key).await?.generation;
-        let settings = upload.get_settings().filter(|it| it.bucket_generation == generation);
+        let bucket = self.gateway.confirm_bucket(key).await?;
+        let settings = upload.get_settings().filter(|it| it.bucket_generation == bucket.generation);
         let settings = settings.ok_or(StoreError::NoSuchUpload)?;
 
         let (summary, mut manifest) = self.store_manifest(settings).await?;
         manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
+        let policy = &WritePolicy::new(&bucket, key.set.read_clock().await?);
         let receipts = manifest.get_receipts();
         let publish = |record: &mut KeyRecord, starts: &StartVector| {
             // If too many holders have started again, the next epoch takes a new inventory.
             let data = receipts.build_object_data(starts).map_err(|_| StoreError::Contended)?;
             let object = summary.clone().into_info(upload.id, settings.attributes.clone(), data);
-            Ok::<_, StoreError>(record.publish_object(
+            Ok::<_, StoreError>(record.publish_version(
                 upload.epoch,
                 self.digest,
                 object,
                 conditions,
+                policy,
             )?)
         };
         let published = key.change_record_with_fence(Some(receipts.get_fence()), publish).await??;

@@ -8,12 +8,13 @@ pub(crate) mod fetch;
 pub(crate) mod merge;
 pub(crate) mod page;
 pub(crate) mod tally;
+pub(crate) mod versions;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BUCKET_SCOPE, BucketRecord, BucketSummary, IndexedUpload, IndexedUploads, KeyRecord,
-    ObjectSummary, RegisterRecord, UploadSummary, decode_summary, format_object_scope,
-    format_upload_scope,
+    BUCKET_SCOPE, BucketRecord, BucketSummary, HistorySummary, IndexedUpload, IndexedUploads,
+    KeyRecord, ObjectSummary, RegisterRecord, UploadSummary, decode_summary, format_history_scope,
+    format_object_scope, format_upload_scope,
 };
 use barrow_protocol::selection::Selection;
 use barrow_types::encoding::{DecodeError, Versioned};
@@ -43,6 +44,16 @@ impl Query {
         let selection = Selection::new(scope.to_owned() + &request.prefix, &request.delimiter);
         let start = selection.get_successor(&(scope.to_owned() + &request.start_after).into());
         Self { scope_length: scope.len(), selection, start }
+    }
+
+    /// With `includes_start`, the query starts with the key `request.start_after` itself.
+    fn from_marker(scope: &str, request: &ListRequest, includes_start: bool) -> Self {
+        let mut query = Self::from_request(scope, request);
+        let key_marker = Bytes::from(scope.to_owned() + &request.start_after);
+        if includes_start && query.selection.find_common_prefix(&key_marker).is_none() {
+            query.start = key_marker.max(query.selection.prefix.clone());
+        }
+        query
     }
 }
 
@@ -76,11 +87,7 @@ impl Gateway {
     ) -> Result<ListPage<UploadSummary>, StoreError> {
         let generation = self.get_bucket(&request.bucket).await?.generation;
         let scope = format_upload_scope(&request.bucket);
-        let mut query = Query::from_request(&scope, request);
-        let key_marker = Bytes::from(scope.clone() + &request.start_after);
-        if upload_id_marker.is_some() && query.selection.find_common_prefix(&key_marker).is_none() {
-            query.start = key_marker.max(query.selection.prefix.clone());
-        }
+        let query = Query::from_marker(&scope, request, upload_id_marker.is_some());
         let is_visible = |key: &[u8], upload: &IndexedUpload| {
             upload.bucket_generation == Some(generation)
                 && (key != request.start_after.as_bytes()
@@ -108,9 +115,11 @@ impl Gateway {
         Ok(request.create_page(entries))
     }
 
+    /// Counts versions and delete markers too. A key can only go from the first scan to the second.
     pub(crate) async fn has_objects(&self, bucket: &str) -> Result<bool, StoreError> {
-        let scope = format_object_scope(bucket);
-        Ok(!self.list_scope::<KeyRecord, ObjectSummary>(scope, 1).await?.is_empty())
+        let (objects, histories) = (format_object_scope(bucket), format_history_scope(bucket));
+        Ok(!self.list_scope::<KeyRecord, ObjectSummary>(objects, 1).await?.is_empty()
+            || !self.list_scope::<KeyRecord, HistorySummary>(histories, 1).await?.is_empty())
     }
 
     /// Returns the uploads of every generation of `bucket`, PutObjects included.

@@ -5,7 +5,7 @@
 mod tests;
 
 use barrow_protocol::records::{
-    CompletionEpoch, KeyError, KeyRecord, PartListDigest, PublishedObject,
+    CompletionEpoch, Effect, KeyError, KeyRecord, PartListDigest, PublishedObject, WritePolicy,
 };
 use barrow_types::{NodeId, ObjectInfo, Timestamp, UploadId};
 
@@ -61,15 +61,19 @@ impl PutRequest {
         record: &mut KeyRecord,
         epoch: CompletionEpoch,
         object: &ObjectInfo,
+        policy: &WritePolicy,
     ) -> Result<PublishedObject, KeyError> {
         let id = object.upload_id;
         self.decide_answer(record, &object.into(), |record| {
             if record.was_put_published(id) {
-                let current = record.get_object().filter(|current| current.upload_id == id);
-                return Ok(current.unwrap_or(object).into());
+                let is_current = record.get_object().is_some_and(|it| it.upload_id == id);
+                // The record no longer has the version id of a replaced object.
+                let replaced = (!record.has_history()).then(|| object.into());
+                let published = record.describe_object().filter(|_| is_current).or(replaced);
+                return published.ok_or(KeyError::OutcomeForgotten);
             }
             let digest = PartListDigest::default();
-            record.publish_object(epoch, digest, object.clone(), &self.conditions)
+            record.publish_version(epoch, digest, object.clone(), &self.conditions, policy)
         })
     }
 
@@ -85,20 +89,25 @@ impl PutRequest {
         };
         let answer = record.apply_once(self.invocation, |record| match publish(record) {
             Err(error @ KeyError::PreconditionFailed) => {
-                keep_if_equal(self.find_similar(record, body.size)).map(Some).ok_or(error)
+                keep_if_equal(self.find_similar(record, body.size))
+                    .map(Effect::Published)
+                    .ok_or(error)
             }
-            result => result.map(Some),
+            result => result.map(Effect::Published),
         });
-        keep_if_equal(answer?).ok_or(KeyError::InvocationReused)
+        keep_if_equal(answer?.into_published()).ok_or(KeyError::InvocationReused)
     }
 
     /// Returns the current object if the request accepts it, provided that the contents are equal.
     fn find_similar(&self, record: &KeyRecord, size: u64) -> Option<PublishedObject> {
         let object = record.get_object().filter(|_| self.accepts_identical_object)?;
+        // The object may have got its retention from the bucket's default.
+        let mut attributes = self.attributes.clone();
+        attributes.lock.retention = attributes.lock.retention.or(object.attributes.lock.retention);
         let is_similar = object.size == size
             && object.etag.part_count.is_none()
-            && object.attributes == self.attributes;
-        is_similar.then(|| object.into())
+            && object.attributes == attributes;
+        record.describe_object().filter(|_| is_similar)
     }
 }
 

@@ -41,7 +41,8 @@ fn begin_put(
     let initiated = Timestamp(time);
     let attempt = PutAttempt { nonce: time, initiated, gateway: NodeId(0), size: 1 };
     let etag = ETag { md5: [content; 16], part_count: None };
-    let body = PublishedObject { size: 1, etag, checksum: None, modified: initiated };
+    let body =
+        PublishedObject { size: 1, etag, checksum: None, modified: initiated, version: None };
     Ok(StartedPut {
         upload: request.begin_attempt(record, attempt)?,
         request: request.clone(),
@@ -53,7 +54,8 @@ fn finish_put(record: &mut KeyRecord, put: StartedPut) -> Result<PublishedObject
     let StartedPut { request, body, upload } = put;
     let Some((id, epoch)) = upload else { return request.confirm_repeat(record, &body) };
     let data = ObjectData::Inline(Default::default());
-    request.publish_attempt(record, epoch, &body.into_info(id, request.attributes.clone(), data))
+    let object = body.into_info(id, request.attributes.clone(), data);
+    request.publish_attempt(record, epoch, &object, &Default::default())
 }
 
 fn run_put(

@@ -24,7 +24,7 @@ const DECODING_CONCURRENCY: usize = 8;
 
 impl Administration {
     pub async fn inspect_object(&self, key: &ObjectKey) -> Result<Inspection, StoreError> {
-        let OpenObject { key, info: object } = self.gateway.open_object(key).await?;
+        let OpenObject { key, info: object, .. } = self.gateway.open_object(key).await?;
         let set = &key.set;
 
         let holders = match &object.data {
@@ -67,7 +67,7 @@ impl Administration {
     /// Makes all 12 disks read their shards of an object, and checks each part against its MD5.
     /// Repair replaces what is damaged.
     pub async fn verify_object(&self, key: &ObjectKey) -> Result<Verification, StoreError> {
-        let OpenObject { key, info: object } = self.gateway.open_object(key).await?;
+        let OpenObject { key, info: object, .. } = self.gateway.open_object(key).await?;
         let set = &key.set;
         let upload = key.get_upload_ref(object.upload_id);
         let manifest = match object.data {

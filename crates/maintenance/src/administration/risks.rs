@@ -2,7 +2,7 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
-use barrow_protocol::records::{KeyRecord, WriteConditions};
+use barrow_protocol::records::{DeleteRequest, KeyRecord, Version};
 use barrow_protocol::reports::{Availability, KeyAtRisk};
 use barrow_set_client::SetClient;
 use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, SetId, UploadId};
@@ -17,11 +17,13 @@ const CHECK_CONCURRENCY: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LostObjectDeletion {
     Deleted,
-    /// The key has another object or none.
+    /// The object has been deleted, or replaced without versioning.
     Changed,
     Readable,
     /// Disks that may have the object do not answer.
     Unproven,
+    /// A legal hold or a compliance retention keeps what remains, in case an old disk returns.
+    Locked,
 }
 
 impl Administration {
@@ -56,29 +58,31 @@ impl Administration {
         Ok(page)
     }
 
-    /// Deletes the object that the upload `id` published, if it is proven lost and still current.
+    /// Deletes the object that the upload `id` published, if it is proven lost.
     pub async fn delete_lost_object(
         &self,
         key: &ObjectKey,
         id: UploadId,
     ) -> Result<LostObjectDeletion, StoreError> {
         let located = self.gateway.locate_upload(key, id).await?;
-        let is_current =
-            |record: &KeyRecord| record.get_object().is_some_and(|object| object.upload_id == id);
-        let record = located.read_record().await?;
-        let Some(object) = record.get_object().filter(|_| is_current(&record)) else {
+        let version = located.set.read_version(located.get_upload_ref(id)).await?;
+        let Some(Version { label, object: Some(object), .. }) = version else {
             return Ok(LostObjectDeletion::Changed);
         };
-        match located.set.confirm_availability(located.register, object).await {
+        match located.set.confirm_availability(located.register, &object).await {
             Availability::Readable => return Ok(LostObjectDeletion::Readable),
             Availability::Unavailable => return Ok(LostObjectDeletion::Unproven),
             Availability::Lost => {}
         }
-        let delete_object = |record: &mut KeyRecord| {
-            is_current(record) && record.delete_object(&WriteConditions::default()).is_ok()
-        };
-        if !located.change_record(delete_object).await? {
+        // Files also disappear with a version that is deleted meanwhile.
+        if located.set.read_version(located.get_upload_ref(id)).await?.is_none() {
             return Ok(LostObjectDeletion::Changed);
+        }
+        let version = Some(label.get_unique_id());
+        let request = DeleteRequest { version, bypasses_governance: true, ..Default::default() };
+        match self.gateway.delete_object(key, &request, None).await {
+            Err(StoreError::PreconditionFailed) => return Ok(LostObjectDeletion::Locked),
+            result => _ = result?,
         }
         tracing::warn!(key = ?key.to_string(), upload_id = %id, "deleted a lost object");
         Ok(LostObjectDeletion::Deleted)
@@ -88,10 +92,12 @@ impl Administration {
     /// `None` if the object has been deleted.
     async fn check_object(&self, set: &SetClient, mut entry: KeyAtRisk) -> Option<KeyAtRisk> {
         let register = RegisterId::for_key(&ObjectKey::new(&entry.bucket, &entry.key));
+        let id = entry.version_id.as_deref().and_then(|id| id.parse().ok());
         if entry.availability != Availability::Readable
             && let Ok(record) = set.read_register::<KeyRecord>(register).await
+            && let Ok(view) = set.read_archive(register, &record, id).await
         {
-            let object = record.into_object()?;
+            let object = record.find_version(id, &view).ok()??.object?;
             entry.availability = set.check_availability(register, &object).await;
             entry.upload_id = Some(object.upload_id.to_string());
         }

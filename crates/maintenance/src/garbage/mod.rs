@@ -1,13 +1,16 @@
 //! Deletes the files of ended uploads, and aborts uploads that nobody will finish.
 //!
-//! The only permission to delete is [`KeyRecord::get_retention`] on a value that 9 members have
+//! The only permission to delete is [`KeyRecord::find_retention`] on a value that 9 members have
 //! accepted. The gateway that commits a change announces its result, and each disk
 //! also applies the rule to all its files periodically (`sweep`), because messages get lost and
-//! stragglers write late. The same pass aborts abandoned uploads (`expiry`).
+//! stragglers write late. The same pass aborts abandoned uploads (`expiry`). Other workers
+//! finish changes of versions (`flush`) and apply the rules of buckets (`lifecycle`).
 //!
-//! [`KeyRecord::get_retention`]: barrow_protocol::records::KeyRecord::get_retention
+//! [`KeyRecord::find_retention`]: barrow_protocol::records::KeyRecord::find_retention
 
 pub(crate) mod expiry;
+pub(crate) mod flush;
+pub(crate) mod lifecycle;
 pub(crate) mod sweep;
 
 use barrow_disk::DiskError;

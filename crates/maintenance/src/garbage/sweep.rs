@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{FileRetention, KeyRecord};
+use barrow_protocol::records::FileRetention;
 use barrow_types::UploadRef;
 use tokio::time::{Instant, sleep};
 
@@ -57,8 +57,7 @@ impl MaintainedReplica {
 
     async fn sweep_upload(&self, upload: UploadRef) -> Result<(), SweepError> {
         if !self.is_deletion_pending(upload) && may_have_garbage(self, upload).await? {
-            let record: KeyRecord = self.set.read_durable_register(upload.register).await?;
-            self.replica.apply_retention(upload, record.get_retention(upload.id)).await?;
+            self.replica.apply_retention(upload, self.set.read_retention(upload).await?).await?;
         }
         Ok(())
     }
@@ -73,8 +72,14 @@ async fn may_have_garbage(
         return Ok(true);
     }
     let record = replica.read_local_record(upload.register).await?;
-    let part_count = record.get_object().map(|object| object.etag.part_count.unwrap_or(1));
-    Ok(match (record.get_retention(upload.id), part_count) {
+    let (retention, etag) = match record.find_retention(upload.id) {
+        Some(retention) => (retention, record.find_held_object(upload.id).map(|it| it.etag)),
+        None => {
+            let version = replica.read_local_version(upload).await?;
+            (version.get_retention(), version.get_noncurrent_object().map(|it| it.etag))
+        }
+    };
+    Ok(match (retention, etag.map(|etag| etag.part_count.unwrap_or(1))) {
         (FileRetention::Nothing, _) => true,
         (FileRetention::Manifest(hash), Some(part_count)) => {
             let inventory = replica.disk.get_unsynced_inventory(upload).await?;

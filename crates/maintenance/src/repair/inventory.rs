@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use barrow_disk::DiskResult;
 use barrow_disk::registers::IndexRow;
-use barrow_protocol::records::{ALL_OBJECTS_SCOPE, KeyRecord};
+use barrow_protocol::records::{ALL_OBJECTS_SCOPE, HeldObject};
 use barrow_replica::RepairListener;
-use barrow_types::encoding::Versioned;
-use barrow_types::{MemberSet, ObjectData, RegisterId, UploadRef};
+use barrow_types::{MemberSet, ObjectData, RegisterId};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::sync::broadcast::error::RecvError;
@@ -49,12 +48,11 @@ fn is_known_healthy(replica: &MaintainedReplica, register: RegisterId) -> bool {
     let Some(state) = replica.disk.get_registers().find_local_in_memory(register) else {
         return false;
     };
-    let Ok(record) = KeyRecord::from_bytes(&state.accepted.value.payload.body) else {
-        return false;
-    };
-    let Some(object) = record.get_object() else { return true };
+    let Ok(held) = HeldObject::from_payload(&state.accepted.value.payload) else { return false };
+    let Some(HeldObject { object, is_versioned, .. }) = held else { return true };
     let ObjectData::Sharded { manifest, holders, .. } = &object.data else { return true };
     holders.0[replica.member] == Some(replica.disk.get_incarnation())
+        && !is_versioned
         && replica.repair_queue.checked_objects.is_checked(*manifest)
         && holders.get_members() == MemberSet::ALL
 }
@@ -139,14 +137,17 @@ async fn check_register(
     register: RegisterId,
     check: Check,
 ) -> DiskResult<Option<CheckResult>> {
-    let Some(object) = replica.read_local_key(register).await?.into_object() else {
+    let Some(HeldObject { upload, object, is_versioned }) =
+        replica.read_local_object(register).await?
+    else {
         return Ok(None);
     };
     let ObjectData::Sharded { manifest, holders, .. } = object.data else { return Ok(None) };
-    let upload = UploadRef { register, id: object.upload_id };
     let mut is_holder = holders.0[replica.member] == Some(replica.disk.get_incarnation());
     let checked_objects = &replica.repair_queue.checked_objects;
+    // Damage may have been reported while another register had the version.
     let is_trusted = check == Check::Record
+        && !is_versioned
         && !replica.repair_queue.has_task(register)
         && checked_objects.is_checked(manifest);
     if is_holder && !is_trusted {

@@ -3,7 +3,7 @@
 use barrow_disk::{DiskError, DiskResult, Inventory, IoClass};
 use barrow_erasure::PartLayout;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::ManifestReceipts;
+use barrow_protocol::records::{HeldObject, ManifestReceipts};
 use barrow_set_client::Rebuild;
 use barrow_types::encoding::Versioned;
 use barrow_types::{
@@ -37,6 +37,8 @@ pub enum Outcome {
 
 pub struct ObjectRepair<'a> {
     round: &'a Round<'a>,
+    /// That of the key or, for a noncurrent version, its own.
+    register: RegisterId,
     upload: UploadRef,
 }
 
@@ -48,16 +50,18 @@ impl<'a> ObjectRepair<'a> {
         register: RegisterId,
     ) -> Result<Outcome, RepairError> {
         let Round { replica, .. } = round;
-        let record = replica.read_local_key(register).await?;
-        let Some(object) = record.get_object() else { return Ok(Outcome::Finished) };
+        let Some(HeldObject { upload, object, .. }) = replica.read_local_object(register).await?
+        else {
+            return Ok(Outcome::Finished);
+        };
         let ObjectData::Sharded { manifest: hash, holders, .. } = &object.data else {
             return Ok(Outcome::Finished);
         };
-        let upload = UploadRef { register, id: object.upload_id };
 
         let encoded_manifest = replica.set.fetch_encoded_manifest(upload, *hash).await?;
         let manifest = Manifest::from_bytes(&encoded_manifest).map_err(StoreError::from)?;
-        if (Self { round, upload }).rebuild_missing_shards(&manifest).await? == Outcome::Unfinished
+        if (Self { round, register, upload }).rebuild_missing_shards(&manifest).await?
+            == Outcome::Unfinished
         {
             return Ok(Outcome::Unfinished);
         }
@@ -66,7 +70,11 @@ impl<'a> ObjectRepair<'a> {
             let starts = replica.extend_catch_up(WRITE_QUORUM).await?;
             let mut receipts = ManifestReceipts::new(replica.set.id, *hash);
             receipts.add_receipt(replica.member, replica.disk.get_incarnation(), &starts);
-            let _ = replica.set.record_holders(upload, &receipts).await?;
+            let _ = if register == upload.register {
+                replica.set.record_holders(upload, &receipts).await?
+            } else {
+                replica.set.record_version_holders(upload, &receipts).await?
+            };
         }
         metrics::counter!("barrow_repair_objects_total").increment(1);
         Ok(Outcome::Finished)
@@ -80,7 +88,7 @@ impl<'a> ObjectRepair<'a> {
         let missing: Vec<_> = manifest.parts.iter().filter(is_missing).cloned().collect();
         replica
             .repair_queue
-            .set_pending_bytes(self.upload.register, missing.iter().map(get_shard_length).sum());
+            .set_pending_bytes(self.register, missing.iter().map(get_shard_length).sum());
 
         let mut results = stream::iter(missing)
             .map(|part| self.rebuild_shard(part))
@@ -109,11 +117,11 @@ impl<'a> ObjectRepair<'a> {
 
     async fn rebuild_shard(&self, part: PartInfo) -> Result<Outcome, RepairError> {
         let (Round { replica, scan, .. }, upload) = (self.round, self.upload);
-        if !self.round.may_continue(upload.register) {
+        if !self.round.may_continue(self.register) {
             return Ok(Outcome::Unfinished);
         }
         let own = MemberSet::from_iter([replica.member]);
-        let holders = scan.lock().get_sources(upload.register) - own;
+        let holders = scan.lock().get_sources(self.register) - own;
         let lacking_peers = scan.lock().live - holders - own;
         let rebuild = Rebuild {
             // A shared rebuild runs at the speed of its slowest target.

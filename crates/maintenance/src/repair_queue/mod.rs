@@ -263,8 +263,9 @@ impl RepairListener for RepairQueue {
     /// Counts a shard of `size` bytes as progress, if this disk is repairing its object.
     fn record_rebuilt_shard(&self, upload: UploadRef, size: u64) {
         let mut state = self.state.lock();
-        let entry =
-            state.entries.get_mut(&upload.register).filter(|entry| entry.upload_id == upload.id);
+        let has_entry = |id: &_| state.entries.get(id).is_some_and(|it| it.upload_id == upload.id);
+        let register = upload.list_registers().into_iter().find(has_entry);
+        let entry = register.and_then(|register| state.entries.get_mut(&register));
         let Some(Entry { task: Some(task), .. }) = entry else { return };
         task.pending_bytes = task.pending_bytes.saturating_sub(size);
         metrics::counter!("barrow_repair_written_bytes_total").increment(size);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use barrow_disk::DiskResult;
 use barrow_disk::registers::IndexRow;
 use barrow_protocol::messages::{MissingHolders, SummarizeSet};
-use barrow_protocol::records::ALL_OBJECTS_SCOPE;
+use barrow_protocol::records::{ALL_OBJECTS_SCOPE, ObjectName};
 use barrow_protocol::reports::{DegradedObject, Health, SetStatus};
 use barrow_replica::DiskHandler;
 use barrow_set_client::SetClient;
@@ -96,8 +96,7 @@ impl Tally {
             let named = &mut self.status.named_objects;
             let index = named.partition_point(|object| object.live_holders <= live_holders);
             if index < MAX_NAMED_OBJECTS {
-                let name =
-                    String::from_utf8_lossy(&row.key[ALL_OBJECTS_SCOPE.len()..]).into_owned();
+                let name = ObjectName::from_index_key(&row.key).unwrap_or_default().to_string();
                 named.insert(
                     index,
                     DegradedObject { name, live_holders, repair_error: missing.repair_error },

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use barrow_disk::DiskResult;
 use barrow_disk::registers::IndexRow;
 use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
-use barrow_protocol::records::ALL_OBJECTS_SCOPE;
+use barrow_protocol::records::{ALL_OBJECTS_SCOPE, ObjectName};
 use barrow_protocol::reports::{Availability, KeyAtRisk};
 use barrow_replica::DiskHandler;
-use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_types::{MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
 
 use crate::maintained::MaintainedReplica;
 
@@ -30,9 +30,13 @@ impl MaintainedReplica {
                 page.next = Some(RiskCursor::Object(name.into_owned()));
                 return false;
             }
-            let (bucket, key) = name.split_once('/').unwrap_or_default();
-            let entry = KeyAtRisk::new(&ObjectKey::new(bucket, key), set, live_holders);
-            page.objects.push(KeyAtRisk { repair_error: missing.repair_error, ..entry });
+            let ObjectName { key, version } =
+                ObjectName::from_index_key(&row.key).unwrap_or_default();
+            page.objects.push(KeyAtRisk {
+                version_id: version.map(|id| id.to_string()),
+                repair_error: missing.repair_error,
+                ..KeyAtRisk::new(&key, set, live_holders)
+            });
             true
         };
         let page = RiskPage { next: Some(RiskCursor::Upload(None)), ..RiskPage::default() };

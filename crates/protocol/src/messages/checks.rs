@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_disk::STALL_THRESHOLD;
-use barrow_types::{ManifestHash, PartInfo, UploadRef};
+use barrow_types::{ManifestHash, PartInfo, Timestamp, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::DiskCall;
@@ -17,6 +17,16 @@ impl DiskCall for Ping {
     const TIMEOUT: Duration = STALL_THRESHOLD;
     const ALLOWS_CATCHING_UP: bool = true;
     type Reply = ();
+}
+
+/// Asks for the wall clock of the disk's node.
+#[derive(Serialize, Deserialize)]
+pub struct ReadClock;
+
+impl DiskCall for ReadClock {
+    const METHOD: &str = "disk.read_clock";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Timestamp;
 }
 
 /// Replies whether the shard is present and intact.

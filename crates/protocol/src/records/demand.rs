@@ -29,6 +29,8 @@ impl SpaceDemand {
                 let has_grown = count_tag_bytes(new) > count_tag_bytes(old);
                 if has_grown { Self::NewData } else { Self::Essential }
             }
+            // The deletion of a version has made the previous one current.
+            (_, Some(new)) if previous.find_upload(new.upload_id).is_none() => Self::Essential,
             (_, Some(ObjectInfo { data: ObjectData::Inline(_), .. })) => Self::Optional,
             (_, Some(ObjectInfo { size, etag, data: ObjectData::Sharded { holders, .. }, .. }))
                 if etag.part_count.is_none() =>

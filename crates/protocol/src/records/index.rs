@@ -20,6 +20,7 @@ use super::demand::SpaceDemand;
 use super::key::{CompletionEpoch, KeyRecord, Upload};
 use super::register::RegisterRecord;
 use super::summary::{IndexedUploads, encode_summary};
+use super::version::VersionLabel;
 
 pub const BUCKET_SCOPE: &str = "b";
 pub const ALL_OBJECTS_SCOPE: &str = "o";
@@ -61,26 +62,26 @@ impl From<&Upload> for IndexedUpload {
     }
 }
 
-impl From<&ObjectInfo> for ObjectSummary {
-    fn from(object: &ObjectInfo) -> Self {
+impl ObjectSummary {
+    pub fn new(object: &ObjectInfo, label: &VersionLabel, is_versioned: bool) -> Self {
         let ObjectInfo { size, etag, modified, .. } = *object;
         let checksum = object.checksum.as_ref().map(|(kind, value)| (*kind, value.algorithm));
-        Self { size, etag, modified, checksum }
+        Self { size, etag, modified, checksum, published: label.published, is_versioned }
     }
 }
 
 impl RegisterRecord for KeyRecord {
     fn get_index_entries(&self) -> Vec<IndexEntry> {
         let ObjectKey { bucket, key } = self.get_key();
-        let mut entries = Vec::new();
+        let mut entries: Vec<_> = self.list_history_entries().collect();
         if let home @ Some(_) = self.get_claimed_home() {
             let key = format!("{}{bucket}/{key}", format_claim_scope(home)).into();
             entries.push(IndexEntry { key, summary: Bytes::new() });
         }
-        if let Some(object) = self.get_object() {
+        if let Some((object, label)) = self.get_object().zip(self.get_current_label()) {
             entries.push(create_entry(
                 format_object_scope(bucket) + key,
-                &ObjectSummary::from(object),
+                &ObjectSummary::new(object, label, self.has_history()),
             ));
         }
         if !self.get_uploads().is_empty() {
@@ -131,6 +132,10 @@ pub struct ObjectSummary {
     pub etag: ETag,
     pub modified: Timestamp,
     pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+    /// By the clock of the set.
+    pub published: Timestamp,
+    /// Whether the key has a history, and so an index entry that lists its versions.
+    pub is_versioned: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

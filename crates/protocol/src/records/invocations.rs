@@ -9,13 +9,25 @@ use barrow_types::encoding::encode_value;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::key::{KeyError, PublishedObject};
+use super::key::{Deletion, KeyError, PublishedObject};
 
 /// How many invocations a key remembers.
 pub const INVOCATION_LOG_LENGTH: usize = 16;
 
-/// The object that a write published, `None` for a deletion, or the refusal.
-pub type Answer = Result<Option<PublishedObject>, KeyError>;
+/// What a request has done to a key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Effect {
+    Published(PublishedObject),
+    Deleted(Deletion),
+}
+
+impl Effect {
+    pub fn into_published(self) -> Option<PublishedObject> {
+        if let Self::Published(object) = self { Some(object) } else { None }
+    }
+}
+
+pub type Answer = Result<Effect, KeyError>;
 
 /// Identifies one call of one client, across all its attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,8 +44,8 @@ impl InvocationId {
 /// The final answers. A retryable error is not one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum LoggedAnswer {
-    Published(PublishedObject),
-    Deleted,
+    Applied(Effect),
+    Locked,
     PreconditionFailed,
     NoSuchKey,
 }
@@ -46,8 +58,8 @@ impl InvocationLog {
     pub fn find_answer(&self, id: InvocationId) -> Option<Answer> {
         let (_, answer) = self.0.iter().find(|(other, _)| *other == id)?;
         Some(match answer {
-            LoggedAnswer::Published(object) => Ok(Some(object.clone())),
-            LoggedAnswer::Deleted => Ok(None),
+            LoggedAnswer::Applied(effect) => Ok(effect.clone()),
+            LoggedAnswer::Locked => Err(KeyError::Locked),
             LoggedAnswer::PreconditionFailed => Err(KeyError::PreconditionFailed),
             LoggedAnswer::NoSuchKey => Err(KeyError::NoSuchKey),
         })
@@ -56,8 +68,8 @@ impl InvocationLog {
     /// Records `answer` if it is final.
     pub fn record_answer(&mut self, id: InvocationId, answer: &Answer) {
         let answer = match answer {
-            Ok(Some(object)) => LoggedAnswer::Published(object.clone()),
-            Ok(None) => LoggedAnswer::Deleted,
+            Ok(effect) => LoggedAnswer::Applied(effect.clone()),
+            Err(KeyError::Locked) => LoggedAnswer::Locked,
             Err(KeyError::PreconditionFailed) => LoggedAnswer::PreconditionFailed,
             Err(KeyError::NoSuchKey) => LoggedAnswer::NoSuchKey,
             Err(_) => return,

@@ -14,6 +14,7 @@ mod revocations;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod version;
 
 pub use bucket::*;
 pub use conditions::*;
@@ -26,3 +27,4 @@ pub use register::*;
 pub use releases::*;
 pub use revocations::*;
 pub use summary::*;
+pub use version::*;

@@ -7,6 +7,7 @@ use barrow_types::{
 };
 
 use super::key::{KeyError, KeyRecord};
+use super::version::VersionRecord;
 use crate::error::StoreError;
 
 /// The replies of the members that have stored one manifest.
@@ -64,11 +65,22 @@ impl ManifestReceipts {
         id: UploadId,
         starts: &StartVector,
     ) -> Result<(), KeyError> {
-        record.update_holders(id, self.hash, |holders| {
-            for (recorded, holder) in holders.0.iter_mut().zip(self.get_holders(starts).0) {
-                *recorded = holder.or(*recorded);
-            }
-        })
+        record.update_holders(id, self.hash, |holders| self.merge_holders(holders, starts))
+    }
+
+    /// Like [`Self::add_holders`], for the register of a noncurrent version.
+    pub fn add_version_holders(
+        &self,
+        record: &mut VersionRecord,
+        starts: &StartVector,
+    ) -> Result<(), KeyError> {
+        record.update_holders(self.hash, |holders| self.merge_holders(holders, starts))
+    }
+
+    fn merge_holders(&self, holders: &mut Holders, starts: &StartVector) {
+        for (recorded, holder) in holders.0.iter_mut().zip(self.get_holders(starts).0) {
+            *recorded = holder.or(*recorded);
+        }
     }
 
     fn get_holders(&self, starts: &StartVector) -> Holders {

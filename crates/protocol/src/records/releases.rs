@@ -3,25 +3,43 @@
 use barrow_types::UploadId;
 
 use super::key::{FileRetention, KeyRecord};
+use super::version::VersionUpdate;
 
 /// Uploads of one key, each with the files that it must keep.
 pub type FileRetentions = Vec<(UploadId, FileRetention)>;
 
-/// Returns the uploads whose files `record` protects.
-pub fn list_file_owners(record: &KeyRecord) -> FileRetentions {
-    let uploads = record.get_uploads().iter().map(|upload| upload.id);
-    let ids = uploads.chain(record.get_object().map(|object| object.upload_id));
-    ids.map(|id| (id, record.get_retention(id))).collect()
+/// The uploads whose files a key's record protected before a change.
+pub struct FileOwners {
+    retentions: FileRetentions,
+    last_revision: u64,
 }
 
-/// Returns those of `previous_owners` that may have garbage now that the value is `record`.
-pub fn list_releases(previous_owners: FileRetentions, record: &KeyRecord) -> FileRetentions {
-    // A PutObject writes at most one attempt, so publishing it leaves nothing to delete.
-    let put = record.get_object().filter(|object| object.etag.part_count.is_none());
-    let find_release = |(id, previous): (UploadId, FileRetention)| {
-        let retention = record.get_retention(id);
-        let is_current_put = put.is_some_and(|object| object.upload_id == id);
-        (retention != previous && !is_current_put).then_some((id, retention))
-    };
-    previous_owners.into_iter().filter_map(find_release).collect()
+impl FileOwners {
+    pub fn from_record(record: &KeyRecord) -> Self {
+        let uploads = record.get_uploads().iter().map(|upload| upload.id);
+        let ids = uploads.chain(record.get_object().map(|object| object.upload_id));
+        let retentions = ids.map(|id| (id, record.get_retention(id))).collect();
+        Self { retentions, last_revision: record.get_last_revision() }
+    }
+
+    /// Returns the updates of versions that the change to `record` has made.
+    pub fn list_updates<'a>(&self, record: &'a KeyRecord) -> &'a [VersionUpdate] {
+        let updates = record.get_updates();
+        &updates[updates.partition_point(|update| update.revision <= self.last_revision)..]
+    }
+
+    /// Returns the uploads that may have garbage now that the value is `record`.
+    pub fn list_releases(&self, record: &KeyRecord) -> FileRetentions {
+        // A PutObject writes at most one attempt, so publishing it leaves nothing to delete.
+        let put = record.get_object().filter(|object| object.etag.part_count.is_none());
+        let find_release = |&(id, previous): &(UploadId, FileRetention)| {
+            // No change both replaces a version and evicts it, so its own register has no say.
+            let retention = record.find_retention(id).unwrap_or(FileRetention::Nothing);
+            let is_current_put = put.is_some_and(|object| object.upload_id == id);
+            (retention != previous && !is_current_put).then_some((id, retention))
+        };
+        let deleted = self.list_updates(record).iter().filter(|update| update.version.is_none());
+        let deleted = deleted.map(|update| (update.label.upload, FileRetention::Nothing));
+        self.retentions.iter().filter_map(find_release).chain(deleted).collect()
+    }
 }

@@ -3,6 +3,7 @@
 //! A summary is replaced only when its register changes, so an index mixes versions indefinitely.
 
 use barrow_types::encoding::{DecodeError, Versioned};
+use barrow_types::{ChecksumAlgorithm, ChecksumType, ETag, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,20 @@ impl Versioned for IndexedUploads {
 
 impl Versioned for ObjectSummary {
     const FORMAT_NAME: &str = "object index entry";
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let ObjectSummaryV1(size, etag, modified, checksum) = Versioned::from_bytes(bytes)?;
+        Ok(Self { size, etag, modified, checksum, published: modified, is_versioned: false })
+    }
+}
+
+/// As release 0.1.0 wrote it. Never change this definition.
+#[derive(Serialize, Deserialize)]
+struct ObjectSummaryV1(u64, ETag, Timestamp, Option<(ChecksumType, ChecksumAlgorithm)>);
+
+impl Versioned for ObjectSummaryV1 {
+    const FORMAT_NAME: &str = ObjectSummary::FORMAT_NAME;
     const FORMAT_VERSION: u8 = 1;
 }
 
@@ -44,8 +59,6 @@ pub fn decode_summary<S: Versioned>(bytes: &[u8]) -> Result<S, DecodeError> {
 
 #[cfg(test)]
 mod tests {
-    use barrow_types::Timestamp;
-
     use super::*;
 
     #[test]

@@ -24,7 +24,8 @@ fn create_object(upload_id: UploadId, manifest_byte: u8) -> ObjectInfo {
     let manifest = ManifestHash([manifest_byte; 32]);
     let data = ObjectData::Sharded { set: SetId(0), manifest, holders: Box::default() };
     let etag = ETag { md5: [0; 16], part_count: Some(1) };
-    let summary = PublishedObject { size: 1, etag, checksum: None, modified: Timestamp(0) };
+    let summary =
+        PublishedObject { size: 1, etag, checksum: None, modified: Timestamp(0), version: None };
     summary.into_info(upload_id, Default::default(), data)
 }
 

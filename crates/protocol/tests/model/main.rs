@@ -8,6 +8,7 @@ mod bucket_deletion;
 mod completion;
 mod ownership;
 mod part_versions;
+mod versions;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -1,6 +1,6 @@
 //! DeleteObject and DeleteObjects.
 
-use barrow_protocol::records::WriteConditions;
+use barrow_protocol::records::{DeleteRequest, WriteConditions};
 use barrow_types::ObjectKey;
 use futures::{StreamExt, stream};
 use http::StatusCode;
@@ -93,5 +93,6 @@ async fn delete_key(
 ) -> Result<()> {
     authorize_conditions(request, conditions)?;
     let invocation = compute_invocation_id(&request.access_key.id, &request.head);
-    Ok(request.get_gateway().delete_object(key, conditions, invocation).await?)
+    let deletion = DeleteRequest { conditions: conditions.clone(), ..DeleteRequest::default() };
+    Ok(request.get_gateway().delete_object(key, &deletion, invocation).await.map(drop)?)
 }

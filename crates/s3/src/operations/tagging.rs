@@ -1,5 +1,6 @@
 //! The tags of an object.
 
+use barrow_protocol::records::AttributeChange;
 use http::StatusCode;
 use serde::Deserialize;
 
@@ -46,11 +47,17 @@ pub async fn get_tags(request: &Request) -> Result<Response> {
 pub async fn put_tags(request: &Request, payload: Payload) -> Result<Response> {
     let Tagging { tag_set } = parse_document(&payload.read_document(request).await?)?;
     let tags = collect_tags(tag_set.tags.iter().map(|tag| (&*tag.key, &*tag.value)))?;
-    request.get_gateway().set_object_tags(&request.target, tags).await?;
+    request
+        .get_gateway()
+        .change_attributes(&request.target, None, &AttributeChange::Tags(tags))
+        .await?;
     Ok(Response::default())
 }
 
 pub async fn delete_tags(request: &Request) -> Result<Response> {
-    request.get_gateway().set_object_tags(&request.target, Tags::new()).await?;
+    request
+        .get_gateway()
+        .change_attributes(&request.target, None, &AttributeChange::Tags(Tags::new()))
+        .await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }

@@ -37,7 +37,7 @@ pub type Tags = BTreeMap<String, String>;
 pub fn parse_attributes(headers: &HeaderMap) -> Result<ObjectAttributes> {
     let tagging = Query::parse(headers.get_text("x-amz-tagging")?.unwrap_or_default())?;
     let tags = collect_tags(tagging.iter())?;
-    Ok(ObjectAttributes { headers: collect_stored_headers(headers)?, tags })
+    Ok(ObjectAttributes { headers: collect_stored_headers(headers)?, tags, ..Default::default() })
 }
 
 fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {

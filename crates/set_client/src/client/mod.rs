@@ -15,7 +15,7 @@ use barrow_protocol::envelope::{
 use barrow_protocol::messages::Ping;
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
-use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetId};
+use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetId, Timestamp};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -42,6 +42,8 @@ pub struct SetState {
     pub resources: Arc<Resources>,
     /// Until when the members are assumed to have ample space.
     pub ample_space_until: Mutex<Option<Instant>>,
+    /// The last time that the members reported, and when.
+    pub(crate) clock_reading: Mutex<Option<(Timestamp, Instant)>>,
     nodes: NodeClient,
     member_names: [String; SET_SIZE],
     observations: Mutex<SetObservations>,
@@ -85,6 +87,7 @@ impl SetClient {
             config,
             resources,
             ample_space_until: Mutex::default(),
+            clock_reading: Mutex::default(),
             nodes,
             member_names,
             observations,

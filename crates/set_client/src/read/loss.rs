@@ -10,7 +10,6 @@ use barrow_disk::{Inventory, IoClass};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::ListFiles;
-use barrow_protocol::records::KeyRecord;
 use barrow_protocol::reports::Availability;
 use barrow_types::{
     MemberIndex, MemberSet, ObjectData, ObjectInfo, PartInfo, RegisterId, UploadRef,
@@ -40,11 +39,10 @@ impl SetClient {
         error: StoreError,
     ) -> StoreError {
         let StoreError::NoQuorum { set, .. } = error else { return error };
+        let upload = UploadRef { register, id: object.upload_id };
         let is_lost = async {
             self.check_availability(register, object).await == Availability::Lost
-                && self.read_register::<KeyRecord>(register).await.is_ok_and(|record| {
-                    record.get_object().is_some_and(|it| it.upload_id == object.upload_id)
-                })
+                && matches!(self.read_version(upload).await, Ok(Some(_)))
         };
         match timeout(EXPLANATION_TIMEOUT, is_lost).await {
             Ok(true) => StoreError::ObjectLost { set },
@@ -52,8 +50,8 @@ impl SetClient {
         }
     }
 
-    /// Compares `object` with the files of its set. The files of an object that has been replaced
-    /// are garbage, so [`Availability::Lost`] holds only if `object` is still current afterwards.
+    /// Compares `object` with the files of its set. The files of an object that has been deleted
+    /// are garbage, so [`Availability::Lost`] holds only if `object` still exists afterwards.
     pub async fn check_availability(
         &self,
         register: RegisterId,

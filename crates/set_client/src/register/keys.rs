@@ -3,16 +3,15 @@
 use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::ReleaseFiles;
-use barrow_protocol::records::{
-    KeyError, KeyRecord, ManifestReceipts, list_file_owners, list_releases,
-};
+use barrow_protocol::records::{FileOwners, KeyError, KeyRecord, ManifestReceipts, VersionRecord};
 use barrow_types::{MemberSet, RegisterId, UploadRef};
 
 use crate::client::SetClient;
 
 impl SetClient {
     /// Commits `change`, and then tells the members which files it has made garbage. It does not
-    /// wait for them, because the sweep makes up for lost messages.
+    /// wait for them, because the sweep makes up for lost messages. It also flushes the
+    /// versions that it has changed.
     pub async fn change_key_record<T: Send>(
         &self,
         register: RegisterId,
@@ -30,17 +29,35 @@ impl SetClient {
         change: impl Fn(&mut KeyRecord, &StartVector) -> T + Send + Sync,
     ) -> Result<T, StoreError> {
         let change_and_list_releases = |record: &mut KeyRecord, starts: &StartVector| {
-            let owners = list_file_owners(record);
+            let owners = FileOwners::from_record(record);
             let result = change(record, starts);
-            Ok((result, list_releases(owners, record)))
+            let updates = owners.list_updates(record);
+            let flush = (!updates.is_empty()).then(|| (record.get_key().clone(), updates.to_vec()));
+            Ok((result, owners.list_releases(record), flush))
         };
-        let (result, releases) = self
+        let (result, releases, flush) = self
             .change_register_with_fence(register, fence.cloned(), change_and_list_releases)
             .await?;
         if !releases.is_empty() {
             drop(self.call_members(MemberSet::ALL, &ReleaseFiles { register, releases }));
         }
+        if let Some((key, updates)) = flush {
+            self.flush_updates(register, key, updates).await;
+        }
         Ok(result)
+    }
+
+    /// Like [`Self::record_holders`], for a noncurrent version.
+    pub async fn record_version_holders(
+        &self,
+        upload: UploadRef,
+        receipts: &ManifestReceipts,
+    ) -> Result<Result<(), KeyError>, StoreError> {
+        let (register, fence) = (upload.get_version_register(), receipts.get_fence().clone());
+        let add_holders = |record: &mut VersionRecord, starts: &StartVector| {
+            Ok(receipts.add_version_holders(record, starts))
+        };
+        self.change_register_with_fence(register, Some(fence), add_holders).await
     }
 
     /// Commits [`ManifestReceipts::add_holders`] on the register of `upload`.

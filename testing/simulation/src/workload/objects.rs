@@ -94,8 +94,9 @@ impl Workload<'_> {
                 connection
                     .node
                     .gateway
-                    .delete_object(&name, &WriteConditions::default(), invocation)
+                    .delete_object(&name, &Default::default(), invocation)
                     .await
+                    .map(drop)
             })
             .await
         };

@@ -1,13 +1,17 @@
 //! The value of a bucket's register, as a state machine without I/O.
 
+mod lifecycle;
 mod settings;
 mod v1;
+mod versioning;
 
 use barrow_types::Timestamp;
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use serde::{Deserialize, Serialize};
 
+pub use self::lifecycle::*;
 pub use self::settings::*;
+pub use self::versioning::*;
 
 /// Distinguishes a bucket from earlier buckets of the same name.
 pub type BucketGeneration = u64;

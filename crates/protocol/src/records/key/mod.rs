@@ -9,24 +9,32 @@
 //! Each method is one compare-and-swap on the register. A method that returns an error leaves the
 //! object and the uploads unchanged.
 
+mod deletion;
+mod history;
 mod ownership;
 mod v1;
+mod versions;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem::discriminant;
 
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use barrow_types::{
     Checksum, ChecksumAlgorithm, ChecksumType, ETag, Holders, ManifestHash, NodeId,
-    ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId,
+    ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
+pub use self::history::ArchiveView;
+use self::history::History;
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
+pub use self::versions::AttributeChange;
 use super::bucket::BucketGeneration;
 use super::conditions::WriteConditions;
 use super::invocations::{Answer, InvocationId, InvocationLog};
+use super::version::{VersionLabel, WritePolicy};
 use crate::error::StoreError;
 
 impl PublishedObject {
@@ -36,7 +44,7 @@ impl PublishedObject {
         attributes: ObjectAttributes,
         data: ObjectData,
     ) -> ObjectInfo {
-        let Self { size, etag, checksum, modified } = self;
+        let Self { size, etag, checksum, modified, .. } = self;
         ObjectInfo { upload_id, size, etag, checksum, modified, attributes, data }
     }
 }
@@ -69,6 +77,18 @@ pub enum KeyError {
     OutcomeForgotten,
     /// An earlier attempt of the same invocation has published other content.
     InvocationReused,
+    NoSuchVersion,
+    /// The version is not an object. `is_named` if the request has named it by its id.
+    DeleteMarker {
+        version: VersionId,
+        is_named: bool,
+    },
+    Locked,
+    ObjectLockDisabled,
+    /// The caller must read the [`ArchiveView`] again.
+    ViewOutdated,
+    /// The caller must begin an upload and confirm the bucket first.
+    BucketUnconfirmed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,6 +108,8 @@ pub struct MultipartSettings {
     pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
     /// The id of the access key that created the upload. Version 1 did not record it.
     pub creator: Option<String>,
+    /// By the clock of a set.
+    pub created: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -129,12 +151,14 @@ pub struct PublishedObject {
     pub etag: ETag,
     pub checksum: Option<(ChecksumType, Checksum)>,
     pub modified: Timestamp,
+    /// `None` if the key has no history.
+    pub version: Option<VersionId>,
 }
 
 impl From<&ObjectInfo> for PublishedObject {
     fn from(object: &ObjectInfo) -> Self {
         let ObjectInfo { size, etag, modified, .. } = *object;
-        Self { size, etag, checksum: object.checksum.clone(), modified }
+        Self { size, etag, checksum: object.checksum.clone(), modified, version: None }
     }
 }
 
@@ -156,6 +180,16 @@ pub enum FileRetention {
     Nothing,
 }
 
+impl FileRetention {
+    /// `object` is what the upload has published, if that still exists.
+    pub fn from_object(object: Option<&ObjectInfo>) -> Self {
+        match object.map(|object| &object.data) {
+            Some(ObjectData::Sharded { manifest, .. }) => Self::Manifest(*manifest),
+            _ => Self::Nothing,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct LoggedCompletion {
     id: UploadId,
@@ -167,7 +201,10 @@ struct LoggedCompletion {
 pub struct KeyRecord {
     key: ObjectKey,
     last_upload_number: u64,
+    /// The label of `object` or, without one, of a delete marker.
+    current: Option<VersionLabel>,
     object: Option<ObjectInfo>,
+    history: Option<Box<History>>,
     /// In ascending upload number.
     uploads: Vec<Upload>,
     /// Oldest first.
@@ -196,7 +233,7 @@ impl KeyRecord {
 
     /// Returns whether the record refers to no data, so that the key may change its owner.
     pub fn is_empty(&self) -> bool {
-        self.object.is_none() && self.uploads.is_empty()
+        !self.has_versions() && self.uploads.is_empty()
     }
 
     pub fn get_object(&self) -> Option<&ObjectInfo> {
@@ -240,18 +277,9 @@ impl KeyRecord {
         })
     }
 
-    /// The deletion rule. It is valid only on a committed record, however old: a number is issued
-    /// once, and an upload that has ended never becomes open or current again.
+    /// Like [`Self::find_retention`], but keeps all files that this record cannot decide about.
     pub fn get_retention(&self, id: UploadId) -> FileRetention {
-        if id.number > self.last_upload_number || self.find_upload(id).is_some() {
-            return FileRetention::All;
-        }
-        match self.object.as_ref().filter(|object| object.upload_id == id) {
-            Some(ObjectInfo { data: ObjectData::Sharded { manifest, .. }, .. }) => {
-                FileRetention::Manifest(*manifest)
-            }
-            _ => FileRetention::Nothing,
-        }
+        self.find_retention(id).unwrap_or(FileRetention::All)
     }
 
     /// Issues the next upload number to an open upload. `nonce` must be random.
@@ -316,12 +344,13 @@ impl KeyRecord {
     ///
     /// The modification time becomes that of the upload's initiation, so that a file which changed
     /// during its upload is newer than the object. It is never before that of the replaced object.
-    pub fn publish_object(
+    pub fn publish_version(
         &mut self,
         epoch: CompletionEpoch,
         digest: PartListDigest,
-        mut object: ObjectInfo,
+        object: ObjectInfo,
         conditions: &WriteConditions,
+        policy: &WritePolicy,
     ) -> Result<PublishedObject, KeyError> {
         let id = object.upload_id;
         let Ok(index) = self.find_upload_index(id) else {
@@ -331,14 +360,23 @@ impl KeyRecord {
             return Err(KeyError::EpochEnded);
         }
         self.check_conditions(conditions)?;
-        let replaced_time = self.object.as_ref().map(|replaced| replaced.modified);
-        object.modified = self.uploads[index].initiated.max(replaced_time.unwrap_or_default());
-        let published = PublishedObject::from(&object);
-        self.object = Some(object);
+        self.add_object(object, self.uploads[index].initiated, policy)?;
+        let published = self.describe_object().expect("the object has just been added");
         if self.uploads.remove(index).get_settings().is_some() {
             self.log_completion(LoggedCompletion { id, digest, object: published.clone() });
         }
         Ok(published)
+    }
+
+    /// [`Self::publish_version`] in a bucket without settings.
+    pub fn publish_object(
+        &mut self,
+        epoch: CompletionEpoch,
+        digest: PartListDigest,
+        object: ObjectInfo,
+        conditions: &WriteConditions,
+    ) -> Result<PublishedObject, KeyError> {
+        self.publish_version(epoch, digest, object, conditions, &WritePolicy::default())
     }
 
     /// Ends `epoch` unpublished, if it is still running. Anyone may do so at any time.
@@ -378,22 +416,6 @@ impl KeyRecord {
         Ok(())
     }
 
-    /// Removes and returns the current object. Deleting an absent object succeeds.
-    pub fn delete_object(
-        &mut self,
-        conditions: &WriteConditions,
-    ) -> Result<Option<ObjectInfo>, KeyError> {
-        if self.object.is_some() {
-            self.check_conditions(conditions)?;
-        }
-        Ok(self.object.take())
-    }
-
-    pub fn set_tags(&mut self, tags: BTreeMap<String, String>) -> Result<(), KeyError> {
-        self.object.as_mut().ok_or(KeyError::NoSuchKey)?.attributes.tags = tags;
-        Ok(())
-    }
-
     /// Applies `update` to the holders of the current object, if the upload `id` published it with
     /// the manifest `hash`. Two Completes of one upload can store different manifests.
     pub fn update_holders(
@@ -402,15 +424,8 @@ impl KeyRecord {
         hash: ManifestHash,
         update: impl FnOnce(&mut Holders),
     ) -> Result<(), KeyError> {
-        match self.object.as_mut().filter(|object| object.upload_id == id) {
-            Some(ObjectInfo { data: ObjectData::Sharded { manifest, holders, .. }, .. })
-                if *manifest == hash =>
-            {
-                update(holders);
-                Ok(())
-            }
-            _ => Err(KeyError::NoSuchKey),
-        }
+        update(find_holders(self.object.as_mut().filter(|object| object.upload_id == id), hash)?);
+        Ok(())
     }
 
     fn begin_epoch(&mut self, index: usize, digest: PartListDigest) -> CompletionEpoch {
@@ -443,6 +458,17 @@ impl KeyRecord {
     }
 }
 
+/// Returns the holders of `object`, if it has the manifest `hash`.
+pub(super) fn find_holders(
+    object: Option<&mut ObjectInfo>,
+    hash: ManifestHash,
+) -> Result<&mut Holders, KeyError> {
+    match object.map(|object| &mut object.data) {
+        Some(ObjectData::Sharded { manifest, holders, .. }) if *manifest == hash => Ok(holders),
+        _ => Err(KeyError::NoSuchKey),
+    }
+}
+
 impl From<KeyError> for StoreError {
     fn from(error: KeyError) -> Self {
         match error {
@@ -452,6 +478,9 @@ impl From<KeyError> for StoreError {
             KeyError::TooManyUploads => Self::TooManyUploads { limit: MAX_UPLOADS_PER_KEY },
             KeyError::OtherCompletion(_) | KeyError::EpochEnded => Self::Contended,
             KeyError::InvocationReused => Self::InvocationReused,
+            KeyError::NoSuchVersion | KeyError::DeleteMarker { .. } => Self::NoSuchKey,
+            KeyError::Locked | KeyError::ObjectLockDisabled => Self::PreconditionFailed,
+            KeyError::ViewOutdated | KeyError::BucketUnconfirmed => Self::Contended,
             KeyError::OutcomeForgotten => Self::OutcomeUnknown,
         }
     }

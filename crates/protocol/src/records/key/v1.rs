@@ -61,10 +61,15 @@ impl Versioned for KeyRecord {
 
 impl From<KeyRecord> for super::KeyRecord {
     fn from(record: KeyRecord) -> Self {
+        let object = record.object.map(barrow_types::ObjectInfo::from);
         Self {
             key: record.key,
             last_upload_number: record.last_upload_number,
-            object: record.object.map(Into::into),
+            current: object
+                .as_ref()
+                .map(|it| super::VersionLabel::from_unversioned(it, it.modified)),
+            object,
+            history: None,
             uploads: record.uploads.into_iter().map(Into::into).collect(),
             completions: record.completions.into_iter().map(Into::into).collect(),
             last_forgotten_number: record.last_forgotten_number,
@@ -76,23 +81,24 @@ impl From<KeyRecord> for super::KeyRecord {
 
 impl From<Upload> for super::Upload {
     fn from(Upload { id, initiated, kind, state, epoch }: Upload) -> Self {
-        Self { id, initiated, kind: kind.into(), state: state.into(), epoch }
+        Self { id, initiated, kind: kind.migrate_kind(initiated), state: state.into(), epoch }
     }
 }
 
-impl From<UploadKind> for super::UploadKind {
-    fn from(kind: UploadKind) -> Self {
-        match kind {
+impl UploadKind {
+    fn migrate_kind(self, created: Timestamp) -> super::UploadKind {
+        match self {
             UploadKind::Multipart { bucket_generation, attributes, checksum } => {
                 let attributes = attributes.into();
-                Self::Multipart(super::MultipartSettings {
+                super::UploadKind::Multipart(super::MultipartSettings {
                     bucket_generation,
                     attributes,
                     checksum,
                     creator: None,
+                    created,
                 })
             }
-            UploadKind::Put { gateway } => Self::Put { gateway },
+            UploadKind::Put { gateway } => super::UploadKind::Put { gateway },
         }
     }
 }
@@ -109,7 +115,7 @@ impl From<UploadState> for super::UploadState {
 impl From<LoggedCompletion> for super::LoggedCompletion {
     fn from(completion: LoggedCompletion) -> Self {
         let LoggedCompletion { id, digest, size, etag, checksum, modified } = completion;
-        let object = super::PublishedObject { size, etag, checksum, modified };
+        let object = super::PublishedObject { size, etag, checksum, modified, version: None };
         Self { id, digest: super::PartListDigest(digest), object }
     }
 }

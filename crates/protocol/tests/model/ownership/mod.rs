@@ -5,7 +5,7 @@ mod requests;
 mod reset;
 
 use barrow_protocol::records::{
-    FileRetention, InvocationId, KeyRecord, Ownership, WriteConditions,
+    Effect, FileRetention, InvocationId, KeyRecord, Ownership, WriteConditions,
 };
 use barrow_types::{ManifestHash, UploadId};
 use stateright::{Model, Property};
@@ -217,7 +217,7 @@ impl Scenario {
                 let record = self.change_record(state, set).filter(|it| !it.is_empty())?;
                 let invocation = Some(InvocationId::from_identity(record));
                 let delete = |record: &mut KeyRecord| {
-                    record.delete_object(&WriteConditions::default()).map(|_| None)
+                    record.delete_object(&WriteConditions::default()).map(Effect::Deleted)
                 };
                 record.apply_once(invocation, delete).ok()?;
                 for upload in record.get_uploads().to_vec() {

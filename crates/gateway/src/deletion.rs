@@ -1,0 +1,96 @@
+//! DeleteObject: removes an object or a version, or adds a delete marker.
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    ArchiveView, CompletionEpoch, DeleteRequest, Deletion, Effect, InvocationId, KeyError,
+    KeyRecord, WriteConditions, WritePolicy,
+};
+use barrow_types::{ObjectKey, UploadId};
+
+use crate::completion::MAX_EPOCH_ATTEMPTS;
+use crate::state::Gateway;
+use crate::versions::ChangeKind;
+
+impl Gateway {
+    /// Succeeds if the bucket exists but the object or version does not, whatever the conditions.
+    pub async fn delete_object(
+        &self,
+        key: &ObjectKey,
+        request: &DeleteRequest,
+        invocation: Option<InvocationId>,
+    ) -> Result<Deletion, StoreError> {
+        let attempt = DeleteAttempt { request, invocation };
+        let delete = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
+            attempt.apply_deletion(record, policy, view, None)
+        };
+        let result = if request.expected.is_some() {
+            self.change_version(key, request.version, ChangeKind::Expiry, delete).await?
+        } else if request.version.is_some() {
+            self.change_version(key, request.version, ChangeKind::Deletion, delete).await?
+        } else {
+            let policy = &self.read_policy(&self.guess_owner(key, None)).await?;
+            // Even without an object this is a change, so that no earlier undecided write succeeds
+            // later.
+            self.change_key(key, |record| delete(record, policy, &ArchiveView::default())).await?.1
+        };
+        match result {
+            Err(KeyError::BucketUnconfirmed) => self.add_first_delete_marker(key, attempt).await,
+            result => Ok(result?),
+        }
+    }
+
+    /// The marker makes the bucket nonempty, so it takes the steps of a PutObject.
+    async fn add_first_delete_marker(
+        &self,
+        name: &ObjectKey,
+        attempt: DeleteAttempt<'_>,
+    ) -> Result<Deletion, StoreError> {
+        for _ in 0..MAX_EPOCH_ATTEMPTS {
+            let (nonce, now) = (self.environment.generate_u64(), self.environment.get_timestamp());
+            let begin = |record: &mut KeyRecord| {
+                record.begin_put(name, nonce, now, self.cluster.node, &WriteConditions::default())
+            };
+            // Garbage collection aborts an upload that this request leaves behind.
+            let (key, upload) = self.change_key(name, begin).await?;
+            let (id, epoch) = upload.map_err(|_| StoreError::Contended)?;
+            let policy = self.read_policy(&key).await;
+            let finish = |record: &mut KeyRecord| {
+                let result = policy.clone().map(|policy| {
+                    let view = &ArchiveView::default();
+                    attempt.apply_deletion(record, &policy, view, Some((id, epoch)))
+                });
+                _ = record.abort_upload(id);
+                result
+            };
+            match self.change_key(name, finish).await?.1? {
+                Err(KeyError::BucketUnconfirmed) => {}
+                result => return Ok(result?),
+            }
+        }
+        Err(StoreError::Contended)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct DeleteAttempt<'a> {
+    request: &'a DeleteRequest,
+    invocation: Option<InvocationId>,
+}
+
+impl DeleteAttempt<'_> {
+    fn apply_deletion(
+        self,
+        record: &mut KeyRecord,
+        policy: &WritePolicy,
+        view: &ArchiveView,
+        confirmed: Option<(UploadId, CompletionEpoch)>,
+    ) -> Result<Deletion, KeyError> {
+        let delete = |record: &mut KeyRecord| {
+            record.delete_version(self.request, policy, view, confirmed).map(Effect::Deleted)
+        };
+        match record.apply_once(self.invocation, delete)? {
+            Effect::Deleted(deletion) => Ok(deletion),
+            Effect::Published(_) => Err(KeyError::InvocationReused),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Changes of one version of a key, which may have to read the registers of noncurrent versions.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    ArchiveView, AttributeChange, KeyError, KeyRecord, Version, VersionRecord, VersionSummary,
+    WritePolicy,
+};
+use barrow_types::{ObjectKey, VersionId};
+
+use crate::located_key::LocatedKey;
+use crate::state::Gateway;
+
+/// Each attempt after the first has lost a race against another change of the key.
+const MAX_VIEW_ATTEMPTS: u32 = 16;
+const VIEW_BACKOFF_STEP: Duration = Duration::from_millis(10);
+
+/// What a change of one version does besides its swap.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ChangeKind {
+    /// A refusal needs no swap.
+    Attributes,
+    /// The previous version may become current. The swap logs a refusal.
+    Deletion,
+    /// A deletion whose refusal needs no swap.
+    Expiry,
+}
+
+impl Gateway {
+    /// Changes the version `id`, or the current object. Returns its id if the key has a history.
+    pub async fn change_attributes(
+        &self,
+        key: &ObjectKey,
+        id: Option<VersionId>,
+        change: &AttributeChange,
+    ) -> Result<Option<VersionId>, StoreError> {
+        let apply = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
+            let label = record.change_attributes(id, change, policy, view)?;
+            Ok(record.has_history().then(|| label.get_version_id()))
+        };
+        Ok(self.change_version(key, id, ChangeKind::Attributes, apply).await??)
+    }
+
+    /// Like [`Self::confirm_bucket`], for a swap that publishes or deletes.
+    pub(crate) async fn read_policy(&self, key: &LocatedKey) -> Result<WritePolicy, StoreError> {
+        let (bucket, now) = futures::join!(self.confirm_bucket(key), key.set.read_clock());
+        Ok(WritePolicy::new(&bucket?, now?))
+    }
+
+    /// Commits `change` with a view of the registers that it needs for the version `id`.
+    pub(crate) async fn change_version<T: Send>(
+        &self,
+        name: &ObjectKey,
+        id: Option<VersionId>,
+        kind: ChangeKind,
+        change: impl Fn(&mut KeyRecord, &WritePolicy, &ArchiveView) -> Result<T, KeyError> + Send + Sync,
+    ) -> Result<Result<T, KeyError>, StoreError> {
+        for attempt in 0..MAX_VIEW_ATTEMPTS {
+            let (key, mut record) = self.locate_key(name).await?;
+            let read_view = async {
+                let mut view = key.set.read_archive(key.register, &record, id).await?;
+                if kind != ChangeKind::Attributes
+                    && id.is_some_and(|id| record.needs_previous_version(id))
+                {
+                    view.newest = self.read_newest_archived(&key, &record).await?;
+                }
+                Ok::<_, StoreError>(view)
+            };
+            let (policy, view) = futures::join!(self.read_policy(&key), read_view);
+            let (policy, view) = (&policy?, &view?);
+            let swap = |record: &mut KeyRecord| change(record, policy, view);
+            let result = match swap(&mut record) {
+                Err(error) if kind != ChangeKind::Deletion => Err(error),
+                _ if view.target.is_none() && view.newest.is_none() => {
+                    self.change_key(name, swap).await?.1
+                }
+                // The view says nothing about the record on another set.
+                _ => {
+                    let swap_if_owner = |record: &mut KeyRecord| {
+                        if key.is_owner(record) {
+                            swap(record)
+                        } else {
+                            Err(KeyError::ViewOutdated)
+                        }
+                    };
+                    key.change_record(swap_if_owner).await?
+                }
+            };
+            if !matches!(result, Err(KeyError::ViewOutdated)) {
+                return Ok(result);
+            }
+            tokio::time::sleep(self.environment.generate_jitter(VIEW_BACKOFF_STEP * (attempt + 1)))
+                .await;
+        }
+        Err(StoreError::Contended)
+    }
+
+    /// Returns the value of [`ArchiveView::newest`], or `None` if that version has just been deleted.
+    async fn read_newest_archived(
+        &self,
+        key: &LocatedKey,
+        record: &KeyRecord,
+    ) -> Result<Option<Option<Version>>, StoreError> {
+        let (updates, current) = (record.get_updates(), record.get_current_label());
+        let end = current.map_or(0, |label| label.sequence);
+        let archived = self.scan_versions(&key.set, &key.name, end, updates.len() + 1).await?;
+        let is_held = |version: &VersionSummary| updates.iter().any(|it| it.label == version.label);
+        let Some(newest) = archived.into_iter().find(|version| !is_held(version)) else {
+            return Ok(Some(None));
+        };
+        let register = key.get_upload_ref(newest.label.upload).get_version_register();
+        Ok(key.set.read_register::<VersionRecord>(register).await?.into_version().map(Some))
+    }
+}

@@ -1,0 +1,46 @@
+//! Flushes the updates of versions that a gateway has committed on a key and then abandoned.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_protocol::records::UNFLUSHED_SCOPE;
+use barrow_protocol::selection::Selection;
+use barrow_replica::scan_names;
+use barrow_types::RegisterId;
+use bytes::Bytes;
+use tokio::time::sleep;
+
+use super::SweepError;
+use crate::maintained::MaintainedReplica;
+
+/// Repair and status do not know a noncurrent version until it is flushed, so this is short.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A key's register and the encoded revision of its oldest update.
+type Unflushed = BTreeSet<(RegisterId, Bytes)>;
+
+impl MaintainedReplica {
+    pub(crate) async fn run_flushes(self: Arc<Self>) {
+        let (worker, mut previous) = (self.workers.register_worker("flush"), Unflushed::new());
+        loop {
+            sleep(FLUSH_INTERVAL + self.environment.generate_jitter(FLUSH_INTERVAL)).await;
+            if self.is_serving() {
+                worker.record_run(self.flush_abandoned_updates(&mut previous).await);
+            }
+        }
+    }
+
+    /// An update is abandoned if the `previous` scan found it too.
+    async fn flush_abandoned_updates(&self, previous: &mut Unflushed) -> Result<(), SweepError> {
+        let selection = Selection::new(UNFLUSHED_SCOPE, "");
+        let registers = self.disk.get_registers();
+        let scan = scan_names(registers, &selection, selection.prefix.clone(), usize::MAX).await?;
+        let unflushed = scan.rows.into_iter().map(|row| (row.register, row.summary)).collect();
+        let earlier = std::mem::replace(previous, unflushed);
+        for &(register, _) in earlier.intersection(previous) {
+            self.set.flush_key_record(register).await?;
+        }
+        Ok(())
+    }
+}

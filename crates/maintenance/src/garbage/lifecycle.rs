@@ -1,0 +1,255 @@
+//! Applies the lifecycle rules of buckets. One member does it for the keys of its set.
+//!
+//! The member's own index only suggests what has expired. The swap on the key confirms that the
+//! version is still in that state, and decides object lock. All times are by the clock of the set.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use barrow_disk::DiskResult;
+use barrow_disk::registers::{IndexRow, ScanStep};
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::DiskScan;
+use barrow_protocol::records::{
+    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ALL_UPLOADS_SCOPE, BucketInfo, DeleteRequest,
+    ExpectedVersion, Expirable, HistorySummary, LifecycleRule, ObjectSummary, VersionSummary,
+    decode_summary, format_history_scope, format_object_scope, format_upload_scope,
+    format_version_scope, parse_indexed_key,
+};
+use barrow_protocol::selection::{Position, Selection};
+use barrow_replica::scan_names;
+use barrow_types::{ObjectKey, RegisterId, Timestamp, UploadId};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use super::SweepError;
+use crate::maintained::MaintainedReplica;
+
+const PAGE_LENGTH: usize = 1024;
+const EXPIRY_CONCURRENCY: usize = 8;
+
+/// The index entries in which rules find something to expire, in the order in which they must.
+#[derive(Clone, Copy)]
+enum Scope {
+    Objects,
+    Versions,
+    Histories,
+    Uploads,
+}
+
+impl Scope {
+    const ALL: [Self; 4] = [Self::Objects, Self::Versions, Self::Histories, Self::Uploads];
+
+    /// Returns `None` if `rule` expires nothing in this scope.
+    fn format_prefix(self, bucket: &str, rule: &LifecycleRule) -> Option<String> {
+        match self {
+            Self::Objects => rule.expiration.map(|_| format_object_scope(bucket)),
+            Self::Versions => rule.noncurrent_days.map(|_| format_version_scope(bucket)),
+            Self::Histories => rule.expiration.map(|_| format_history_scope(bucket)),
+            Self::Uploads => rule.incomplete_upload_days.map(|_| format_upload_scope(bucket)),
+        }
+    }
+}
+
+enum Expiry {
+    Version(DeleteRequest),
+    Upload(RegisterId, UploadId),
+}
+
+impl MaintainedReplica {
+    pub(crate) async fn run_lifecycle(self: Arc<Self>) {
+        let (worker, config) = (self.workers.register_worker("lifecycle"), &self.config.garbage);
+        let interval = config.sweep_interval.min(config.lifecycle_day / 10);
+        sleep(self.environment.generate_jitter(interval)).await;
+        loop {
+            if self.is_serving() {
+                worker.record_run(self.apply_lifecycle_rules().await);
+            }
+            sleep(interval).await;
+        }
+    }
+
+    /// A bucket that fails does not stop the others.
+    async fn apply_lifecycle_rules(&self) -> Result<(), SweepError> {
+        let buckets = self.list_local_buckets().await?;
+        if buckets.is_empty() || !self.set.is_coordinator(self.member).await {
+            return Ok(());
+        }
+        let mut result = Ok(());
+        for name in buckets {
+            result = result.and(self.apply_bucket_rules(&name).await);
+        }
+        result
+    }
+
+    async fn apply_bucket_rules(&self, bucket: &str) -> Result<(), SweepError> {
+        let Some(BucketInfo { settings, .. }) = self.find_bucket(bucket).await? else {
+            return Ok(());
+        };
+        let mut result = Ok(());
+        for scope in Scope::ALL {
+            for rule in settings.lifecycle.iter().filter(|rule| rule.is_enabled) {
+                result = result.and(self.apply_rule(bucket, rule, scope).await);
+            }
+        }
+        result
+    }
+
+    async fn apply_rule(
+        &self,
+        bucket: &str,
+        rule: &LifecycleRule,
+        scope: Scope,
+    ) -> Result<(), SweepError> {
+        let Some(prefix) = scope.format_prefix(bucket, rule) else { return Ok(()) };
+        let selection = Selection::new(format!("{prefix}{}", rule.prefix), "");
+        let (mut position, mut result) = (Position::At(selection.prefix.clone()), Ok(()));
+        while let Position::At(start) = position {
+            let now = self.set.read_clock().await?;
+            let registers = self.disk.get_registers();
+            let DiskScan { rows, end } =
+                scan_names(registers, &selection, start, PAGE_LENGTH).await?;
+            let expire_row = |row: IndexRow| {
+                let key = ObjectKey::new(bucket, parse_indexed_key(&row.key[prefix.len()..]));
+                async move {
+                    for (item, expiry) in self.find_expired(scope, &row, &key, rule, now).await? {
+                        self.expire_item(&key, item, expiry, now).await?;
+                    }
+                    Ok(())
+                }
+            };
+            let mut results =
+                stream::iter(rows).map(expire_row).buffer_unordered(EXPIRY_CONCURRENCY);
+            while let Some(row_result) = results.next().await {
+                result = result.and(row_result);
+            }
+            position = end;
+        }
+        result
+    }
+
+    async fn find_expired(
+        &self,
+        scope: Scope,
+        row: &IndexRow,
+        key: &ObjectKey,
+        rule: &LifecycleRule,
+        now: Timestamp,
+    ) -> DiskResult<Vec<(Expirable, Expiry)>> {
+        let is_expired =
+            |item| rule.is_expired(&key.key, item, now, self.config.garbage.lifecycle_day);
+        let expire_version = |item, label, replaced| {
+            let must_be_only_version = matches!(item, Expirable::OnlyDeleteMarker(_));
+            let expected = ExpectedVersion { label, replaced, must_be_only_version };
+            // A current object expires as if a client deleted it.
+            let is_named = !matches!(item, Expirable::CurrentObject(_));
+            let version = is_named.then(|| expected.label.get_unique_id());
+            (
+                item,
+                Expiry::Version(DeleteRequest {
+                    version,
+                    expected: Some(expected),
+                    ..Default::default()
+                }),
+            )
+        };
+        let mut candidates = Vec::new();
+        match scope {
+            Scope::Objects => {
+                let ObjectSummary { published, .. } = decode_summary(&row.summary)?;
+                if is_expired(Expirable::CurrentObject(published))
+                    && let record = self.read_local_record(row.register).await?
+                    && let Some((_, &label)) = record.get_object().zip(record.get_current_label())
+                {
+                    candidates.push(expire_version(
+                        Expirable::CurrentObject(label.published),
+                        label,
+                        None,
+                    ));
+                }
+            }
+            Scope::Versions => {
+                let VersionSummary { label, replaced, .. } = decode_summary(&row.summary)?;
+                let item = replaced.map(Expirable::NoncurrentVersion);
+                candidates.extend(item.map(|item| expire_version(item, label, replaced)));
+            }
+            Scope::Histories => {
+                let HistorySummary { current, noncurrent_count, .. } =
+                    decode_summary(&row.summary)?;
+                if current.object.is_none() && noncurrent_count == 0 {
+                    let item = Expirable::OnlyDeleteMarker(current.label.published);
+                    candidates.push(expire_version(item, current.label, None));
+                }
+            }
+            Scope::Uploads => {
+                let record = self.read_local_record(row.register).await?;
+                candidates.extend(record.get_uploads().iter().filter_map(|upload| {
+                    let item = Expirable::IncompleteUpload(upload.get_settings()?.created);
+                    Some((item, Expiry::Upload(row.register, upload.id)))
+                }));
+            }
+        }
+        candidates.retain(|(item, _)| is_expired(*item));
+        Ok(candidates)
+    }
+
+    async fn expire_item(
+        &self,
+        key: &ObjectKey,
+        item: Expirable,
+        expiry: Expiry,
+        now: Timestamp,
+    ) -> Result<(), SweepError> {
+        // A pass can take hours, and must not outlive a rule that has been removed.
+        let rules = self.find_bucket(&key.bucket).await?.map(|bucket| bucket.settings.lifecycle);
+        let day = self.config.garbage.lifecycle_day;
+        let mut rules = rules.iter().flatten();
+        let Some(rule) = rules.find(|rule| rule.is_expired(&key.key, item, now, day)) else {
+            return Ok(());
+        };
+        let (kind, id) = match expiry {
+            Expiry::Version(request) => match self.gateway.delete_object(key, &request, None).await
+            {
+                Ok(_) => {
+                    ("version", request.expected.map(|it| it.label.get_version_id().to_string()))
+                }
+                Err(StoreError::PreconditionFailed) => return Ok(()),
+                Err(error) => return Err(error.into()),
+            },
+            Expiry::Upload(register, id) => {
+                if self.set.change_key_record(register, |it| it.abort_upload(id)).await?.is_err() {
+                    return Ok(());
+                }
+                ("upload", Some(id.to_string()))
+            }
+        };
+        metrics::counter!("barrow_lifecycle_expirations_total", "kind" => kind).increment(1);
+        tracing::info!(key = ?key.to_string(), kind, id, rule = ?rule.id, "a lifecycle rule expired it");
+        Ok(())
+    }
+
+    async fn find_bucket(&self, name: &str) -> Result<Option<BucketInfo>, StoreError> {
+        match self.gateway.get_bucket(name).await {
+            Err(StoreError::NoSuchBucket) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the buckets that have a key on this disk, with one seek for each.
+    async fn list_local_buckets(&self) -> DiskResult<BTreeSet<String>> {
+        let mut buckets = BTreeSet::new();
+        for scope in [ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ALL_UPLOADS_SCOPE] {
+            let add_bucket = move |buckets: &mut BTreeSet<String>, row: IndexRow| {
+                let end = row.key.iter().position(|byte| b"/?".contains(byte));
+                let Some(end) = end.filter(|_| row.key.starts_with(scope.as_bytes())) else {
+                    return ScanStep::Stop;
+                };
+                buckets.insert(parse_indexed_key(&row.key[scope.len()..end]));
+                ScanStep::Seek(Selection::new(row.key.slice(..=end), "").get_end())
+            };
+            buckets =
+                self.disk.get_registers().scan_index(scope.into(), buckets, add_bucket).await?;
+        }
+        Ok(buckets)
+    }
+}

@@ -1,0 +1,145 @@
+//! How a [`KeyRecord`] deletes objects and versions. Object lock is decided in the same swap.
+
+use barrow_types::{Timestamp, UploadId, VersionId};
+use serde::{Deserialize, Serialize};
+
+use super::history::ArchiveView;
+use super::{CompletionEpoch, KeyError, KeyRecord};
+use crate::records::bucket::VersioningStatus;
+use crate::records::conditions::WriteConditions;
+use crate::records::version::{Version, VersionLabel, WritePolicy};
+
+/// The default value is a plain DeleteObject.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DeleteRequest {
+    /// The version to delete for good. With `None`, a bucket with versioning adds a delete marker.
+    pub version: Option<VersionId>,
+    /// They apply only if the version exists and is an object.
+    pub conditions: WriteConditions,
+    pub bypasses_governance: bool,
+    /// If the version is not in this state, the request fails with `PreconditionFailed`.
+    pub expected: Option<ExpectedVersion>,
+}
+
+/// The state in which a lifecycle rule has found a version expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ExpectedVersion {
+    pub label: VersionLabel,
+    pub replaced: Option<Timestamp>,
+    pub must_be_only_version: bool,
+}
+
+/// The answer to a deletion.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The version that the request named, or the delete marker that it added.
+    pub version: Option<VersionId>,
+    pub is_delete_marker: bool,
+}
+
+impl KeyRecord {
+    /// Returns whether deleting the version `id` needs [`ArchiveView::newest`].
+    pub fn needs_previous_version(&self, id: VersionId) -> bool {
+        let view = &ArchiveView::default();
+        matches!(self.find_version(Some(id), view), Ok(Some(Version { replaced: None, .. })))
+            && self.history.as_ref().is_some_and(|it| it.find_newest_noncurrent(view).is_err())
+    }
+
+    /// Deleting what does not exist succeeds.
+    ///
+    /// A delete marker on a key without versions makes its bucket nonempty. It therefore needs
+    /// `confirmed`: an upload from [`Self::begin_put`], and the epoch in which the caller has
+    /// confirmed the bucket.
+    pub fn delete_version(
+        &mut self,
+        request: &DeleteRequest,
+        policy: &WritePolicy,
+        view: &ArchiveView,
+        confirmed: Option<(UploadId, CompletionEpoch)>,
+    ) -> Result<Deletion, KeyError> {
+        let target = self.find_version(request.version, view)?;
+        self.check_expectation(request, target.as_ref())?;
+        let status = self.adopt_policy(policy);
+        let keeps_versions = status != VersioningStatus::Unversioned
+            || self.history.as_ref().is_some_and(|history| history.noncurrent_count > 0);
+        if request.version.is_none() && keeps_versions {
+            return self.add_delete_marker(policy, confirmed);
+        }
+        let Some(Version { label, replaced, object }) = target else {
+            return Ok(Deletion { version: request.version, is_delete_marker: false });
+        };
+        let lock = object.as_ref().map(|object| object.attributes.lock).unwrap_or_default();
+        if !lock.permits_deletion(policy.now, request.bypasses_governance) {
+            return Err(KeyError::Locked);
+        }
+        match &mut self.history {
+            Some(history) if replaced.is_some() => history.remove_noncurrent(label, None),
+            _ => self.remove_current(label, view)?,
+        }
+        Ok(Deletion { version: request.version, is_delete_marker: object.is_none() })
+    }
+
+    /// [`Self::delete_version`] without a version id, in a bucket without settings.
+    pub fn delete_object(&mut self, conditions: &WriteConditions) -> Result<Deletion, KeyError> {
+        let request = DeleteRequest { conditions: conditions.clone(), ..DeleteRequest::default() };
+        self.delete_version(&request, &WritePolicy::default(), &ArchiveView::default(), None)
+    }
+
+    fn check_expectation(
+        &self,
+        request: &DeleteRequest,
+        target: Option<&Version>,
+    ) -> Result<(), KeyError> {
+        if let Some(object) = target.and_then(|version| version.object.as_ref()) {
+            request.conditions.check_etag(Some(&object.etag))?;
+        }
+        let has_others = self.history.as_ref().is_some_and(|history| history.noncurrent_count > 0);
+        let is_as_expected = request.expected.is_none_or(|expected| {
+            target.is_some_and(|it| (it.label, it.replaced) == (expected.label, expected.replaced))
+                && !(expected.must_be_only_version && has_others)
+        });
+        if is_as_expected { Ok(()) } else { Err(KeyError::PreconditionFailed) }
+    }
+
+    fn add_delete_marker(
+        &mut self,
+        policy: &WritePolicy,
+        confirmed: Option<(UploadId, CompletionEpoch)>,
+    ) -> Result<Deletion, KeyError> {
+        let is_confirmed = confirmed.is_some_and(|(id, epoch)| {
+            self.find_upload(id).is_some_and(|upload| upload.get_running_epoch() == Some(epoch))
+        });
+        if self.current.is_none() && !is_confirmed {
+            return Err(KeyError::BucketUnconfirmed);
+        }
+        self.last_upload_number += 1;
+        // The nonce keeps the id from repeating after the reset of a set.
+        let upload = UploadId { number: self.last_upload_number, nonce: policy.now.0 };
+        let label = self.add_version(upload, policy.now, policy);
+        Ok(Deletion { version: Some(label.get_version_id()), is_delete_marker: true })
+    }
+
+    /// Makes the previous version current, if there is one.
+    fn remove_current(&mut self, label: VersionLabel, view: &ArchiveView) -> Result<(), KeyError> {
+        let Some(history) = &mut self.history else {
+            self.take_current();
+            return Ok(());
+        };
+        let previous = history.find_newest_noncurrent(view)?;
+        if history.is_current_restored {
+            history.add_update(label, None);
+        }
+        history.is_current_restored = previous.is_some();
+        match &previous {
+            Some(version) => {
+                let restored = Version { replaced: None, ..version.clone() };
+                history.remove_noncurrent(version.label, Some(restored));
+            }
+            // The reset of a set may have lost version registers.
+            None => (history.noncurrent_count, history.null_label) = (0, None),
+        }
+        self.current = previous.as_ref().map(|version| version.label);
+        self.object = previous.and_then(|version| version.object);
+        Ok(())
+    }
+}

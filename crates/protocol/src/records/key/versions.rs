@@ -1,0 +1,235 @@
+//! How a [`KeyRecord`] adds, finds and changes versions.
+
+use std::collections::BTreeMap;
+
+use barrow_types::{ObjectInfo, ObjectLock, Retention, Timestamp, UploadId, VersionId};
+
+use super::history::{ArchiveView, History};
+use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
+use crate::records::bucket::VersioningStatus;
+use crate::records::version::{
+    HistorySummary, Version, VersionLabel, VersionSummary, VersionUpdate, WritePolicy,
+};
+
+/// A change of an object's attributes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum AttributeChange {
+    Tags(BTreeMap<String, String>),
+    Retention { retention: Option<Retention>, bypasses_governance: bool },
+    LegalHold(bool),
+}
+
+impl KeyRecord {
+    /// Returns whether the key has been changed in a bucket with versioning.
+    pub fn has_history(&self) -> bool {
+        self.history.is_some()
+    }
+
+    /// Returns whether the key has an object or a delete marker, or updates to flush.
+    pub fn has_versions(&self) -> bool {
+        self.current.is_some() || !self.get_updates().is_empty()
+    }
+
+    pub fn get_current_label(&self) -> Option<&VersionLabel> {
+        self.current.as_ref()
+    }
+
+    /// Returns the answer that describes the current object.
+    pub fn describe_object(&self) -> Option<PublishedObject> {
+        let version = self.current.filter(|_| self.has_history()).map(|it| it.get_version_id());
+        self.object.as_ref().map(|object| PublishedObject { version, ..object.into() })
+    }
+
+    /// Returns the updates that version registers may lack, in ascending revision.
+    pub fn get_updates(&self) -> &[VersionUpdate] {
+        self.history.as_deref().map_or(&[], History::get_updates)
+    }
+
+    pub fn get_last_revision(&self) -> u64 {
+        self.history.as_deref().map_or(0, History::get_last_revision)
+    }
+
+    pub fn get_eviction_count(&self) -> u64 {
+        self.history.as_deref().map_or(0, History::get_eviction_count)
+    }
+
+    /// Forgets the update with `revision`, which 9 disks must have accepted in its own register.
+    pub fn evict_update(&mut self, revision: u64) {
+        if let Some(history) = &mut self.history {
+            history.evict_update(revision);
+        }
+    }
+
+    /// The deletion rule. It is valid only on a committed record, however old: a number is issued
+    /// once, an upload that has ended never becomes open again, and a deleted version never returns.
+    /// Returns `None` if the version's own register decides.
+    pub fn find_retention(&self, id: UploadId) -> Option<FileRetention> {
+        if id.number > self.last_upload_number || self.find_upload(id).is_some() {
+            return Some(FileRetention::All);
+        }
+        (self.find_held_id(id).is_some() || self.get_eviction_count() == 0)
+            .then(|| FileRetention::from_object(self.find_held_object(id)))
+    }
+
+    /// Returns the current or noncurrent object of the upload `id`, if this record holds it.
+    pub fn find_held_object(&self, id: UploadId) -> Option<&ObjectInfo> {
+        let current = self.object.as_ref().filter(|object| object.upload_id == id);
+        current.or_else(|| self.find_update(id)?.version.as_ref()?.object.as_ref())
+    }
+
+    /// Returns the id of the version that the upload `id` published, if this record holds it.
+    pub fn find_held_id(&self, id: UploadId) -> Option<VersionId> {
+        let current = self.current.filter(|label| label.upload == id);
+        current.or_else(|| Some(self.find_update(id)?.label)).map(|label| label.get_unique_id())
+    }
+
+    /// Returns the upload whose version register [`Self::find_version`] needs in its view.
+    pub fn find_archived_upload(&self, id: Option<VersionId>) -> Option<UploadId> {
+        let (_, upload) = self.resolve_version_id(id)?;
+        self.find_version(id, &ArchiveView::default()).is_err().then_some(upload)
+    }
+
+    /// Returns the version `id`, or the current one for `None`.
+    pub fn find_version(
+        &self,
+        id: Option<VersionId>,
+        view: &ArchiveView,
+    ) -> Result<Option<Version>, KeyError> {
+        let Some((sequence, upload)) = self.resolve_version_id(id) else { return Ok(None) };
+        match (self.current, &self.history) {
+            (Some(label), _) if label.upload == upload => Ok((label.sequence == sequence)
+                .then(|| Version { label, replaced: None, object: self.object.clone() })),
+            (_, Some(history)) => history.find_noncurrent(sequence, upload, view),
+            (_, None) => Ok(None),
+        }
+    }
+
+    /// Applies `change` to the version `id`, or to the current one, and returns its label.
+    pub fn change_attributes(
+        &mut self,
+        id: Option<VersionId>,
+        change: &AttributeChange,
+        policy: &WritePolicy,
+        view: &ArchiveView,
+    ) -> Result<VersionLabel, KeyError> {
+        let absence = if id.is_some() { KeyError::NoSuchVersion } else { KeyError::NoSuchKey };
+        let mut version = self.find_version(id, view)?.ok_or(absence)?;
+        let label = version.label;
+        let marker =
+            KeyError::DeleteMarker { version: label.get_version_id(), is_named: id.is_some() };
+        let attributes = &mut version.object.as_mut().ok_or(marker)?.attributes;
+        match *change {
+            AttributeChange::Tags(ref tags) => attributes.tags.clone_from(tags),
+            _ if !policy.has_object_lock => return Err(KeyError::ObjectLockDisabled),
+            AttributeChange::LegalHold(is_held) => attributes.lock.legal_hold = Some(is_held),
+            AttributeChange::Retention { retention, bypasses_governance } => {
+                if !attributes.lock.permits_retention(retention, policy.now, bypasses_governance) {
+                    return Err(KeyError::Locked);
+                }
+                attributes.lock.retention = retention;
+            }
+        }
+        // A writer that still believes versioning to be off must not replace a locked null version.
+        self.adopt_policy(policy);
+        match &mut self.history {
+            Some(history) if version.replaced.is_some() => history.add_update(label, Some(version)),
+            _ => self.object = version.object,
+        }
+        Ok(label)
+    }
+
+    pub fn summarize_history(&self) -> Option<HistorySummary> {
+        let (history, label) = (self.history.as_ref()?, self.current?);
+        let summarize_update = |update: &VersionUpdate| {
+            (update.label.sequence, update.version.as_ref().map(Into::into))
+        };
+        Some(HistorySummary {
+            current: VersionSummary::new(label, None, self.object.as_ref()),
+            noncurrent_count: history.noncurrent_count,
+            null_sequence: self.resolve_version_id(Some(VersionId::Null)).map(|(it, _)| it),
+            updates: history.get_updates().iter().map(summarize_update).collect(),
+        })
+    }
+
+    /// Makes `object` current, with the default retention unless it has its own.
+    pub(super) fn add_object(
+        &mut self,
+        mut object: ObjectInfo,
+        initiated: Timestamp,
+        policy: &WritePolicy,
+    ) -> Result<(), KeyError> {
+        let lock = &mut object.attributes.lock;
+        if !policy.has_object_lock && *lock != ObjectLock::default() {
+            return Err(KeyError::ObjectLockDisabled);
+        }
+        lock.retention = lock.retention.or(policy.default_retention);
+        object.modified = self.add_version(object.upload_id, initiated, policy).modified;
+        self.object = Some(object);
+        Ok(())
+    }
+
+    /// Makes a delete marker current, and returns its label. Unless versioning is enabled, it
+    /// replaces the null version.
+    pub(super) fn add_version(
+        &mut self,
+        upload: UploadId,
+        initiated: Timestamp,
+        policy: &WritePolicy,
+    ) -> VersionLabel {
+        let is_null = self.adopt_policy(policy) != VersioningStatus::Enabled;
+        let previous = self.take_current();
+        // rclone tells the versions of a key apart by their times.
+        let gap = u64::from(self.has_history());
+        let earliest = previous.as_ref().map_or(0, |it| it.label.modified.0.saturating_add(gap));
+        let modified = initiated.max(Timestamp(earliest));
+        let mut label =
+            VersionLabel { upload, sequence: 0, is_null, modified, published: policy.now };
+        if let Some(history) = &mut self.history {
+            if let Some(null) = history.null_label.filter(|_| is_null) {
+                history.remove_noncurrent(null, None);
+            }
+            match previous {
+                Some(version) if !is_null || !version.label.is_null => {
+                    history.add_noncurrent(version, policy.now);
+                }
+                Some(version) if history.is_current_restored => {
+                    history.add_update(version.label, None);
+                }
+                _ => {}
+            }
+            history.is_current_restored = false;
+            history.last_sequence += 1;
+            label.sequence = history.last_sequence;
+        }
+        *self.current.insert(label)
+    }
+
+    pub(super) fn take_current(&mut self) -> Option<Version> {
+        Some(Version { label: self.current.take()?, replaced: None, object: self.object.take() })
+    }
+
+    /// Returns the latest status that the key has seen, which may be later than that of `policy`.
+    pub(super) fn adopt_policy(&mut self, policy: &WritePolicy) -> VersioningStatus {
+        if !self.has_history() && policy.state.versioning.status == VersioningStatus::Unversioned {
+            return VersioningStatus::Unversioned;
+        }
+        let history = self.history.get_or_insert_default();
+        history.state = history.state.max(policy.state);
+        history.state.versioning.status
+    }
+
+    fn find_update(&self, id: UploadId) -> Option<&VersionUpdate> {
+        self.history.as_ref()?.find_update(id)
+    }
+
+    fn resolve_version_id(&self, id: Option<VersionId>) -> Option<(u64, UploadId)> {
+        let label = match id {
+            Some(VersionId::Unique { sequence, upload }) => return Some((sequence, upload)),
+            Some(VersionId::Null) => {
+                self.current.filter(|it| it.is_null).or_else(|| self.history.as_ref()?.null_label)
+            }
+            None => self.current,
+        };
+        label.map(|label| (label.sequence, label.upload))
+    }
+}

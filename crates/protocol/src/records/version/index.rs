@@ -1,0 +1,192 @@
+//! The index entries of versions.
+//!
+//! | Index key | Owner | Summary |
+//! |---|---|---|
+//! | `k` bucket `/` key | A key with a history | [`HistorySummary`] |
+//! | `p` bucket `/` key | A key with updates to flush | The lowest revision |
+//! | `v` bucket `/` key `0xfe` position | A version, newest first | [`VersionSummary`] |
+//! | `o` bucket `?` version id `/` key | A noncurrent object | [`ObjectSummary`] |
+//!
+//! The last is outside every bucket's listing, but within the scope that repair and status scan.
+
+use std::fmt;
+
+use barrow_consensus::{IndexEntry, Payload};
+use barrow_types::encoding::{DecodeError, Versioned, encode_value};
+use barrow_types::{ObjectInfo, ObjectKey, Timestamp, UploadRef, VersionId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Version, VersionLabel, VersionRecord};
+use crate::records::index::{ALL_OBJECTS_SCOPE, ObjectSummary};
+use crate::records::key::KeyRecord;
+use crate::records::register::RegisterRecord;
+use crate::records::summary::encode_summary;
+
+pub const ALL_HISTORIES_SCOPE: &str = "k";
+pub const UNFLUSHED_SCOPE: &str = "p";
+/// No UTF-8 text has this byte.
+const KEY_TERMINATOR: u8 = 0xfe;
+
+/// Returns the string that precedes the key in the index keys of the histories of `bucket`.
+pub fn format_history_scope(bucket: &str) -> String {
+    format!("{ALL_HISTORIES_SCOPE}{bucket}/")
+}
+
+/// Returns the string that precedes the key in the index keys of the versions of `bucket`.
+pub fn format_version_scope(bucket: &str) -> String {
+    format!("v{bucket}/")
+}
+
+/// Returns the prefix of the index keys of the versions of `key`, followed by `position`.
+pub fn format_version_key(key: &ObjectKey, position: &str) -> Bytes {
+    let name = format_version_scope(&key.bucket) + &key.key;
+    [name.as_bytes(), &[KEY_TERMINATOR], position.as_bytes()].concat().into()
+}
+
+/// Returns a position that sorts lower for a higher `sequence`.
+pub fn format_version_position(sequence: u64) -> String {
+    format!("{:016x}", !sequence)
+}
+
+/// Returns the object key in `name`, which is an index key without its scope.
+pub fn parse_indexed_key(name: &[u8]) -> String {
+    let key = name.split(|&byte| byte == KEY_TERMINATOR).next().unwrap_or_default();
+    String::from_utf8_lossy(key).into_owned()
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionSummary {
+    pub label: VersionLabel,
+    /// `None` for the current version.
+    pub replaced: Option<Timestamp>,
+    /// `None` for a delete marker.
+    pub object: Option<ObjectSummary>,
+}
+
+impl VersionSummary {
+    pub fn new(
+        label: VersionLabel,
+        replaced: Option<Timestamp>,
+        object: Option<&ObjectInfo>,
+    ) -> Self {
+        Self { label, replaced, object: object.map(|it| ObjectSummary::new(it, &label, true)) }
+    }
+}
+
+impl From<&Version> for VersionSummary {
+    fn from(version: &Version) -> Self {
+        Self::new(version.label, version.replaced, version.object.as_ref())
+    }
+}
+
+impl Versioned for VersionSummary {
+    const FORMAT_NAME: &str = "version index entry";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// What a key's record knows of its versions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistorySummary {
+    pub current: VersionSummary,
+    pub noncurrent_count: u64,
+    /// The sequence of the null version, if there is one.
+    pub null_sequence: Option<u64>,
+    /// By sequence, the versions whose own index entries are outdated. `None` is a deleted one.
+    pub updates: Vec<(u64, Option<VersionSummary>)>,
+}
+
+impl Versioned for HistorySummary {
+    const FORMAT_NAME: &str = "history index entry";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl KeyRecord {
+    pub(crate) fn list_history_entries(&self) -> impl Iterator<Item = IndexEntry> {
+        let ObjectKey { bucket, key } = self.get_key();
+        let history = self.summarize_history().map(|summary| IndexEntry {
+            key: (format_history_scope(bucket) + key).into(),
+            summary: encode_summary(&summary),
+        });
+        let unflushed = self.get_updates().first().map(|update| IndexEntry {
+            key: format!("{UNFLUSHED_SCOPE}{bucket}/{key}").into(),
+            summary: encode_value(&update.revision),
+        });
+        history.into_iter().chain(unflushed)
+    }
+}
+
+impl RegisterRecord for VersionRecord {
+    fn get_index_entries(&self) -> Vec<IndexEntry> {
+        let Some(version @ Version { label, .. }) = &self.version else { return Vec::new() };
+        let position = format!("{}{}", format_version_position(label.sequence), label.upload);
+        let mut entries = vec![IndexEntry {
+            key: format_version_key(&self.key, &position),
+            summary: encode_summary(&VersionSummary::from(version)),
+        }];
+        if let Some(object) = self.get_noncurrent_object() {
+            let (ObjectKey { bucket, key }, id) = (&self.key, label.get_unique_id());
+            entries.push(IndexEntry {
+                key: format!("{ALL_OBJECTS_SCOPE}{bucket}?{id}/{key}").into(),
+                summary: encode_summary(&ObjectSummary::new(object, label, true)),
+            });
+        }
+        entries
+    }
+}
+
+/// The name of a current or a noncurrent object.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ObjectName {
+    pub key: ObjectKey,
+    /// `None` for the current object.
+    pub version: Option<VersionId>,
+}
+
+impl ObjectName {
+    /// Returns `None` unless `index_key` is in [`ALL_OBJECTS_SCOPE`].
+    pub fn from_index_key(index_key: &[u8]) -> Option<Self> {
+        let name = str::from_utf8(index_key).ok()?.strip_prefix(ALL_OBJECTS_SCOPE)?;
+        let (bucket, key) = name.split_once('/')?;
+        let (bucket, version) = match bucket.split_once('?') {
+            Some((bucket, id)) => (bucket, Some(id.parse().ok()?)),
+            None => (bucket, None),
+        };
+        Some(Self { key: ObjectKey::new(bucket, key), version })
+    }
+}
+
+impl fmt::Display for ObjectName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.key)?;
+        self.version.map_or(Ok(()), |id| write!(formatter, " (version {id})"))
+    }
+}
+
+/// The object whose holders a register records.
+pub struct HeldObject {
+    pub upload: UploadRef,
+    pub object: ObjectInfo,
+    /// Whether another register may have recorded its holders before.
+    pub is_versioned: bool,
+}
+
+impl HeldObject {
+    /// `payload` is the value of any register.
+    pub fn from_payload(payload: &Payload) -> Result<Option<Self>, DecodeError> {
+        let mut keys = payload.index_entries.iter().map(|entry| &entry.key);
+        let Some(name) = keys.find_map(|key| ObjectName::from_index_key(key)) else {
+            return Ok(None);
+        };
+        let (is_versioned, object) = if name.version.is_some() {
+            (true, VersionRecord::from_bytes(&payload.body)?.version.and_then(|it| it.object))
+        } else {
+            let record = KeyRecord::from_bytes(&payload.body)?;
+            (record.has_history(), record.into_object())
+        };
+        Ok(object.map(|object| {
+            let upload = UploadRef::new(&name.key, object.upload_id);
+            Self { upload, object, is_versioned }
+        }))
+    }
+}

@@ -1,0 +1,127 @@
+//! The versions of a key, and the register that each noncurrent one has.
+//!
+//! The key's record decides every change of every version. It holds the current version, and a
+//! [`VersionUpdate`] for each other version that it has changed. An update is *flushed* to the
+//! version's own register, and only then *evicted* from the key's record. So a version is what the
+//! key's record says or, if that says nothing, what its [`VersionRecord`] says afterwards.
+
+mod index;
+mod policy;
+
+use barrow_types::encoding::Versioned;
+use barrow_types::{Holders, ManifestHash, ObjectInfo, ObjectKey, Timestamp, UploadId, VersionId};
+use serde::{Deserialize, Serialize};
+
+pub use self::index::*;
+pub use self::policy::*;
+use super::key::{FileRetention, KeyError, find_holders};
+
+/// What never changes about a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VersionLabel {
+    /// The upload that published the object. A delete marker takes an upload number too.
+    pub upload: UploadId,
+    /// The order of publication. It is 0 for an object that predates its key's history.
+    pub sequence: u64,
+    pub is_null: bool,
+    /// What clients see as `LastModified`.
+    pub modified: Timestamp,
+    /// By the clock of the set.
+    pub published: Timestamp,
+}
+
+impl VersionLabel {
+    /// Describes an object of a key that has no history.
+    pub fn from_unversioned(object: &ObjectInfo, published: Timestamp) -> Self {
+        let (upload, modified) = (object.upload_id, object.modified);
+        Self { upload, sequence: 0, is_null: true, modified, published }
+    }
+
+    pub fn get_version_id(&self) -> VersionId {
+        if self.is_null { VersionId::Null } else { self.get_unique_id() }
+    }
+
+    /// Unlike `null`, this id never names another version later.
+    pub fn get_unique_id(&self) -> VersionId {
+        VersionId::Unique { sequence: self.sequence, upload: self.upload }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Version {
+    pub label: VersionLabel,
+    /// Since when it is noncurrent, by the clock of the set. `None` if it is current.
+    pub replaced: Option<Timestamp>,
+    /// `None` for a delete marker.
+    pub object: Option<ObjectInfo>,
+}
+
+/// A new value for the register of one version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VersionUpdate {
+    pub label: VersionLabel,
+    /// Rises with each update of the key, so that a delayed flush cannot undo a later one.
+    pub revision: u64,
+    /// `None` if the version has been deleted.
+    pub version: Option<Version>,
+}
+
+/// The value of a version's register.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VersionRecord {
+    key: ObjectKey,
+    revision: u64,
+    version: Option<Version>,
+}
+
+impl Versioned for VersionRecord {
+    const FORMAT_NAME: &str = "version record";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl VersionRecord {
+    pub fn get_key(&self) -> &ObjectKey {
+        &self.key
+    }
+
+    pub fn into_version(self) -> Option<Version> {
+        self.version
+    }
+
+    /// Returns `None` while the version is current, because the key's record then has its holders.
+    pub fn get_noncurrent_object(&self) -> Option<&ObjectInfo> {
+        self.version.as_ref().filter(|version| version.replaced.is_some())?.object.as_ref()
+    }
+
+    /// Continues [`KeyRecord::find_retention`](super::KeyRecord::find_retention). It is valid only
+    /// on a committed value that was read after the key's record.
+    pub fn get_retention(&self) -> FileRetention {
+        FileRetention::from_object(self.version.as_ref().and_then(|it| it.object.as_ref()))
+    }
+
+    /// Stores `update`, unless the register has it or a later one.
+    pub fn apply_update(&mut self, key: &ObjectKey, update: &VersionUpdate) {
+        if update.revision <= self.revision {
+            return;
+        }
+        let mut version = update.version.clone();
+        // Repair records holders here directly, so those of `update` may be older.
+        if let Some(stored) = self.get_noncurrent_object()
+            && let Some(object) = version.as_mut().and_then(|version| version.object.as_mut())
+        {
+            object.data = stored.data.clone();
+        }
+        let key = if version.is_some() { key.clone() } else { ObjectKey::default() };
+        *self = Self { key, revision: update.revision, version };
+    }
+
+    /// Applies `update` to the holders of the object, if it has the manifest `hash`.
+    pub fn update_holders(
+        &mut self,
+        hash: ManifestHash,
+        update: impl FnOnce(&mut Holders),
+    ) -> Result<(), KeyError> {
+        update(find_holders(self.version.as_mut().and_then(|it| it.object.as_mut()), hash)?);
+        Ok(())
+    }
+}

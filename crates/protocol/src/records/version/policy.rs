@@ -1,0 +1,40 @@
+//! What a swap on a key must know about its bucket and the time.
+
+use barrow_types::{Retention, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::records::bucket::{BucketGeneration, BucketInfo, Versioning};
+
+/// Later states of a bucket's versioning compare greater.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct VersioningState {
+    pub generation: BucketGeneration,
+    pub versioning: Versioning,
+}
+
+/// A gateway may pause for any time between reading this and using it. That is safe, because a key
+/// keeps the latest `state` that it has seen, and an early `now` ends no retention.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct WritePolicy {
+    pub state: VersioningState,
+    pub has_object_lock: bool,
+    /// For an object that is published without a retention of its own.
+    pub default_retention: Option<Retention>,
+    /// By the clock of the set.
+    pub now: Timestamp,
+}
+
+impl WritePolicy {
+    pub fn new(bucket: &BucketInfo, now: Timestamp) -> Self {
+        let (generation, settings) = (bucket.generation, &bucket.settings);
+        let default = settings.object_lock.and_then(|lock| lock.default_retention);
+        Self {
+            state: VersioningState { generation, versioning: settings.versioning },
+            has_object_lock: settings.object_lock.is_some(),
+            default_retention: default.map(|default| default.start_retention(now)),
+            now,
+        }
+    }
+}

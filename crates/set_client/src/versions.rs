@@ -1,0 +1,111 @@
+//! Reads and flushes the registers of noncurrent versions.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    ArchiveView, FileRetention, KeyRecord, Version, VersionRecord, VersionUpdate,
+};
+use barrow_types::{ObjectKey, RegisterId, UploadRef, VersionId};
+use futures::future::join_all;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::client::SetClient;
+
+/// How long a committed change delays its answer for its flush. Reads do not depend on the flush.
+const FLUSH_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl SetClient {
+    /// Returns the version that `upload` has published, if it still exists.
+    pub async fn read_version(&self, upload: UploadRef) -> Result<Option<Version>, StoreError> {
+        let record: KeyRecord = self.read_register(upload.register).await?;
+        if let id @ Some(_) = record.find_held_id(upload.id) {
+            return Ok(record.find_version(id, &ArchiveView::default())?);
+        }
+        let archived: VersionRecord = self.read_register(upload.get_version_register()).await?;
+        Ok(archived.into_version())
+    }
+
+    /// Reads the register of the version `id`, unless `record` makes that unnecessary.
+    pub async fn read_archive(
+        &self,
+        register: RegisterId,
+        record: &KeyRecord,
+        id: Option<VersionId>,
+    ) -> Result<ArchiveView, StoreError> {
+        let eviction_count = record.get_eviction_count();
+        let mut view = ArchiveView { eviction_count, ..ArchiveView::default() };
+        if let Some(id) = record.find_archived_upload(id) {
+            let register = UploadRef { register, id }.get_version_register();
+            let archived: VersionRecord = self.read_register(register).await?;
+            view.target = Some((id, archived.into_version()));
+        }
+        Ok(view)
+    }
+
+    /// Applies the deletion rule to values that 9 members have accepted.
+    pub async fn read_retention(&self, upload: UploadRef) -> Result<FileRetention, StoreError> {
+        let record: KeyRecord = self.read_durable_register(upload.register).await?;
+        if let Some(retention) = record.find_retention(upload.id) {
+            return Ok(retention);
+        }
+        let version: VersionRecord =
+            self.read_durable_register(upload.get_version_register()).await?;
+        Ok(version.get_retention())
+    }
+
+    /// Flushes all updates in the key's `register`, whose gateway has not.
+    pub async fn flush_key_record(&self, register: RegisterId) -> Result<(), StoreError> {
+        let record: KeyRecord = self.read_durable_register(register).await?;
+        let revisions = self.store_updates(record.get_key(), record.get_updates()).await;
+        self.evict_updates(register, &revisions).await
+    }
+
+    /// Flushes `updates`, which 9 members have accepted in the key's `register`. It returns once
+    /// repair and status know the versions, and evicts the updates in the background.
+    pub(crate) async fn flush_updates(
+        &self,
+        register: RegisterId,
+        key: ObjectKey,
+        updates: Vec<VersionUpdate>,
+    ) {
+        let (set, (sender, stored)) = (self.clone(), oneshot::channel::<()>());
+        self.environment.spawn_task(async move {
+            let revisions = set.store_updates(&key, &updates).await;
+            drop(sender);
+            // The members flush what remains.
+            _ = set.evict_updates(register, &revisions).await;
+        });
+        _ = timeout(FLUSH_WAIT_TIMEOUT, stored).await;
+    }
+
+    /// Returns the revisions of the updates that are now in their own registers.
+    async fn store_updates(&self, key: &ObjectKey, updates: &[VersionUpdate]) -> Vec<u64> {
+        let store_update = async |update: &VersionUpdate| {
+            let register = UploadRef::new(key, update.label.upload).get_version_register();
+            let apply = |record: &mut VersionRecord| {
+                record.apply_update(key, update);
+                Ok(update.revision)
+            };
+            self.change_register(register, apply).await.ok()
+        };
+        let stores: Vec<_> = updates.iter().map(store_update).collect();
+        join_all(stores).await.into_iter().flatten().collect()
+    }
+
+    async fn evict_updates(
+        &self,
+        register: RegisterId,
+        revisions: &[u64],
+    ) -> Result<(), StoreError> {
+        if revisions.is_empty() {
+            return Ok(());
+        }
+        let evict = |record: &mut KeyRecord| {
+            revisions.iter().for_each(|&revision| record.evict_update(revision));
+            Ok(())
+        };
+        self.change_register(register, evict).await
+    }
+}
