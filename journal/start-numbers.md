@@ -18,8 +18,8 @@ manifest receipts. It showed the hole, and two more that we suspected while desi
 | An erased number is taken again, so the old reply seems to know it | 2 restarts with 7 peers, 3 rollbacks | The low 32 bits of a number are random | 2,715,973 |
 | A disk learns a higher number of its own from one peer, replies with it, and takes it again after a rollback | 1 failed catch-up, 3 rollbacks of one disk | It replies to a write only with a number that it chose and 8 peers stored | 414,114 |
 
-The first check also passed with 4 rollbacks (16,080,294 states). No simulated seed reached any of
-the three, and the cost of the new rule under load was not measured.
+The first check also passed with 4 rollbacks (16,080,294 states). The simulation had not shown any of
+the three. With the fixes, seeds 0 to 4,999 pass at `bf3ffc9`. The cost of the new rule under load was not measured.
 
 ## Options
 
@@ -32,7 +32,7 @@ the three, and the cost of the new rule under load was not measured.
 
 Shard commits were safe in the part model, because a stream ends when its process does. The general
 rule no longer depends on that, and makes the rule for markers in [replaced-parts.md](replaced-parts.md)
-redundant: the part model passes without it.
+redundant: the part model passes without it. `store_record` still applies it.
 
 Manifest receipts are also voided by the later prepare phase, which the model does not cover. By
 reasoning, that is safe for a publication: the prepare phase misses a start only if 4 of its
