@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use barrow_protocol::messages::GatewayLoad;
 use barrow_protocol::records::RevocationRecord;
 use barrow_runtime::Environment;
 use barrow_set_client::Cluster;
@@ -47,6 +48,8 @@ pub struct Gateway {
     pub environment: Environment,
     pub known_buckets: KnownBuckets,
     pub(crate) owners: OwnerCache,
+    /// Kept current by the S3 server.
+    pub load: Mutex<GatewayLoad>,
     pub running_puts: RunningPuts,
     pub revocations: KnownRevocations,
 }
@@ -58,6 +61,7 @@ impl Gateway {
             cluster,
             known_buckets: KnownBuckets::default(),
             owners: OwnerCache::default(),
+            load: Mutex::default(),
             running_puts: RunningPuts::default(),
             revocations: KnownRevocations::default(),
         }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
-    ChangeFaults, DiskScanRequest, FormatDisk, GetConfigSummary, IsPutRunning, ListDiskStatuses,
-    ScanIndexes, StartRepair, StartScrub,
+    ChangeFaults, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary, GetGatewayLoad,
+    IsPutRunning, ListDiskStatuses, ScanIndexes, StartRepair, StartScrub,
 };
 use barrow_protocol::reports::DiskStatus;
 use barrow_replica::{NodeHandler, RepairListener, scan_names};
@@ -19,6 +19,12 @@ use crate::node::Node;
 impl NodeHandler<GetConfigSummary> for Node {
     async fn handle_call(self: &Arc<Self>, _: GetConfigSummary) -> ConfigSummary {
         self.config_summary.lock().clone()
+    }
+}
+
+impl NodeHandler<GetGatewayLoad> for Node {
+    async fn handle_call(self: &Arc<Self>, _: GetGatewayLoad) -> GatewayLoad {
+        *self.gateway.load.lock()
     }
 }
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use barrow_maintenance::MaintainedReplica;
 use barrow_protocol::messages::{
     CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard, ExchangeStarts, FormatDisk,
-    GetConfigSummary, IsPutRunning, IsUploadIdle, ListChangedUploads, ListDiskStatuses, ListFiles,
-    ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions, Ping, Propose, ReadClock,
-    ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest,
-    ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion,
-    ReserveUpload, RestoreRegisters, ScanClaims, ScanIndexes, StartRepair, StartScrub,
-    StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard,
-    WriteRebuiltShard, WriteShard,
+    GetConfigSummary, GetGatewayLoad, IsPutRunning, IsUploadIdle, ListChangedUploads,
+    ListDiskStatuses, ListFiles, ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions,
+    Ping, Propose, ReadClock, ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp,
+    ReadManifest, ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease,
+    ReportVersion, ReserveUpload, RestoreRegisters, ScanClaims, ScanIndexes, StartRepair,
+    StartScrub, StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister,
+    VerifyShard, WriteRebuiltShard, WriteShard,
 };
 use barrow_replica::Replica;
 use barrow_rpc::Service;
@@ -24,6 +24,7 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     let mut router = Router::new(node);
 
     router.add_node_call::<GetConfigSummary>();
+    router.add_node_call::<GetGatewayLoad>();
     router.add_node_call::<ChangeFaults>();
     router.add_disk_call::<Replica, ReadFormatState>();
     router.add_node_call::<FormatDisk>();

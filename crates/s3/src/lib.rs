@@ -12,6 +12,7 @@
 //! 6. `operations` calls the store, with one file per family. `payload` decodes and verifies the
 //!    body as the store pulls it.
 //!
+//! `withdrawal` fails the health check of a node that is far slower than its peers.
 //! `protocol` holds the text formats of headers and documents, and does no I/O.
 
 mod admission;
@@ -28,6 +29,7 @@ mod revocation;
 mod routing;
 mod server;
 mod service;
+mod withdrawal;
 
 pub use error::{ErrorCode, Result, S3Error};
 pub use payload::chunked;

@@ -19,6 +19,7 @@ use crate::admission::Pools;
 use crate::connection::{ConnectionSlots, ReceiveBuffer, serve_client};
 use crate::isolation::IsolationMonitor;
 use crate::service::{AdminHandler, Service};
+use crate::withdrawal::monitor_load;
 
 /// Clients open their connections in bursts, and a dropped SYN costs a second.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -56,6 +57,8 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
     let ServerOptions { gateway, config, tls, access_keys, admission, admin } = options;
     let tls = tls.map(TlsAcceptor::from);
     let (pools, isolation) = (Pools::new(admission.clone()), Arc::<IsolationMonitor>::default());
+    let load_monitor = monitor_load(gateway.clone(), admission.clone());
+    let _load_monitor = AbortOnDropHandle::new(tokio::spawn(load_monitor));
     let probes = isolation.clone().run_probes(gateway.clone(), admission);
     let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
     let slots = ConnectionSlots::new(config.max_connections);

@@ -34,7 +34,8 @@ use crate::routing::select_operation;
 
 /// Bucket names cannot contain an underscore, so this never hides a path-style request.
 const ADMIN_PATH_PREFIX: &str = "/_barrow/";
-const UNSIGNED_PATHS: [&str; 2] = ["/_barrow/health", "/_barrow/metrics"];
+const HEALTH_PATH: &str = "/_barrow/health";
+const UNSIGNED_PATHS: [&str; 2] = [HEALTH_PATH, "/_barrow/metrics"];
 
 /// Whether an admin call needs a set with a quorum to learn the revoked keys from.
 pub enum QuorumRequirement {
@@ -105,6 +106,7 @@ impl Service {
         connection.has_unread_body.load(Relaxed)
             // A load balancer can move a client to another node only on a new connection.
             || self.isolation.is_isolated()
+            || self.gateway.load.lock().is_withdrawn
             || connection.receive_buffer.needs_replacement(self.pools.get_queue_depth())
     }
 
@@ -121,6 +123,10 @@ impl Service {
             target.bucket.starts_with('_') && head.uri.path().starts_with(ADMIN_PATH_PREFIX);
         if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
             exchange.operation = "Monitor";
+            if head.uri.path() == HEALTH_PATH && self.gateway.load.lock().is_withdrawn {
+                let message = "Please use another node: this one is far slower than its peers.";
+                return Err(ErrorCode::ServiceUnavailable.with_message(message));
+            }
             let _permit = self.pools.monitoring.acquire_permit(requester, exchange.arrival).await?;
             return self.admin.handle_request(&head, &[], "").await;
         }

@@ -20,6 +20,26 @@ impl NodeCall for GetConfigSummary {
     type Reply = ConfigSummary;
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct GetGatewayLoad;
+
+/// How slowly a node serves its clients, over the last seconds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GatewayLoad {
+    /// How late its timers fire on average, which shows a lack of CPU time.
+    pub scheduling_delay: Duration,
+    /// How long its queue of bodies takes to get permits.
+    pub queue_delay: Duration,
+    /// Whether it fails its health check because it is far slower than its peers.
+    pub is_withdrawn: bool,
+}
+
+impl NodeCall for GetGatewayLoad {
+    const METHOD: &str = "gateway.load";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = GatewayLoad;
+}
+
 /// A node call, because it must reach a disk that its faults keep from opening.
 #[derive(Serialize, Deserialize)]
 pub struct ChangeFaults {

@@ -6,6 +6,7 @@ mod access;
 mod bad_input;
 mod configuration;
 mod connections;
+mod health;
 mod limits;
 mod repeats;
 mod revocation;
