@@ -96,7 +96,7 @@ groups:
   - name: barrow-service
     rules:
       - alert: BarrowOverloaded
-        expr: sum(rate(barrow_admission_refused_total[5m])) > 0 or sum(rate(barrow_admission_refused_uploads_total[5m])) > 0
+        expr: sum(rate(barrow_admission_refused_total[5m])) > 0
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -1,26 +1,33 @@
 //! Connects the scheduler to tasks, timers and metrics.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_types::{SetId, UploadId};
+use barrow_types::UploadId;
 use metrics::{Gauge, counter, gauge, histogram};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::scheduler::{Scheduler, Ticket};
-use crate::{AdmissionStatus, Limits, QueueOrder, Refusal, Request};
+use crate::scheduler::{POLL_INTERVAL, Scheduler, Ticket};
+use crate::{AdmissionStatus, Limits, Refusal, Request};
 
 /// The permits for request bodies of one node, and their queue. Clones share them.
 #[derive(Clone)]
-pub struct Admission(Arc<Mutex<State>>);
+pub struct Admission {
+    state: Arc<Mutex<State>>,
+    /// Held by the one waiting request that polls the sets' delays for all.
+    poller: Arc<tokio::sync::Mutex<()>>,
+}
+
+type DecisionReceiver = oneshot::Receiver<Result<Duration, Refusal>>;
 
 struct State {
     scheduler: Scheduler,
     /// Requests that the scheduler holds. The sender is present while the request waits.
-    requests: BTreeMap<Ticket, Option<oneshot::Sender<Result<(), Refusal>>>>,
+    requests: BTreeMap<Ticket, Option<oneshot::Sender<Result<Duration, Refusal>>>>,
     gauges: [Gauge; 4],
 }
 
@@ -28,11 +35,12 @@ struct State {
 pub struct Permit {
     admission: Admission,
     ticket: Ticket,
+    delay_limit: Duration,
 }
 
 impl Admission {
     /// The metrics recorder must be installed before this call.
-    pub fn new(limits: Limits, order: QueueOrder) -> Self {
+    pub fn new(limits: Limits) -> Self {
         let gauges = [
             gauge!("barrow_admission_permits_in_use"),
             gauge!("barrow_admission_permits_in_use_peak"),
@@ -41,65 +49,99 @@ impl Admission {
         ];
         gauge!("barrow_admission_permits").set(limits.permits as f64);
         gauge!("barrow_admission_queue_limit").set(limits.queue_limit as f64);
-        let scheduler = Scheduler::new(limits, order);
-        Self(Arc::new(Mutex::new(State { scheduler, requests: BTreeMap::new(), gauges })))
+        let state = State { scheduler: Scheduler::new(limits), requests: BTreeMap::new(), gauges };
+        Self { state: Arc::new(Mutex::new(state)), poller: Arc::default() }
     }
 
-    /// Waits for a permit. Dropping the future withdraws the request.
+    /// Waits for a permit and for room on the request's set. Dropping the future withdraws the
+    /// request.
     pub async fn acquire_permit(&self, request: Request) -> Result<Permit, Refusal> {
-        let arrival = Instant::now();
-        let (sender, mut receiver) = oneshot::channel();
-        let (ticket, deadline) = {
-            let mut state = self.0.lock();
-            let (ticket, deadline) = state.scheduler.submit_request(request, arrival);
-            state.requests.insert(ticket, Some(sender));
-            state.publish_decisions();
-            (ticket, deadline)
+        let (ticket, receiver) = {
+            let mut state = self.state.lock();
+            let ticket = state.scheduler.submit_request(request, Instant::now());
+            (ticket, state.subscribe_to_decision(ticket))
         };
         // The guard exists before the grant, so that cancellation at any point releases the ticket.
-        let permit = Permit { admission: self.clone(), ticket };
-        let decision = match timeout_at(deadline, &mut receiver).await {
-            Ok(decision) => decision.ok(),
-            Err(_) => {
-                let mut state = self.0.lock();
-                state.scheduler.expire_request(ticket, Instant::now());
-                state.publish_decisions();
-                receiver.try_recv().ok()
-            }
-        };
-        histogram!("barrow_admission_wait_seconds").record(arrival.elapsed());
-        decision.expect("every request is decided by its deadline").map(|()| permit)
+        let permit = Permit { admission: self.clone(), ticket, delay_limit: Duration::ZERO };
+        permit.wait_for_decision(receiver).await
     }
 
-    /// Returns whether CreateMultipartUpload may start another upload on `set`.
-    pub fn accepts_new_upload(&self, set: SetId) -> bool {
-        let is_accepted = self.0.lock().scheduler.accepts_new_upload(set, Instant::now());
-        counter!("barrow_admission_refused_uploads_total").increment(u64::from(!is_accepted));
-        is_accepted
+    async fn poll_delays(&self) -> Infallible {
+        let _guard = self.poller.lock().await;
+        loop {
+            sleep(POLL_INTERVAL).await;
+            self.change_scheduler(|scheduler| scheduler.grant_permits(Instant::now()));
+        }
+    }
+
+    fn change_scheduler(&self, change: impl FnOnce(&mut Scheduler)) {
+        let mut state = self.state.lock();
+        change(&mut state.scheduler);
+        state.publish_decisions();
     }
 
     /// Limits the permits of `upload` for a while, because its client sent a body too slowly.
     pub fn record_slow_upload(&self, upload: UploadId) {
-        self.0.lock().scheduler.record_slow_upload(upload, Instant::now());
+        self.state.lock().scheduler.record_slow_upload(upload, Instant::now());
     }
 
     /// While the node is isolated, first attempts are refused and retries wait.
     pub fn set_isolated(&self, is_isolated: bool) {
-        let mut state = self.0.lock();
-        state.scheduler.set_isolated(is_isolated, Instant::now());
-        state.publish_decisions();
+        self.change_scheduler(|scheduler| scheduler.set_isolated(is_isolated, Instant::now()));
     }
 
     pub fn get_queue_timeout(&self) -> Duration {
-        self.0.lock().scheduler.get_queue_timeout()
+        self.state.lock().scheduler.get_queue_timeout()
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
-        self.0.lock().scheduler.get_status()
+        self.state.lock().scheduler.get_status()
+    }
+}
+
+impl Permit {
+    /// Returns the longest delay of its set at which the request may start its body.
+    pub fn get_delay_limit(&self) -> Duration {
+        self.delay_limit
+    }
+
+    /// Gives up the permit of a request whose set turned out to have no room, and waits for another
+    /// until the request's original deadline.
+    pub async fn return_to_queue(self) -> Result<Self, Refusal> {
+        counter!("barrow_admission_requeued_total").increment(1);
+        let receiver = {
+            let mut state = self.admission.state.lock();
+            state.scheduler.requeue_request(self.ticket, Instant::now());
+            state.subscribe_to_decision(self.ticket)
+        };
+        self.wait_for_decision(receiver).await
+    }
+
+    async fn wait_for_decision(mut self, mut receiver: DecisionReceiver) -> Result<Self, Refusal> {
+        let (arrival, ticket) = (Instant::now(), self.ticket);
+        let decision = tokio::select! {
+            biased;
+            decision = &mut receiver => decision.ok(),
+            () = sleep_until(ticket.deadline) => {
+                self.admission.change_scheduler(|it| it.expire_request(ticket, Instant::now()));
+                receiver.try_recv().ok()
+            }
+            never = self.admission.poll_delays() => match never {},
+        };
+        histogram!("barrow_admission_wait_seconds").record(arrival.elapsed());
+        self.delay_limit = decision.expect("every request is decided by its deadline")?;
+        Ok(self)
     }
 }
 
 impl State {
+    fn subscribe_to_decision(&mut self, ticket: Ticket) -> DecisionReceiver {
+        let (sender, receiver) = oneshot::channel();
+        self.requests.insert(ticket, Some(sender));
+        self.publish_decisions();
+        receiver
+    }
+
     fn publish_decisions(&mut self) {
         for (ticket, decision) in self.scheduler.drain_decisions() {
             let sender = self.requests.get_mut(&ticket).and_then(Option::take);
@@ -126,7 +168,7 @@ impl State {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut state = self.admission.0.lock();
+        let mut state = self.admission.state.lock();
         if state.requests.remove(&self.ticket).is_some() {
             state.scheduler.remove_request(self.ticket, Instant::now());
             state.publish_decisions();

@@ -7,12 +7,12 @@
 //! it stays prompt while the queue of bodies is full. Downloads also need [`ReadCredits`].
 
 mod admission;
-mod hold_times;
 mod pool;
 mod read_credit;
 mod refusals;
 mod scheduler;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_types::{PartNumber, SetId, UploadId};
@@ -32,21 +32,12 @@ pub struct Limits {
     pub queue_timeout: Duration,
 }
 
-/// The order in which waiting requests get permits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum QueueOrder {
-    /// Retries first, then equal shares for sets and for uploads.
-    #[default]
-    Fair,
-    /// Arrival order. It gives every request the same wait, but is off because one slow set can
-    /// take every permit and a part can be refused three times. Turn it on only to measure the
-    /// fair order against it; see `journal/admission.md`.
-    Fifo,
-}
+/// Returns the time for which a request's disks are busy with earlier bodies, if bodies of the
+/// given total size are about to start too. It runs under the queue's lock, so it must be quick.
+pub type DelayPredictor = Arc<dyn Fn(u64) -> Duration + Send + Sync>;
 
 /// A request with a body.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone)]
 pub struct Request {
     /// The set that will store the body.
     pub set: SetId,
@@ -56,6 +47,15 @@ pub struct Request {
     pub attempt: u32,
     /// Shortens [`Limits::queue_timeout`] for a client that abandons requests sooner.
     pub timeout: Option<Duration>,
+    /// The length of the body, or zero if it is unknown.
+    pub size: u64,
+    pub predict_delay: DelayPredictor,
+}
+
+impl Request {
+    fn get_upload(&self) -> Option<UploadId> {
+        self.part.map(|(upload, _)| upload)
+    }
 }
 
 /// Why a request got no permit.
@@ -63,7 +63,7 @@ pub struct Request {
 pub enum Refusal {
     #[error("the node's request queue is full")]
     QueueFull,
-    #[error("no permit became available within the queue timeout")]
+    #[error("the node or the disks had no capacity within the queue timeout")]
     Timeout,
     #[error("the node is cut off from the cluster")]
     Isolated,

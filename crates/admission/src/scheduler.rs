@@ -1,117 +1,75 @@
 //! The admission policy as a synchronous state machine. The caller supplies the time.
 
+mod set_state;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_types::{PartNumber, SetId, UploadId};
+use barrow_types::{SetId, UploadId};
 use tokio::time::Instant;
 
-use crate::hold_times::HoldTimes;
+use self::set_state::{Rank, SetState, get_creation_order};
 use crate::refusals::RefusalHistory;
-use crate::{AdmissionStatus, Limits, QueueOrder, Refusal, Request};
+use crate::{AdmissionStatus, Limits, Refusal, Request};
 
-/// A set keeps its share for this long after its last request. Without it, a slow set would take
-/// each permit in the gap between a fast set's reply and that client's next request.
-const SHARE_RETENTION: Duration = Duration::from_secs(10);
-
+/// The caller calls [`Scheduler::grant_permits`] this often while requests wait. A grant takes
+/// about as long to show in its set's delay.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A first attempt starts only while its set's delay is below this.
+const BASE_DELAY_LIMIT: Duration = Duration::from_secs(4);
+/// Each of two retries raises the limit by this, and so precedes the first attempts of all nodes.
+/// The queue timeout plus the highest limit is below the 60 s for which stock clients wait.
+const DELAY_LIMIT_STEP: Duration = Duration::from_secs(2);
+/// After this many retries of a part, a stock client aborts its upload.
+const STOCK_RETRY_COUNT: u32 = 2;
+/// How long a request that returns its permit gets no other.
+const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
 /// An upload counts as slow for this long after one of its bodies arrived too slowly.
 const SLOW_UPLOAD_RETENTION: Duration = Duration::from_mins(2);
 
-/// Identifies a request from [`Scheduler::submit_request`] until it is refused or removed.
+/// Identifies a request until it is refused or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
+    pub deadline: Instant,
     sequence: u64,
-    set: SetId,
-    upload: Option<UploadId>,
-}
-
-pub(crate) type Decision = (Ticket, Result<(), Refusal>);
-
-struct Waiter {
-    ticket: Ticket,
-    part_number: Option<PartNumber>,
     retry_count: u32,
-    arrival: Instant,
-    /// Halfway to `deadline`. From then on, avoiding a refusal matters more than fairness.
-    urgent_from: Instant,
-    deadline: Instant,
 }
 
-impl Waiter {
-    fn get_creation_order(&self) -> Option<u64> {
-        self.ticket.upload.map(|upload| upload.nonce)
-    }
-}
+/// A grant has the longest delay of the set at which the request may start.
+pub(crate) type Decision = (Ticket, Result<Duration, Refusal>);
 
-/// The lowest priority value gets the next permit.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Priority {
-    /// Retries wait only when some uploads will fail. Older uploads go first, so that every node
-    /// finishes the same ones.
-    Retry {
-        retry_count: Reverse<u32>,
-        creation_order: Option<u64>,
-    },
-    Urgent {
-        deadline: Instant,
-    },
-    Normal {
-        set_permits: usize,
-        upload_permits: usize,
-    },
-    /// Replaces the two above when most requests will time out. Equal shares would then spend disk
-    /// bandwidth on the newest uploads, which are the ones that fail.
-    Overloaded {
-        set_permits: usize,
-        creation_order: Option<u64>,
-    },
-}
-
-#[derive(Default)]
-struct UploadState {
-    permits_in_use: usize,
-    waiters: Vec<Waiter>,
-}
-
-struct SetState {
-    permits_in_use: usize,
-    queue_depth: usize,
-    last_active: Instant,
-    /// All PutObject requests share the entry `None`.
-    uploads: BTreeMap<Option<UploadId>, UploadState>,
+struct Entry {
+    request: Request,
+    eligible_from: Instant,
 }
 
 pub(crate) struct Scheduler {
     limits: Limits,
-    order: QueueOrder,
     status: AdmissionStatus,
+    waiting: BTreeMap<Ticket, Entry>,
+    granted: BTreeMap<Ticket, Request>,
     sets: BTreeMap<SetId, SetState>,
     refusals: RefusalHistory,
     /// When each slow upload stops counting as slow.
     slow_uploads: BTreeMap<UploadId, Instant>,
-    grant_times: BTreeMap<Ticket, Instant>,
-    hold_times: HoldTimes,
     is_isolated: bool,
     next_sequence: u64,
     decisions: Vec<Decision>,
 }
 
 impl Scheduler {
-    pub(crate) fn new(limits: Limits, order: QueueOrder) -> Self {
+    pub(crate) fn new(limits: Limits) -> Self {
         let Limits { permits, queue_limit, .. } = limits;
         Self {
             limits,
-            order,
             status: AdmissionStatus { permits, queue_limit, ..AdmissionStatus::default() },
+            waiting: BTreeMap::new(),
+            granted: BTreeMap::new(),
             sets: BTreeMap::new(),
             refusals: RefusalHistory::default(),
             slow_uploads: BTreeMap::new(),
-            grant_times: BTreeMap::new(),
-            hold_times: HoldTimes::default(),
             is_isolated: false,
             next_sequence: 0,
             decisions: Vec::new(),
@@ -123,7 +81,8 @@ impl Scheduler {
     }
 
     pub(crate) fn get_status(&self) -> AdmissionStatus {
-        self.status
+        let (permits_in_use, queue_depth) = (self.granted.len(), self.waiting.len());
+        AdmissionStatus { permits_in_use, queue_depth, ..self.status }
     }
 
     /// Returns the grants and refusals since the last call.
@@ -131,57 +90,34 @@ impl Scheduler {
         self.decisions.drain(..)
     }
 
-    /// Adds a request. The caller must call [`Self::expire_request`] at the returned deadline.
-    pub(crate) fn submit_request(&mut self, request: Request, now: Instant) -> (Ticket, Instant) {
-        let (upload, part_number) = request.part.unzip();
-        let ticket = Ticket { sequence: self.next_sequence, set: request.set, upload };
-        self.next_sequence += 1;
+    /// Adds a request. The caller must call [`Self::expire_request`] at the ticket's deadline.
+    pub(crate) fn submit_request(&mut self, request: Request, now: Instant) -> Ticket {
         let timeout = request.timeout.unwrap_or(Duration::MAX).min(self.limits.queue_timeout);
         let refusal_count = request.part.map_or(0, |part| self.refusals.take_count(part));
-        let deadline = now + timeout;
-        let set = self.sets.entry(request.set).or_insert_with(|| SetState {
-            permits_in_use: 0,
-            queue_depth: 0,
-            last_active: now,
-            uploads: BTreeMap::new(),
-        });
-        set.uploads.entry(upload).or_default().waiters.push(Waiter {
-            ticket,
-            part_number,
-            retry_count: refusal_count.max(request.attempt.saturating_sub(1)),
-            arrival: now,
-            urgent_from: now + timeout / 2,
-            deadline,
-        });
-        set.queue_depth += 1;
-        self.status.queue_depth += 1;
+        let retry_count = refusal_count.max(request.attempt.saturating_sub(1));
+        self.next_sequence += 1;
+        let ticket = Ticket { deadline: now + timeout, sequence: self.next_sequence, retry_count };
+        self.add_waiter(ticket, Entry { request, eligible_from: now }, now);
+        ticket
+    }
 
-        self.refuse_first_attempts_if_isolated(now);
-        self.grant_permits(now);
-        if self.status.queue_depth > self.limits.queue_limit {
-            self.refuse_request(self.select_victim(), Refusal::QueueFull, now);
-        }
-        self.status.queue_depth_peak = self.status.queue_depth_peak.max(self.status.queue_depth);
-        (ticket, deadline)
+    /// Releases the permit of `ticket`, and lets it wait again with its rank and deadline.
+    pub(crate) fn requeue_request(&mut self, ticket: Ticket, now: Instant) {
+        let request = self.release_permit(ticket, now).expect("the ticket has a permit");
+        self.add_waiter(ticket, Entry { request, eligible_from: now + REQUEUE_BACKOFF }, now);
     }
 
     /// Ends the wait of `ticket`, if it still waits.
     pub(crate) fn expire_request(&mut self, ticket: Ticket, now: Instant) {
-        // Time alone can make a request eligible for a permit that was reserved for other sets.
-        self.grant_permits(now);
         self.refuse_request(ticket, Refusal::Timeout, now);
     }
 
     /// Withdraws a waiting request, or releases the permit of a granted one.
     pub(crate) fn remove_request(&mut self, ticket: Ticket, now: Instant) {
-        if let Some(grant_time) = self.grant_times.remove(&ticket) {
-            self.hold_times.record_release(ticket.set, now - grant_time);
-            self.add_permits(ticket, -1);
-        } else {
-            self.take_waiter(ticket);
+        self.take_waiter(ticket, now);
+        if self.release_permit(ticket, now).is_some() {
+            self.grant_permits(now);
         }
-        self.remove_idle_upload(ticket, now);
-        self.grant_permits(now);
     }
 
     pub(crate) fn record_slow_upload(&mut self, upload: UploadId, now: Instant) {
@@ -190,195 +126,139 @@ impl Scheduler {
 
     pub(crate) fn set_isolated(&mut self, is_isolated: bool, now: Instant) {
         self.is_isolated = is_isolated;
-        self.refuse_first_attempts_if_isolated(now);
         self.grant_permits(now);
     }
 
-    fn refuse_first_attempts_if_isolated(&mut self, now: Instant) {
-        if !self.is_isolated {
-            return;
-        }
-        let first_attempts = self.iterate_waiters().filter(|(.., waiter)| waiter.retry_count == 0);
-        for ticket in Vec::from_iter(first_attempts.map(|(.., waiter)| waiter.ticket)) {
-            self.refuse_request(ticket, Refusal::Isolated, now);
-        }
-    }
-
-    /// Returns false once waiting no longer absorbs the load on `set`, which shows in its retries:
-    /// they go first, so if they wait long or fill the queue, parts will run out of attempts. Retries
-    /// of slow uploads do not count, because they wait for their own share of the permits.
-    pub(crate) fn accepts_new_upload(&self, set: SetId, now: Instant) -> bool {
-        let retries = self
-            .iterate_retries()
-            .filter(|retry| retry.ticket.set == set && !self.is_slow(retry.ticket.upload));
-        retries.map(|retry| retry.arrival).min().is_none_or(|oldest| {
-            now - oldest < self.limits.queue_timeout / 2 && !self.is_filled_with_retries()
-        })
-    }
-
-    fn is_filled_with_retries(&self) -> bool {
-        self.iterate_retries().count() > (self.limits.queue_limit / 2).max(self.limits.permits)
-    }
-
-    fn iterate_retries(&self) -> impl Iterator<Item = &Waiter> {
-        self.iterate_waiters().map(|(.., waiter)| waiter).filter(|waiter| waiter.retry_count > 0)
-    }
-
-    fn iterate_waiters(&self) -> impl Iterator<Item = (&SetState, &UploadState, &Waiter)> {
-        let uploads =
-            self.sets.values().flat_map(|set| set.uploads.values().map(move |u| (set, u)));
-        uploads.flat_map(|(set, upload)| upload.waiters.iter().map(move |w| (set, upload, w)))
-    }
-
-    fn grant_permits(&mut self, now: Instant) {
+    /// Gives the free permits to the first requests that their sets have room for.
+    pub(crate) fn grant_permits(&mut self, now: Instant) {
         if self.is_isolated {
+            let first_attempts = self.waiting.keys().filter(|ticket| ticket.retry_count == 0);
+            for ticket in Vec::from_iter(first_attempts.copied()) {
+                self.refuse_request(ticket, Refusal::Isolated, now);
+            }
             return;
         }
-        while self.status.permits_in_use < self.limits.permits && self.status.queue_depth > 0 {
-            self.sets.retain(|_, set| {
-                !set.uploads.is_empty() || now < set.last_active + SHARE_RETENTION
-            });
-            self.slow_uploads.retain(|_, expiry| now < *expiry);
-            let Some(ticket) = self.select_next(now) else { return };
-            self.take_waiter(ticket);
-            self.add_permits(ticket, 1);
-            self.grant_times.insert(ticket, now);
-            self.status.granted_count += 1;
-            self.decisions.push((ticket, Ok(())));
+        self.slow_uploads.retain(|_, expiry| now < *expiry);
+        self.sets.retain(|_, set| set.is_active(now));
+        self.sets.values_mut().for_each(|set| set.advance_time(now, self.limits));
+        if self.granted.len() == self.limits.permits {
+            return;
+        }
+        let mut ranks = Vec::from_iter(self.waiting.keys().map(|&it| self.compute_rank(it)));
+        ranks.sort();
+        // The delay depends on the upload, because that selects the slow disks that a quorum needs.
+        let mut delays = BTreeMap::new();
+        for rank @ Rank { ticket, .. } in ranks {
+            let Entry { request, eligible_from } = &self.waiting[&ticket];
+            if now < *eligible_from || !self.is_within_shares(request) {
+                continue;
+            }
+            let predict = || (request.predict_delay)(self.sets[&request.set].granted_bytes);
+            let delay = *delays.entry((request.set, request.get_upload())).or_insert_with(predict);
+            let delay_limit = self.compute_delay_limit(rank, now);
+            if delay <= delay_limit {
+                self.grant_permit(ticket, delay_limit, now);
+                delays.clear();
+            }
+            if self.granted.len() == self.limits.permits {
+                return;
+            }
         }
     }
 
-    fn select_next(&self, now: Instant) -> Option<Ticket> {
-        let is_overloaded = self.is_overloaded();
-        let admits_slow_upload = self.admits_slow_upload();
-        let candidates = self
-            .iterate_waiters()
-            .filter(|(.., waiter)| admits_slow_upload || !self.is_slow(waiter.ticket.upload))
-            .filter_map(|(set, upload, waiter)| {
-                Some((
-                    self.compute_priority(set, upload, waiter, is_overloaded, now)?,
-                    waiter.ticket,
-                ))
-            });
-        candidates.min().map(|(_, ticket)| ticket)
+    fn grant_permit(&mut self, ticket: Ticket, delay_limit: Duration, now: Instant) {
+        let request = self.take_waiter(ticket, now).expect("the ticket waits");
+        self.get_set(request.set, now).record_grant(&request);
+        self.granted.insert(ticket, request);
+        self.status.permits_in_use_peak = self.status.permits_in_use_peak.max(self.granted.len());
+        self.status.granted_count += 1;
+        self.decisions.push((ticket, Ok(delay_limit)));
     }
 
-    /// Returns whether serving the whole queue would take more than twice the timeout.
-    fn is_overloaded(&self) -> bool {
-        let round_count = self.status.queue_depth / self.limits.permits;
-        self.hold_times.get_mean() * round_count as u32 > 2 * self.limits.queue_timeout
+    fn compute_rank(&self, ticket: Ticket) -> Rank {
+        let request = &self.waiting[&ticket].request;
+        self.sets[&request.set].compute_rank(ticket, request)
     }
 
-    fn is_slow(&self, upload: Option<UploadId>) -> bool {
-        upload.is_some_and(|upload| self.slow_uploads.contains_key(&upload))
+    fn compute_delay_limit(&self, rank: Rank, now: Instant) -> Duration {
+        let ticket = rank.ticket;
+        let step_count = match ticket.retry_count {
+            _ if rank.postponed_upload.is_some() => 0.0,
+            // The node whose first attempts are closest to their deadline gets the set's capacity.
+            0 => {
+                let timeout = self.limits.queue_timeout.max(POLL_INTERVAL);
+                (1.0 - (ticket.deadline - now).div_duration_f64(timeout)) / 2.0
+            }
+            retry_count => f64::from(retry_count.min(STOCK_RETRY_COUNT)),
+        };
+        BASE_DELAY_LIMIT + DELAY_LIMIT_STEP.mul_f64(step_count)
     }
 
-    /// A client that loses its permit for sending too slowly returns with a retry, which goes
-    /// first. So all slow uploads together get a quarter of the permits, or half of the unused
-    /// ones.
-    fn admits_slow_upload(&self) -> bool {
-        let uploads = self.sets.values().flat_map(|set| &set.uploads);
-        let slow_uploads = uploads.filter(|(id, _)| self.is_slow(**id));
-        let slow_permits: usize = slow_uploads.map(|(_, upload)| upload.permits_in_use).sum();
+    /// A set may always have an equal share of the permits, and all slow uploads together a quarter.
+    /// Either may have more while it leaves as many free as it holds.
+    fn is_within_shares(&self, request: &Request) -> bool {
         let permits = self.limits.permits;
-        slow_permits * 4 < permits || slow_permits < permits - self.status.permits_in_use
+        let has_room = |held_count: usize, share_count: usize| {
+            held_count * share_count < permits || held_count < permits - self.granted.len()
+        };
+        let is_slow = |request: &&Request| {
+            request.get_upload().is_some_and(|upload| self.slow_uploads.contains_key(&upload))
+        };
+        has_room(self.sets[&request.set].permits_in_use, self.sets.len())
+            && (!is_slow(&request) || has_room(self.granted.values().filter(is_slow).count(), 4))
     }
 
-    /// Returns `None` if the waiter's set may not take another permit.
-    ///
-    /// A slow set is one that accumulates permits. A set may always have an equal share, and more
-    /// while it leaves as many free as it holds. Urgent requests leave only a quarter of the
-    /// permits to the other sets, because refusing them fails uploads.
-    fn compute_priority(
-        &self,
-        set: &SetState,
-        upload: &UploadState,
-        waiter: &Waiter,
-        is_overloaded: bool,
-        now: Instant,
-    ) -> Option<Priority> {
-        if self.order == QueueOrder::Fifo {
-            return Some(Priority::Normal { set_permits: 0, upload_permits: 0 });
+    fn add_waiter(&mut self, ticket: Ticket, entry: Entry, now: Instant) {
+        self.get_set(entry.request.set, now).queue_depth += 1;
+        self.waiting.insert(ticket, entry);
+        self.grant_permits(now);
+        if self.waiting.len() > self.limits.queue_limit {
+            self.refuse_request(self.select_victim(), Refusal::QueueFull, now);
         }
-        let (permits, set_permits) = (self.limits.permits, set.permits_in_use);
-        let is_within_share = set_permits * self.sets.len() < permits
-            || set_permits < permits - self.status.permits_in_use;
-        let is_within_urgent_share = is_within_share || set_permits * 4 < permits * 3;
-        if waiter.retry_count > 0 {
-            let (retry_count, creation_order) =
-                (Reverse(waiter.retry_count), waiter.get_creation_order());
-            is_within_urgent_share.then_some(Priority::Retry { retry_count, creation_order })
-        } else if set_permits == 0 && self.hold_times.is_underloaded(waiter.ticket.set) {
-            // The set's disks are idle while its parts wait, so it yields only to requests that are
-            // about to time out. journal/site.md has the gain.
-            let deadline = waiter.deadline.min(now + self.limits.queue_timeout / 5);
-            Some(Priority::Urgent { deadline })
-        } else if is_overloaded {
-            let creation_order = waiter.get_creation_order();
-            (is_within_share || is_within_urgent_share && now >= waiter.urgent_from)
-                .then_some(Priority::Overloaded { set_permits, creation_order })
-        } else if now >= waiter.urgent_from {
-            is_within_urgent_share.then_some(Priority::Urgent { deadline: waiter.deadline })
-        } else {
-            // Each PutObject is an upload of its own, which holds no other permit.
-            let upload_permits = waiter.ticket.upload.map_or(0, |_| upload.permits_in_use);
-            is_within_share.then_some(Priority::Normal { set_permits, upload_permits })
-        }
+        self.status.queue_depth_peak = self.status.queue_depth_peak.max(self.waiting.len());
     }
 
-    /// Selects the request that leaves an overfull queue: one with the most attempts left, of the
-    /// set and upload that occupy most of the queue. Once retries fill the queue, spreading
-    /// refusals like this would fail every upload, so they all go to the newest one.
+    /// Selects the request that leaves an overfull queue: the last of the set with most requests.
+    /// Once retries fill the queue, spreading refusals like this would fail every upload, so they
+    /// all go to the newest one.
     fn select_victim(&self) -> Ticket {
-        let is_shedding = self.is_filled_with_retries();
-        let candidates = self.iterate_waiters().map(|(set, upload, waiter)| {
-            let rank = if is_shedding {
-                (Reverse(0), set.queue_depth, 0, waiter.get_creation_order())
-            } else {
-                (Reverse(waiter.retry_count), set.queue_depth, upload.waiters.len(), None)
-            };
-            ((self.order == QueueOrder::Fair).then_some(rank), waiter.ticket)
+        let retry_count = self.waiting.keys().filter(|ticket| ticket.retry_count > 0).count();
+        let is_shedding = retry_count > (self.limits.queue_limit / 2).max(self.limits.permits);
+        let victim = self.waiting.iter().max_by_key(|&(&ticket, entry)| {
+            let creation_order = is_shedding.then(|| get_creation_order(&entry.request));
+            (self.sets[&entry.request.set].queue_depth, creation_order, self.compute_rank(ticket))
         });
-        candidates.max().expect("an overfull queue has a waiter").1
+        *victim.expect("an overfull queue has a waiter").0
     }
 
     fn refuse_request(&mut self, ticket: Ticket, refusal: Refusal, now: Instant) {
-        let Some(waiter) = self.take_waiter(ticket) else { return };
-        if let Some(part) = ticket.upload.zip(waiter.part_number) {
-            self.refusals.set_count(part, waiter.retry_count.saturating_add(1));
+        let Some(request) = self.take_waiter(ticket, now) else { return };
+        if let Some(part) = request.part {
+            self.refusals.set_count(part, ticket.retry_count.saturating_add(1));
         }
-        self.remove_idle_upload(ticket, now);
+        if ticket.retry_count >= STOCK_RETRY_COUNT {
+            self.get_set(request.set, now).postpone_uploads_from(&request);
+        }
         self.status.refused_count += 1;
         self.decisions.push((ticket, Err(refusal)));
     }
 
-    fn take_waiter(&mut self, ticket: Ticket) -> Option<Waiter> {
-        let set = self.sets.get_mut(&ticket.set)?;
-        let waiters = &mut set.uploads.get_mut(&ticket.upload)?.waiters;
-        let index = waiters.iter().position(|waiter| waiter.ticket == ticket)?;
-        set.queue_depth -= 1;
-        self.status.queue_depth -= 1;
-        Some(waiters.swap_remove(index))
+    fn take_waiter(&mut self, ticket: Ticket, now: Instant) -> Option<Request> {
+        let request = self.waiting.remove(&ticket)?.request;
+        self.get_set(request.set, now).queue_depth -= 1;
+        Some(request)
     }
 
-    fn add_permits(&mut self, ticket: Ticket, change: isize) {
-        let set = self.sets.get_mut(&ticket.set).expect("a ticket keeps its set");
-        let upload = set.uploads.get_mut(&ticket.upload).expect("a ticket keeps its upload");
-        let status = &mut self.status;
-        for count in
-            [&mut upload.permits_in_use, &mut set.permits_in_use, &mut status.permits_in_use]
-        {
-            *count = count.strict_add_signed(change);
-        }
-        status.permits_in_use_peak = status.permits_in_use_peak.max(status.permits_in_use);
+    fn release_permit(&mut self, ticket: Ticket, now: Instant) -> Option<Request> {
+        let request = self.granted.remove(&ticket)?;
+        self.get_set(request.set, now).permits_in_use -= 1;
+        Some(request)
     }
 
-    fn remove_idle_upload(&mut self, ticket: Ticket, now: Instant) {
-        let set = self.sets.get_mut(&ticket.set).expect("a ticket keeps its set");
+    /// Returns the state of a set that is active at `now`.
+    fn get_set(&mut self, id: SetId, now: Instant) -> &mut SetState {
+        let set = self.sets.entry(id).or_insert_with(|| SetState::new(now));
         set.last_active = now;
-        let upload = &set.uploads[&ticket.upload];
-        if upload.permits_in_use == 0 && upload.waiters.is_empty() {
-            set.uploads.remove(&ticket.upload);
-        }
+        set
     }
 }

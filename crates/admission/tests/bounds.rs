@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{Admission, Limits, Pool, QueueOrder, Refusal, Request, Requester};
+use barrow_admission::{Admission, Limits, Pool, Refusal, Request, Requester};
 use barrow_types::{SetId, UploadId};
 use fastrand::Rng;
 use tokio::sync::Semaphore;
@@ -24,7 +24,10 @@ async fn run_request(
 ) -> Option<Result<(), Refusal>> {
     sleep(generate_duration(&mut rng, 3000)).await;
     let upload = UploadId { number: 1, nonce: rng.u64(..6) };
+    let room_from = Instant::now() + generate_duration(&mut rng, 300);
     let request = Request {
+        size: rng.u64(..1000),
+        predict_delay: Arc::new(move |_| (room_from - Instant::now()) * 1000),
         set: SetId(upload.nonce as u32 % 3),
         part: (rng.u8(..8) > 0).then(|| (upload, rng.u16(1..8))),
         attempt: if rng.bool() { 1 } else { rng.u32(..4) },
@@ -32,8 +35,12 @@ async fn run_request(
     };
     let wait_limit = limits.queue_timeout.min(request.timeout.unwrap_or(Duration::MAX));
     let arrival = Instant::now();
-    let result =
-        timeout(generate_duration(&mut rng, 2000), admission.acquire_permit(request)).await;
+    let returns_to_queue = rng.bool();
+    let acquire_permit = async {
+        let permit = admission.acquire_permit(request).await?;
+        if returns_to_queue { permit.return_to_queue().await } else { Ok(permit) }
+    };
+    let result = timeout(generate_duration(&mut rng, 2000), acquire_permit).await;
     assert!(arrival.elapsed() <= wait_limit);
     assert!(admission.get_status().queue_depth <= limits.queue_limit);
     let result = result.ok()?;
@@ -54,8 +61,7 @@ async fn random_traffic_stays_within_every_bound() {
             queue_limit: rng.usize(..30),
             queue_timeout: generate_duration(&mut rng, 1000),
         };
-        let order = if seed % 4 == 0 { QueueOrder::Fifo } else { QueueOrder::Fair };
-        let admission = Admission::new(limits, order);
+        let admission = Admission::new(limits);
         let bodies = Arc::new(Semaphore::new(limits.permits));
         let requests: JoinSet<_> = (0..200)
             .map(|_| run_request(admission.clone(), limits, bodies.clone(), rng.fork()))

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use barrow_admission::QueueOrder;
 use serde::Deserialize;
 
 use crate::error::{InvalidValue, check_range};
@@ -17,17 +16,11 @@ pub struct AdmissionConfig {
     /// The longest wait for a permit.
     #[serde(with = "humantime_serde")]
     pub queue_timeout: Duration,
-    pub order: QueueOrder,
 }
 
 impl Default for AdmissionConfig {
     fn default() -> Self {
-        Self {
-            permits: 32,
-            queue_limit: 1024,
-            queue_timeout: Duration::from_secs(50),
-            order: QueueOrder::default(),
-        }
+        Self { permits: 32, queue_limit: 1024, queue_timeout: Duration::from_secs(50) }
     }
 }
 

@@ -63,6 +63,7 @@ fn an_error_names_the_file_the_key_and_the_value() {
         ("permits = 32", "permits = 0", "admission.permits", "0"),
         ("permits = 32", "permits = -4", "admission.permits", "-4"),
         ("permits = 32", "permit = 32", "admission.permit", "permit = 32"),
+        ("permits = 32", "order = \"fair\"", "admission.order", "removed in 0.2.0"),
         ("[admission]", "[admision]", "admision", "line 6"),
         ("1m 5s", "soon", "admission.queue_timeout", "soon"),
         ("\"1m 5s\"", "50", "admission.queue_timeout", "50"),

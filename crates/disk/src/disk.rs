@@ -12,6 +12,7 @@ use barrow_types::Incarnation;
 use barrow_types::encoding::Versioned;
 use barrow_types::version::ClusterVersion;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::probe::{Probes, probe_reads};
@@ -27,6 +28,7 @@ use crate::registers::{DATABASE_PATH, Registers};
 use crate::space::SpaceAccount;
 use crate::temporary::TemporaryFiles;
 use crate::uploads::Uploads;
+use crate::write_meter::WriteMeter;
 use crate::{
     DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, RootLock,
     VolumeContents,
@@ -54,6 +56,7 @@ pub(crate) struct OpenDisk {
     token: String,
     is_labelled: AtomicBool,
     is_slow: AtomicBool,
+    pub write_meter: Mutex<WriteMeter>,
     closed: CancellationToken,
     /// Outlives [`Disk::close`], because jobs that have started may still write.
     _root_lock: RootLock,
@@ -95,6 +98,7 @@ impl Disk {
             token,
             is_labelled: AtomicBool::new(is_labelled),
             is_slow: AtomicBool::new(false),
+            write_meter: Mutex::new(WriteMeter::new(Instant::now())),
             closed: CancellationToken::new(),
             _root_lock: root_lock,
         })))
@@ -193,6 +197,7 @@ impl Disk {
             incarnation: self.get_incarnation(),
             state: self.get_state(),
             load,
+            writes: self.0.write_meter.lock().compute_estimate(Instant::now()),
             space,
             // A quota, for example, does not show in `space`.
             is_full: is_full || self.0.probes.check_writes() == Err(DiskError::Full),

@@ -20,6 +20,7 @@ mod temporary;
 mod tests;
 mod uploads;
 mod volume;
+mod write_meter;
 
 pub use activity::{ActivityRecord, UploadActivity};
 pub use disk::Disk;
@@ -33,3 +34,4 @@ pub use uploads::{Deletion, ShardWriter, StagedShard};
 pub use volume::{
     Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, Space, Volume,
 };
+pub use write_meter::{MeteredShard, WriteEstimate};

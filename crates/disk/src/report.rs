@@ -6,7 +6,7 @@ use std::time::Duration;
 use barrow_types::Incarnation;
 use serde::{Deserialize, Serialize};
 
-use crate::Space;
+use crate::{Space, WriteEstimate};
 
 /// A disk that completes no I/O, or a node that answers nothing, for this long is not live.
 pub const STALL_THRESHOLD: Duration = Duration::from_secs(3);
@@ -77,9 +77,10 @@ pub struct DiskReport {
     pub incarnation: Incarnation,
     pub state: DiskState,
     pub load: DiskLoad,
+    pub writes: WriteEstimate,
     pub space: Space,
     /// Whether the disk refuses new shards to protect its reserve for metadata.
     pub is_full: bool,
-    /// Whether the disk's own node has measured it as far slower than the others of its set.
+    /// Whether the disk's own node has measured it as slower than the others of its set.
     pub is_slow: bool,
 }

@@ -15,6 +15,8 @@ pub enum StoreError {
         set.0
     )]
     ObjectLost { set: SetId },
+    #[error("the disks of set {} have {delay_seconds} s of earlier writes to do", set.0)]
+    SetBusy { set: SetId, delay_seconds: u64 },
     #[error("a concurrent request on the same key interfered")]
     Contended,
     #[error("the change was proposed, but its outcome is unknown")]

@@ -11,7 +11,7 @@ use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
 use parking_lot::Mutex;
 
 use crate::active_uploads::ActiveUploads;
-use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
+use crate::state::{Activity, Backlog, Claims, IncomingShard};
 use crate::workers::Workers;
 
 /// How a replica tells repair what has happened to its files.
@@ -35,9 +35,8 @@ pub struct Replica {
     pub backlog: Mutex<Backlog>,
     pub active_uploads: Mutex<ActiveUploads>,
     pub activity: Activity,
-    pub hedging: DiskHedging,
     /// The client shards that the disk is receiving.
-    pub incoming_shards: Mutex<BTreeMap<PartVersion, Arc<IncomingShard>>>,
+    pub incoming_shards: Mutex<BTreeMap<PartVersion, IncomingShard>>,
     pub claims: Claims,
     /// Deletions that are waiting for a grace period or for leases.
     pub pending_deletions: Mutex<BTreeSet<UploadRef>>,
@@ -54,7 +53,6 @@ impl Replica {
             environment: set.environment.clone(),
             config: set.config.clone(),
             workers: Workers::new(set.get_member_name(member)),
-            hedging: DiskHedging::new(set.config.write.hedge_writes),
             backlog: Mutex::default(),
             active_uploads: Mutex::default(),
             activity: Activity::default(),

@@ -1,7 +1,6 @@
 //! The parts of a replica's state that several of its modules use.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
@@ -9,7 +8,7 @@ use barrow_disk::registers::DigestGroup;
 use barrow_types::{PartNumber, Timestamp, UploadRef};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// What a disk knows that it still has to do.
@@ -31,46 +30,22 @@ pub struct Backlog {
 #[derive(Default)]
 pub struct Activity {
     pub shard_started: Notify,
-    /// The start time and length of the latest client shard.
-    pub last_shard: Mutex<Option<(Instant, u64)>>,
+    /// The start time of the latest client shard.
+    last_shard: Mutex<Option<Instant>>,
+    /// When each upload last opened a shard while space was scarce.
+    pub competing_uploads: Mutex<BTreeMap<UploadRef, Instant>>,
 }
 
 impl Activity {
     /// Wakes the monitor of a disk that is about to write a shard.
-    pub(crate) fn record_shard_start(&self, shard_length: u64) {
-        *self.last_shard.lock() = Some((Instant::now(), shard_length));
+    pub(crate) fn record_shard_start(&self) {
+        *self.last_shard.lock() = Some(Instant::now());
         self.shard_started.notify_one();
     }
 
     /// Returns whether the disk started a client's shard within the last `period`.
     pub fn has_recent_shard(&self, period: Duration) -> bool {
-        self.last_shard.lock().is_some_and(|(started_at, _)| started_at.elapsed() < period)
-    }
-}
-
-/// A stalled disk looks idle too, so its hedges need a bound.
-pub(crate) const MAX_HEDGES_PER_DISK: usize = 8;
-
-/// What the writers of one disk share.
-pub struct DiskHedging {
-    /// Each running hedge holds one.
-    pub permits: Semaphore,
-    pub last_staged: Mutex<Option<WriteTimes>>,
-}
-
-#[derive(Clone, Copy)]
-pub struct WriteTimes {
-    /// When the shard's writer was created.
-    pub created_at: Instant,
-    /// When its last write was submitted.
-    pub started_at: Instant,
-    pub latency: Duration,
-}
-
-impl DiskHedging {
-    pub fn new(is_enabled: bool) -> Self {
-        let permits = Semaphore::new(if is_enabled { MAX_HEDGES_PER_DISK } else { 0 });
-        Self { permits, last_staged: Mutex::new(None) }
+        self.last_shard.lock().is_some_and(|started_at| started_at.elapsed() < period)
     }
 }
 
@@ -78,7 +53,6 @@ pub struct IncomingShard {
     pub upload: UploadRef,
     pub signed_at: Option<Timestamp>,
     pub handle: AbortHandle,
-    pub is_awaited: AtomicBool,
 }
 
 /// A claim need only last until the claimant opens its stream, which marks the shard as in progress.

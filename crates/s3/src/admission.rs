@@ -1,15 +1,18 @@
 //! Assigns each request to a bounded pool, so that one class of request cannot starve another.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::{
     Admission, Download, Limits, Permit, Pool, PoolPermit, ReadCredits, Refusal, Requester,
 };
 use barrow_config::S3Config;
-use barrow_types::{PartNumber, SetId, UploadId};
-use tokio::time::Instant;
+use barrow_protocol::StoreError;
+use barrow_set_client::SetClient;
+use barrow_types::{PartNumber, SetId, UploadId, WRITE_QUORUM};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::error::{ErrorCode, Result};
+use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::client::{ClientKind, get_attempt_number};
 use crate::request::Request;
 use crate::routing::Operation;
@@ -18,6 +21,7 @@ use crate::routing::Operation;
 const SHORT_QUEUE_TIMEOUT: Duration = Duration::from_secs(25);
 /// Below the 6 s after which the Rust SDK abandons a body that is not being read.
 const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Pools {
     /// Parts, objects and copies.
@@ -76,8 +80,31 @@ impl Request {
         let requester = Requester { set: Some(self.get_set()), client: self.client };
         let permit = pool.acquire_permit(requester, self.arrival).await?;
         self.isolation.wait_until_connected(deadline).await?;
+        if matches!(
+            operation,
+            CreateMultipartUpload | CompleteMultipartUpload | AbortMultipartUpload
+        ) {
+            self.run_unless_isolated(self.wait_for_write_quorum()).await??;
+        }
         self.check_revocations().await?;
         Ok(Some(permit))
+    }
+
+    /// A prompt error would let a gap of seconds use up a client's attempts, and fail its upload.
+    async fn wait_for_write_quorum(&self) -> Result<()> {
+        let timeout = SHORT_QUEUE_TIMEOUT.min(self.service.pools.bodies.get_queue_timeout());
+        let set = self.guess_set();
+        // The first check is no wait, so it may outlast a very short timeout.
+        let Err(mut error) = set.check_write_quorum().await else { return Ok(()) };
+        let check_again = async {
+            loop {
+                sleep(QUORUM_POLL_INTERVAL).await;
+                let Err(next_error) = set.check_write_quorum().await else { break };
+                error = next_error;
+            }
+        };
+        let result = timeout_at(self.arrival + timeout, check_again).await;
+        result.map_err(|_| ErrorCode::SlowDown.with_message(S3Error::from(error).message))
     }
 
     /// Waits until the key's set can serve a GetObject of `size` bytes without delaying others.
@@ -87,10 +114,11 @@ impl Request {
         Ok(credits.start_download(self.get_set(), self.client, size, deadline).await?)
     }
 
-    /// Waits for the right to write a part, or an object if `part` is `None`.
+    /// Waits for the right to write a part, or an object if `part` is `None`, of `size` bytes.
     pub async fn acquire_body_permit(
         &self,
         part: Option<(UploadId, PartNumber)>,
+        size: u64,
     ) -> Result<Permit> {
         // A SlowDown costs a client less of its retry quota than a timeout does.
         let client_timeout = match ClientKind::from_headers(&self.head.headers) {
@@ -102,11 +130,54 @@ impl Request {
         let deadline = self.arrival + client_timeout.min(bodies.get_queue_timeout());
         self.isolation.wait_for_probe(deadline).await;
         let timeout = Some(deadline.saturating_duration_since(Instant::now()));
-        let (set, attempt) = (self.get_set(), get_attempt_number(&self.head.headers));
-        let request = barrow_admission::Request { set, part, attempt, timeout };
-        let permit = bodies.acquire_permit(request).await?;
-        self.run_unless_isolated(self.check_revocations()).await??;
-        Ok(permit)
+        let (set, attempt) = (self.guess_set(), get_attempt_number(&self.head.headers));
+        let upload = part.map(|(upload, _)| upload);
+        let request = barrow_admission::Request {
+            set: set.id,
+            part,
+            attempt,
+            timeout,
+            size,
+            predict_delay: Arc::new(move |added_bytes| {
+                set.predict_write_delay(upload, added_bytes)
+            }),
+        };
+        let permit = bodies.acquire_permit(request).await;
+        let permit = permit.map_err(|refusal| self.explain_refusal(refusal))?;
+        match self.run_unless_isolated(self.check_revocations()).await? {
+            Ok(()) => Ok(permit),
+            Err(error) => self.renew_body_permit(permit, error).await,
+        }
+    }
+
+    /// Takes the `error` of a request that has not started its body. If the cause may pass, the
+    /// request returns to the queue, and this returns its next permit.
+    pub async fn renew_body_permit(
+        &self,
+        mut permit: Permit,
+        mut error: S3Error,
+    ) -> Result<Permit> {
+        while error.code == ErrorCode::ServiceUnavailable {
+            permit = permit.return_to_queue().await.map_err(|refusal| match refusal {
+                Refusal::Timeout => ErrorCode::SlowDown.with_message(error.message),
+                _ => refusal.into(),
+            })?;
+            match self.run_unless_isolated(self.check_revocations()).await? {
+                Ok(()) => return Ok(permit),
+                Err(next_error) => error = next_error,
+            }
+        }
+        Err(error)
+    }
+
+    fn explain_refusal(&self, refusal: Refusal) -> S3Error {
+        let set = self.guess_set();
+        let usable_count = (!set.get_health().failed).len();
+        if refusal != Refusal::Timeout || usable_count >= WRITE_QUORUM {
+            return refusal.into();
+        }
+        let cause = S3Error::from(StoreError::from_write_quorum(set.id, usable_count));
+        ErrorCode::SlowDown.with_message(cause.message)
     }
 
     /// Runs `future`, but cancels it if this is a first attempt and the node becomes isolated.
@@ -118,14 +189,6 @@ impl Request {
                 Err(Refusal::Isolated.into())
             }
         }
-    }
-
-    /// Refuses a new upload if the queue cannot absorb its parts, so that running uploads finish.
-    pub fn admit_new_upload(&self) -> Result<()> {
-        if self.service.pools.bodies.accepts_new_upload(self.get_set()) {
-            return Ok(());
-        }
-        Err(ErrorCode::SlowDown.with_message("The node has no capacity for another upload."))
     }
 
     /// Returns the monitor for a body that is read under [`Self::acquire_body_permit`].
@@ -147,7 +210,11 @@ impl Request {
     }
 
     pub fn get_set(&self) -> SetId {
-        self.get_gateway().guess_owner(&self.target, self.get_upload_id().ok()).set.id
+        self.guess_set().id
+    }
+
+    fn guess_set(&self) -> SetClient {
+        self.get_gateway().guess_owner(&self.target, self.get_upload_id().ok()).set
     }
 }
 

@@ -74,7 +74,7 @@ impl ErrorCode {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{code}: {message}")]
 pub struct S3Error {
     pub code: ErrorCode,
@@ -157,9 +157,10 @@ impl From<StoreError> for S3Error {
     fn from(error: StoreError) -> Self {
         // Every transient failure is a 500 or 503, because stock clients do not retry a 409.
         let code = match error {
-            StoreError::NoQuorum { .. } | StoreError::Contended | StoreError::StalePart { .. } => {
-                ServiceUnavailable
-            }
+            StoreError::NoQuorum { .. }
+            | StoreError::SetBusy { .. }
+            | StoreError::Contended
+            | StoreError::StalePart { .. } => ServiceUnavailable,
             StoreError::OutcomeUnknown | StoreError::UnreadableRecord { .. } => InternalError,
             // An old disk can still recover the object, and a 404 would tell a client to forget it.
             StoreError::ObjectLost { .. } => ServiceUnavailable,

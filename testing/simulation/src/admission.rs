@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_admission::{Admission, AdmissionStatus, Limits, QueueOrder, Request};
+use barrow_admission::{Admission, AdmissionStatus, Limits, Request};
 use barrow_protocol::StoreError;
-use barrow_types::{PartNumber, SetId, UploadId};
+use barrow_set_client::SetClient;
+use barrow_types::{PartNumber, UploadId};
 use tokio::time::Instant;
 
 use crate::world::{Process, Random};
@@ -45,7 +46,7 @@ impl Drop for BodyGuard {
 
 impl CheckedAdmission {
     pub fn new(limits: Limits, process: Process) -> Self {
-        let admission = Admission::new(limits, QueueOrder::default());
+        let admission = Admission::new(limits);
         Self { admission, limits, process, body_count: Arc::default() }
     }
 
@@ -56,15 +57,23 @@ impl CheckedAdmission {
     /// If the wait, the queue or the bodies in flight exceed their limit.
     pub async fn run_with_permit<T>(
         &self,
-        set: SetId,
+        set: SetClient,
         part: Option<(UploadId, PartNumber)>,
         attempt: u32,
         write: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         let Limits { permits, queue_limit, queue_timeout } = self.limits;
         let deadline = Instant::now() + queue_timeout;
-        let decision =
-            self.admission.acquire_permit(Request { set, part, attempt, timeout: None }).await;
+        let upload = part.map(|(upload, _)| upload);
+        let request = Request {
+            set: set.id,
+            part,
+            attempt,
+            timeout: None,
+            size: 0,
+            predict_delay: Arc::new(move |bytes| set.predict_write_delay(upload, bytes)),
+        };
+        let decision = self.admission.acquire_permit(request).await;
         let delay = deadline.max(self.process.get_resume_time()).elapsed();
         assert!(delay <= TIMER_RESOLUTION, "P8: a request waited {delay:?} past its timeout");
         let depth = self.get_status().queue_depth_peak;
@@ -75,10 +84,6 @@ impl CheckedAdmission {
         let _body = BodyGuard(self.body_count.clone());
         assert!(body_count <= permits, "P8: {body_count} bodies share {permits} permits");
         write.await
-    }
-
-    pub fn admit_new_upload(&self, set: SetId) -> Result<(), StoreError> {
-        self.admission.accepts_new_upload(set).then_some(()).ok_or(SLOW_DOWN)
     }
 
     pub fn get_status(&self) -> AdmissionStatus {

@@ -1,3 +1,9 @@
+use std::sync::Arc;
+
+use barrow_types::PartNumber;
+use parking_lot::Mutex;
+
+use super::set_state::SHARE_RETENTION;
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(50);
@@ -6,19 +12,33 @@ struct Fixture {
     scheduler: Scheduler,
     now: Instant,
     decisions: BTreeMap<Ticket, Result<(), Refusal>>,
+    /// The delay of set 0, to which each granted body adds 1 s. Other sets have none.
+    delay: Arc<Mutex<Option<Duration>>>,
 }
 
 impl Fixture {
     fn new(permits: usize, queue_limit: usize) -> Self {
         let limits = Limits { permits, queue_limit, queue_timeout: TIMEOUT };
-        let scheduler = Scheduler::new(limits, QueueOrder::Fair);
-        Self { scheduler, now: Instant::now(), decisions: BTreeMap::new() }
+        let scheduler = Scheduler::new(limits);
+        Self { scheduler, now: Instant::now(), decisions: BTreeMap::new(), delay: Arc::default() }
     }
 
     fn submit_attempt(&mut self, set: u32, upload: u64, part: PartNumber, attempt: u32) -> Ticket {
         let part = Some((UploadId { number: 1, nonce: upload }, part));
-        let request = Request { set: SetId(set), part, attempt, timeout: None };
-        self.scheduler.submit_request(request, self.now).0
+        let delay = self.delay.clone();
+        let predict_delay = Arc::new(move |body_count| match *delay.lock() {
+            Some(delay) if set == 0 => delay + Duration::from_secs(body_count),
+            _ => Duration::ZERO,
+        });
+        let set = SetId(set);
+        let request = Request { set, part, attempt, timeout: None, size: 1, predict_delay };
+        self.scheduler.submit_request(request, self.now)
+    }
+
+    fn poll_with_delay(&mut self, seconds: u64) {
+        *self.delay.lock() = Some(Duration::from_secs(seconds));
+        self.now += REQUEUE_BACKOFF;
+        self.scheduler.grant_permits(self.now);
     }
 
     fn submit_parts<const N: usize>(&mut self, set: u32, upload: u64) -> [Ticket; N] {
@@ -30,7 +50,7 @@ impl Fixture {
     }
 
     fn get_decision(&mut self, ticket: Ticket) -> Option<Result<(), Refusal>> {
-        self.decisions.extend(self.scheduler.drain_decisions());
+        self.decisions.extend(self.scheduler.drain_decisions().map(|(it, d)| (it, d.map(drop))));
         self.decisions.get(&ticket).copied()
     }
 }
@@ -57,33 +77,33 @@ fn retry_displaces_the_newest_first_attempt_from_a_full_queue() {
 }
 
 #[test]
-fn upload_with_fewer_permits_goes_first_until_another_request_is_urgent() {
-    let mut fixture = Fixture::new(3, 8);
-    let [first, _, _, waiting] = fixture.submit_parts(0, 1);
-    let [other_first, other_second] = fixture.submit_parts(0, 2);
-    fixture.remove_request(first);
-    assert_eq!(fixture.get_decision(other_first), Some(Ok(())));
-    fixture.now += TIMEOUT / 2;
-    fixture.remove_request(other_first);
-    assert_eq!(fixture.get_decision(waiting), Some(Ok(())));
-    assert_eq!(fixture.get_decision(other_second), None);
+fn requests_for_a_busy_set_hold_no_permit_and_start_as_its_delay_allows() {
+    let mut fixture = Fixture::new(16, 64);
+    fixture.poll_with_delay(7);
+    let first_attempts: [Ticket; 8] = fixture.submit_parts(0, 1);
+    let [second_attempt, third_attempt] = [2, 3].map(|it| fixture.submit_attempt(0, 2, 1, it));
+    let [other_set] = fixture.submit_parts(1, 3);
+    let decisions = [second_attempt, third_attempt, other_set].map(|it| fixture.get_decision(it));
+    assert_eq!(decisions, [None, Some(Ok(())), Some(Ok(()))]);
+    assert_eq!(fixture.scheduler.get_status().permits_in_use, 2);
+
+    fixture.poll_with_delay(1);
+    assert_eq!(fixture.get_decision(second_attempt), Some(Ok(())));
+    let is_granted = first_attempts.map(|ticket| fixture.get_decision(ticket).is_some());
+    assert_eq!(is_granted, [true, true, true, false, false, false, false, false]);
 }
 
 #[test]
-fn underloaded_set_goes_first_unless_another_request_is_about_to_time_out() {
-    for (wait, is_underloaded_set_first) in [(TIMEOUT / 2, true), (TIMEOUT * 9 / 10, false)] {
-        let mut fixture = Fixture::new(1, 8);
-        for (set, hold_time) in [(0, Duration::from_secs(20)), (1, Duration::from_millis(10))] {
-            let [ticket] = fixture.submit_parts(set, set.into());
-            fixture.now += hold_time;
-            fixture.remove_request(ticket);
-        }
-        let [[holder], _, [underloaded]] =
-            [2, 0, 1].map(|set| fixture.submit_parts(set, set.into()));
-        fixture.now += wait;
-        fixture.remove_request(holder);
-        assert_eq!(fixture.get_decision(underloaded).is_some(), is_underloaded_set_first);
-    }
+fn requeued_request_frees_its_permit_and_keeps_its_rank() {
+    let mut fixture = Fixture::new(1, 8);
+    let [first, second, third] = fixture.submit_parts(0, 1);
+    assert_eq!(fixture.get_decision(first), Some(Ok(())));
+    fixture.decisions.clear();
+    fixture.scheduler.requeue_request(first, fixture.now);
+    assert_eq!([first, second].map(|ticket| fixture.get_decision(ticket)), [None, Some(Ok(()))]);
+    fixture.now += REQUEUE_BACKOFF;
+    fixture.remove_request(second);
+    assert_eq!([first, third].map(|ticket| fixture.get_decision(ticket)), [Some(Ok(())), None]);
 }
 
 #[test]
@@ -93,35 +113,9 @@ fn slow_set_leaves_permits_to_a_recently_active_set() {
     fixture.remove_request(fast);
     let slow: [Ticket; 20] = fixture.submit_parts(1, 2);
     assert_eq!(fixture.scheduler.get_status().permits_in_use, 4);
-    for part in 30..40 {
-        fixture.submit_attempt(1, 2, part, 2);
-    }
-    assert_eq!(fixture.scheduler.get_status().permits_in_use, 6);
     fixture.now += SHARE_RETENTION;
     fixture.remove_request(slow[0]);
     assert_eq!(fixture.scheduler.get_status().permits_in_use, 8);
-}
-
-#[test]
-fn new_uploads_are_refused_only_on_a_set_whose_retries_wait_long() {
-    let mut fixture = Fixture::new(1, 8);
-    fixture.submit_parts::<12>(0, 1);
-    fixture.now += TIMEOUT / 2;
-    fixture.submit_attempt(0, 1, 20, 2);
-    assert!(fixture.scheduler.accepts_new_upload(SetId(0), fixture.now));
-    fixture.now += TIMEOUT / 2;
-    assert!(!fixture.scheduler.accepts_new_upload(SetId(0), fixture.now));
-    assert!(fixture.scheduler.accepts_new_upload(SetId(1), fixture.now));
-}
-
-#[test]
-fn waiting_retries_of_a_slow_upload_do_not_block_new_uploads() {
-    let mut fixture = Fixture::new(1, 8);
-    fixture.submit_parts::<1>(0, 1);
-    fixture.scheduler.record_slow_upload(UploadId { number: 1, nonce: 1 }, fixture.now);
-    fixture.submit_attempt(0, 1, 20, 2);
-    fixture.now += TIMEOUT / 2;
-    assert!(fixture.scheduler.accepts_new_upload(SetId(0), fixture.now));
 }
 
 #[test]
@@ -159,17 +153,4 @@ fn isolated_node_refuses_first_attempts_and_queues_retries() {
     assert_eq!(fixture.get_decision(retry_without_header), None);
     fixture.scheduler.set_isolated(false, fixture.now);
     assert_eq!(fixture.get_decision(retry_without_header), Some(Ok(())));
-}
-
-#[test]
-fn oldest_upload_goes_first_only_if_most_requests_will_time_out() {
-    for (hold_time, is_oldest_first) in [(TIMEOUT / 50, false), (TIMEOUT, true)] {
-        let mut fixture = Fixture::new(1, 128);
-        let [holder] = fixture.submit_parts(0, 5);
-        fixture.now += hold_time;
-        fixture.submit_parts::<100>(0, 9);
-        let [oldest] = fixture.submit_parts(0, 1);
-        fixture.remove_request(holder);
-        assert_eq!(fixture.get_decision(oldest).is_some(), is_oldest_first);
-    }
 }

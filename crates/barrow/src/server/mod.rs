@@ -74,8 +74,8 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let node = start_node(&config, node_id, &transport, rpc_listener);
     publish_config_summary(&config, access_keys.clone(), &node)?;
     let DescriptorShares { max_connections, permits } = divide_descriptors(&config);
-    let AdmissionConfig { queue_limit, queue_timeout, order, .. } = config.admission;
-    let admission = Admission::new(Limits { permits, queue_limit, queue_timeout }, order);
+    let AdmissionConfig { queue_limit, queue_timeout, .. } = config.admission;
+    let admission = Admission::new(Limits { permits, queue_limit, queue_timeout });
     let options = ServerOptions {
         admin: Arc::new(AdminApi {
             node: node.clone(),

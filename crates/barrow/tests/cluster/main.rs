@@ -7,6 +7,7 @@ mod catch_up;
 mod completion;
 mod devices;
 mod disks;
+mod flow_control;
 mod full_disks;
 mod garbage;
 mod integrity;

@@ -128,21 +128,6 @@ async fn paused_attempt_cannot_outrank_its_retry() -> Result<()> {
 }
 
 #[tokio::test]
-async fn idle_disks_hedge_writes_that_straggle() -> Result<()> {
-    let (cluster, client) = start_cluster().await?;
-    cluster.set_fault("all", "--straggle-rate 0.05 --straggle-delay 2s").await?;
-    let content = Content::new(1, 40 * PART_SIZE);
-    wait_until("a disk has hedged a write", || async {
-        client.upload_object(BUCKET, "master", content, PART_SIZE).await?;
-        Ok(get_total(&cluster, "barrow_write_hedged_shards_total").await? > 0.0)
-    })
-    .await?;
-    wait_for_twelve_holders(&cluster, "master").await?;
-    cluster.run_command(&["admin", "verify", &format!("{BUCKET}/master")]).await?;
-    Ok(client.verify_object(BUCKET, "master", content).await?)
-}
-
-#[tokio::test]
 async fn four_slow_disks_leave_a_quorum() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     for disk in &cluster.list_disks()[..4] {
@@ -197,9 +182,8 @@ async fn delay_replies(network: &Network, gateway: usize, peer: usize) -> ! {
 }
 
 #[tokio::test]
-async fn offloaded_late_node_is_used_when_a_quorum_needs_it() -> Result<()> {
-    let builder = configure_cluster().with_setting("write.offload_late_nodes", true);
-    let (mut cluster, _) = start_cluster_with(builder).await?;
+async fn late_node_is_used_when_a_quorum_needs_it() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
     let network = Network::install_relays(&mut cluster).await?;
     let client = cluster.create_node_client(0);
     let (old_content, new_content) = (Content::new(1, MIB), Content::new(2, MIB));
@@ -217,7 +201,6 @@ async fn offloaded_late_node_is_used_when_a_quorum_needs_it() -> Result<()> {
         cluster.kill_nodes(9..12).await?;
         client.put_object(BUCKET, "master", new_content).await?;
 
-        // A read that omits the late node times out while node 8 is paused, and fails once it is dead.
         cluster.pause_node(8);
         client.verify_object(BUCKET, "master", new_content).await?;
         cluster.kill_node(8).await?;

@@ -43,12 +43,25 @@ struct ConfigFile {
     storage: StorageConfig,
 }
 
+const REMOVED_KEYS: [&str; 5] = [
+    "admission.order",
+    "write.straggler_policy",
+    "write.exclude_slow_disks",
+    "write.hedge_writes",
+    "write.offload_late_nodes",
+];
+
 impl ConfigFile {
     fn parse_text(text: &str) -> Result<Self, ErrorKind> {
         let document = toml::Deserializer::parse(text)
             .map_err(|error| ErrorKind::from_toml(text, None, &error))?;
         serde_path_to_error::deserialize(document).map_err(|error| {
             let key = error.path().iter().next().map(|_| error.path().to_string());
+            if let Some(key) = key.as_deref().filter(|key| REMOVED_KEYS.contains(key)) {
+                return ErrorKind::Parse(format!(
+                    "{key}: this key was removed in 0.2.0; delete it"
+                ));
+            }
             ErrorKind::from_toml(text, key, error.inner())
         })
     }

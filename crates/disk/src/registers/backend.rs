@@ -68,8 +68,11 @@ impl CheckedFile {
         self.0.failure.wait().await;
     }
 
-    pub fn access_log<T>(&self, access: impl FnOnce(&dyn File) -> io::Result<T>) -> DiskResult<T> {
-        self.run_operation(|_| Ok(access(&*self.0.log)?))
+    /// A failure ends the disk's vote until it has caught up again. So `access` is repeated, and
+    /// must itself write whatever it fsyncs.
+    pub fn access_log<T>(&self, access: impl Fn(&dyn File) -> io::Result<T>) -> DiskResult<T> {
+        let access = || access(&*self.0.log);
+        self.run_operation(|_| Ok(access().or_else(|_| access()).or_else(|_| access())?))
     }
 
     pub fn get_written_bytes(&self) -> u64 {

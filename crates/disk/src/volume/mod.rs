@@ -5,6 +5,7 @@
 
 mod faults;
 mod local;
+mod retrying;
 mod thread_pool;
 
 use std::io;
@@ -19,6 +20,7 @@ pub use faults::{FaultChange, Faults};
 
 use faults::{FaultInjector, FaultyFileSystem};
 use local::LocalFileSystem;
+use retrying::Retrying;
 use thread_pool::ThreadPool;
 
 /// What a file of [`OpenMode::ReadWrite`] keeps allocated beyond its end.
@@ -108,25 +110,31 @@ pub trait Executor: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Volume {
     pub(crate) file_system: Arc<dyn FileSystem>,
+    /// `file_system` without the repetition of failed operations.
+    device: Arc<dyn FileSystem>,
     pub(crate) executor: Arc<dyn Executor>,
     pub(crate) injector: Option<Arc<FaultInjector>>,
 }
 
 impl Volume {
     pub fn new(file_system: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
-        Self { file_system, executor, injector: None }
+        Self { device: file_system.clone(), file_system, executor, injector: None }
     }
 
     /// Makes the volume accept injected faults. Without this it has no code path that injects one.
     pub fn with_fault_injection(self) -> Self {
         let injector = Arc::new(FaultInjector::default());
-        let file_system =
-            Arc::new(FaultyFileSystem { inner: self.file_system, injector: injector.clone() });
-        Self { file_system, injector: Some(injector), ..self }
+        let device = Arc::new(FaultyFileSystem { inner: self.device, injector: injector.clone() });
+        Self { device, injector: Some(injector), ..self }.with_retries()
     }
 
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.
     pub fn from_directory(root: impl Into<PathBuf>) -> Self {
         Self::new(Arc::new(LocalFileSystem::new(root.into())), Arc::new(ThreadPool::new()))
+            .with_retries()
+    }
+
+    fn with_retries(self) -> Self {
+        Self { file_system: Arc::new(Retrying(self.device.clone())), ..self }
     }
 }

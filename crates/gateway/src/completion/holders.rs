@@ -1,19 +1,21 @@
 //! Finds 9 members that hold every listed part, and rebuilds shards if there are fewer.
 
+use std::future::ready;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use barrow_disk::IoClass;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::Rebuild;
 use barrow_types::{Manifest, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
 use crate::located_key::LocatedKey;
 use crate::manifests::StoredManifest;
 
 /// A set has 3 members more than a write needs, and each failed round replaces at least one.
 const MAX_FAILED_ROUNDS: usize = 4;
-/// Parts of one upload that are rebuilt at a time.
-const REBUILD_CONCURRENCY: usize = 8;
 
 pub struct HolderSearch<'a> {
     key: &'a LocatedKey,
@@ -41,7 +43,7 @@ impl<'a> HolderSearch<'a> {
     ) -> Result<Option<StoredManifest>, StoreError> {
         check_parts_not_lost(parts, respondents)?;
         match self.store_on_holders(manifest, parts, respondents).await {
-            Ok(stored) => Ok(Some(stored)),
+            Ok(stored) => Ok(stored),
             Err(RoundFailure(members, error)) => {
                 self.failed_members = self.failed_members | members;
                 self.failed_round_count += 1;
@@ -50,12 +52,13 @@ impl<'a> HolderSearch<'a> {
         }
     }
 
+    /// Returns `None` if some rebuilds failed but others succeeded, so that the members still work.
     async fn store_on_holders(
         &self,
         manifest: &Manifest,
         parts: &[ResolvedPart],
         respondents: MemberSet,
-    ) -> Result<StoredManifest, RoundFailure> {
+    ) -> Result<Option<StoredManifest>, RoundFailure> {
         let health = self.key.set.get_health();
         let candidates =
             choose_holders(parts, respondents, self.failed_members, health.slow | health.failed);
@@ -63,24 +66,34 @@ impl<'a> HolderSearch<'a> {
             let error = StoreError::from_write_quorum(self.key.set.id, candidates.len());
             return Err(RoundFailure(MemberSet::EMPTY, error));
         }
-        let results = stream::iter(0..parts.len())
-            .map(|index| self.rebuild_shards(&parts[index], candidates));
-        results.buffer_unordered(REBUILD_CONCURRENCY).try_collect::<()>().await?;
+        let has_failed = &AtomicBool::new(false);
+        let results: Vec<_> = stream::iter(0..parts.len())
+            .take_while(|_| ready(!has_failed.load(Relaxed)))
+            .map(|index| self.rebuild_shards(&parts[index], candidates))
+            .buffer_unordered(Rebuild::compute_concurrency(parts, IoClass::Client))
+            .inspect(|result| _ = has_failed.fetch_or(result.is_err(), Relaxed))
+            .collect()
+            .await;
+        let has_progress = results.iter().flatten().any(|rebuilt| !rebuilt.is_empty());
+        if let Some(failure) = results.into_iter().find_map(Result::err) {
+            return if has_progress { Ok(None) } else { Err(failure) };
+        }
 
         let mut stored = StoredManifest::send_manifest(self.key, manifest, candidates);
         match stored.wait_for_quorum().await {
-            Ok(()) => Ok(stored),
+            Ok(()) => Ok(Some(stored)),
             Err(error) => Err(RoundFailure(candidates - stored.get_members(), error)),
         }
     }
 
-    /// A shard that another request is rebuilding is left to it, so that the retries of a Complete
-    /// share the work. Storing the manifest waits for such a shard, and verifies it.
+    /// Returns the members that got a shard. One that another request is rebuilding is left to it,
+    /// so that the retries of a Complete share the work. Storing the manifest waits for such a
+    /// shard, and verifies it.
     async fn rebuild_shards(
         &self,
         part: &ResolvedPart,
         candidates: MemberSet,
-    ) -> Result<(), RoundFailure> {
+    ) -> Result<MemberSet, RoundFailure> {
         let (set, targets) = (&self.key.set, part.select_missing(candidates));
         let rebuild = Rebuild::new(self.upload, &part.info, part.holders, targets, IoClass::Client);
         let outcome = set
@@ -90,7 +103,7 @@ impl<'a> HolderSearch<'a> {
         metrics::counter!("barrow_complete_rebuilt_shards_total")
             .increment(outcome.rebuilt.len() as u64);
         if outcome.failed.is_empty() {
-            return Ok(());
+            return Ok(outcome.rebuilt);
         }
         let error = StoreError::from_write_quorum(set.id, (candidates - outcome.failed).len());
         Err(RoundFailure(outcome.failed, error))

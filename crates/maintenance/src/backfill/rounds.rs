@@ -8,7 +8,7 @@ use std::time::Duration;
 use barrow_disk::IoClass;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_set_client::Rebuild;
-use barrow_types::{MemberSet, READ_QUORUM, UploadRef};
+use barrow_types::{MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -21,11 +21,9 @@ use crate::maintained::MaintainedReplica;
 const ROUND_DURATION: Duration = Duration::from_secs(20);
 /// One pass restores a quorum, one adds the other members, and one records the result.
 const MAX_PASS_COUNT: usize = 3;
-const UPLOAD_CONCURRENCY: usize = 8;
-const MIN_CONCURRENCY: u64 = 8;
-const MAX_CONCURRENCY: u64 = 64;
-/// With fewer bytes of parts in progress, rebuilds cannot use the clients' share of the disks.
-const CLIENT_CLASS_BYTES_IN_FLIGHT: u64 = 8 << 20;
+const UPLOAD_CONCURRENCY: usize = 32;
+/// Above this write delay, every rebuilt shard takes the disk time of 9 shards from clients.
+const SATURATED_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run_backfill_rounds(replica: &MaintainedReplica) {
     loop {
@@ -41,7 +39,7 @@ struct BackfillRound<'a> {
     deadline: Instant,
     /// The members that get no rebuilt shards. A slow one gets them when clients do not write.
     excluded: MemberSet,
-    /// The uploads of one I/O class share `MAX_CONCURRENCY` permits.
+    /// The uploads of one I/O class share `Rebuild::MAX_CONCURRENCY` permits.
     client_permits: Semaphore,
     repair_permits: Semaphore,
 }
@@ -54,8 +52,8 @@ impl<'a> BackfillRound<'a> {
             replica,
             deadline: Instant::now() + ROUND_DURATION,
             excluded: if is_loaded { health.failed | health.slow } else { health.failed },
-            client_permits: Semaphore::new(MAX_CONCURRENCY as usize),
-            repair_permits: Semaphore::new(MAX_CONCURRENCY as usize),
+            client_permits: Semaphore::new(Rebuild::MAX_CONCURRENCY),
+            repair_permits: Semaphore::new(Rebuild::MAX_CONCURRENCY),
         }
     }
 
@@ -108,21 +106,30 @@ impl<'a> BackfillRound<'a> {
     ) -> Option<Result<(), String>> {
         let permits =
             if class == IoClass::Client { &self.client_permits } else { &self.repair_permits };
-        let concurrency = compute_concurrency(parts, class);
+        let concurrency = Rebuild::compute_concurrency(parts, class);
         let rebuild_part = |index: usize| async move {
             let part = &parts[index];
             let targets = part.select_missing(members);
             if targets.is_empty() {
                 return None;
             }
-            let _permits = permits.acquire_many(MAX_CONCURRENCY as u32 / concurrency as u32).await;
-            if Instant::now() >= self.deadline {
+            let _permits =
+                permits.acquire_many((Rebuild::MAX_CONCURRENCY / concurrency) as u32).await;
+            if Instant::now() >= self.deadline
+                || class == IoClass::Repair && self.can_postpone(part)
+            {
                 return None;
             }
             Some(self.rebuild_shards(upload, part, targets, class).await)
         };
         let results = stream::iter(0..parts.len()).map(rebuild_part).buffer_unordered(concurrency);
         results.collect::<Vec<_>>().await.into_iter().flatten().reduce(Result::or)
+    }
+
+    /// While clients saturate the disks, only a part that has no shard to spare gets more.
+    fn can_postpone(&self, part: &ResolvedPart) -> bool {
+        (part.holders | part.pending).len() > WRITE_QUORUM
+            && self.replica.disk.get_report().writes.delay > SATURATED_DELAY
     }
 
     async fn rebuild_shards(
@@ -149,35 +156,5 @@ impl<'a> BackfillRound<'a> {
         metrics::counter!("barrow_backfill_rebuilt_shards_total")
             .increment(outcome.rebuilt.len() as u64);
         Ok(())
-    }
-}
-
-/// Returns how many of `parts` are rebuilt at a time.
-fn compute_concurrency(parts: &[ResolvedPart], class: IoClass) -> usize {
-    let part_size = parts.iter().map(|part| part.info.size).fold(1, u64::max);
-    let count = if class == IoClass::Client { CLIENT_CLASS_BYTES_IN_FLIGHT / part_size } else { 0 };
-    count.clamp(MIN_CONCURRENCY, MAX_CONCURRENCY) as usize
-}
-
-#[cfg(test)]
-mod tests {
-    use barrow_types::{PartInfo, PartVersion, Timestamp};
-
-    use super::*;
-
-    fn create_part(size: u64) -> ResolvedPart {
-        let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
-        let info = PartInfo { number: 1, version, size, md5: [0; 16], checksum: None, modified };
-
-        ResolvedPart { info, holders: MemberSet::ALL, pending: MemberSet::EMPTY }
-    }
-
-    #[test]
-    fn only_small_parts_at_client_priority_raise_the_concurrency() {
-        for (size, class, expected) in
-            [(0, IoClass::Client, 64), (64 << 20, IoClass::Client, 8), (1, IoClass::Repair, 8)]
-        {
-            assert_eq!(compute_concurrency(&[create_part(size)], class), expected);
-        }
     }
 }

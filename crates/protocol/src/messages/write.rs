@@ -1,5 +1,7 @@
 //! The messages of a shard stream.
 
+use std::time::Duration;
+
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskReport, Inventory};
 use barrow_types::{PartInfo, PartNumber, PartVersion, Timestamp, UploadRef};
@@ -41,7 +43,11 @@ pub enum Command {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Progress {
-    Opened(Box<PartSurvey>),
+    /// `delay` is the time that the disk needs for the shards that were opened earlier.
+    Opened {
+        survey: Box<PartSurvey>,
+        delay: Duration,
+    },
     Staged,
     /// `is_overtaken` tells whether the disk has a higher version with other content. `starts` is
     /// read after the commit, so a catch-up that it does not reveal has seen the commit.

@@ -17,6 +17,8 @@ use crate::index_scan::list_open_uploads;
 use crate::replica::Replica;
 
 const UPLOAD_CONCURRENCY: usize = 8;
+/// An I/O error repeats one upload, because a catch-up that starts again would meet another.
+const ATTEMPTS_PER_UPLOAD: usize = 5;
 
 impl Replica {
     pub(crate) async fn copy_markers(&self, peers: Peers) -> Result<(), CatchUpError> {
@@ -39,9 +41,13 @@ impl Replica {
         // A peer that was too slow for one upload is not waited for again.
         let responsive = &Mutex::new(peers.members);
         let copies = stream::iter(uploads).map(|upload| async move {
-            let peers = Peers { members: *responsive.lock(), ..peers };
-            let respondents = self.copy_upload_markers(peers, upload).await?;
-            *responsive.lock() = respondents;
+            let members = *responsive.lock();
+            let mut result = self.copy_upload_markers(Peers { members, ..peers }, upload).await;
+            for _ in 1..ATTEMPTS_PER_UPLOAD {
+                let Err(_) = result else { break };
+                result = self.copy_upload_markers(peers, upload).await;
+            }
+            *responsive.lock() = result?;
             Ok(())
         });
         copies.buffer_unordered(UPLOAD_CONCURRENCY).try_collect().await

@@ -1,4 +1,4 @@
 //! Receives the shards of clients' parts.
 
-pub(crate) mod hedge;
 pub(crate) mod receiver;
+pub(crate) mod space;

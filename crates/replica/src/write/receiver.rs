@@ -1,12 +1,10 @@
 //! The disk's end of a shard stream.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
-use barrow_disk::{DiskError, DiskResult, Inventory, StagedShard};
+use barrow_disk::{DiskError, DiskResult, Inventory, IoClass, MeteredShard, ShardWriter};
 use barrow_protocol::messages::{
     CancelShard, Command, Progress, ReadInventory, Record, ShardReply, ShardTarget, StoreRecord,
     WriteShard,
@@ -15,12 +13,11 @@ use barrow_protocol::versions::{PartSurvey, find_highest_other, may_commit};
 use barrow_rpc::{RpcError, Stream};
 use barrow_set_client::CallError;
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
+use barrow_types::{PartInfo, PartVersion, WRITE_QUORUM};
 use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable};
 use tokio::time::timeout;
 
-use super::hedge::HedgedWriter;
 use crate::handler::{DiskHandler, StreamHandler};
 use crate::replica::Replica;
 use crate::state::IncomingShard;
@@ -28,15 +25,6 @@ use crate::state::IncomingShard;
 /// Ends the stream of a gateway that is paused or cut off. It is long because a frame waits for
 /// 2 MiB of a body that may arrive slowly.
 const FRAME_TIMEOUT: Duration = Duration::from_mins(5);
-
-impl Replica {
-    /// Tells the unfinished shards of `upload` that its publication waits for them.
-    pub(crate) fn expedite_shards(&self, upload: UploadRef) {
-        for shard in self.incoming_shards.lock().values().filter(|shard| shard.upload == upload) {
-            shard.is_awaited.store(true, Relaxed);
-        }
-    }
-}
 
 impl DiskHandler<CancelShard> for Replica {
     async fn handle_call(self: &Arc<Self>, call: CancelShard) -> DiskResult<()> {
@@ -51,18 +39,12 @@ impl StreamHandler<WriteShard> for Replica {
     async fn serve_stream(self: &Arc<Self>, call: WriteShard, payload: Bytes, stream: Stream) {
         let key = call.target.version;
         let (handle, registration) = AbortHandle::new_pair();
-        let is_awaited = AtomicBool::new(false);
         let ShardTarget { upload, signed_at, .. } = call.target;
-        let shard = Arc::new(IncomingShard { upload, signed_at, handle, is_awaited });
-        self.incoming_shards.lock().insert(key, shard.clone());
-        self.activity.record_shard_start(call.target.length);
+        let shard = IncomingShard { upload, signed_at, handle };
+        self.incoming_shards.lock().insert(key, shard);
+        self.activity.record_shard_start();
 
-        let mut receiver = ShardReceiver {
-            replica: self,
-            target: call.target,
-            stream,
-            is_awaited: &shard.is_awaited,
-        };
+        let mut receiver = ShardReceiver { replica: self, target: call.target, stream };
         let result =
             Abortable::new(receiver.write_shard(call.command, payload), registration).await;
         self.incoming_shards.lock().remove(&key);
@@ -77,8 +59,6 @@ struct ShardReceiver<'a> {
     replica: &'a Replica,
     target: ShardTarget,
     stream: Stream,
-
-    is_awaited: &'a AtomicBool,
 }
 
 impl ShardReceiver<'_> {
@@ -87,14 +67,19 @@ impl ShardReceiver<'_> {
         mut command: Command,
         mut payload: Bytes,
     ) -> Result<(), CallError> {
-        let ShardTarget { number, version, .. } = self.target;
+        let ShardTarget { upload, number, version, length, .. } = self.target;
+        let (meter, delay) = self.replica.disk.announce_shard(length);
+        if let Command::Open = command {
+            self.replica.check_space(upload)?;
+        }
         // The shard is registered before the versions are read, so that of two concurrent attempts
         // at least one sees the other.
-        let mut writer = HedgedWriter::new(self.replica, self.target, self.is_awaited)?;
+        let mut writer =
+            self.replica.create_received_shard(upload, number, version, length, IoClass::Client)?;
         if let Command::Open = command {
-            let survey = self.survey_part().await?;
+            let survey = meter.measure_wait(self.survey_part()).await?;
             let highest_other = find_highest_other(&survey.inventory, number, version);
-            self.send_reply(Ok(Progress::Opened(Box::new(survey)))).await?;
+            self.send_reply(Ok(Progress::Opened { survey: Box::new(survey), delay })).await?;
             (command, payload) = self.receive_command().await?;
             // The gateway drops this stream too, but may have sent all of its frames already.
             if !may_commit(version, highest_other) {
@@ -102,14 +87,14 @@ impl ShardReceiver<'_> {
             }
         }
         while let Command::Append = command {
-            writer.append_chunk(payload).await?;
+            append_chunk(&mut writer, &meter, payload).await?;
             (command, payload) = self.receive_command().await?;
         }
         let (Command::Stage(part) | Command::StageAndCommit(part)) = &command else {
             return Err(describe_unexpected(&command));
         };
-        writer.append_chunk(payload).await?;
-        let staging = writer.stage_shard(part);
+        append_chunk(&mut writer, &meter, payload).await?;
+        let staging = meter.measure_wait(writer.stage(part.clone()));
         let staged = if let Command::Stage(_) = command {
             let staged = staging.await?;
             self.send_reply(Ok(Progress::Staged)).await?;
@@ -126,7 +111,9 @@ impl ShardReceiver<'_> {
                 Ok(None) = self.stream.receiver.receive_frame() => return Ok(()),
             }
         };
-        self.commit_shard(staged, part).await
+        meter.measure_wait(staged.commit()).await?;
+        meter.record_commit();
+        self.report_commit(part).await
     }
 
     async fn survey_part(&self) -> DiskResult<PartSurvey> {
@@ -150,12 +137,7 @@ impl ShardReceiver<'_> {
         Ok(PartSurvey { inventory, signing_times })
     }
 
-    async fn commit_shard(
-        &mut self,
-        staged: StagedShard,
-        part: &PartInfo,
-    ) -> Result<(), CallError> {
-        staged.commit().await?;
+    async fn report_commit(&mut self, part: &PartInfo) -> Result<(), CallError> {
         let inventory =
             self.replica.disk.get_part_inventory(self.target.upload, part.number).await?;
         let is_overtaken = barrow_protocol::versions::is_overtaken(&inventory, part);
@@ -173,6 +155,15 @@ impl ShardReceiver<'_> {
         let reply: ShardReply = (self.replica.disk.get_report(), result);
         Ok(self.stream.sender.send_frame(encode_value(&reply), &[]).await?)
     }
+}
+
+async fn append_chunk(
+    writer: &mut ShardWriter,
+    meter: &MeteredShard,
+    chunk: Bytes,
+) -> DiskResult<()> {
+    let size = chunk.len() as u64;
+    meter.measure_wait(writer.append(chunk)).await.inspect(|()| meter.record_append(size))
 }
 
 fn describe_unexpected(command: &Command) -> CallError {

@@ -64,7 +64,7 @@ async fn copy_source(request: &Request) -> Result<PublishedObject> {
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
 
-    let _permit = request.acquire_body_permit(None).await?;
+    let _permit = request.acquire_body_permit(None, 0).await?;
     let source = find_source(request, &source_key).await?;
     if !replaces_headers {
         attributes.headers = source.info.attributes.headers.clone();
@@ -81,15 +81,15 @@ async fn copy_source(request: &Request) -> Result<PublishedObject> {
     }
     let algorithm =
         algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
-    let body = open_source(&source, 0..source.info.size, algorithm).await?;
-    store_object(request, attributes, guard, body).await
+    let mut body = open_source(&source, 0..source.info.size, algorithm).await?;
+    store_object(request, attributes, &guard, &mut body).await
 }
 
 async fn run_part_copy(request: Request) -> Result<XmlWriter> {
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
     let source_key = parse_source(&request)?;
 
-    let _permit = request.acquire_body_permit(Some((upload_id, number))).await?;
+    let _permit = request.acquire_body_permit(Some((upload_id, number)), 0).await?;
     let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
     let source = find_source(&request, &source_key).await?;
     let range = match request.get_header("x-amz-copy-source-range")? {

@@ -5,14 +5,14 @@ use std::time::UNIX_EPOCH;
 
 use barrow_protocol::StoreError;
 use barrow_set_client::PartRequest;
-use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp};
+use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp, UploadId};
 use http::StatusCode;
 use http::header::ETAG;
 
 use super::put::WriteGuard;
 use crate::authentication::find_signing_time;
 use crate::error::{ErrorCode, Result};
-use crate::payload::Payload;
+use crate::payload::{Payload, VerifiedBody};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::{
     ALGORITHM_HEADER, ChecksumFields, TYPE_HEADER, get_names, get_type_name, parse_body_checksum,
@@ -29,7 +29,6 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
     let (gateway, key) = (request.get_gateway(), &request.target);
     let attributes = parse_attributes(&request.head.headers)?;
     let checksum = parse_upload_checksum(&request.head.headers)?;
-    request.admit_new_upload()?;
     // Complete enforces the overwrite right. This check only fails the upload earlier.
     if let Some(denial) = WriteGuard::from_request(request)?.denial {
         match gateway.get_object_info(key).await {
@@ -55,28 +54,45 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
 pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response> {
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
     let pending_body = payload.prepare_upload(request)?;
-    let permit = request.acquire_body_permit(Some((upload_id, number))).await?;
-    let part_request = create_part_request(request, number);
-    let write_part = async {
-        let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
-        if let Some(algorithm) = upload.checksum_algorithm {
-            require_checksum(request, algorithm)?;
+    let size = pending_body.get_declared_length();
+    let mut permit = request.acquire_body_permit(Some((upload_id, number)), size).await?;
+    let mut body = pending_body.open_body(&permit).await?;
+    let part = loop {
+        let mut part_request = create_part_request(request, number);
+        if !body.has_started() {
+            part_request.delay_limit = permit.get_delay_limit();
         }
-        let mut body = pending_body.open_body(&permit).await?;
-        upload
-            .upload_part(&part_request, &mut body)
-            .await
-            .map_err(|error| body.explain_error(error))
+        match write_part(request, upload_id, &part_request, &mut body).await {
+            Err(error) if !body.has_started() => {
+                permit = request.renew_body_permit(permit, error).await?;
+            }
+            result => break result?,
+        }
     };
-    let part = match request.run_unless_isolated(pin!(write_part)).await {
-        Err(_) if part_request.may_take_effect() => Err(StoreError::OutcomeUnknown.into()),
-        result => result?,
-    }?;
 
     let mut response = Response::default();
     response.set_header(ETAG, format_part_etag(&part));
     ChecksumFields::from_part(part.checksum.as_ref()).add_headers(&mut response);
     Ok(response)
+}
+
+async fn write_part(
+    request: &Request,
+    upload_id: UploadId,
+    part_request: &PartRequest,
+    body: &mut VerifiedBody,
+) -> Result<PartInfo> {
+    let write = async {
+        let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
+        if let Some(algorithm) = upload.checksum_algorithm {
+            require_checksum(request, algorithm)?;
+        }
+        upload.upload_part(part_request, body).await.map_err(|error| body.explain_error(error))
+    };
+    match request.run_unless_isolated(pin!(write)).await {
+        Err(_) if part_request.may_take_effect() => Err(StoreError::OutcomeUnknown.into()),
+        result => result?,
+    }
 }
 
 pub(super) fn create_part_request(request: &Request, number: PartNumber) -> PartRequest {

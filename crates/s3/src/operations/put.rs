@@ -35,8 +35,8 @@ impl WriteGuard {
         Ok(Self { conditions, denial })
     }
 
-    pub fn explain_error(self, error: S3Error) -> S3Error {
-        self.denial.filter(|_| error.code == ErrorCode::PreconditionFailed).unwrap_or(error)
+    pub fn explain_error(&self, error: S3Error) -> S3Error {
+        self.denial.clone().filter(|_| error.code == ErrorCode::PreconditionFailed).unwrap_or(error)
     }
 }
 
@@ -52,8 +52,16 @@ pub async fn put_object(request: &Request, payload: Payload) -> Result<Response>
     let attributes = parse_attributes(&request.head.headers)?;
     let guard = WriteGuard::from_request(request)?;
     let upload = payload.prepare_upload(request)?;
-    let permit = request.acquire_body_permit(None).await?;
-    let object = store_object(request, attributes, guard, upload.open_body(&permit).await?).await?;
+    let mut permit = request.acquire_body_permit(None, upload.get_declared_length()).await?;
+    let mut body = upload.open_body(&permit).await?;
+    let object = loop {
+        match store_object(request, attributes.clone(), &guard, &mut body).await {
+            Err(error) if !body.has_started() => {
+                permit = request.renew_body_permit(permit, error).await?;
+            }
+            result => break result?,
+        }
+    };
 
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
@@ -64,14 +72,14 @@ pub async fn put_object(request: &Request, payload: Payload) -> Result<Response>
 pub async fn store_object(
     request: &Request,
     attributes: ObjectAttributes,
-    guard: WriteGuard,
-    mut body: VerifiedBody,
+    guard: &WriteGuard,
+    body: &mut VerifiedBody,
 ) -> Result<PublishedObject> {
     let (key, conditions) = (request.target.clone(), guard.conditions.clone());
     let invocation = compute_invocation_id(&request.access_key.id, &request.head);
     // A key that cannot overwrite or read has no other way to learn that its first attempt succeeded.
     let accepts_identical_object = guard.denial.is_some() && conditions.if_match.is_none();
     let put = PutRequest { key, attributes, conditions, invocation, accepts_identical_object };
-    let result = request.get_gateway().put_object(put, &mut body).await;
+    let result = request.get_gateway().put_object(put, body).await;
     result.map_err(|error| guard.explain_error(body.explain_error(error)))
 }

@@ -133,11 +133,16 @@ impl Payload {
 pub(crate) struct PendingUpload(VerifiedBody);
 
 impl PendingUpload {
+    /// Returns zero if the headers declare no length.
+    pub fn get_declared_length(&self) -> u64 {
+        self.0.get_declared_length().unwrap_or(0)
+    }
+
     /// Returns the body for the store, which needs its length in advance. A short body of
     /// undeclared length is therefore read here.
     pub async fn open_body(self, _permit: &barrow_admission::Permit) -> Result<VerifiedBody> {
         let Self(mut body) = self;
-        if body.has_declared_length() {
+        if body.get_declared_length().is_some() {
             return Ok(body);
         }
         let content = body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {

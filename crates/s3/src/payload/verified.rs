@@ -31,6 +31,7 @@ pub(super) struct ExpectedDigests {
 pub(crate) struct VerifiedBody {
     source: Source,
     declared_length: Option<u64>,
+    has_started: bool,
     received_length: u64,
     expected: ExpectedDigests,
     /// Present until the body is verified.
@@ -49,7 +50,15 @@ impl VerifiedBody {
             sha256: expected.sha256.is_some(),
             checksum: expected.checksum.as_ref().map(BodyChecksum::get_algorithm),
         }));
-        Self { source, declared_length, received_length: 0, expected, hasher, failure: None }
+        Self {
+            source,
+            declared_length,
+            has_started: false,
+            received_length: 0,
+            expected,
+            hasher,
+            failure: None,
+        }
     }
 
     /// Returns a body that computes the MD5 of `chunks`, and a checksum if `algorithm` is given.
@@ -63,8 +72,13 @@ impl VerifiedBody {
         Self::new(Source::Stream(chunks), Some(length), expected)
     }
 
-    pub(super) fn has_declared_length(&self) -> bool {
-        self.declared_length.is_some()
+    pub(super) fn get_declared_length(&self) -> Option<u64> {
+        self.declared_length
+    }
+
+    /// Returns whether the source was asked for a byte. From then on the request keeps its permit.
+    pub fn has_started(&self) -> bool {
+        self.has_started || matches!(self.source, Source::Stream(_))
     }
 
     pub(super) fn get_checksum_algorithm(&self) -> Option<ChecksumAlgorithm> {
@@ -90,6 +104,7 @@ impl VerifiedBody {
     }
 
     async fn read_and_hash_chunk(&mut self) -> Result<Option<Bytes>> {
+        self.has_started = true;
         let chunk = match &mut self.source {
             Source::Client(reader) => reader.read_chunk().await?,
             Source::Stream(_) if self.declared_length == Some(self.received_length) => None,

@@ -3,22 +3,30 @@
 //! There are no heartbeats. Reports arrive with the replies of ordinary requests, and a disk is
 //! asked for one only while a request waits for it or avoids it.
 
+use std::future::ready;
 use std::time::Duration;
 
-use barrow_disk::{DiskError, DiskLoad, DiskReport, DiskState};
+use barrow_disk::{DiskError, DiskReport, DiskState, WriteEstimate};
+use barrow_erasure::DATA_SHARD_COUNT;
+use barrow_protocol::StoreError;
 use barrow_protocol::envelope::Rejection;
 use barrow_protocol::messages::Ping;
 use barrow_rpc::RpcError;
-use barrow_types::{MemberIndex, MemberSet, SET_SIZE};
+use barrow_types::{MemberIndex, MemberSet, SET_SIZE, UploadId, WRITE_QUORUM};
+use futures::StreamExt;
 use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep};
 
 use super::SetClient;
 use crate::error::CallError;
 use crate::health::SetHealth;
-use crate::health::backlog::{BacklogLimit, BackloggedMembers};
 use crate::health::latencies::ReplyLatencies;
+use crate::health::selection::SetLoad;
 
+/// Requests may wait for a set whose delay is above this, so its members are polled.
+const POLLED_DELAY: Duration = Duration::from_secs(4);
+/// What a member whose node answers late counts as. No upload tolerates this lag.
+const LATE_NODE_DELAY: Duration = Duration::from_mins(1);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// An observation is disregarded after this long, and an unhealthy disk is polled for this long
 /// after its set was last used.
@@ -35,10 +43,24 @@ enum Condition {
     Unresponsive,
 }
 
+impl Condition {
+    fn from_report(report: &DiskReport) -> Self {
+        if report.state != DiskState::Serving {
+            Self::Refusing
+        } else if report.load.is_stalled() {
+            Self::Unresponsive
+        } else if report.is_slow {
+            Self::Slow
+        } else {
+            Self::Healthy
+        }
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Observation {
     condition: Condition,
-    load: DiskLoad,
+    writes: WriteEstimate,
     observed_at: Option<Instant>,
     polled_at: Option<Instant>,
     is_polled: bool,
@@ -58,6 +80,30 @@ pub struct SetObservations {
 }
 
 impl SetObservations {
+    fn compute_load(&mut self, now: Instant) -> SetLoad {
+        self.used_at = Some(now);
+        let [slow, refusing, unresponsive] =
+            [Condition::Slow, Condition::Refusing, Condition::Unresponsive]
+                .map(|condition| self.find_members(condition, now));
+        let late = self.latencies.find_slow_members();
+        let estimates = std::array::from_fn(|member| {
+            let observation = &self.members[member];
+            let delay = if late.contains(member) {
+                // Its shards wait in sockets, where its disk cannot count them.
+                observation.writes.delay.max(LATE_NODE_DELAY)
+            } else if observation.is_newer_than(RETENTION, now) {
+                observation.writes.delay
+            } else {
+                Duration::ZERO
+            };
+            WriteEstimate { delay, ..observation.writes }
+        });
+        SetLoad {
+            health: SetHealth { slow: slow | late, failed: refusing | unresponsive },
+            estimates,
+        }
+    }
+
     fn find_members(&self, condition: Condition, now: Instant) -> MemberSet {
         let is_match =
             |it: &Observation| it.condition == condition && it.is_newer_than(RETENTION, now);
@@ -68,43 +114,42 @@ impl SetObservations {
 impl SetClient {
     /// Returns the current health of the set, and keeps watching its unhealthy members for recovery.
     pub fn get_health(&self) -> SetHealth {
-        let now = Instant::now();
-        let health = {
-            let mut observations = self.lock_observations();
-            observations.used_at = Some(now);
-            let [mut slow, refusing, unresponsive] =
-                [Condition::Slow, Condition::Refusing, Condition::Unresponsive]
-                    .map(|condition| observations.find_members(condition, now));
-            if self.config.write.exclude_slow_disks {
-                slow = slow | observations.latencies.find_slow_members();
-            }
-            SetHealth { slow, failed: refusing | unresponsive }
-        };
-        self.start_polling(health.slow | health.failed, Duration::ZERO);
-        health
+        self.get_load().health
     }
 
-    /// Returns the members whose nodes answer late.
-    pub(crate) fn get_late_members(&self) -> MemberSet {
-        self.lock_observations().latencies.find_slow_members()
+    /// Like [`Self::get_health`], with the members' write delays.
+    pub(crate) fn get_load(&self) -> SetLoad {
+        let load = self.lock_observations().compute_load(Instant::now());
+        self.start_polling(load.health.slow | load.health.failed, Duration::ZERO);
+        load
+    }
+
+    /// Returns how long a part of `upload` would wait for its disks, if `added_bytes` of other
+    /// parts started first. Without a write quorum it is [`Duration::MAX`].
+    pub fn predict_write_delay(&self, upload: Option<UploadId>, added_bytes: u64) -> Duration {
+        // A PutObject has no upload yet, and any other stands in for it.
+        let upload = upload.unwrap_or(UploadId { number: 0, nonce: 0 });
+        let load = self.get_load();
+        let is_busy = |&member: &MemberIndex| load.estimates[member].delay > POLLED_DELAY;
+        self.refresh_reports((0..SET_SIZE).filter(is_busy).collect());
+        load.predict_delay(upload, added_bytes / DATA_SHARD_COUNT as u64)
+    }
+
+    /// Asks all members, and fails unless a write quorum of them serves.
+    pub async fn check_write_quorum(&self) -> Result<(), StoreError> {
+        let serving = self.call_members(MemberSet::ALL, &Ping).filter(|(_, reply)| {
+            let condition = reply.as_ref().map(|reply| Condition::from_report(&reply.report));
+            ready(matches!(condition, Ok(Condition::Healthy | Condition::Slow)))
+        });
+        match serving.take(WRITE_QUORUM).count().await {
+            WRITE_QUORUM => Ok(()),
+            serving_count => Err(StoreError::from_write_quorum(self.id, serving_count)),
+        }
     }
 
     /// Returns the failed members whose requests fail at once instead of hanging.
     pub(crate) fn get_refusing_members(&self) -> MemberSet {
         self.lock_observations().find_members(Condition::Refusing, Instant::now())
-    }
-
-    /// Returns the healthy members that are too far behind their peers to take more stragglers.
-    /// A report covers the shards of all gateways, so this bounds each disk's total backlog.
-    pub(crate) fn get_backlogged_members(&self) -> BackloggedMembers {
-        let observations = self.lock_observations();
-        let healthy = observations.find_members(Condition::Healthy, Instant::now());
-        let get_load = |member: usize| observations.members[member].load;
-        let limit = BacklogLimit::new(healthy.iter().map(get_load));
-        let behind = healthy.iter().filter(|&member| limit.is_exceeded(&get_load(member)));
-        let stopped =
-            behind.clone().filter(|&member| limit.has_stopped(&get_load(member))).collect();
-        BackloggedMembers { saturated: behind.collect::<MemberSet>() - stopped, stopped }
     }
 
     /// Asks, in the background, those of `members` that have not been asked lately. Other replies
@@ -114,26 +159,12 @@ impl SetClient {
     }
 
     pub(crate) fn record_disk_report(&self, member: MemberIndex, report: &DiskReport) {
-        let condition = if report.state != DiskState::Serving {
-            Condition::Refusing
-        } else if report.load.is_stalled() {
-            Condition::Unresponsive
-        } else if report.is_slow {
-            Condition::Slow
-        } else {
-            Condition::Healthy
-        };
-        self.record_condition(member, condition, report.load);
+        self.record_condition(member, Condition::from_report(report), Some(report.writes));
     }
 
     /// Records that a call which was sent at `sent_at` has just ended.
     pub(crate) fn record_reply_time(&self, member: MemberIndex, sent_at: Instant) {
-        let latencies = &mut self.lock_observations().latencies;
-        if self.config.write.offload_late_nodes {
-            latencies.record_reply_with_hysteresis(member, sent_at, Instant::now());
-        } else {
-            latencies.record_reply(member, sent_at, Instant::now());
-        }
+        self.lock_observations().latencies.record_reply(member, sent_at, Instant::now());
     }
 
     pub(crate) fn record_disk_error(&self, member: MemberIndex, error: &CallError) {
@@ -149,13 +180,18 @@ impl SetClient {
             }
             _ => return,
         };
-        self.record_condition(member, condition, DiskLoad::default());
+        self.record_condition(member, condition, None);
     }
 
-    fn record_condition(&self, member: MemberIndex, condition: Condition, load: DiskLoad) {
+    fn record_condition(
+        &self,
+        member: MemberIndex,
+        condition: Condition,
+        writes: Option<WriteEstimate>,
+    ) {
         let observation = &mut self.lock_observations().members[member];
-        let observed_at = Some(Instant::now());
-        *observation = Observation { condition, load, observed_at, ..*observation };
+        let (observed_at, writes) = (Some(Instant::now()), writes.unwrap_or_default());
+        *observation = Observation { condition, writes, observed_at, ..*observation };
     }
 
     fn start_polling(&self, members: MemberSet, minimum_age: Duration) {
@@ -181,7 +217,7 @@ impl SetClient {
             let result = self.call_member(member, &Ping).await;
             if let Err(CallError::Timeout | CallError::Rpc(RpcError::Congested)) = result {
                 self.record_reply_time(member, sent_at);
-                self.record_condition(member, Condition::Unresponsive, DiskLoad::default());
+                self.record_condition(member, Condition::Unresponsive, None);
             }
             {
                 let mut observations = self.lock_observations();

@@ -10,15 +10,12 @@ use tokio::time::Instant;
 const LATE_REPLY_LATENCY: Duration = Duration::from_millis(500);
 /// A member is slow once all calls that were sent during this time got late replies.
 const MIN_LATE_PERIOD: Duration = Duration::from_secs(2);
-const FAST_REPLY_LATENCY: Duration = Duration::from_millis(100);
 
 /// The latencies of the calls to one set.
 #[derive(Default)]
 pub struct ReplyLatencies {
     /// By member, the send times of the first and last of the late calls since a prompt one.
     late_calls: [Option<(Instant, Instant)>; SET_SIZE],
-    /// By member, the send time of the first call since which all replies have been fast.
-    fast_since: [Option<Instant>; SET_SIZE],
 }
 
 impl ReplyLatencies {
@@ -26,22 +23,6 @@ impl ReplyLatencies {
         let calls = &mut self.late_calls[member];
         let first_sent_at = calls.map_or(sent_at, |(first, _)| first);
         *calls = (now - sent_at >= LATE_REPLY_LATENCY).then_some((first_sent_at, sent_at));
-    }
-
-    /// Keeps a slow member slow until its replies have been fast for [`MIN_LATE_PERIOD`]. A node
-    /// that gets almost no work answers in time even while it is still short of CPU time.
-    pub(crate) fn record_reply_with_hysteresis(
-        &mut self,
-        member: usize,
-        sent_at: Instant,
-        now: Instant,
-    ) {
-        let fast_since = &mut self.fast_since[member];
-        *fast_since = (now - sent_at < FAST_REPLY_LATENCY).then(|| fast_since.unwrap_or(sent_at));
-        let has_recovered = fast_since.is_some_and(|first| sent_at - first >= MIN_LATE_PERIOD);
-        if has_recovered || !self.is_slow(member) {
-            self.record_reply(member, sent_at, now);
-        }
     }
 
     /// Returns none if a write quorum does not answer promptly, since the cause is then common.
@@ -60,25 +41,6 @@ impl ReplyLatencies {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn with_hysteresis_a_member_recovers_only_after_a_period_of_fast_replies() {
-        let (mut latencies, start) = (ReplyLatencies::default(), Instant::now());
-        let calls = [
-            (LATE_REPLY_LATENCY, false),
-            (LATE_REPLY_LATENCY, true),
-            (Duration::ZERO, true),
-            (FAST_REPLY_LATENCY, true),
-            (Duration::ZERO, true),
-            (Duration::ZERO, false),
-            (FAST_REPLY_LATENCY, false),
-        ];
-        for (index, (latency, expected)) in (0..).zip(calls) {
-            let sent_at = start + MIN_LATE_PERIOD * index;
-            latencies.record_reply_with_hysteresis(0, sent_at, sent_at + latency);
-            assert_eq!(latencies.find_slow_members().contains(0), expected, "call {index}");
-        }
-    }
 
     #[test]
     fn member_is_slow_only_while_it_stays_late_and_a_quorum_is_prompt() {

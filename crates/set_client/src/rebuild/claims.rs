@@ -8,6 +8,7 @@ use std::time::Duration;
 use barrow_disk::IoClass;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Claim, ClaimShard};
+use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{MemberSet, PartInfo, READ_QUORUM, UploadRef};
 use futures::StreamExt;
 use tokio::time::sleep;
@@ -16,6 +17,10 @@ use crate::client::SetClient;
 
 /// An optional target that takes longer to answer is left out.
 const OPTIONAL_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_CONCURRENCY: usize = 8;
+/// A rebuild queues behind seconds of clients' shards, so it needs about as many bytes of parts in
+/// progress as they have to get an equal share of the disks.
+const CLIENT_CLASS_BYTES_IN_FLIGHT: u64 = 64 << 20;
 
 pub struct Rebuild<'a> {
     pub upload: UploadRef,
@@ -29,6 +34,15 @@ pub struct Rebuild<'a> {
 }
 
 impl<'a> Rebuild<'a> {
+    pub const MAX_CONCURRENCY: usize = 256;
+
+    /// Returns how many of `parts` to rebuild at a time.
+    pub fn compute_concurrency(parts: &[ResolvedPart], class: IoClass) -> usize {
+        let part_size = parts.iter().map(|part| part.info.size).fold(1, u64::max);
+        let bytes = if class == IoClass::Client { CLIENT_CLASS_BYTES_IN_FLIGHT } else { 0 };
+        ((bytes / part_size) as usize).clamp(MIN_CONCURRENCY, Self::MAX_CONCURRENCY)
+    }
+
     pub fn new(
         upload: UploadRef,
         part: &'a PartInfo,
@@ -89,5 +103,25 @@ impl SetClient {
         outcome.rebuilt = result?;
         outcome.failed = outcome.failed | (granted - outcome.rebuilt);
         Ok(outcome)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_types::{PartVersion, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn only_small_parts_at_client_priority_raise_the_concurrency() {
+        for (size, class, expected) in
+            [(0, IoClass::Client, 256), (64 << 20, IoClass::Client, 8), (1, IoClass::Repair, 8)]
+        {
+            let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
+            let info =
+                PartInfo { number: 1, version, size, md5: [0; 16], checksum: None, modified };
+            let part = ResolvedPart { info, holders: MemberSet::ALL, pending: MemberSet::EMPTY };
+            assert_eq!(Rebuild::compute_concurrency(&[part], class), expected);
+        }
     }
 }

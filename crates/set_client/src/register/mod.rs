@@ -16,7 +16,7 @@ use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{RegisterRecord, decode_record, encode_record};
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use self::contention::Contention;
 use self::phases::PhaseError;
@@ -27,8 +27,6 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
 /// The pauses between one-round reads of an unsettled register. Together they outlast a writer's
 /// accept phase on busy hard disks, so that a read rarely pre-empts a live writer.
 const READ_RETRY_DELAYS_MS: [u64; 9] = [1, 2, 4, 8, 16, 32, 64, 64, 64];
-/// A read that omits the late members asks all members after this long.
-const PARTIAL_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl SetClient {
     /// Returns a committed value that includes every change acknowledged before the call. Needs 8
@@ -97,11 +95,6 @@ impl SetClient {
 
     async fn read_payload(&self, id: RegisterId, quorum: usize) -> Result<Payload, StoreError> {
         let deadline = Instant::now() + OPERATION_TIMEOUT;
-        if self.config.write.offload_late_nodes
-            && let Some(payload) = self.read_without_late_members(id, quorum).await
-        {
-            return Ok(payload);
-        }
         for delay_ms in READ_RETRY_DELAYS_MS {
             if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
                 return Ok(payload);
@@ -117,15 +110,6 @@ impl SetClient {
         let commit =
             self.run_proposer(id, quorum, None, None, deadline, &mut |_, _| (None, 0)).await?;
         Ok(commit.proposal.value.payload)
-    }
-
-    /// Returns `None` if no member is late, or if `quorum` of the others do not agree promptly.
-    async fn read_without_late_members(&self, id: RegisterId, quorum: usize) -> Option<Payload> {
-        let late = self.get_late_members();
-        if late.is_empty() {
-            return None;
-        }
-        timeout(PARTIAL_READ_TIMEOUT, self.run_read_phase(id, quorum, !late)).await.ok()?.ok()?
     }
 
     /// Runs rounds until one commits. The first continues the round of `previous`, if there is one.

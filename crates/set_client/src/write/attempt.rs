@@ -35,6 +35,7 @@ impl SetClient {
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
         let mut fanout = self.open_attempt(self.create_target(upload, request, body)).await?;
+        fanout.confirm_members(request.delay_limit)?;
         let (info, segments) = self.send_body(&mut fanout, body).await?;
         if !needs_markers(info.version) {
             request.record_commit();
@@ -86,7 +87,7 @@ impl SetClient {
     }
 
     fn select_members(&self, upload: UploadRef) -> MemberSet {
-        let members = self.get_health().select_write_members(MemberSet::ALL, upload.id);
+        let members = self.get_load().select_members(MemberSet::ALL, upload.id);
         if members == MemberSet::ALL {
             return members;
         }

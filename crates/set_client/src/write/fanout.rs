@@ -1,16 +1,16 @@
 //! The 12 shard streams of one attempt. [`StreamStates`] makes the decisions about them.
 //!
 //! The attempt proceeds at the pace of its ninth fastest stream. A slower stream continues under
-//! the node's straggler budget. When the budget is used up, or the stream's disk is far behind its
-//! peers, the attempt waits for it instead, because a dropped shard costs 8 reads to rebuild. Only
-//! a stream to a disk that is slow or has failed is ever dropped.
+//! the node's straggler budget. When the budget is used up, the attempt waits for it instead,
+//! because a dropped shard costs 8 reads to rebuild. Only a stream to a disk that is slow or has
+//! failed is ever dropped.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
+use std::time::Duration;
 use std::{array, mem};
 
-use barrow_config::StragglerPolicy;
 use barrow_disk::DiskError;
 use barrow_erasure::ShardSegments;
 use barrow_protocol::StoreError;
@@ -57,6 +57,13 @@ impl Fanout {
         Ok(())
     }
 
+    /// See [`StreamStates::confirm_members`].
+    pub(crate) fn confirm_members(&mut self, delay_limit: Duration) -> Result<(), StoreError> {
+        self.states.confirm_members(self.set.get_load(), delay_limit)?;
+        self.close_senders();
+        Ok(())
+    }
+
     /// Queues `command` on every stream, with that member's shard of `segments`.
     pub(crate) fn queue_frames(&mut self, command: Command, mut segments: ShardSegments) {
         self.states.restart_timeout();
@@ -96,21 +103,14 @@ impl Fanout {
     /// After 9 commits, waits until the other streams may outlive the request, and lets them finish
     /// in the background. Returns the members that have committed, and those that still write.
     pub(crate) async fn release_stragglers(mut self) -> (MemberSet, MemberSet) {
-        let policy = self.set.config.write.straggler_policy;
-        if policy == StragglerPolicy::Drop {
-            self.drop_streams(MemberSet::ALL);
-        }
-        let is_finished = |fanout: &mut Self| fanout.states.unfinished.is_empty();
-        self.wait_or_drop_streams(|fanout| {
-            is_finished(fanout) || policy == StragglerPolicy::Finish && fanout.admit_stragglers()
-        })
-        .await;
+        self.wait_or_drop_streams(|fanout| fanout.reserve_budget(ShardSender::reserve_stream))
+            .await;
         let StreamStates { committed, unfinished, .. } = self.states;
         if !unfinished.is_empty() {
             let guard = self.set.resources.background_writes.subscribe();
             self.set.environment.clone().spawn_task(async move {
                 let _guard = guard;
-                self.wait_or_drop_streams(is_finished).await;
+                self.wait_or_drop_streams(|fanout| fanout.states.unfinished.is_empty()).await;
             });
         }
         (committed, unfinished)
@@ -118,18 +118,9 @@ impl Fanout {
 
     async fn wait_or_drop_streams(&mut self, condition: impl FnMut(&mut Self) -> bool) {
         if self.wait_until(|fanout| fanout.states.committed, condition).await.is_err() {
-            self.drop_streams(MemberSet::ALL);
+            self.states.drop_streams(MemberSet::ALL);
+            self.close_senders();
         }
-    }
-
-    /// Returns whether the budget and their disks' backlogs have room for the unfinished streams.
-    fn admit_stragglers(&mut self) -> bool {
-        let backlogged = self.set.get_backlogged_members();
-        if self.set.config.write.exclude_slow_disks {
-            self.drop_streams(backlogged.stopped);
-        }
-        (self.states.unfinished & (backlogged.saturated | backlogged.stopped)).is_empty()
-            && self.reserve_budget(ShardSender::reserve_stream)
     }
 
     fn reserve_budget(&mut self, reserve: fn(&mut ShardSender, &StragglerBudget) -> bool) -> bool {
@@ -194,18 +185,13 @@ impl Fanout {
         let behind = self.find_senders(ShardSender::has_reserved_frame);
         self.set.refresh_reports(self.states.select_members_to_poll(behind));
         let result = self.states.review_streams(Review {
-            health: self.set.get_health(),
+            load: self.set.get_load(),
             refusing: self.set.get_refusing_members(),
             ready: step(self),
             is_budget_scarce: self.lacks_budget || self.set.resources.budget.is_half_used(),
         });
         self.close_senders();
         result
-    }
-
-    fn drop_streams(&mut self, members: MemberSet) {
-        self.states.drop_streams(members);
-        self.close_senders();
     }
 
     /// Closes the streams that have ended. The disk removes the file of an uncommitted one.

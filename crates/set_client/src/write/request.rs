@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use barrow_types::{PartNumber, Timestamp};
 
@@ -10,6 +11,8 @@ use barrow_types::{PartNumber, Timestamp};
 pub struct PartRequest {
     pub number: PartNumber,
     pub signed_at: Option<Timestamp>,
+    /// With a longer delay at its disks, the request fails before it reads the body.
+    pub delay_limit: Duration,
     has_sent_commit: AtomicBool,
 }
 
@@ -17,7 +20,12 @@ impl PartRequest {
     /// `signed_at` is the client's time when it sent the request. A request without one is never
     /// refused as stale.
     pub fn new(number: PartNumber, signed_at: Option<Timestamp>) -> Self {
-        Self { number, signed_at, has_sent_commit: AtomicBool::new(false) }
+        Self {
+            number,
+            signed_at,
+            delay_limit: Duration::MAX,
+            has_sent_commit: AtomicBool::new(false),
+        }
     }
 
     /// Returns whether a Commit has been sent. Until then, a failed attempt can never win.

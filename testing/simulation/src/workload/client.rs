@@ -53,7 +53,6 @@ pub struct Connection {
 impl Connection {
     pub async fn create_upload(&self, key: &ObjectKey) -> Result<UploadId, StoreError> {
         let gateway = &self.node.gateway;
-        self.admission.admit_new_upload(gateway.guess_owner(key, None).set.id)?;
         gateway.create_upload(key, Default::default(), None, "client").await
     }
 
@@ -70,7 +69,7 @@ impl Connection {
             let upload = gateway.open_upload(key, id).await?;
             upload.upload_part(&PartRequest::new(number, None), &mut body).await
         };
-        let set = gateway.guess_owner(key, Some(id)).set.id;
+        let set = gateway.guess_owner(key, Some(id)).set;
         self.admission.run_with_permit(set, Some((id, number)), attempt, write).await
     }
 
@@ -81,7 +80,7 @@ impl Connection {
     ) -> Result<PublishedObject, StoreError> {
         let gateway = &self.node.gateway;
         let (set, mut body) =
-            (gateway.guess_owner(&request.key, None).set.id, self.open_body(payload, true));
+            (gateway.guess_owner(&request.key, None).set, self.open_body(payload, true));
         self.admission.run_with_permit(set, None, 1, gateway.put_object(request, &mut body)).await
     }
 

@@ -9,9 +9,9 @@ use barrow_consensus::{StartVector, Tally};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Progress, ShardTarget};
 use barrow_protocol::versions::{PartSurvey, find_highest_other, is_stale};
-use barrow_types::{MemberIndex, MemberSet, PartInfo, PartVersion, SetId, WRITE_QUORUM};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
 
-use crate::health::SetHealth;
+use crate::health::selection::SetLoad;
 
 /// The time between two calls of [`StreamStates::review_streams`].
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -25,7 +25,7 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
 /// What a review knows apart from the streams' replies.
 #[derive(Clone, Copy, Default)]
 pub struct Review {
-    pub health: SetHealth,
+    pub load: SetLoad,
     /// The failed members whose requests fail at once.
     pub refusing: MemberSet,
     /// The members that have reached the step for which the attempt waits.
@@ -48,6 +48,8 @@ pub struct StreamStates {
     pub is_overtaken: bool,
     commit_replies: Tally<()>,
     surveys: Vec<(MemberIndex, PartSurvey)>,
+    /// By member, the delay that its shard had ahead of it at the opening.
+    delays: [Duration; SET_SIZE],
     is_version_final: bool,
     has_full_disk: bool,
     /// The dropped streams that [`Self::take_dropped`] has not returned yet.
@@ -70,6 +72,7 @@ impl StreamStates {
             is_overtaken: false,
             commit_replies: Tally::default(),
             surveys: Vec::new(),
+            delays: Default::default(),
             is_version_final: false,
             has_full_disk: false,
             dropped: MemberSet::EMPTY,
@@ -80,6 +83,24 @@ impl StreamStates {
     /// Records that the version was chosen from the surveys so far.
     pub fn finalize_version(&mut self) {
         self.is_version_final = true;
+    }
+
+    /// After the opening, which has brought new reports, drops the streams that the upload skips.
+    /// Fails if one that it waits for has more than `delay_limit` ahead of it.
+    pub fn confirm_members(
+        &mut self,
+        mut load: SetLoad,
+        delay_limit: Duration,
+    ) -> Result<(), StoreError> {
+        let upload = self.target.upload.id;
+        load.health = load.health.restrict_to(self.unfinished);
+        let required = load.select_required(self.unfinished, upload).iter();
+        let delay = required.map(|member| self.delays[member]).max().unwrap_or_default();
+        if delay > delay_limit {
+            return Err(StoreError::SetBusy { set: self.set, delay_seconds: delay.as_secs() });
+        }
+        self.drop_streams(load.health.slow - load.select_members(self.unfinished, upload));
+        Ok(())
     }
 
     /// Returns whether `part` would undo a request that was signed later.
@@ -94,7 +115,10 @@ impl StreamStates {
     pub fn record_progress(&mut self, member: MemberIndex, progress: Progress) {
         self.restart_timeout();
         match progress {
-            Progress::Opened(survey) => self.record_opening(member, *survey),
+            Progress::Opened { survey, delay } => {
+                self.delays[member] = delay;
+                self.record_opening(member, *survey);
+            }
             Progress::Staged => self.staged.insert(member),
             Progress::Committed { is_overtaken, starts } => {
                 if self.committed.len() < WRITE_QUORUM {
@@ -139,19 +163,16 @@ impl StreamStates {
         }
     }
 
-    /// Drops the streams to slow and failed disks that the quorum can spare. Fails if the attempt
-    /// has made no progress for too long.
+    /// Drops the streams to slow and failed disks that the quorum can spare, once the budget is
+    /// scarce or they have lagged for long. Fails if the attempt has made no progress for too long.
     pub fn review_streams(&mut self, review: Review) -> Result<(), StoreError> {
         // A member that has committed has done its work, and one that refuses ends its own stream.
-        let health = review.health.restrict_to(self.unfinished - review.refusing);
+        let health = review.load.health.restrict_to(self.unfinished - review.refusing);
         let usable = self.unfinished | self.committed;
-        let mut dropped = usable - health.select_write_members(usable, self.target.upload.id);
-        // Most hangs end within seconds, so their streams stay while the budget can spare the
-        // memory.
-        if !review.is_budget_scarce && self.time_without_progress < OUTAGE_TIMEOUT {
-            dropped = dropped - health.failed;
+        if review.is_budget_scarce || self.time_without_progress >= OUTAGE_TIMEOUT {
+            let load = SetLoad { health, ..review.load };
+            self.drop_streams(usable - load.select_required(usable, self.target.upload.id));
         }
-        self.drop_streams(dropped);
 
         let has_quorum = (usable - health.failed).len() >= WRITE_QUORUM;
         self.time_without_progress += REVIEW_INTERVAL;

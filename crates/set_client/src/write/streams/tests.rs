@@ -3,6 +3,7 @@ use std::ops::Range;
 use barrow_types::{RegisterId, UploadId, UploadRef};
 
 use super::*;
+use crate::health::SetHealth;
 
 const SET: SetId = SetId(3);
 
@@ -20,9 +21,13 @@ fn commit_shards(states: &mut StreamStates, members: Range<MemberIndex>, starts:
     }
 }
 
+fn create_opening(survey: PartSurvey, delay_seconds: u64) -> Progress {
+    Progress::Opened { survey: Box::new(survey), delay: Duration::from_secs(delay_seconds) }
+}
+
 fn create_review(failed: Range<MemberIndex>) -> Review {
     let health = SetHealth { failed: failed.collect(), ..SetHealth::default() };
-    Review { health, ..Review::default() }
+    Review { load: SetLoad { health, ..SetLoad::default() }, ..Review::default() }
 }
 
 /// Returns how long the reviews take to fail, and the error.
@@ -58,12 +63,14 @@ fn commit_from_before_a_reported_start_does_not_count() {
 #[test]
 fn late_stream_that_meets_an_unknown_version_is_dropped() {
     let mut states = create_states();
-    (0..9).for_each(|member| states.record_progress(member, Progress::Opened(Box::default())));
+    (0..9).for_each(|member| {
+        states.record_progress(member, create_opening(PartSurvey::default(), 0))
+    });
     states.finalize_version();
     let mut survey = PartSurvey::default();
     survey.inventory.in_progress.push((1, PartVersion { counter: 1, attempt_id: 2 }));
-    states.record_progress(9, Progress::Opened(Box::new(survey)));
-    states.record_progress(10, Progress::Opened(Box::default()));
+    states.record_progress(9, create_opening(survey, 0));
+    states.record_progress(10, create_opening(PartSurvey::default(), 0));
     assert_eq!(states.take_dropped(), MemberSet::from_iter([9]));
     assert_eq!((states.opened.len(), states.highest_other), (10, None));
 }
@@ -95,4 +102,21 @@ fn only_lagging_members_are_polled_until_the_attempt_stops_advancing() {
         states.review_streams(Review::default()).unwrap();
     }
     assert_eq!(states.select_members_to_poll(behind), MemberSet::ALL);
+}
+
+#[test]
+fn long_delay_postpones_the_attempt_unless_its_disk_is_slow_and_spare() {
+    for is_slow in [false, true] {
+        let (mut states, mut load) = (create_states(), SetLoad::default());
+        for member in 0..SET_SIZE {
+            let delay_seconds = if member == 0 { 9 } else { 1 };
+            states.record_progress(member, create_opening(PartSurvey::default(), delay_seconds));
+            load.estimates[member].delay = Duration::from_secs(delay_seconds);
+        }
+        load.health.slow = is_slow.then_some(0).into_iter().collect();
+        let result = states.confirm_members(load, Duration::from_secs(4));
+        let busy = StoreError::SetBusy { set: SET, delay_seconds: 9 };
+        assert_eq!(result, if is_slow { Ok(()) } else { Err(busy) });
+        assert_eq!(states.take_dropped(), load.health.slow);
+    }
 }

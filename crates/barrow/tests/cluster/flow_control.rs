@@ -1,0 +1,121 @@
+//! Uploads that outlast gaps in the quorum, slow quorums, I/O errors and a lack of space.
+
+use anyhow::Result;
+use barrow_client::{Client, Content};
+use barrow_testkit::{Cluster, wait_until};
+use futures::future::{join_all, try_join_all};
+
+use crate::repair::wait_for_status;
+use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
+
+const PART_SIZE: u64 = 64 * KIB;
+
+fn create_client_without_retries(cluster: &Cluster) -> Result<Client> {
+    Ok(cluster.create_node_client(0).with_options(|options| options.max_attempts = 1)?)
+}
+
+async fn get_gateway_metric(cluster: &Cluster, name: &str) -> Result<f64> {
+    Ok(cluster.get_node_metrics(0).await?.sum_values(name))
+}
+
+#[tokio::test]
+async fn requests_wait_for_a_quorum_without_a_permit_and_use_one_attempt() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let (client, content) = (create_client_without_retries(&cluster)?, Content::new(1, PART_SIZE));
+    let finished = client.create_upload(BUCKET, "finished").await?;
+    let finished_parts = [client.upload_part(&finished, 1, content).await?];
+    let running = client.create_upload(BUCKET, "running").await?;
+    cluster.kill_nodes(8..12).await?;
+
+    let restore_quorum = async {
+        wait_until("both bodies wait without a permit", || async {
+            Ok(get_gateway_metric(&cluster, "barrow_admission_queue_depth").await? == 2.0)
+        })
+        .await?;
+        cluster.start_node(8).await
+    };
+    let (_, _, running_part, _, ()) = tokio::try_join!(
+        async { Ok(client.create_upload(BUCKET, "new").await?) },
+        async { Ok(client.complete_upload(&finished, &finished_parts).await?) },
+        async { Ok(client.upload_part(&running, 1, content).await?) },
+        async { Ok(client.put_object(BUCKET, "object", content).await?) },
+        restore_quorum,
+    )?;
+    client.complete_upload(&running, &[running_part]).await?;
+    for key in ["finished", "running", "object"] {
+        client.verify_object(BUCKET, key, content).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn requests_without_a_quorum_get_slow_down_with_the_cause() -> Result<()> {
+    let builder = configure_cluster().with_setting("admission.queue_timeout", "1s");
+    let (cluster, _) = start_cluster_with(builder).await?;
+    let client = create_client_without_retries(&cluster)?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.kill_nodes(8..12).await?;
+    for error in [
+        client.upload_part(&upload, 1, Content::new(1, PART_SIZE)).await.unwrap_err(),
+        client.create_upload(BUCKET, "other").await.unwrap_err(),
+    ] {
+        assert_eq!(error.get_code(), "SlowDown");
+        assert!(error.to_string().contains("has 8 usable disks"), "{error}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn slow_quorum_disk_limits_the_bodies_in_flight() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let client = create_client_without_retries(&cluster)?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.set_fault(&cluster.nodes[8].disks[0].id, "--bandwidth 1MB").await?;
+    cluster.kill_nodes(9..12).await?;
+    // Each shard takes the slow disk 1 s, so at most 5 are ahead of a first attempt.
+    let content = Content::new(1, 12 * 8 * MIB);
+    let parts = client.upload_parts(&upload, content, 8 * MIB, 12).await?;
+    let peak = get_gateway_metric(&cluster, "barrow_admission_permits_in_use_peak").await?;
+    assert!(peak <= 8.0, "{peak} bodies were in flight");
+    client.complete_upload(&upload, &parts).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn masters_complete_although_their_quorum_needs_disks_with_io_errors() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    for disk in &cluster.list_disks()[..4] {
+        cluster.set_fault(&disk.id, "--error-rate 0.02").await?;
+    }
+    let content = Content::new(1, 200 * PART_SIZE);
+    let keys = ["first", "second", "third", "fourth"];
+    try_join_all(keys.map(|key| client.upload_object(BUCKET, key, content, PART_SIZE))).await?;
+    try_join_all(keys.map(|key| client.verify_object(BUCKET, key, content))).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn oldest_upload_finishes_when_space_runs_out() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    cluster.set_fault("all", "--capacity 32MiB --bandwidth 8MB").await?;
+    wait_for_status(&cluster, "the capacity applies", |status| {
+        (0..12).all(|index| status["nodes"][index]["disks"][0]["total_bytes"] == 32 * MIB)
+    })
+    .await?;
+    // Each disk has room for one master's shards of 18 MiB.
+    let content = Content::new(1, 144 * MIB);
+    let mut uploads = try_join_all(["a", "b"].map(|key| client.create_upload(BUCKET, key))).await?;
+    // The second half of an id is the order of creation.
+    uploads.sort_by(|left, right| left.id[16..].cmp(&right.id[16..]));
+    let results = join_all(uploads.iter().map(|upload| async {
+        let result = client.upload_parts(upload, content, MIB, 4).await;
+        if result.is_err() {
+            client.abort_upload(upload).await?;
+        }
+        client.complete_upload(upload, &result?).await
+    }))
+    .await;
+    let codes = Vec::from_iter(results.iter().map(|it| it.as_ref().err().map(|it| it.get_code())));
+    assert_eq!(codes, [None, Some("InsufficientStorage")]);
+    Ok(())
+}

@@ -1,0 +1,100 @@
+use std::collections::VecDeque;
+
+use super::*;
+
+/// A shard that counts as 1 MB.
+const LENGTH: u64 = 1_000_000 - barrow_buffer::ALIGNMENT as u64;
+
+struct Fixture {
+    meter: WriteMeter,
+    now: Instant,
+    waiting: VecDeque<u64>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self { meter: WriteMeter::new(now), now, waiting: VecDeque::new() }
+    }
+
+    fn queue_shards(&mut self, count: usize) {
+        for _ in 0..count {
+            let id = self.meter.add_shard(LENGTH, self.now);
+            self.meter.set_waiting(id, true, self.now);
+            self.waiting.push_back(id);
+        }
+    }
+
+    /// Commits the `burst_size` oldest shards every `interval_ms`, and replaces them.
+    fn commit_bursts(&mut self, burst_count: usize, burst_size: usize, interval_ms: u64) {
+        for _ in 0..burst_count {
+            self.now += Duration::from_millis(interval_ms);
+            for id in self.waiting.drain(..burst_size) {
+                self.meter.remove_shard(id, true, self.now);
+            }
+            self.queue_shards(burst_size);
+        }
+    }
+
+    #[track_caller]
+    fn assert_estimate(&mut self, expected_seconds: f64, expected_mb_per_second: f64) {
+        let estimate = self.meter.compute_estimate(self.now);
+        let rate = estimate.bytes_per_second as f64 / 1e6;
+        assert!((estimate.delay.as_secs_f64() - expected_seconds).abs() < 0.01, "{estimate:?}");
+        assert!((rate / expected_mb_per_second - 1.0).abs() < 0.01, "{estimate:?}");
+    }
+}
+
+#[test]
+fn low_bandwidth_and_high_latency_give_the_same_estimate() {
+    for (burst_size, interval_ms) in [(1, 100), (20, 2000)] {
+        let mut fixture = Fixture::new();
+        fixture.queue_shards(20);
+        fixture.commit_bursts(50, burst_size, interval_ms);
+        fixture.assert_estimate(2.0, 10.0);
+    }
+}
+
+#[test]
+fn rate_falls_while_nothing_finishes() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(20);
+    fixture.commit_bursts(200, 1, 100);
+    fixture.now += Duration::from_secs(4);
+    let estimate = fixture.meter.compute_estimate(fixture.now);
+    assert!(estimate.delay > Duration::from_secs(6), "{estimate:?}");
+}
+
+#[test]
+fn stragglers_and_idle_time_do_not_count() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(15);
+    fixture.waiting.drain(..5);
+    fixture.commit_bursts(50, 1, 100);
+    fixture.assert_estimate(1.0, 10.0);
+    for id in fixture.waiting.drain(..) {
+        fixture.meter.remove_shard(id, false, fixture.now);
+    }
+    fixture.now += Duration::from_mins(10);
+    fixture.assert_estimate(0.0, 10.0);
+}
+
+#[test]
+fn shard_of_a_slow_client_counts_only_at_first() {
+    let mut fixture = Fixture::new();
+    fixture.meter.add_shard(LENGTH, fixture.now);
+    fixture.assert_estimate(1.0, 1.0);
+    fixture.now += ANNOUNCEMENT_LIFETIME;
+    fixture.assert_estimate(0.0, 1.0);
+}
+
+#[test]
+fn huge_shard_is_measured_while_it_is_written() {
+    let mut fixture = Fixture::new();
+    let id = fixture.meter.add_shard(1 << 40, fixture.now);
+    fixture.meter.record_append(id, MAX_COUNTED_BYTES, fixture.now);
+    fixture.meter.set_waiting(id, true, fixture.now);
+    fixture.now += Duration::from_millis(100);
+    fixture.meter.record_append(id, 5_000_000, fixture.now);
+    fixture.assert_estimate(MAX_COUNTED_BYTES as f64 / 50e6, 50.0);
+}

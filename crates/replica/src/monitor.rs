@@ -1,0 +1,130 @@
+//! Decides whether the disk is slow, by comparing its [`WriteEstimate`] with those of its peers.
+//! It sleeps while the disk is idle.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_disk::WriteEstimate;
+use barrow_protocol::messages::Ping;
+use barrow_set_client::compute_median;
+use barrow_types::MemberSet;
+use futures::StreamExt;
+use tokio::time::{Instant, sleep};
+
+use crate::replica::Replica;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A disk that matches its peers' latest rate asks them again only after this long. At peak every
+/// disk has a backlog, and asking at each check would be most of a node's calls.
+const PEER_RATE_RETENTION: Duration = Duration::from_secs(5);
+/// A disk that gets no shard for this long is no longer known to be slow.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A disk is slow below this share of its peers' median rate. The set waits for a faster one.
+const SLOW_RATE_RATIO: f64 = 0.87;
+/// A disk whose delay exceeds the median by less holds up no part, whatever its rate.
+const MIN_LAG: Duration = Duration::from_millis(500);
+/// The comparisons in a row that change the state.
+const CONFIRMATION_COUNT: usize = 2;
+
+pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
+    loop {
+        replica.activity.shard_started.notified().await;
+        let (mut classifier, mut peers) = (Classifier::default(), None::<(WriteEstimate, Instant)>);
+        while replica.activity.has_recent_shard(IDLE_TIMEOUT)
+            || replica.disk.count_announced_bytes() > 0
+        {
+            sleep(CHECK_INTERVAL).await;
+            let own = replica.disk.get_report().writes;
+            let recent = peers.filter(|(_, time)| time.elapsed() < PEER_RATE_RETENTION);
+            let is_plainly_normal =
+                own.delay < MIN_LAG || recent.is_some_and(|(median, _)| !is_slower(own, median));
+            if is_plainly_normal && !classifier.is_slow {
+                classifier = Classifier::default();
+            } else if let Some(median) = read_peer_median(&replica).await {
+                peers = Some((median, Instant::now()));
+                classifier.record_comparison(replica.disk.get_report().writes, median);
+                publish_state(&replica, classifier.is_slow);
+            }
+        }
+        publish_state(&replica, false);
+    }
+}
+
+/// Returns the median delay and the median rate of the peers that answer promptly.
+async fn read_peer_median(replica: &Replica) -> Option<WriteEstimate> {
+    let peers = MemberSet::ALL - MemberSet::from_iter([replica.member]);
+    let replies = replica.set.call_members(peers, &Ping).take_until(sleep(CHECK_INTERVAL));
+    let replies: Vec<_> = replies.collect().await;
+    let estimates =
+        replies.iter().filter_map(|(_, reply)| Some(reply.as_ref().ok()?.report.writes));
+    Some(WriteEstimate {
+        delay: compute_median(estimates.clone().map(|it| it.delay))?,
+        bytes_per_second: compute_median(estimates.map(|it| it.bytes_per_second))?,
+    })
+}
+
+fn publish_state(replica: &Replica, is_slow: bool) {
+    let (disk, report) = (replica.get_name(), replica.disk.get_report());
+    let bytes_per_second = report.writes.bytes_per_second;
+    replica.disk.set_slow(is_slow);
+    if is_slow && !report.is_slow {
+        metrics::counter!("barrow_disk_exclusions_total").increment(1);
+        tracing::warn!(disk, bytes_per_second, "some uploads now skip a slow disk");
+    } else if report.is_slow && !is_slow {
+        tracing::info!(disk, bytes_per_second, "a disk is no longer slow");
+    }
+}
+
+fn is_slower(own: WriteEstimate, median: WriteEstimate) -> bool {
+    (own.bytes_per_second as f64) < SLOW_RATE_RATIO * median.bytes_per_second as f64
+}
+
+#[derive(Default)]
+struct Classifier {
+    is_slow: bool,
+    /// The latest comparisons that all contradict `is_slow`.
+    contradiction_count: usize,
+}
+
+impl Classifier {
+    fn record_comparison(&mut self, own: WriteEstimate, median: WriteEstimate) {
+        // Uploads skip a slow disk until its lag is small, so only its rate shows a recovery.
+        let is_lagging = self.is_slow || own.delay.saturating_sub(median.delay) >= MIN_LAG;
+        let is_slow = is_lagging && is_slower(own, median);
+        self.contradiction_count =
+            if is_slow == self.is_slow { 0 } else { self.contradiction_count + 1 };
+        if self.contradiction_count == CONFIRMATION_COUNT {
+            *self = Self { is_slow, contradiction_count: 0 };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of `loads` is a rate in percent of the peers', and a lag behind them in seconds.
+    fn classify_loads(loads: &[(u64, u64)]) -> bool {
+        let median = WriteEstimate { delay: Duration::from_secs(30), bytes_per_second: 100 };
+        let mut classifier = Classifier::default();
+        for &(bytes_per_second, lag_seconds) in loads {
+            let delay = median.delay + Duration::from_secs(lag_seconds);
+            classifier.record_comparison(WriteEstimate { delay, bytes_per_second }, median);
+        }
+        classifier.is_slow
+    }
+
+    #[test]
+    fn disk_is_slow_only_if_it_stays_both_slower_and_behind() {
+        assert!(classify_loads(&[(80, 1); 2]));
+        assert!(!classify_loads(&[(90, 100); 10]));
+        assert!(!classify_loads(&[(10, 0); 10]));
+        assert!(!classify_loads(&[(10, 5), (100, 5), (10, 5)]));
+    }
+
+    #[test]
+    fn slow_disk_recovers_by_its_rate_and_not_by_its_lag() {
+        assert!(classify_loads(&[(50, 1), (50, 1), (50, 0), (50, 0)]));
+        assert!(!classify_loads(&[(50, 1), (50, 1), (95, 9), (95, 9)]));
+    }
+}

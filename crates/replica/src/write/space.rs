@@ -1,0 +1,45 @@
+//! Gives the last space of a disk to the oldest uploads.
+//!
+//! If all uploads were refused at once, all clients would abort, and no master would finish. So
+//! only the newest is refused, and the others wait for the space that its abort frees.
+
+use std::time::Duration;
+
+use barrow_disk::{DiskError, DiskResult};
+use barrow_types::UploadRef;
+use tokio::time::Instant;
+
+use crate::replica::Replica;
+
+/// An upload competes for space for this long after it opened a shard. It covers a client's backoff.
+const ACTIVITY_RETENTION: Duration = Duration::from_secs(4);
+
+impl Replica {
+    /// Fails unless the disk has room for all announced shards, among them one of `upload`.
+    pub(crate) fn check_space(&self, upload: UploadRef) -> DiskResult<()> {
+        let report = self.disk.get_report();
+        if report.has_ample_space() {
+            return Ok(());
+        }
+        let is_newest = self.record_competing_upload(upload);
+        match (report.has_room(self.disk.count_announced_bytes()), is_newest) {
+            (true, _) => Ok(()),
+            (false, true) => Err(DiskError::Full),
+            (false, false) => Err(DiskError::Overloaded),
+        }
+    }
+
+    /// Returns whether `upload` is the newest of those that compete for space.
+    fn record_competing_upload(&self, upload: UploadRef) -> bool {
+        let (mut uploads, now) = (self.activity.competing_uploads.lock(), Instant::now());
+        uploads.insert(upload, now);
+        uploads.retain(|&other, active_at| {
+            // No other upload is refused in place of an aborted one until its space is free.
+            if self.is_deletion_pending(other) {
+                *active_at = now;
+            }
+            now < *active_at + ACTIVITY_RETENTION
+        });
+        uploads.keys().all(|other| other.id.nonce <= upload.id.nonce)
+    }
+}
