@@ -141,9 +141,15 @@ impl DiskIo {
         TransferPause(self)
     }
 
-    /// Records the end of the fsyncs of the `write_count` oldest [`Transfer::GroupedWrite`]s.
-    pub(crate) fn record_sync(&self, write_count: usize, succeeded: bool, started_at: Instant) {
-        self.0.queue.lock().finish_sync(write_count, succeeded, started_at, Instant::now());
+    /// Records the end of the fsyncs of the `write_count` oldest [`Transfer::GroupedWrite`]s, and
+    /// returns how long those writes kept the disk busy.
+    pub(crate) fn record_sync(
+        &self,
+        write_count: usize,
+        succeeded: bool,
+        started_at: Instant,
+    ) -> Duration {
+        self.0.queue.lock().finish_sync(write_count, succeeded, started_at, Instant::now())
     }
 
     fn submit_job(&self, request: Request, job: QueuedJob) -> DiskResult<JobId> {

@@ -5,6 +5,7 @@
 //! later jobs have overtaken is a straggler: it keeps its thread but leaves the window.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -190,18 +191,19 @@ impl<J> Queue<J> {
     }
 
     /// Shares the time of a group's fsyncs among its `write_count` writes, which may have reached
-    /// only the device's cache before.
+    /// only the device's cache before. Returns the time of the writes alone.
     pub fn finish_sync(
         &mut self,
         write_count: usize,
         succeeded: bool,
         started_at: Instant,
         now: Instant,
-    ) {
+    ) -> Duration {
         let write_count = write_count.min(self.unsynced_samples.len());
         let samples: Vec<_> = self.unsynced_samples.drain(..write_count).collect();
+        let write_time = samples.iter().map(|sample| sample.service_time).sum();
         if !succeeded {
-            return;
+            return write_time;
         }
         let total_bytes: u64 = samples.iter().map(|sample| sample.bytes).sum();
         let sync_time = now - started_at.max(self.transfer_finished_at);
@@ -211,6 +213,7 @@ impl<J> Queue<J> {
             self.write_rate.record_sample(sample, now);
         }
         self.transfer_finished_at = now;
+        write_time
     }
 
     pub fn get_load(&self, now: Instant) -> DiskLoad {

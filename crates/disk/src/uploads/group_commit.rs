@@ -58,10 +58,13 @@ struct State {
     /// The running writes that started after the previous group. Older ones are stragglers.
     running_count: usize,
     group_number: u64,
-    /// How long the fsyncs of the last group took, or a lower bound of that.
+    /// How long an fsync of the last group took, or a lower bound of that.
     last_sync_time: Option<Duration>,
     /// Recent quick fsyncs, less the slow ones.
     quick_sync_balance: i32,
+    /// Whether the last group's writes took longer than an fsync. The fsync then has no write cache
+    /// to drain, and a pause would only leave the device idle.
+    is_write_bound: bool,
     has_task: bool,
 }
 
@@ -77,14 +80,15 @@ impl GroupCommit {
         self.state.lock().quick_sync_balance <= 0
     }
 
-    /// Fsyncs `file`, and measures the device by it.
-    pub fn sync_and_measure(&self, file: &dyn File) -> io::Result<()> {
+    /// Fsyncs `file`, measures the device by it, and returns the time.
+    pub fn sync_and_measure(&self, file: &dyn File) -> io::Result<Duration> {
         let started_at = Instant::now();
         file.sync_data()?;
-        let step = if started_at.elapsed() < SLOW_SYNC_TIME { 1 } else { -1 };
+        let duration = started_at.elapsed();
+        let step = if duration < SLOW_SYNC_TIME { 1 } else { -1 };
         let balance = &mut self.state.lock().quick_sync_balance;
         *balance = (*balance + step).clamp(-MAX_SYNC_BALANCE, MAX_SYNC_BALANCE);
-        Ok(())
+        Ok(duration)
     }
 
     pub fn get_unsynced_bytes(&self) -> u64 {
@@ -173,13 +177,13 @@ async fn run_groups(disk: Disk) {
     let uploads = &disk.0.uploads;
     let group_commit = &uploads.group_commit;
     loop {
-        let sync_time = {
+        let (sync_time, is_write_bound) = {
             let mut state = group_commit.state.lock();
             state.has_task = !state.members.is_empty();
             if !state.has_task {
                 return;
             }
-            state.last_sync_time.unwrap_or(INITIAL_SYNC_TIME)
+            (state.last_sync_time.unwrap_or(INITIAL_SYNC_TIME), state.is_write_bound)
         };
         let has_readers = disk.0.io.has_client_reads(READER_IDLE_TIME);
         let max_bytes = if has_readers { MAX_GROUP_BYTES_BESIDE_READS } else { MAX_GROUP_BYTES };
@@ -191,8 +195,11 @@ async fn run_groups(disk: Disk) {
         };
         let limit = sync_time.max(SLOW_SYNC_TIME) * TIMEOUT_FACTOR;
         let _ = timeout(limit.min(MAX_COLLECTION_TIME), group_commit.wait_until(is_due)).await;
-        let _pause = disk.0.io.pause_transfers();
-        let _ = timeout(sync_time, group_commit.wait_until(|state| state.running_count == 0)).await;
+        let pause = (!is_write_bound).then(|| disk.0.io.pause_transfers());
+        if pause.is_some() {
+            let drained = group_commit.wait_until(|state| state.running_count == 0);
+            let _ = timeout(sync_time, drained).await;
+        }
         let members = {
             let mut state = group_commit.state.lock();
             (state.group_number, state.running_count) = (state.group_number + 1, 0);
@@ -225,12 +232,13 @@ async fn commit_group(disk: Disk, members: Vec<Member>) {
     let (files, senders): (Vec<_>, Vec<_>) =
         members.into_iter().map(|member| (member.file, member.sender)).collect();
     let result = sync_files(&disk, files).await;
-    let sync_time = started_at.elapsed();
-    disk.0.io.record_sync(senders.len(), result.is_ok(), started_at);
+    let write_time = disk.0.io.record_sync(senders.len(), result.is_ok(), started_at);
+    let sync_time = *result.as_ref().unwrap_or(&Duration::ZERO);
     {
         let mut state = disk.0.uploads.group_commit.state.lock();
         state.unsynced_bytes -= size;
         state.last_sync_time = Some(sync_time);
+        state.is_write_bound = write_time > sync_time;
     }
     metrics::counter!("barrow_disk_fsync_groups_total").increment(1);
     metrics::counter!("barrow_disk_fsync_group_shards_total").increment(senders.len() as u64);
@@ -238,7 +246,7 @@ async fn commit_group(disk: Disk, members: Vec<Member>) {
     let (mut requests, mut directories) = (Vec::new(), Vec::new());
     for sender in senders {
         let (requester, request) = oneshot::channel();
-        let _ = sender.send(result.clone().map(|()| requester));
+        let _ = sender.send(result.clone().map(|_| requester));
         requests.push(request);
     }
     let receive_requests = async {
@@ -260,9 +268,9 @@ async fn commit_group(disk: Disk, members: Vec<Member>) {
     }
 }
 
-/// One failure fails all `files`. A device that has failed a flush may have dropped any of their
-/// data, and its next flush can still succeed.
-async fn sync_files(disk: &Disk, mut files: Vec<Box<dyn File>>) -> DiskResult<()> {
+/// Returns the time of one fsync. One failure fails all `files`: a device that has failed a flush may
+/// have dropped any of their data, and its next flush can still succeed.
+async fn sync_files(disk: &Disk, mut files: Vec<Box<dyn File>>) -> DiskResult<Duration> {
     let batch_size = files.len().div_ceil(SYNC_JOB_COUNT);
     let mut jobs = Vec::new();
     while !files.is_empty() {
@@ -270,9 +278,10 @@ async fn sync_files(disk: &Disk, mut files: Vec<Box<dyn File>>) -> DiskResult<()
         let batch = files.split_off(files.len().saturating_sub(batch_size));
         jobs.push(disk.run_job(IoClass::Metadata, move |disk, _| {
             // The first fsync does the work of the others too.
-            disk.0.uploads.group_commit.sync_and_measure(&*batch[0])?;
-            Ok(batch[1..].iter().try_for_each(|file| file.sync_data())?)
+            let duration = disk.0.uploads.group_commit.sync_and_measure(&*batch[0])?;
+            batch[1..].iter().try_for_each(|file| file.sync_data())?;
+            Ok(duration)
         }));
     }
-    join_all(jobs).await.into_iter().collect()
+    join_all(jobs).await.into_iter().try_fold(Duration::ZERO, |longest, it| Ok(longest.max(it?)))
 }
