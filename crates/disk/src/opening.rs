@@ -12,10 +12,11 @@ use barrow_types::encoding::{DecodeError, Versioned};
 
 use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
 use crate::format::{
-    ACTIVITY_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
-    UPLOADS_DIRECTORY, decode_sealed,
+    ACTIVITY_FILE, DAMAGE_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY,
+    TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
 };
 use crate::registers::{DATABASE_PATH, check_register_formats};
+use crate::uploads::DamageRecord;
 use crate::{
     ActivityRecord, DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock,
 };
@@ -61,6 +62,7 @@ fn read_label_and_check_formats(file_system: &dyn FileSystem) -> DiskResult<Opti
     let label = read_root_record(file_system, LABEL_FILE)?;
     read_root_record::<ScrubProgress>(file_system, SCRUB_FILE)?;
     read_root_record::<ActivityRecord>(file_system, ACTIVITY_FILE)?;
+    read_root_record::<DamageRecord>(file_system, DAMAGE_FILE)?;
     check_register_formats(file_system)?;
     Ok(label)
 }

@@ -1,5 +1,7 @@
 //! Repair, scrub, and what `barrow admin status` says meanwhile.
 
+mod long_passes;
+
 use std::fs;
 use std::path::PathBuf;
 

@@ -14,6 +14,7 @@ pub const LABEL_FILE: &str = "label";
 /// Starts the name of an empty file that identifies the current opening of the disk.
 pub const TOKEN_PREFIX: &str = "opened-";
 pub const ACTIVITY_FILE: &str = "activity";
+pub const DAMAGE_FILE: &str = "damage";
 pub const SCRUB_FILE: &str = "scrub";
 pub const TEMPORARY_DIRECTORY: &str = "tmp";
 pub const UPLOADS_DIRECTORY: &str = "uploads";
@@ -31,6 +32,7 @@ pub fn is_root_name(name: &str) -> bool {
     let names = [
         LABEL_FILE,
         ACTIVITY_FILE,
+        DAMAGE_FILE,
         SCRUB_FILE,
         TEMPORARY_DIRECTORY,
         UPLOADS_DIRECTORY,

@@ -5,6 +5,7 @@
 
 mod changes;
 mod commit;
+mod damage;
 mod deletion;
 mod directory;
 mod extent;
@@ -24,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use commit::StagedShard;
+pub(crate) use damage::DamageRecord;
 pub use deletion::Deletion;
 pub use writer::ShardWriter;
 

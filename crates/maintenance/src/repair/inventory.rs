@@ -1,32 +1,25 @@
 //! Keeps a disk's [`RepairQueue`] true.
 //!
 //! A register is checked whenever it changes or its object is found damaged. The files are
-//! checked when a record first names the disk as a holder. An inventory pass checks all registers
-//! and files, after each start and then periodically.
+//! checked when a record first names the disk as a holder. An [inventory pass](super::pass) checks
+//! all registers and files, after each start and then periodically.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_disk::DiskResult;
-use barrow_disk::registers::IndexRow;
-use barrow_protocol::records::{ALL_OBJECTS_SCOPE, HeldObject};
-use barrow_replica::RepairListener;
+use barrow_protocol::records::HeldObject;
 use barrow_types::{MemberSet, ObjectData, RegisterId};
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 
 use crate::maintained::MaintainedReplica;
 use crate::repair_queue::{Check, CheckResult};
 
 /// The changes of a register within this time share one check.
-const BATCH_DELAY: Duration = Duration::from_secs(1);
-const CHECK_CONCURRENCY: usize = 4;
-const PASS_PAGE_SIZE: usize = 256;
-/// The pause after an inventory pass is at least this multiple of its duration, which keeps passes
-/// to 0.5% of the time however many files the disk has.
-const PAUSE_FACTOR: u32 = 200;
-const MAX_PAUSE: Duration = Duration::from_hours(24);
+pub(super) const BATCH_DELAY: Duration = Duration::from_secs(1);
+pub(super) const CHECK_CONCURRENCY: usize = 4;
 
 pub(crate) async fn collect_changes(replica: &MaintainedReplica) {
     let mut changes = replica.disk.get_registers().subscribe_to_changes();
@@ -58,10 +51,13 @@ fn is_known_healthy(replica: &MaintainedReplica, register: RegisterId) -> bool {
 }
 
 pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
-    let interval = replica.config.repair.inventory_interval;
-    let mut next_pass_at = Instant::now() + interval;
-    let mut last_duration = Duration::ZERO;
-    let worker = replica.workers.register_worker("inventory");
+    let damaged_objects = loop {
+        match replica.disk.read_damaged_objects().await {
+            Ok(registers) => break registers,
+            Err(_) => sleep(BATCH_DELAY).await,
+        }
+    };
+    replica.repair_queue.restore_damage(damaged_objects);
     loop {
         let batch_is_due = async {
             replica.repair_queue.check_added.notified().await;
@@ -71,24 +67,6 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
             biased;
             () = replica.repair_queue.check_is_urgent.notified() => {}
             () = batch_is_due => {}
-            () = sleep_until(next_pass_at) => {}
-        }
-        let (pass, is_requested) = replica.repair_queue.get_next_pass();
-        let started_at = Instant::now();
-        if is_requested || started_at >= next_pass_at {
-            let pause = match worker.record_run(run_pass(replica).await) {
-                Some(()) => {
-                    replica.repair_queue.finish_pass(pass);
-                    // One pass that met a stall must not postpone the next for hours.
-                    let earlier_duration =
-                        std::mem::replace(&mut last_duration, started_at.elapsed());
-                    (last_duration.min(earlier_duration) * PAUSE_FACTOR)
-                        .min(MAX_PAUSE)
-                        .max(interval)
-                }
-                None => BATCH_DELAY,
-            };
-            next_pass_at = Instant::now() + pause + replica.environment.generate_jitter(pause / 8);
         }
         if replica.disk.check_serving().is_ok() {
             run_pending_checks(replica).await;
@@ -96,33 +74,10 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
     }
 }
 
-async fn run_pass(replica: &MaintainedReplica) -> DiskResult<()> {
-    // The index no longer names a deleted object, and a commit that reported an error can have
-    // deleted one without a notification.
-    for (register, _) in replica.repair_queue.list_missing_holders(None, usize::MAX) {
-        replica.repair_queue.schedule_file_check(register);
-    }
-    let mut next_key = Some(Bytes::from(ALL_OBJECTS_SCOPE));
-    while let Some(start) = next_key {
-        replica.disk.check_serving()?;
-        let collect_row = |rows: &mut Vec<IndexRow>, row| {
-            rows.push(row);
-            rows.len() <= PASS_PAGE_SIZE
-        };
-        let rows = replica.scan_objects(start, Vec::new(), collect_row).await?;
-        next_key = rows.get(PASS_PAGE_SIZE).map(|row| row.key.clone());
-        rows.iter()
-            .take(PASS_PAGE_SIZE)
-            .for_each(|row| replica.repair_queue.schedule_file_check(row.register));
-        run_pending_checks(replica).await;
-    }
-    Ok(())
-}
-
 async fn run_pending_checks(replica: &MaintainedReplica) {
     let mut checks = replica.repair_queue.take_checks();
     let run_check = |(register, check)| async move {
-        match check_register(replica, register, check).await {
+        match check_register(replica, register, check, &AtomicU64::default()).await {
             Ok(result) => replica.repair_queue.record_check_result(register, check, result),
             Err(_) => replica.repair_queue.add_check(register, check),
         }
@@ -130,12 +85,19 @@ async fn run_pending_checks(replica: &MaintainedReplica) {
     let registers = std::mem::take(&mut checks.registers);
     stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, run_check).await;
     replica.repair_queue.finish_checks();
+    if let Some(registers) = replica.repair_queue.get_unstored_damage()
+        && replica.disk.store_damaged_objects(registers).await.is_ok()
+    {
+        replica.repair_queue.confirm_stored_damage();
+    }
 }
 
-async fn check_register(
+/// Adds the object's parts to `shard_count`.
+pub(super) async fn check_register(
     replica: &MaintainedReplica,
     register: RegisterId,
     check: Check,
+    shard_count: &AtomicU64,
 ) -> DiskResult<Option<CheckResult>> {
     let Some(HeldObject { upload, object, is_versioned }) =
         replica.read_local_object(register).await?
@@ -143,16 +105,25 @@ async fn check_register(
         return Ok(None);
     };
     let ObjectData::Sharded { manifest, holders, .. } = object.data else { return Ok(None) };
-    let mut is_holder = holders.0[replica.member] == Some(replica.disk.get_incarnation());
+    shard_count.fetch_add(object.etag.part_count.unwrap_or(1).into(), Relaxed);
+    let is_recorded = holders.0[replica.member] == Some(replica.disk.get_incarnation());
     let checked_objects = &replica.repair_queue.checked_objects;
-    // Damage may have been reported while another register had the version.
-    let is_trusted = check == Check::Record
-        && !is_versioned
-        && !replica.repair_queue.has_task(register)
-        && checked_objects.is_checked(manifest);
-    if is_holder && !is_trusted {
+    let is_trusted = !replica.repair_queue.has_task(register)
+        && match check {
+            // A rollback loses files together with the records that the disk accepted for them.
+            Check::Holders => !replica.disk.get_registers().read_local(register).await?.is_copied,
+            // Damage may have been reported while another register had the version.
+            Check::Record => !is_versioned && checked_objects.is_checked(manifest),
+            Check::Names | Check::Files => false,
+        };
+    let mut is_holder = is_recorded;
+    if is_recorded && !is_trusted {
+        let audit = match check {
+            Check::Names => replica.disk.audit_names(upload, manifest).await,
+            _ => replica.disk.audit_object(upload, manifest).await,
+        };
         // Files that cannot be checked do not count. Repair rewrites only what is really missing.
-        is_holder = replica.disk.audit_object(upload, manifest).await.unwrap_or(false);
+        is_holder = audit.unwrap_or(false);
         if is_holder {
             checked_objects.record_check(manifest);
         }
@@ -164,6 +135,7 @@ async fn check_register(
         object_size: object.size,
         lacking,
         needs_repair: !is_holder,
+        is_damaged: is_recorded && !is_holder,
     };
     Ok((!lacking.is_empty()).then_some(result))
 }

@@ -7,11 +7,13 @@
 
 pub(crate) mod inventory;
 pub(crate) mod object;
+mod pass;
 pub(crate) mod rounds;
 
 use std::sync::Arc;
 
 use self::inventory::{collect_changes, maintain_queue};
+use self::pass::run_passes;
 use self::rounds::run_rounds;
 use crate::maintained::MaintainedReplica;
 
@@ -21,6 +23,7 @@ pub async fn run_repair(replica: Arc<MaintainedReplica>) {
         biased;
         collect_changes(&replica),
         maintain_queue(&replica),
+        run_passes(&replica),
         run_rounds(&replica),
     );
 }

@@ -2,7 +2,7 @@
 
 pub(crate) mod checked;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -22,15 +22,21 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// After this many failures in a row, status names the object and the error.
 const REPORTED_FAILURE_COUNT: u32 = 2;
+/// The most objects in a disk's damage record.
+const MAX_RECORDED_DAMAGE: usize = 4096;
 /// The repair rate is averaged over one to two of these.
 const RATE_WINDOW: Duration = Duration::from_secs(15);
 
 /// How thoroughly a register's object is compared with the disk's files.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
+    /// A disk that the register records as a holder is taken to be one, if it accepted that itself.
+    Holders,
     /// A disk that the register records as a holder is taken to be one, if it has checked the
     /// files for that manifest before.
     Record,
+    /// Compares the names of the files with the manifest, but not their sizes.
+    Names,
     Files,
 }
 
@@ -41,6 +47,8 @@ pub struct CheckResult {
     /// The members that the register does not record, and this disk if it must be repaired.
     pub lacking: MemberSet,
     pub needs_repair: bool,
+    /// Whether the register records this disk as a holder, but its files failed the check.
+    pub is_damaged: bool,
 }
 
 struct Entry {
@@ -72,11 +80,23 @@ struct RepairQueueState {
     /// Inventory passes are numbered by the request that they answer.
     requested_pass: u64,
     finished_pass: u64,
-    /// The entries are complete once a pass with a higher number has finished.
+    /// The entries are complete if the pass that last completed them has the higher number.
+    completing_pass: u64,
     outdated_pass: u64,
+    /// The registers whose last result was [`CheckResult::is_damaged`].
+    damaged: BTreeSet<RegisterId>,
+    has_unstored_damage: bool,
+    /// Whether the damage record was full when the disk was opened.
+    may_lack_damage: bool,
     repaired_bytes: u64,
     /// Two earlier values of `repaired_bytes`, the older one first.
     rate_samples: Option<[(Instant, u64); 2]>,
+}
+
+impl RepairQueueState {
+    fn is_auditing(&self) -> bool {
+        self.finished_pass < self.requested_pass
+    }
 }
 
 #[derive(Default)]
@@ -85,6 +105,7 @@ pub struct RepairQueue {
     pub checked_objects: CheckedObjects,
     pub check_added: Notify,
     pub check_is_urgent: Notify,
+    pass_requested: Notify,
     pub task_added: Notify,
 }
 
@@ -104,7 +125,7 @@ impl RepairQueue {
             _ => 0,
         };
         RepairStatus {
-            is_auditing: state.finished_pass < state.requested_pass,
+            is_auditing: state.is_auditing(),
             pending_objects,
             pending_bytes,
             repaired_bytes: state.repaired_bytes,
@@ -153,24 +174,58 @@ impl RepairQueue {
         let mut state = self.state.lock();
         state.outdated_pass = state.requested_pass;
         state.requested_pass += 1;
-        self.check_is_urgent.notify_one();
+        self.pass_requested.notify_one();
     }
 
-    /// Returns the number for a pass that starts now, and whether one has been requested.
-    pub(crate) fn get_next_pass(&self) -> (u64, bool) {
-        let state = self.state.lock();
-        (state.requested_pass, state.finished_pass < state.requested_pass)
+    pub(crate) async fn wait_for_pass_request(&self) {
+        while !self.state.lock().is_auditing() {
+            self.pass_requested.notified().await;
+        }
+    }
+
+    /// Returns the number for a pass that starts now.
+    pub(crate) fn get_next_pass(&self) -> u64 {
+        self.state.lock().requested_pass
+    }
+
+    pub(crate) fn complete_entries(&self, pass: u64) {
+        self.state.lock().completing_pass = pass;
+        self.task_added.notify_one();
     }
 
     pub(crate) fn finish_pass(&self, pass: u64) {
         self.state.lock().finished_pass = pass;
-        self.task_added.notify_one();
+        self.complete_entries(pass);
+    }
+
+    /// Schedules a check of the objects in the disk's damage record.
+    pub(crate) fn restore_damage(&self, registers: BTreeSet<RegisterId>) {
+        registers.iter().for_each(|&register| self.schedule_file_check(register));
+        let mut state = self.state.lock();
+        state.may_lack_damage = registers.len() >= MAX_RECORDED_DAMAGE;
+        state.damaged = registers;
+    }
+
+    /// Returns whether the damage record had room for all damage that was known before the start.
+    pub(crate) fn is_damage_recorded(&self) -> bool {
+        !self.state.lock().may_lack_damage
+    }
+
+    /// Returns the damage record if it has changed since [`Self::confirm_stored_damage`].
+    pub(crate) fn get_unstored_damage(&self) -> Option<BTreeSet<RegisterId>> {
+        let state = self.state.lock();
+        let registers = state.damaged.iter().take(MAX_RECORDED_DAMAGE).copied();
+        state.has_unstored_damage.then(|| registers.collect())
+    }
+
+    pub(crate) fn confirm_stored_damage(&self) {
+        self.state.lock().has_unstored_damage = false;
     }
 
     /// Returns whether the disk holds every object that has no entry.
     pub(crate) fn is_complete(&self) -> bool {
         let state = self.state.lock();
-        state.finished_pass > state.outdated_pass
+        state.completing_pass > state.outdated_pass
     }
 
     pub(crate) fn has_task(&self, register: RegisterId) -> bool {
@@ -185,7 +240,11 @@ impl RepairQueue {
     ) {
         let mut state = self.state.lock();
         let previous = state.entries.remove(&register);
-        let Some(CheckResult { upload_id, object_size, lacking, needs_repair }) = result else {
+        state.has_unstored_damage |= match &result {
+            Some(result) if result.is_damaged => state.damaged.insert(register),
+            _ => state.damaged.remove(&register),
+        };
+        let Some(CheckResult { upload_id, object_size, lacking, needs_repair, .. }) = result else {
             return;
         };
         let mut entry = previous
@@ -256,6 +315,8 @@ impl RepairListener for RepairQueue {
         state.requested_pass += 1;
         let tasks = state.entries.values_mut().filter_map(|entry| entry.task.as_mut());
         tasks.for_each(|task| task.due_at = Instant::now());
+        self.pass_requested.notify_one();
+        // A pass may be waiting for checks that were skipped while the disk did not serve.
         self.check_is_urgent.notify_one();
         self.task_added.notify_one();
     }

@@ -45,17 +45,23 @@ impl Disk {
     /// passes the audit. The other shards are discarded.
     pub async fn audit_object(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<bool> {
         let first_batch = self.run_job(IoClass::Metadata, move |disk, file_system| {
-            let encoded_manifest = match read_manifest(file_system, upload, hash) {
-                Err(DiskError::NotFound | DiskError::Corrupt(_)) => return Ok(None),
-                result => result?,
-            };
-            let parts = Manifest::from_bytes(&encoded_manifest)?.parts;
+            let Some(parts) = read_parts(file_system, upload, hash)? else { return Ok(None) };
             Audit::new(upload, parts, HOLDER_FOOTER_SAMPLE_SIZE)
                 .check_batch(disk, file_system)
                 .map(Some)
         });
         let Some(audit) = first_batch.await? else { return Ok(false) };
         Ok(self.finish_audit(audit).await?.is_intact)
+    }
+
+    /// Like [`Self::audit_object`], but only compares names, which reads no inode of a shard.
+    pub async fn audit_names(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<bool> {
+        self.run_job(IoClass::Metadata, move |disk, file_system| {
+            let Some(parts) = read_parts(file_system, upload, hash)? else { return Ok(false) };
+            let files = disk.list_files(file_system, upload)?.unwrap_or_default();
+            Ok(parts.into_iter().all(|part| files.contains(&UploadFile::Shard(part))))
+        })
+        .await
     }
 
     async fn finish_audit(&self, mut audit: Audit) -> DiskResult<Audit> {
@@ -101,6 +107,18 @@ impl Disk {
             Err(DiskError::Io(_)) => Ok(Verdict::Unreadable),
             result => result,
         }
+    }
+}
+
+/// Returns `None` if the manifest `hash` is missing or corrupt.
+fn read_parts(
+    file_system: &dyn FileSystem,
+    upload: UploadRef,
+    hash: ManifestHash,
+) -> DiskResult<Option<Vec<PartInfo>>> {
+    match read_manifest(file_system, upload, hash) {
+        Err(DiskError::NotFound | DiskError::Corrupt(_)) => Ok(None),
+        result => Ok(Some(Manifest::from_bytes(&result?)?.parts)),
     }
 }
 

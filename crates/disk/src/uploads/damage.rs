@@ -1,0 +1,39 @@
+//! The record that lets a disk remember, across a restart, which of its objects are damaged.
+
+use std::collections::BTreeSet;
+
+use barrow_types::RegisterId;
+use barrow_types::encoding::Versioned;
+use serde::{Deserialize, Serialize};
+
+use crate::format::{DAMAGE_FILE, encode_sealed};
+use crate::opening::read_root_record;
+use crate::{Disk, DiskResult, IoClass};
+
+/// The registers that name the disk as a holder of an object whose files failed their last check.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DamageRecord(BTreeSet<RegisterId>);
+
+impl Versioned for DamageRecord {
+    const FORMAT_NAME: &str = "damage record";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl Disk {
+    /// Returns the empty set if no intact record is stored.
+    pub async fn read_damaged_objects(&self) -> DiskResult<BTreeSet<RegisterId>> {
+        let read = self.run_job(IoClass::Metadata, |_, file_system| {
+            read_root_record::<DamageRecord>(file_system, DAMAGE_FILE)
+        });
+        Ok(read.await?.unwrap_or_default().0)
+    }
+
+    pub async fn store_damaged_objects(&self, registers: BTreeSet<RegisterId>) -> DiskResult<()> {
+        self.run_job(IoClass::Metadata, move |disk, file_system| {
+            disk.check_token(file_system)?;
+            disk.replace_file(file_system, DAMAGE_FILE, &encode_sealed(&DamageRecord(registers)))?;
+            Ok(file_system.sync_directory("")?)
+        })
+        .await
+    }
+}

@@ -1,0 +1,151 @@
+//! Inventory passes, which compare every object in a disk's index with its files.
+//!
+//! A pass runs beside the queue of checks and only adds to it, so that status never waits for one.
+//! On a full hard disk a pass takes many minutes. Such a *long* pass compares only names, rests
+//! between objects, and lets the disk count in status before it ends.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use barrow_disk::DiskResult;
+use barrow_disk::registers::IndexRow;
+use barrow_protocol::records::ALL_OBJECTS_SCOPE;
+use barrow_replica::RepairListener;
+use barrow_types::RegisterId;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::inventory::{BATCH_DELAY, CHECK_CONCURRENCY, check_register};
+use crate::maintained::MaintainedReplica;
+use crate::repair_queue::Check;
+
+const PAGE_SIZE: usize = 256;
+/// A pass is long after this time, or after it has checked this many sizes. Each of those leaves
+/// 1.3 KB in the kernel's inode cache.
+const LONG_PASS_DURATION: Duration = Duration::from_secs(15);
+const LONG_PASS_SHARD_COUNT: u64 = 100_000;
+/// In a long pass, each of the concurrent checks is followed by this multiple of its duration.
+const REST_FACTOR: u32 = 15;
+/// The pause after a pass is at least this multiple of its duration, which keeps passes to 0.5% of
+/// the time however many files the disk has.
+const PAUSE_FACTOR: u32 = 200;
+const MAX_PAUSE: Duration = Duration::from_hours(24);
+
+pub(super) async fn run_passes(replica: &MaintainedReplica) {
+    let (queue, interval) = (&replica.repair_queue, replica.config.repair.inventory_interval);
+    let worker = replica.workers.register_worker("inventory");
+    let (mut pause, mut last_duration) = (interval, Duration::ZERO);
+    loop {
+        let _ = timeout(pause, queue.wait_for_pass_request()).await;
+        let pass = Pass {
+            replica,
+            number: queue.get_next_pass(),
+            started_at: Instant::now(),
+            shard_count: AtomicU64::new(0),
+            has_found_damage: AtomicBool::new(false),
+        };
+        if worker.record_run(pass.run_pass().await).is_none() {
+            sleep(BATCH_DELAY).await;
+            pause = Duration::ZERO;
+            continue;
+        }
+        queue.finish_pass(pass.number);
+        let duration = pass.started_at.elapsed();
+        let earlier_duration = std::mem::replace(&mut last_duration, duration);
+        // One pass of a small disk that met a stall must not postpone the next for hours.
+        let typical =
+            if pass.has_many_shards() { duration } else { duration.min(earlier_duration) };
+        pause = (typical * PAUSE_FACTOR).min(MAX_PAUSE).max(interval);
+        pause += replica.environment.generate_jitter(pause / 8);
+    }
+}
+
+struct Pass<'a> {
+    replica: &'a MaintainedReplica,
+    number: u64,
+    started_at: Instant,
+    /// Of the objects checked so far.
+    shard_count: AtomicU64,
+    /// Whether any files failed a check that the queue did not expect to fail.
+    has_found_damage: AtomicBool,
+}
+
+impl Pass<'_> {
+    fn has_many_shards(&self) -> bool {
+        self.shard_count.load(Relaxed) > LONG_PASS_SHARD_COUNT
+    }
+
+    async fn run_pass(&self) -> DiskResult<()> {
+        let queue = &self.replica.repair_queue;
+        self.replica.disk.check_serving()?;
+        // The index no longer names a deleted object, and a commit that reported an error can have
+        // deleted one without a notification.
+        for (register, _) in queue.list_missing_holders(None, usize::MAX) {
+            queue.add_check(register, Check::Holders);
+        }
+        queue.flush_checks().await;
+        tokio::select! {
+            biased;
+            result = self.visit_objects(|register| self.check_files(register)) => result,
+            Err(error) = self.count_disk_early() => Err(error),
+        }
+    }
+
+    async fn check_files(&self, register: RegisterId) {
+        let (queue, started_at) = (&self.replica.repair_queue, Instant::now());
+        let is_long = self.has_many_shards() || self.started_at.elapsed() > LONG_PASS_DURATION;
+        let check = if is_long { Check::Names } else { Check::Files };
+        match check_register(self.replica, register, check, &self.shard_count).await {
+            Ok(None) => {}
+            // The queue repeats the check, in order with those that later changes cause.
+            Ok(Some(result)) if !result.needs_repair => queue.add_check(register, Check::Holders),
+            result => {
+                let is_damaged = !matches!(result, Ok(Some(result)) if !result.is_damaged);
+                self.has_found_damage.fetch_or(is_damaged && !queue.has_task(register), Relaxed);
+                queue.schedule_file_check(register);
+            }
+        }
+        if is_long && queue.is_complete() {
+            sleep(started_at.elapsed() * REST_FACTOR).await;
+        }
+    }
+
+    /// Once the pass is long and its sample has shown no new damage, completes the queue from the
+    /// registers, the damage record, and the files of objects that catch-up has copied. The disk
+    /// then knows as much as it did before its restart.
+    async fn count_disk_early(&self) -> DiskResult<()> {
+        let queue = &self.replica.repair_queue;
+        let is_trusted = || !self.has_found_damage.load(Relaxed) && queue.is_damage_recorded();
+        sleep(LONG_PASS_DURATION).await;
+        if !queue.is_complete() && is_trusted() {
+            self.visit_objects(|register| async move { queue.add_check(register, Check::Holders) })
+                .await?;
+            if is_trusted() {
+                queue.complete_entries(self.number);
+            }
+        }
+        Ok(())
+    }
+
+    /// Calls `visit` for each object in the index, and waits for the checks that it has queued.
+    async fn visit_objects<F: Future<Output = ()>>(
+        &self,
+        visit: impl Fn(RegisterId) -> F,
+    ) -> DiskResult<()> {
+        let mut next_key = Some(Bytes::from(ALL_OBJECTS_SCOPE));
+        while let Some(start) = next_key {
+            self.replica.disk.check_serving()?;
+            let collect_row = |rows: &mut Vec<IndexRow>, row| {
+                rows.push(row);
+                rows.len() <= PAGE_SIZE
+            };
+            let rows = self.replica.scan_objects(start, Vec::new(), collect_row).await?;
+            next_key = rows.get(PAGE_SIZE).map(|row| row.key.clone());
+            let registers: Vec<_> = rows.iter().take(PAGE_SIZE).map(|row| row.register).collect();
+            stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, &visit).await;
+            self.replica.repair_queue.flush_checks().await;
+        }
+        Ok(())
+    }
+}
