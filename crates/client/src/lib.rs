@@ -19,6 +19,7 @@ mod payload_mode;
 mod request;
 mod response;
 mod signing;
+mod versions;
 
 pub use barrow_signature::Credentials;
 pub use body::BodyFault;
@@ -33,3 +34,4 @@ pub use options::ClientOptions;
 pub use payload_mode::PayloadMode;
 pub use request::Request;
 pub use response::{Response, StreamingResponse};
+pub use versions::ListedVersion;

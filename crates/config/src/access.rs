@@ -8,8 +8,9 @@ use crate::error::{InvalidValue, UniqueValues, check_identifier};
 use crate::secret::{Secret, SecretSource};
 
 /// What an access key may do in a bucket. No right implies another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Right {
     /// Read objects, their attributes and their tags.
     Read,
@@ -19,10 +20,18 @@ pub enum Right {
     Write,
     /// Replace an existing object or its tags.
     Overwrite,
-    /// Delete objects.
+    /// Delete objects. With versioning that adds a delete marker.
     Delete,
     /// Create and delete the bucket.
     Manage,
+    /// Delete a version or a delete marker for good.
+    DeleteVersion,
+    /// Set or extend a retention, and set or release a legal hold.
+    Lock,
+    /// Delete a version under governance retention, or weaken that retention.
+    BypassGovernance,
+    /// Change the bucket's versioning, object lock and lifecycle rules.
+    Configure,
 }
 
 /// Rights by bucket name. A name that ends in `*` matches every bucket with that prefix.

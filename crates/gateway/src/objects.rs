@@ -19,7 +19,10 @@ impl Gateway {
 
     /// Like [`Self::get_object_info`], for a caller that also reads the object's bytes or parts.
     pub async fn open_object(&self, key: &ObjectKey) -> Result<OpenObject, StoreError> {
-        self.open_version(key, None).await
+        match self.open_version(key, None).await {
+            Err(StoreError::DeleteMarker { .. }) => Err(StoreError::NoSuchKey),
+            result => result,
+        }
     }
 
     /// Like [`Self::open_object`] for the version `id`, if there is one. It reports a delete marker.
@@ -31,10 +34,12 @@ impl Gateway {
         let (key, record) = self.locate_key(key).await?;
         let view = key.set.read_archive(key.register, &record, id).await?;
         let Some(Version { label, object, .. }) = record.find_version(id, &view)? else {
-            return Err(self.explain_absence(&key.name.bucket, StoreError::NoSuchKey).await);
+            let is_unique = id.is_some_and(|id| id != VersionId::Null || record.has_history());
+            let absence = if is_unique { StoreError::NoSuchVersion } else { StoreError::NoSuchKey };
+            return Err(self.explain_absence(&key.name.bucket, absence).await);
         };
         let version = label.get_version_id();
-        let info = object.ok_or(StoreError::NoSuchKey)?;
+        let info = object.ok_or(StoreError::DeleteMarker { version, is_named: id.is_some() })?;
         Ok(OpenObject { key, info, version: record.has_history().then_some(version) })
     }
 

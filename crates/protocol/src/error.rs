@@ -1,7 +1,7 @@
 //! Why an operation failed.
 
 use barrow_types::encoding::DecodeError;
-use barrow_types::{PartNumber, SetId, WRITE_QUORUM};
+use barrow_types::{PartNumber, SetId, VersionId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
 
 /// Why an operation failed. Only [`OutcomeUnknown`](Self::OutcomeUnknown) may have taken effect.
@@ -33,7 +33,7 @@ pub enum StoreError {
 
     #[error("the bucket does not exist")]
     NoSuchBucket,
-    #[error("the bucket contains objects")]
+    #[error("the bucket contains objects, versions or delete markers")]
     BucketNotEmpty,
     #[error("the key does not exist")]
     NoSuchKey,
@@ -59,6 +59,16 @@ pub enum StoreError {
     InvocationReused,
     #[error("another access key created the upload, and this one lacks the overwrite right")]
     OtherCreator,
+    #[error("the version does not exist")]
+    NoSuchVersion,
+    #[error("the version {version} of the key is a delete marker")]
+    DeleteMarker { version: VersionId, is_named: bool },
+    #[error("object lock protects the version with a retention or a legal hold")]
+    Locked,
+    #[error("the bucket does not have object lock")]
+    ObjectLockDisabled,
+    #[error("a bucket with object lock must have versioning enabled")]
+    ObjectLockNeedsVersioning,
 }
 
 impl StoreError {

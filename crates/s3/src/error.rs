@@ -6,6 +6,7 @@ use http::header::RETRY_AFTER;
 use http::{HeaderName, StatusCode};
 
 use crate::payload::chunked::ChunkError;
+use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER};
 use crate::protocol::xml::XmlWriter;
 use crate::request::RequestId;
 use crate::response::{Response, ResponseExt, respond_with_xml};
@@ -20,6 +21,7 @@ pub enum ErrorCode {
     AuthorizationHeaderMalformed,
     AuthorizationQueryParametersError,
     BadDigest,
+    BucketAlreadyOwnedByYou,
     BucketNotEmpty,
     EntityTooLarge,
     EntityTooSmall,
@@ -29,6 +31,7 @@ pub enum ErrorCode {
     InvalidAccessKeyId,
     InvalidArgument,
     InvalidBucketName,
+    InvalidBucketState,
     InvalidChunkSizeError,
     InvalidDigest,
     InvalidLocationConstraint,
@@ -36,6 +39,7 @@ pub enum ErrorCode {
     InvalidPartOrder,
     InvalidRange,
     InvalidRequest,
+    InvalidRetentionPeriod,
     InvalidStorageClass,
     InvalidTag,
     InvalidURI,
@@ -51,8 +55,10 @@ pub enum ErrorCode {
     NoSuchCORSConfiguration,
     NoSuchKey,
     NoSuchLifecycleConfiguration,
+    NoSuchObjectLockConfiguration,
     NoSuchTagSet,
     NoSuchUpload,
+    NoSuchVersion,
     NotImplemented,
     ObjectLockConfigurationNotFoundError,
     PreconditionFailed,
@@ -110,13 +116,15 @@ impl S3Error {
             | NoSuchCORSConfiguration
             | NoSuchKey
             | NoSuchLifecycleConfiguration
+            | NoSuchObjectLockConfiguration
             | NoSuchTagSet
             | NoSuchUpload
+            | NoSuchVersion
             | ObjectLockConfigurationNotFoundError
             | ReplicationConfigurationNotFoundError
             | ServerSideEncryptionConfigurationNotFoundError => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            BucketNotEmpty => StatusCode::CONFLICT,
+            BucketAlreadyOwnedByYou | BucketNotEmpty | InvalidBucketState => StatusCode::CONFLICT,
             MissingContentLength => StatusCode::LENGTH_REQUIRED,
             PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             InvalidRange => StatusCode::RANGE_NOT_SATISFIABLE,
@@ -178,9 +186,23 @@ impl From<StoreError> for S3Error {
             StoreError::TooManyUploads { .. } | StoreError::SizeMismatch { .. } => InvalidRequest,
             StoreError::ChecksumMismatch => BadDigest,
             StoreError::InvocationReused => InvalidRequest,
-            StoreError::OtherCreator => AccessDenied,
+            StoreError::OtherCreator | StoreError::Locked => AccessDenied,
+            StoreError::NoSuchVersion => NoSuchVersion,
+            StoreError::DeleteMarker { is_named: false, .. } => NoSuchKey,
+            StoreError::DeleteMarker { is_named: true, .. } => MethodNotAllowed,
+            StoreError::ObjectLockDisabled => InvalidRequest,
+            StoreError::ObjectLockNeedsVersioning => InvalidBucketState,
         };
-        code.with_message(format!("The request failed because {error}."))
+        let mut failure = code.with_message(format!("The request failed because {error}."));
+        if let StoreError::DeleteMarker { version, .. } = error {
+            failure =
+                failure.with_header(HeaderName::from_static(VERSION_HEADER), version.to_string());
+        }
+        if matches!(code, NoSuchKey | MethodNotAllowed) {
+            let is_marker = (error != StoreError::NoSuchKey).to_string();
+            failure = failure.with_header(HeaderName::from_static(DELETE_MARKER_HEADER), is_marker);
+        }
+        failure
     }
 }
 

@@ -6,8 +6,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use barrow_config::{AccessKey, Right};
-use barrow_gateway::Gateway;
-use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, UploadId};
+use barrow_gateway::{Gateway, OpenObject};
+use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, UploadId, VersionId};
 use http::request::Parts;
 use tokio::time::Instant;
 
@@ -15,6 +15,7 @@ use crate::error::{ErrorCode, Result, S3Error};
 use crate::isolation::IsolationWatch;
 use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::query::Query;
+use crate::protocol::versions::parse_version_id;
 use crate::routing::Operation;
 use crate::service::Service;
 
@@ -62,6 +63,23 @@ impl Request {
         self.get_header(name)?.map(parse).transpose()
     }
 
+    /// Returns whether the header `name` is `true`, in any case.
+    pub fn parse_flag(&self, name: &str) -> Result<bool> {
+        let Some(text) = self.get_header(name)?.filter(|text| !text.is_empty()) else {
+            return Ok(false);
+        };
+        text.to_lowercase().parse().map_err(|_| S3Error::from_invalid_value(name, text))
+    }
+
+    pub fn get_version_id(&self) -> Result<Option<VersionId>> {
+        parse_version_id("versionId", self.query.get_value("versionId"))
+    }
+
+    /// Looks up the version that the request names, or the current object.
+    pub async fn open_target(&self) -> Result<OpenObject> {
+        Ok(self.get_gateway().open_version(&self.target, self.get_version_id()?).await?)
+    }
+
     pub fn get_upload_id(&self) -> Result<UploadId> {
         let text = self.query.get_value("uploadId").unwrap_or_default();
         let message = || format!("The upload {text:?} does not exist.");
@@ -91,7 +109,7 @@ impl Request {
         if self.access_key.has_right(bucket, right) {
             return Ok(());
         }
-        let (id, right) = (&self.access_key.id, format!("{right:?}").to_lowercase());
+        let id = &self.access_key.id;
         let message = format!("The key {id} lacks the {right} right in the bucket {bucket:?}.");
         Err(ErrorCode::AccessDenied.with_message(message))
     }

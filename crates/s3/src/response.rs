@@ -1,5 +1,6 @@
 //! Builds responses.
 
+use barrow_types::VersionId;
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -30,6 +31,12 @@ pub type Response = http::Response<ResponseBody>;
 pub trait ResponseExt {
     /// `value` must come from the server, since a control character in it is a bug.
     fn set_header(&mut self, name: impl IntoHeaderName, value: impl Display);
+
+    fn set_optional_header(&mut self, name: impl IntoHeaderName, value: Option<impl Display>) {
+        if let Some(value) = value {
+            self.set_header(name, value);
+        }
+    }
 
     /// Drops `guard` when the body has been sent or the connection has closed.
     fn hold_until_sent(self, guard: impl Send + 'static) -> Self;
@@ -76,6 +83,19 @@ fn create_xml_response(body: ResponseBody) -> Response {
     response
 }
 
+/// The result of an operation. Its version ids are lost if the status has been sent already.
+pub(crate) struct Document {
+    pub xml: XmlWriter,
+    /// By the name of their header.
+    pub versions: Vec<(&'static str, Option<VersionId>)>,
+}
+
+impl From<XmlWriter> for Document {
+    fn from(xml: XmlWriter) -> Self {
+        Self { xml, versions: Vec::new() }
+    }
+}
+
 /// Responds with the document of an operation that can outlast a client's timeout.
 ///
 /// An outcome within [`KEEP_ALIVE_DELAY`] gets its real status. After that the response is 200
@@ -85,26 +105,29 @@ pub(crate) async fn respond_with_keep_alive<F>(
     operation: impl FnOnce(Request) -> F,
 ) -> Result<Response>
 where
-    F: Future<Output = Result<XmlWriter>> + Send + 'static,
+    F: Future<Output = Result<Document>> + Send + 'static,
 {
     let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
     wait_for_document(operation(request).in_current_span().boxed(), request_id, deadline).await
 }
 
 async fn wait_for_document(
-    mut outcome: BoxFuture<'static, Result<XmlWriter>>,
+    mut outcome: BoxFuture<'static, Result<Document>>,
     request_id: RequestId,
     deadline: Instant,
 ) -> Result<Response> {
     if let Ok(result) = timeout_at(deadline, &mut outcome).await {
-        return result.map(respond_with_xml);
+        let Document { xml, versions } = result?;
+        let mut response = respond_with_xml(xml);
+        versions.into_iter().for_each(|(name, id)| response.set_optional_header(name, id));
+        return Ok(response);
     }
     let remainder = stream::unfold(Some(outcome), move |outcome| async move {
         let mut outcome = outcome?;
         let Ok(result) = timeout(KEEP_ALIVE_INTERVAL, &mut outcome).await else {
             return Some((" ".to_owned(), Some(outcome)));
         };
-        let document = result.unwrap_or_else(|error| {
+        let document = result.map(|document| document.xml).unwrap_or_else(|error| {
             tracing::warn!(%request_id, %error, "failed after status 200 was sent");
             error.to_document(request_id)
         });
@@ -122,7 +145,9 @@ mod tests {
 
     /// Returns the response body of an operation that ends `delay_ms` after its request arrived.
     async fn run_operation(delay_ms: u64, result: Result<XmlWriter>) -> Result<String> {
-        let outcome = tokio::time::sleep(Duration::from_millis(delay_ms)).map(|()| result).boxed();
+        let outcome = tokio::time::sleep(Duration::from_millis(delay_ms))
+            .map(|()| result.map(Into::into))
+            .boxed();
         let deadline = Instant::now() + KEEP_ALIVE_DELAY;
         let response = wait_for_document(outcome, RequestId::generate(), deadline).await?;
         Ok(String::from_utf8(response.collect().await?.to_bytes().into()).unwrap())

@@ -4,6 +4,8 @@ use barrow_config::Right;
 use http::Method;
 
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::operations::LOCK_HEADERS;
+use crate::protocol::versions::omit_null_version;
 use crate::request::Request;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
@@ -14,6 +16,12 @@ pub(crate) enum Operation {
     DeleteBucket,
     GetBucketLocation,
     GetBucketVersioning,
+    PutBucketVersioning,
+    GetObjectLockConfiguration,
+    PutObjectLockConfiguration,
+    GetBucketLifecycle,
+    PutBucketLifecycle,
+    DeleteBucketLifecycle,
     GetBucketAcl,
     /// Reads a setting that no bucket has. The value is S3's error for its absence.
     GetBucketSetting(ErrorCode),
@@ -32,6 +40,10 @@ pub(crate) enum Operation {
     GetObjectTagging,
     PutObjectTagging,
     DeleteObjectTagging,
+    GetObjectRetention,
+    PutObjectRetention,
+    GetObjectLegalHold,
+    PutObjectLegalHold,
     CreateMultipartUpload,
     UploadPart,
     UploadPartCopy,
@@ -46,8 +58,20 @@ impl Operation {
     /// Returns `None` if any right in the bucket suffices.
     pub fn get_required_right(self) -> Option<Right> {
         match self {
-            ListBuckets | HeadBucket | GetBucketLocation | GetBucketVersioning | GetBucketAcl
+            ListBuckets
+            | HeadBucket
+            | GetBucketLocation
+            | GetBucketVersioning
+            | GetBucketAcl
+            | GetObjectLockConfiguration
+            | GetBucketLifecycle
             | GetBucketSetting(_) => None,
+            PutBucketVersioning
+            | PutObjectLockConfiguration
+            | PutBucketLifecycle
+            | DeleteBucketLifecycle => Some(Right::Configure),
+            GetObjectRetention | GetObjectLegalHold => Some(Right::Read),
+            PutObjectRetention | PutObjectLegalHold => Some(Right::Lock),
             // rclone creates the bucket before each upload, so only a new bucket needs `Manage`.
             CreateBucket => None,
             DeleteBucket => Some(Right::Manage),
@@ -62,19 +86,40 @@ impl Operation {
                 Some(Right::Write)
             }
             PutObjectTagging | DeleteObjectTagging => Some(Right::Overwrite),
-            DeleteObject | DeleteObjects => Some(Right::Delete),
+            // Each key needs `Delete` or, with a version id, `DeleteVersion`.
+            DeleteObject | DeleteObjects => None,
         }
     }
 
     /// Returns the headers that restrict a related operation, and that this one would ignore.
     fn list_unsupported_headers(self) -> &'static [&'static str] {
         match self {
-            CreateMultipartUpload | PutObjectTagging | DeleteObjectTagging => {
-                &["if-match", "if-none-match"]
-            }
+            CreateMultipartUpload
+            | PutObjectTagging
+            | DeleteObjectTagging
+            | PutObjectRetention
+            | PutObjectLegalHold => &["if-match", "if-none-match"],
             CopyObject => &["x-amz-copy-source-range"],
             _ => &[],
         }
+    }
+
+    fn accepts_version_id(self) -> bool {
+        matches!(
+            self,
+            GetObject
+                | HeadObject
+                | GetObjectAttributes
+                | GetObjectAcl
+                | DeleteObject
+                | GetObjectTagging
+                | PutObjectTagging
+                | DeleteObjectTagging
+                | GetObjectRetention
+                | PutObjectRetention
+                | GetObjectLegalHold
+                | PutObjectLegalHold
+        )
     }
 }
 
@@ -114,7 +159,6 @@ const UNSUPPORTED_HEADER_PREFIXES: &[&str] = &[
     "x-amz-grant-",
     "x-amz-if-match-",
     "x-amz-mfa",
-    "x-amz-object-lock-",
     "x-amz-rename-source",
     "x-amz-server-side-encryption",
     "x-amz-source-expected-bucket-owner",
@@ -129,14 +173,12 @@ const RESTRICTED_HEADERS: &[(&str, &[&str], ErrorCode)] = &[
         &["private", "bucket-owner-read", "bucket-owner-full-control"],
         ErrorCode::AccessControlListNotSupported,
     ),
-    ("x-amz-bucket-object-lock-enabled", &["false"], ErrorCode::NotImplemented),
     ("x-amz-object-ownership", &["BucketOwnerEnforced"], ErrorCode::NotImplemented),
     ("x-amz-storage-class", &["STANDARD"], ErrorCode::InvalidStorageClass),
 ];
 
 pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
     check_headers(request)?;
-    check_version_id(request.query.get_value("versionId"))?;
     let (method, subresource) = (&request.head.method, find_subresource(request)?);
     let operation = if request.target.bucket.is_empty() {
         (method == Method::GET && subresource.is_none()).then_some(ListBuckets)
@@ -151,6 +193,11 @@ pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
         None => ErrorCode::MethodNotAllowed
             .with_message(format!("{method} is not allowed with this path and these parameters.")),
     })?;
+    if omit_null_version(request.get_version_id()?).is_some() && !operation.accepts_version_id() {
+        let message = format!("{operation:?} does not accept a versionId.");
+        return Err(ErrorCode::InvalidArgument.with_message(message));
+    }
+    check_lock_headers(request, operation)?;
     let headers = &request.head.headers;
     match operation.list_unsupported_headers().iter().find(|&&name| headers.contains_key(name)) {
         Some(name) => Err(S3Error::from_unsupported(format!("The header {name} on {operation:?}"))),
@@ -170,12 +217,16 @@ fn select_bucket_operation(request: &Request, subresource: Option<&str>) -> Opti
         ("GET", Some("uploads")) => ListMultipartUploads,
         ("GET", Some("location")) => GetBucketLocation,
         ("GET", Some("versioning")) => GetBucketVersioning,
+        ("PUT", Some("versioning")) => PutBucketVersioning,
+        ("GET", Some("object-lock")) => GetObjectLockConfiguration,
+        ("PUT", Some("object-lock")) => PutObjectLockConfiguration,
+        ("GET", Some("lifecycle")) => GetBucketLifecycle,
+        ("PUT", Some("lifecycle")) => PutBucketLifecycle,
+        ("DELETE", Some("lifecycle")) => DeleteBucketLifecycle,
         ("GET", Some("acl")) => GetBucketAcl,
         ("GET", Some(setting)) => GetBucketSetting(match setting {
             "cors" => ErrorCode::NoSuchCORSConfiguration,
             "encryption" => ErrorCode::ServerSideEncryptionConfigurationNotFoundError,
-            "lifecycle" => ErrorCode::NoSuchLifecycleConfiguration,
-            "object-lock" => ErrorCode::ObjectLockConfigurationNotFoundError,
             "policy" => ErrorCode::NoSuchBucketPolicy,
             "replication" => ErrorCode::ReplicationConfigurationNotFoundError,
             "tagging" => ErrorCode::NoSuchTagSet,
@@ -200,6 +251,10 @@ fn select_object_operation(request: &Request, subresource: Option<&str>) -> Opti
         ("GET", Some("tagging")) => GetObjectTagging,
         ("PUT", Some("tagging")) => PutObjectTagging,
         ("DELETE", Some("tagging")) => DeleteObjectTagging,
+        ("GET", Some("retention")) => GetObjectRetention,
+        ("PUT", Some("retention")) => PutObjectRetention,
+        ("GET", Some("legal-hold")) => GetObjectLegalHold,
+        ("PUT", Some("legal-hold")) => PutObjectLegalHold,
         ("POST", Some("uploads")) => CreateMultipartUpload,
         ("PUT", Some("uploadId")) if is_copy => UploadPartCopy,
         ("PUT", Some("uploadId")) => UploadPart,
@@ -246,11 +301,14 @@ fn check_headers(request: &Request) -> Result<()> {
     Ok(())
 }
 
-/// Accepts `null`, the version id of every object in a bucket without versioning.
-pub(crate) fn check_version_id(version_id: Option<&str>) -> Result<()> {
-    match version_id {
-        None | Some("null") => Ok(()),
-        Some(id) => Err(ErrorCode::InvalidArgument
-            .with_message(format!("versionId is {id:?}, but versioning is not supported."))),
-    }
+/// A client must not believe in a lock that `operation` would not set.
+fn check_lock_headers(request: &Request, operation: Operation) -> Result<()> {
+    let sets_lock = matches!(operation, PutObject | CopyObject | CreateMultipartUpload);
+    let mut names = request.head.headers.keys().map(|name| name.as_str());
+    let is_ignored = |name: &&str| {
+        name.starts_with("x-amz-object-lock-") && !(sets_lock && LOCK_HEADERS.contains(name))
+    };
+    names.find(is_ignored).map_or(Ok(()), |name| {
+        Err(S3Error::from_unsupported(format!("The header {name} on {operation:?}")))
+    })
 }

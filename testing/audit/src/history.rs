@@ -67,6 +67,10 @@ pub enum Event {
         is_healthy: bool,
     },
     Overload(Overload),
+    /// A reply about the versions of a key was compared with all earlier ones.
+    VersionCheck {
+        violation: Option<String>,
+    },
     /// A node panicked or exited by itself.
     Crash {
         node: usize,

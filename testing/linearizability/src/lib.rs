@@ -3,11 +3,15 @@
 //! The simulation and the audit of real clusters share this model. Each key is checked by itself,
 //! together with the existence of its bucket, and starts as [`KeyState::NoObject`].
 
+mod versions;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use barrow_types::ObjectKey;
 use porcupine_rs::{Model, Operation, check_operations};
+
+pub use self::versions::VersionLedger;
 
 /// Identifies one distinct content that a client tried to publish.
 pub type ContentId = usize;

@@ -14,7 +14,7 @@ use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster_with};
 
 const PART_SIZE: u64 = 100 * KIB;
 
-fn configure_garbage(sweep_interval: &str) -> ClusterBuilder {
+pub fn configure_garbage(sweep_interval: &str) -> ClusterBuilder {
     configure_cluster()
         .with_setting("garbage.grace_period", "1s")
         .with_setting("garbage.sweep_interval", sweep_interval)
@@ -33,7 +33,7 @@ async fn count_sweeps(cluster: &Cluster) -> Result<u64> {
     Ok(counts.min().unwrap_or(0))
 }
 
-async fn wait_for_sweeps(cluster: &Cluster, count: u64) -> Result<()> {
+pub async fn wait_for_sweeps(cluster: &Cluster, count: u64) -> Result<()> {
     wait_until("every disk has swept", || async { Ok(count_sweeps(cluster).await? >= count) }).await
 }
 
@@ -70,7 +70,7 @@ pub fn list_upload_files(disks: &[&Disk]) -> BTreeSet<PathBuf> {
 }
 
 /// Waits until each disk has `files_per_disk` shard files and manifests, unfinished ones included.
-async fn wait_for_file_count(cluster: &Cluster, files_per_disk: usize) -> Result<()> {
+pub async fn wait_for_file_count(cluster: &Cluster, files_per_disk: usize) -> Result<()> {
     wait_until("the garbage is deleted", || async {
         for disk in cluster.list_disks() {
             let files = &list_upload_files(&[disk]) | &list_files_in(&[disk], "tmp");

@@ -15,7 +15,7 @@ async fn read_output(cluster: &Cluster, arguments: &[&str]) -> Result<String> {
 }
 
 /// Empties 5 disks and resets their set.
-async fn lose_set(cluster: &Cluster) -> Result<()> {
+pub async fn lose_set(cluster: &Cluster) -> Result<()> {
     cluster.kill_nodes(0..5).await?;
     cluster.list_disks()[..5].iter().try_for_each(|disk| disk.wipe_files())?;
     cluster.start_nodes(0..5).await?;
@@ -27,7 +27,7 @@ async fn lose_set(cluster: &Cluster) -> Result<()> {
 }
 
 /// Waits until `lost_count` objects are listed as lost, and returns the path of that list.
-async fn save_list(cluster: &Cluster, lost_count: usize) -> Result<String> {
+pub async fn save_list(cluster: &Cluster, lost_count: usize) -> Result<String> {
     let path = cluster.get_directory().join("lost.json");
     wait_until("the objects are listed as lost", || async {
         let text = read_output(cluster, &["admin", "at-risk", "--lost", "--json"]).await?;
@@ -40,7 +40,7 @@ async fn save_list(cluster: &Cluster, lost_count: usize) -> Result<String> {
     Ok(path.display().to_string())
 }
 
-async fn delete_lost(cluster: &Cluster, list_path: &str) -> Result<String> {
+pub async fn delete_lost(cluster: &Cluster, list_path: &str) -> Result<String> {
     read_output(cluster, &["admin", "delete-lost", list_path, "--accept-data-loss"]).await
 }
 

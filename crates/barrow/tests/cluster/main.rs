@@ -25,6 +25,7 @@ mod setup;
 mod slow_readers;
 mod stored_formats;
 mod stragglers;
+mod versions;
 
 use anyhow::Result;
 use barrow_client::Client;

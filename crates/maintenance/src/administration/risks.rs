@@ -81,7 +81,7 @@ impl Administration {
         let version = Some(label.get_unique_id());
         let request = DeleteRequest { version, bypasses_governance: true, ..Default::default() };
         match self.gateway.delete_object(key, &request, None).await {
-            Err(StoreError::PreconditionFailed) => return Ok(LostObjectDeletion::Locked),
+            Err(StoreError::Locked) => return Ok(LostObjectDeletion::Locked),
             result => _ = result?,
         }
         tracing::warn!(key = ?key.to_string(), upload_id = %id, "deleted a lost object");

@@ -213,7 +213,7 @@ impl MaintainedReplica {
                 Ok(_) => {
                     ("version", request.expected.map(|it| it.label.get_version_id().to_string()))
                 }
-                Err(StoreError::PreconditionFailed) => return Ok(()),
+                Err(StoreError::Locked | StoreError::PreconditionFailed) => return Ok(()),
                 Err(error) => return Err(error.into()),
             },
             Expiry::Upload(register, id) => {

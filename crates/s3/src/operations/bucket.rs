@@ -2,6 +2,7 @@
 
 use barrow_config::Right;
 use barrow_protocol::StoreError;
+use barrow_protocol::records::BucketSettings;
 use http::StatusCode;
 use http::header::LOCATION;
 use serde::Deserialize;
@@ -73,12 +74,28 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
             return Err(ErrorCode::InvalidLocationConstraint.with_message(message));
         }
     }
-    match request.require_right(name, Right::Manage) {
-        Ok(()) => drop(gateway.create_bucket(name, &request.access_key.id).await?),
+    let mut settings = BucketSettings::default();
+    if request.parse_flag("x-amz-bucket-object-lock-enabled")? {
+        request.require_right(name, Right::Configure)?;
+        settings.set_versioning(true)?;
+        settings.set_object_lock(Default::default())?;
+    }
+    let bucket = match request.require_right(name, Right::Manage) {
+        Ok(()) => {
+            gateway
+                .create_bucket_with_settings(name, &request.access_key.id, &settings)
+                .await?
+                .bucket
+        }
         Err(denial) => match gateway.get_bucket(name).await {
             Err(StoreError::NoSuchBucket) => return Err(denial),
-            result => drop(result?),
+            result => result?,
         },
+    };
+    if settings.object_lock.is_some() && bucket.settings.object_lock.is_none() {
+        let message =
+            "The bucket exists without object lock. Enable versioning and object lock on it.";
+        return Err(ErrorCode::BucketAlreadyOwnedByYou.with_message(message));
     }
     let mut response = Response::default();
     response.set_header(LOCATION, format!("/{name}"));
@@ -108,12 +125,6 @@ pub async fn get_location(request: &Request) -> Result<Response> {
     Ok(respond_with_xml(xml))
 }
 
-/// An empty configuration means that versioning has never been enabled.
-pub async fn get_versioning(request: &Request) -> Result<Response> {
-    require_bucket(request).await?;
-    Ok(respond_with_xml(XmlWriter::new("VersioningConfiguration")))
-}
-
 /// Returns the access control list of a bucket or an object, which is always `private`.
 pub async fn get_acl(request: &Request) -> Result<Response> {
     const GRANTEE_TAG: &str =
@@ -121,7 +132,7 @@ pub async fn get_acl(request: &Request) -> Result<Response> {
     if request.target.key.is_empty() {
         require_bucket(request).await?;
     } else {
-        request.get_gateway().get_object_info(&request.target).await?;
+        request.open_target().await?;
     }
     let mut xml = XmlWriter::new("AccessControlPolicy");
     xml.add_account("Owner");

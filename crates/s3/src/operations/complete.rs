@@ -14,9 +14,10 @@ use crate::protocol::checksum::{
 };
 use crate::protocol::conditions::format_etag;
 use crate::protocol::part_list::parse_part_list;
+use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
-use crate::response::{Response, respond_with_keep_alive};
+use crate::response::{Document, Response, respond_with_keep_alive};
 
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;
@@ -47,7 +48,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         xml.add_object_key(&request.target);
         xml.add_element("ETag", format_etag(object.etag));
         ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);
-        Ok(xml)
+        Ok(Document { xml, versions: vec![(VERSION_HEADER, omit_null_version(object.version))] })
     })
     .await
 }

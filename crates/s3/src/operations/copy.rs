@@ -4,10 +4,12 @@ use std::ops::Range;
 
 use barrow_config::Right;
 use barrow_gateway::OpenObject;
+use barrow_protocol::StoreError;
 use barrow_protocol::records::{ETagPattern, PublishedObject};
-use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey};
+use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey, VersionId};
 
 use super::multipart::create_part_request;
+use super::object_lock::parse_lock_headers;
 use super::put::{WriteGuard, store_object};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::VerifiedBody;
@@ -20,10 +22,12 @@ use crate::protocol::invocation::compute_invocation_id;
 use crate::protocol::range::resolve_copy_range;
 use crate::protocol::target::parse_path;
 use crate::protocol::time::format_iso_date;
+use crate::protocol::versions::{VERSION_HEADER, omit_null_version, parse_version_id};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
-use crate::response::{Response, respond_with_keep_alive};
-use crate::routing::check_version_id;
+use crate::response::{Document, Response, respond_with_keep_alive};
+
+const SOURCE_VERSION_HEADER: &str = "x-amz-copy-source-version-id";
 
 pub async fn copy_object(request: Request) -> Result<Response> {
     respond_with_keep_alive(request, run_object_copy).await
@@ -33,13 +37,13 @@ pub async fn copy_part(request: Request) -> Result<Response> {
     respond_with_keep_alive(request, run_part_copy).await
 }
 
-async fn run_object_copy(request: Request) -> Result<XmlWriter> {
-    let invocation = compute_invocation_id(&request.access_key.id, &request.head);
-    let object = match (copy_source(&request).await, invocation) {
+async fn run_object_copy(request: Request) -> Result<Document> {
+    let invocation = compute_invocation_id(&request.access_key.id, &request.head, None);
+    let (object, source_version) = match (copy_source(&request).await, invocation) {
         // The source may have changed or gone since an earlier attempt copied it.
         (Err(error), Some(invocation)) if error.get_status().is_client_error() => {
             let gateway = request.get_gateway();
-            gateway.find_published_object(&request.target, invocation).await?.ok_or(error)?
+            (gateway.find_published_object(&request.target, invocation).await?.ok_or(error)?, None)
         }
         (result, _) => result?,
     };
@@ -47,25 +51,29 @@ async fn run_object_copy(request: Request) -> Result<XmlWriter> {
     xml.add_element("LastModified", format_iso_date(object.modified));
     xml.add_element("ETag", format_etag(object.etag));
     ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);
-    Ok(xml)
+    let version = omit_null_version(object.version);
+    let versions = vec![(VERSION_HEADER, version), (SOURCE_VERSION_HEADER, source_version)];
+    Ok(Document { xml, versions })
 }
 
-async fn copy_source(request: &Request) -> Result<PublishedObject> {
+/// Returns the copy, and the version id of its source.
+async fn copy_source(request: &Request) -> Result<(PublishedObject, Option<VersionId>)> {
     let headers = &request.head.headers;
-    let source_key = parse_source(request)?;
+    let (source_key, source_id) = parse_source(request)?;
     let mut guard = WriteGuard::from_request(request)?;
-    let mut attributes = parse_attributes(headers)?;
+    let mut attributes = parse_attributes(headers, parse_lock_headers(request).await?)?;
     let algorithm = parse_algorithm_header(headers, ALGORITHM_HEADER)?;
     let replaces_headers = parse_directive(request, "x-amz-metadata-directive")?;
     let replaces_tags = parse_directive(request, "x-amz-tagging-directive")?;
-    let is_in_place = source_key == request.target;
+
+    let _permit = request.acquire_body_permit(None, 0).await?;
+    let source = find_source(request, &source_key, source_id).await?;
+    // The copy of a named version to its own key restores that version.
+    let is_in_place = source_key == request.target && source_id.and(source.version).is_none();
     if is_in_place && !replaces_headers && !replaces_tags && algorithm.is_none() {
         let message = "A copy of an object to itself must change its metadata, tags or checksum.";
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
-
-    let _permit = request.acquire_body_permit(None, 0).await?;
-    let source = find_source(request, &source_key).await?;
     if !replaces_headers {
         attributes.headers = source.info.attributes.headers.clone();
     }
@@ -82,16 +90,16 @@ async fn copy_source(request: &Request) -> Result<PublishedObject> {
     let algorithm =
         algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
     let mut body = open_source(&source, 0..source.info.size, algorithm).await?;
-    store_object(request, attributes, &guard, &mut body).await
+    Ok((store_object(request, attributes, &guard, &mut body).await?, source.version))
 }
 
-async fn run_part_copy(request: Request) -> Result<XmlWriter> {
+async fn run_part_copy(request: Request) -> Result<Document> {
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
-    let source_key = parse_source(&request)?;
+    let (source_key, source_id) = parse_source(&request)?;
 
     let _permit = request.acquire_body_permit(Some((upload_id, number)), 0).await?;
     let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
-    let source = find_source(&request, &source_key).await?;
+    let source = find_source(&request, &source_key, source_id).await?;
     let range = match request.get_header("x-amz-copy-source-range")? {
         Some(header) => resolve_copy_range(header, source.info.size)?,
         None => 0..source.info.size,
@@ -104,21 +112,21 @@ async fn run_part_copy(request: Request) -> Result<XmlWriter> {
     xml.add_element("LastModified", format_iso_date(part.modified));
     xml.add_element("ETag", format_part_etag(&part));
     ChecksumFields::from_part(part.checksum.as_ref()).add_elements(&mut xml);
-    Ok(xml)
+    Ok(Document { xml, versions: vec![(SOURCE_VERSION_HEADER, source.version)] })
 }
 
 /// Parses `x-amz-copy-source`, and checks the right to read it.
-fn parse_source(request: &Request) -> Result<ObjectKey> {
+fn parse_source(request: &Request) -> Result<(ObjectKey, Option<VersionId>)> {
     let header = request.get_header("x-amz-copy-source")?.unwrap_or_default();
     let (path, version_id) = header.split_once("?versionId=").unzip();
-    check_version_id(version_id)?;
+    let version_id = parse_version_id("versionId in x-amz-copy-source", version_id)?;
     // S3 decodes `+` as a space here, and s5cmd relies on that.
     let source = parse_path(&path.unwrap_or(header).replace('+', " "))?;
     if source.key.is_empty() {
         return Err(S3Error::from_invalid_value("x-amz-copy-source", header));
     }
     request.require_right(&source.bucket, Right::Read)?;
-    Ok(source)
+    Ok((source, version_id))
 }
 
 /// Returns whether the header `name` is `REPLACE`.
@@ -130,8 +138,18 @@ fn parse_directive(request: &Request, name: &str) -> Result<bool> {
     }
 }
 
-async fn find_source(request: &Request, key: &ObjectKey) -> Result<OpenObject> {
-    let source = request.get_gateway().open_object(key).await?;
+async fn find_source(
+    request: &Request,
+    key: &ObjectKey,
+    id: Option<VersionId>,
+) -> Result<OpenObject> {
+    let source = match request.get_gateway().open_version(key, id).await {
+        Err(StoreError::DeleteMarker { is_named: true, .. }) => {
+            let message = "The source of a copy must not be a delete marker.";
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
+        result => result?,
+    };
     match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source.info)? {
         ReadDecision::Proceed => Ok(source),
         ReadDecision::NotModified => {

@@ -1,21 +1,25 @@
 //! DeleteObject and DeleteObjects.
 
-use barrow_protocol::records::{DeleteRequest, WriteConditions};
-use barrow_types::ObjectKey;
+use std::collections::BTreeMap;
+
+use barrow_config::Right;
+use barrow_protocol::records::{DeleteRequest, Deletion, VersioningStatus, WriteConditions};
+use barrow_types::{ObjectKey, VersionId};
 use futures::{StreamExt, stream};
 use http::StatusCode;
 use serde::Deserialize;
 
+use super::object_lock::parse_bypass;
 use super::put::authorize_conditions;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
 use crate::protocol::invocation::compute_invocation_id;
 use crate::protocol::target::check_key_length;
+use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER, parse_version_id};
 use crate::protocol::xml::{XmlWriter, parse_document};
 use crate::request::Request;
-use crate::response::{Response, respond_with_keep_alive, respond_with_status};
-use crate::routing::check_version_id;
+use crate::response::{Response, ResponseExt, respond_with_keep_alive, respond_with_status};
 
 const MAX_KEY_COUNT: usize = 1000;
 /// Deletions that run at once share the disks' database commits.
@@ -42,11 +46,19 @@ struct ObjectElement {
 
 pub async fn delete_object(request: &Request) -> Result<Response> {
     let conditions = parse_write_conditions(&request.head.headers)?;
-    delete_key(request, &request.target, &conditions).await?;
-    Ok(respond_with_status(StatusCode::NO_CONTENT))
+    let deletion =
+        delete_key(request, &request.target, request.get_version_id()?, conditions).await?;
+    let mut response = respond_with_status(StatusCode::NO_CONTENT);
+    response.set_optional_header(VERSION_HEADER, deletion.version);
+    response.set_optional_header(DELETE_MARKER_HEADER, deletion.is_delete_marker.then_some(true));
+    Ok(response)
 }
 
 pub async fn delete_objects(request: Request, payload: Payload) -> Result<Response> {
+    let bucket = &request.target.bucket;
+    if request.require_right(bucket, Right::DeleteVersion).is_err() {
+        request.require_right(bucket, Right::Delete)?;
+    }
     let Delete { objects, is_quiet } = parse_document(&payload.read_document(&request).await?)?;
     if !(1..=MAX_KEY_COUNT).contains(&objects.len()) {
         let message = format!("{} keys are listed, not 1 to {MAX_KEY_COUNT}.", objects.len());
@@ -55,44 +67,93 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
     respond_with_keep_alive(request, |request| async move {
         let request = &request;
         request.get_gateway().get_bucket(&request.target.bucket).await?;
-        let mut outcomes = stream::iter(objects)
-            .map(|object| async move { (delete_listed_object(request, &object).await, object) })
-            .buffered(CONCURRENT_DELETIONS);
+        // The versions of one key are deleted in turn, since they would invalidate each other's reads.
+        let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
+        for (index, object) in objects.into_iter().enumerate() {
+            versions_by_key.entry(object.key.clone()).or_default().push((index, object));
+        }
+        let deletions = stream::iter(versions_by_key.into_values())
+            .map(|versions| delete_listed_versions(request, versions));
+        let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
+        outcomes.sort_by_key(|(index, _)| *index);
         let mut xml = XmlWriter::new("DeleteResult");
-        while let Some((result, object)) = outcomes.next().await {
+        for (_, (result, object)) in outcomes {
             if result.is_ok() && is_quiet {
                 continue;
             }
             xml.add_parent(if result.is_ok() { "Deleted" } else { "Error" }, |xml| {
                 xml.add_key(&object.key);
                 xml.add_optional("VersionId", object.version_id);
-                result.unwrap_or_else(|error| error.add_elements(xml));
+                match result {
+                    Ok(Deletion { version, is_delete_marker: true }) => {
+                        xml.add_element("DeleteMarker", true);
+                        xml.add_optional("DeleteMarkerVersionId", version);
+                    }
+                    Ok(_) => {}
+                    Err(error) => error.add_elements(xml),
+                }
             });
         }
-        Ok(xml)
+        Ok(xml.into())
     })
     .await
 }
 
-async fn delete_listed_object(request: &Request, object: &ObjectElement) -> Result<()> {
+/// Takes and returns each of `versions` with its index in the request.
+async fn delete_listed_versions(
+    request: &Request,
+    versions: Vec<(usize, ObjectElement)>,
+) -> Vec<(usize, (Result<Deletion>, ObjectElement))> {
+    let mut outcomes = Vec::new();
+    for (index, object) in versions {
+        outcomes.push((index, (delete_listed_object(request, &object).await, object)));
+    }
+    outcomes
+}
+
+async fn delete_listed_object(request: &Request, object: &ObjectElement) -> Result<Deletion> {
     check_key_length(&object.key)?;
-    check_version_id(object.version_id.as_deref().filter(|id| !id.is_empty()))?;
+    let version =
+        parse_version_id("VersionId", object.version_id.as_deref().filter(|id| !id.is_empty()))?;
     if object.size.is_some() || object.last_modified_time.is_some() {
         return Err(S3Error::from_unsupported("A condition on Size or LastModifiedTime"));
     }
     let key = ObjectKey::new(&request.target.bucket, &object.key);
     let if_match = object.etag.as_deref().map(parse_etag_pattern);
     let conditions = WriteConditions { if_match, if_none_match: None };
-    delete_key(request, &key, &conditions).await
+    delete_key(request, &key, version, conditions).await
 }
 
 async fn delete_key(
     request: &Request,
     key: &ObjectKey,
-    conditions: &WriteConditions,
-) -> Result<()> {
-    authorize_conditions(request, conditions)?;
-    let invocation = compute_invocation_id(&request.access_key.id, &request.head);
-    let deletion = DeleteRequest { conditions: conditions.clone(), ..DeleteRequest::default() };
-    Ok(request.get_gateway().delete_object(key, &deletion, invocation).await.map(drop)?)
+    version: Option<VersionId>,
+    conditions: WriteConditions,
+) -> Result<Deletion> {
+    let invocation = compute_invocation_id(&request.access_key.id, &request.head, version);
+    let version = authorize_deletion(request, version).await?;
+    authorize_conditions(request, &conditions)?;
+    let bypasses_governance = parse_bypass(request)?;
+    let deletion = DeleteRequest { version, conditions, bypasses_governance, expected: None };
+    Ok(request.get_gateway().delete_object(key, &deletion, invocation).await?)
+}
+
+/// Returns the version to delete. Without versioning, `null` is only another name for the object.
+async fn authorize_deletion(
+    request: &Request,
+    version: Option<VersionId>,
+) -> Result<Option<VersionId>> {
+    let bucket = &request.target.bucket;
+    if version.is_some() {
+        let Err(denial) = request.require_right(bucket, Right::DeleteVersion) else {
+            return Ok(version);
+        };
+        if version != Some(VersionId::Null)
+            || request.get_gateway().get_bucket(bucket).await?.settings.versioning.status
+                != VersioningStatus::Unversioned
+        {
+            return Err(denial);
+        }
+    }
+    request.require_right(bucket, Right::Delete).map(|()| None)
 }

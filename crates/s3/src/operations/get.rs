@@ -13,6 +13,7 @@ use http::{Method, StatusCode};
 use metrics::counter;
 
 use super::multipart::PartPage;
+use super::object_lock::add_lock_headers;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::attributes::add_stored_headers;
 use crate::protocol::checksum::ChecksumFields;
@@ -21,6 +22,7 @@ use crate::protocol::conditions::{
 };
 use crate::protocol::range::resolve_range;
 use crate::protocol::time::format_http_date;
+use crate::protocol::versions::VERSION_HEADER;
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{
@@ -40,11 +42,12 @@ struct Selection {
 
 /// Serves GetObject and HeadObject. Headers and body come from one version of the object.
 pub async fn get_object(request: &Request) -> Result<Response> {
-    let opened = request.get_gateway().open_object(&request.target).await?;
+    let opened = request.open_target().await?;
     let object = &opened.info;
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
     response.set_header(LAST_MODIFIED, format_http_date(object.modified));
+    response.set_optional_header(VERSION_HEADER, opened.version);
     add_stored_headers(&object.attributes.headers, &request.query, response.headers_mut())?;
     if evaluate_read_conditions(&request.head.headers, "", object)? == ReadDecision::NotModified {
         *response.status_mut() = StatusCode::NOT_MODIFIED;
@@ -65,6 +68,7 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     if !object.attributes.tags.is_empty() {
         response.set_header("x-amz-tagging-count", object.attributes.tags.len());
     }
+    add_lock_headers(object.attributes.lock, &mut response);
     let range = range.unwrap_or(0..object.size);
     response.set_header(ACCEPT_RANGES, "bytes");
     response.set_header(CONTENT_LENGTH, range.end - range.start);
@@ -142,7 +146,7 @@ async fn select_part(
 pub async fn get_object_attributes(request: &Request) -> Result<Response> {
     const NAMES_HEADER: &str = "x-amz-object-attributes";
     let page = PartPage::parse(|name| request.get_header(&format!("x-amz-{name}")))?;
-    let opened = request.get_gateway().open_object(&request.target).await?;
+    let opened = request.open_target().await?;
     let object = &opened.info;
     let values = request.head.headers.get_all(NAMES_HEADER).iter();
     let values: Vec<_> = values.map(|value| String::from_utf8_lossy(value.as_bytes())).collect();
@@ -170,6 +174,7 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
     }
     let mut response = respond_with_xml(xml);
     response.set_header(LAST_MODIFIED, format_http_date(object.modified));
+    response.set_optional_header(VERSION_HEADER, opened.version);
     Ok(response)
 }
 

@@ -1,16 +1,17 @@
 //! ListObjects, ListObjectsV2, ListObjectVersions and ListMultipartUploads.
 
-use barrow_gateway::{ListEntry, ListPage, ListRequest};
+use barrow_gateway::{ListEntry, ListPage, ListRequest, ListedVersion};
 use barrow_protocol::records::ObjectSummary;
 use barrow_signature::encode_path;
 use barrow_types::UploadId;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 
 use super::multipart::add_upload_elements;
-use crate::error::{Result, S3Error};
+use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::conditions::format_etag;
 use crate::protocol::query::parse_page_size;
-use crate::protocol::time::format_iso_date;
+use crate::protocol::time::{format_iso_date, format_precise_date};
+use crate::protocol::versions::parse_version_id;
 use crate::protocol::xml::{XmlWriter, is_representable};
 use crate::request::Request;
 use crate::response::{Response, respond_with_xml};
@@ -33,10 +34,15 @@ pub async fn list_objects(request: &Request) -> Result<Response> {
     if let Some(entry) = get_continuation_entry(&page) {
         listing.add_name(&mut xml, "NextMarker", entry.get_name());
     }
-    listing.add_page(&mut xml, &page, "Contents", |xml, object| {
-        add_object_elements(xml, object);
-        xml.add_account("Owner");
-    });
+    listing.add_page(
+        &mut xml,
+        &page,
+        |_| "Contents",
+        |xml, object| {
+            add_object_elements(xml, object);
+            xml.add_account("Owner");
+        },
+    );
     Ok(respond_with_xml(xml))
 }
 
@@ -63,34 +69,52 @@ pub async fn list_objects_v2(request: &Request) -> Result<Response> {
     xml.add_element("KeyCount", page.entries.len());
     xml.add_element("MaxKeys", listing.request.limit);
     let includes_owner = request.query.get_value("fetch-owner") == Some("true");
-    listing.add_page(&mut xml, &page, "Contents", |xml, object| {
-        add_object_elements(xml, object);
-        if includes_owner {
-            xml.add_account("Owner");
-        }
-    });
+    listing.add_page(
+        &mut xml,
+        &page,
+        |_| "Contents",
+        |xml, object| {
+            add_object_elements(xml, object);
+            if includes_owner {
+                xml.add_account("Owner");
+            }
+        },
+    );
     Ok(respond_with_xml(xml))
 }
 
-/// Lists every object as its only version, with the id `null`.
 pub async fn list_object_versions(request: &Request) -> Result<Response> {
     let listing = Listing::parse(request, "key-marker", "max-keys")?;
-    let page = request.get_gateway().list_objects(&listing.request).await?;
+    let marker_text = request.query.get_value("version-id-marker").filter(|text| !text.is_empty());
+    let marker = parse_version_id("version-id-marker", marker_text)?;
+    if marker.is_some() && listing.request.start_after.is_empty() {
+        let message = "version-id-marker needs a key-marker.";
+        return Err(ErrorCode::InvalidArgument.with_message(message));
+    }
+    let page = request.get_gateway().list_versions(&listing.request, marker).await?;
 
     let mut xml = XmlWriter::new("ListVersionsResult");
     xml.add_element("Name", &listing.request.bucket);
     listing.add_name(&mut xml, "Prefix", &listing.request.prefix);
     listing.add_name(&mut xml, "KeyMarker", &listing.request.start_after);
-    xml.add_element("VersionIdMarker", request.query.get_value("version-id-marker").unwrap_or(""));
+    xml.add_element("VersionIdMarker", marker_text.unwrap_or_default());
     if let Some(entry) = get_continuation_entry(&page) {
         listing.add_name(&mut xml, "NextKeyMarker", entry.get_name());
-        xml.add_element("NextVersionIdMarker", "null");
+        if let ListEntry::Key(_, version) = entry {
+            xml.add_element("NextVersionIdMarker", version.marker);
+        }
     }
     xml.add_element("MaxKeys", listing.request.limit);
-    listing.add_page(&mut xml, &page, "Version", |xml, object| {
-        xml.add_element("VersionId", "null");
-        xml.add_element("IsLatest", true);
-        add_object_elements(xml, object);
+    let get_element =
+        |it: &ListedVersion| if it.object.is_some() { "Version" } else { "DeleteMarker" };
+    listing.add_page(&mut xml, &page, get_element, |xml, version| {
+        xml.add_element("VersionId", version.id);
+        xml.add_element("IsLatest", version.is_latest);
+        // rclone names each version after this time.
+        xml.add_element("LastModified", format_precise_date(version.modified));
+        if let Some(object) = &version.object {
+            add_content_elements(xml, object);
+        }
         xml.add_account("Owner");
     });
     Ok(respond_with_xml(xml))
@@ -115,11 +139,16 @@ pub async fn list_uploads(request: &Request) -> Result<Response> {
         }
     }
     xml.add_element("MaxUploads", listing.request.limit);
-    listing.add_page(&mut xml, &page, "Upload", |xml, upload| {
-        xml.add_element("UploadId", upload.id);
-        xml.add_element("Initiated", format_iso_date(upload.initiated));
-        add_upload_elements(xml, upload.checksum);
-    });
+    listing.add_page(
+        &mut xml,
+        &page,
+        |_| "Upload",
+        |xml, upload| {
+            xml.add_element("UploadId", upload.id);
+            xml.add_element("Initiated", format_iso_date(upload.initiated));
+            add_upload_elements(xml, upload.checksum);
+        },
+    );
     Ok(respond_with_xml(xml))
 }
 
@@ -158,12 +187,12 @@ impl Listing {
         }
     }
 
-    /// Adds one `element` for each key of `page`, and then the common prefixes.
+    /// Adds one element for each key of `page`, and then the common prefixes.
     fn add_page<T>(
         &self,
         xml: &mut XmlWriter,
         page: &ListPage<T>,
-        element: &'static str,
+        get_element: fn(&T) -> &'static str,
         add_details: impl Fn(&mut XmlWriter, &T),
     ) {
         if !self.request.delimiter.is_empty() {
@@ -174,7 +203,7 @@ impl Listing {
         let mut prefixes = Vec::new();
         for entry in &page.entries {
             match entry {
-                ListEntry::Key(key, summary) => xml.add_parent(element, |xml| {
+                ListEntry::Key(key, summary) => xml.add_parent(get_element(summary), |xml| {
                     self.add_name(xml, "Key", key);
                     add_details(xml, summary);
                 }),
@@ -194,6 +223,10 @@ fn get_continuation_entry<T>(page: &ListPage<T>) -> Option<&ListEntry<T>> {
 
 fn add_object_elements(xml: &mut XmlWriter, object: &ObjectSummary) {
     xml.add_element("LastModified", format_iso_date(object.modified));
+    add_content_elements(xml, object);
+}
+
+fn add_content_elements(xml: &mut XmlWriter, object: &ObjectSummary) {
     xml.add_element("ETag", format_etag(object.etag));
     xml.add_element("Size", object.size);
     xml.add_storage_class();

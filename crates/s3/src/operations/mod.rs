@@ -5,11 +5,15 @@ mod complete;
 mod copy;
 mod delete;
 mod get;
+mod lifecycle;
 mod list;
 mod multipart;
+mod object_lock;
 mod put;
 mod tagging;
+mod versioning;
 
+pub(crate) use self::object_lock::LOCK_HEADERS;
 use crate::error::Result;
 use crate::payload::Payload;
 use crate::request::Request;
@@ -29,7 +33,13 @@ pub(crate) async fn run_operation(
         HeadBucket => bucket::head_bucket(&request).await,
         DeleteBucket => bucket::delete_bucket(&request).await,
         GetBucketLocation => bucket::get_location(&request).await,
-        GetBucketVersioning => bucket::get_versioning(&request).await,
+        GetBucketVersioning => versioning::get_versioning(&request).await,
+        PutBucketVersioning => versioning::put_versioning(&request, payload).await,
+        GetObjectLockConfiguration => object_lock::get_configuration(&request).await,
+        PutObjectLockConfiguration => object_lock::put_configuration(&request, payload).await,
+        GetBucketLifecycle => lifecycle::get_lifecycle(&request).await,
+        PutBucketLifecycle => lifecycle::put_lifecycle(&request, payload).await,
+        DeleteBucketLifecycle => lifecycle::delete_lifecycle(&request).await,
         GetBucketAcl | GetObjectAcl => bucket::get_acl(&request).await,
         GetBucketSetting(code) => bucket::get_absent_setting(&request, code).await,
         ListObjects => list::list_objects(&request).await,
@@ -45,6 +55,10 @@ pub(crate) async fn run_operation(
         GetObjectTagging => tagging::get_tags(&request).await,
         PutObjectTagging => tagging::put_tags(&request, payload).await,
         DeleteObjectTagging => tagging::delete_tags(&request).await,
+        GetObjectRetention => object_lock::get_retention(&request).await,
+        PutObjectRetention => object_lock::put_retention(&request, payload).await,
+        GetObjectLegalHold => object_lock::get_legal_hold(&request).await,
+        PutObjectLegalHold => object_lock::put_legal_hold(&request, payload).await,
         CreateMultipartUpload => multipart::create_upload(&request).await,
         UploadPart => multipart::upload_part(&request, payload).await,
         UploadPartCopy => copy::copy_part(request).await,

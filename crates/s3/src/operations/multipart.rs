@@ -9,6 +9,7 @@ use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timest
 use http::StatusCode;
 use http::header::ETAG;
 
+use super::object_lock::parse_lock_headers;
 use super::put::WriteGuard;
 use crate::authentication::find_signing_time;
 use crate::error::{ErrorCode, Result};
@@ -27,7 +28,7 @@ use crate::response::{Response, ResponseExt, respond_with_status, respond_with_x
 
 pub async fn create_upload(request: &Request) -> Result<Response> {
     let (gateway, key) = (request.get_gateway(), &request.target);
-    let attributes = parse_attributes(&request.head.headers)?;
+    let attributes = parse_attributes(&request.head.headers, parse_lock_headers(request).await?)?;
     let checksum = parse_upload_checksum(&request.head.headers)?;
     // Complete enforces the overwrite right. This check only fails the upload earlier.
     if let Some(denial) = WriteGuard::from_request(request)?.denial {

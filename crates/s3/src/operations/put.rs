@@ -6,12 +6,14 @@ use barrow_protocol::records::{ETagPattern, PublishedObject, WriteConditions};
 use barrow_types::ObjectAttributes;
 use http::header::ETAG;
 
+use super::object_lock::parse_lock_headers;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::{Payload, VerifiedBody};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::ChecksumFields;
 use crate::protocol::conditions::{format_etag, parse_write_conditions};
 use crate::protocol::invocation::compute_invocation_id;
+use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::request::Request;
 use crate::response::{Response, ResponseExt};
 
@@ -49,7 +51,7 @@ pub fn authorize_conditions(request: &Request, conditions: &WriteConditions) -> 
 }
 
 pub async fn put_object(request: &Request, payload: Payload) -> Result<Response> {
-    let attributes = parse_attributes(&request.head.headers)?;
+    let attributes = parse_attributes(&request.head.headers, parse_lock_headers(request).await?)?;
     let guard = WriteGuard::from_request(request)?;
     let upload = payload.prepare_upload(request)?;
     let mut permit = request.acquire_body_permit(None, upload.get_declared_length()).await?;
@@ -65,6 +67,7 @@ pub async fn put_object(request: &Request, payload: Payload) -> Result<Response>
 
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
+    response.set_optional_header(VERSION_HEADER, omit_null_version(object.version));
     ChecksumFields::from_object(&object.checksum, object.etag).add_headers(&mut response);
     Ok(response)
 }
@@ -76,7 +79,7 @@ pub async fn store_object(
     body: &mut VerifiedBody,
 ) -> Result<PublishedObject> {
     let (key, conditions) = (request.target.clone(), guard.conditions.clone());
-    let invocation = compute_invocation_id(&request.access_key.id, &request.head);
+    let invocation = compute_invocation_id(&request.access_key.id, &request.head, None);
     // A key that cannot overwrite or read has no other way to learn that its first attempt succeeded.
     let accepts_identical_object = guard.denial.is_some() && conditions.if_match.is_none();
     let put = PutRequest { key, attributes, conditions, invocation, accepts_identical_object };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use barrow_types::ObjectAttributes;
+use barrow_types::{ObjectAttributes, ObjectLock};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName};
 
@@ -34,10 +34,10 @@ const MAX_TAG_VALUE_LENGTH: usize = 256;
 pub type StoredHeaders = BTreeMap<String, Bytes>;
 pub type Tags = BTreeMap<String, String>;
 
-pub fn parse_attributes(headers: &HeaderMap) -> Result<ObjectAttributes> {
+pub fn parse_attributes(headers: &HeaderMap, lock: ObjectLock) -> Result<ObjectAttributes> {
     let tagging = Query::parse(headers.get_text("x-amz-tagging")?.unwrap_or_default())?;
     let tags = collect_tags(tagging.iter())?;
-    Ok(ObjectAttributes { headers: collect_stored_headers(headers)?, tags, ..Default::default() })
+    Ok(ObjectAttributes { headers: collect_stored_headers(headers)?, tags, lock })
 }
 
 fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {

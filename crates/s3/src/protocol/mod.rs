@@ -11,4 +11,5 @@ pub mod query;
 pub mod range;
 pub mod target;
 pub mod time;
+pub mod versions;
 pub mod xml;

@@ -16,6 +16,18 @@ pub fn format_iso_date(time: Timestamp) -> impl Display {
     convert_timestamp(time).strftime("%Y-%m-%dT%H:%M:%S.000Z")
 }
 
+/// Like [`format_iso_date`], with milliseconds.
+pub fn format_precise_date(time: Timestamp) -> impl Display {
+    convert_timestamp(time).strftime("%Y-%m-%dT%H:%M:%S%.3fZ")
+}
+
+/// Rounds up to a millisecond, so that no deadline comes early.
+pub fn parse_iso_date(text: &str) -> Option<Timestamp> {
+    let time = text.trim().parse::<jiff::Timestamp>().ok().filter(|_| text.contains('-'))?;
+    let nanoseconds = u128::try_from(time.as_nanosecond()).ok()?;
+    Some(Timestamp(nanoseconds.div_ceil(1_000_000) as u64))
+}
+
 pub fn parse_http_date(text: &str) -> Option<SystemTime> {
     DateTimeParser::new().parse_timestamp(text).ok()?.try_into().ok()
 }

@@ -108,3 +108,17 @@ pub fn parse_document<T: DeserializeOwned>(document: &[u8]) -> Result<T> {
         ErrorCode::MalformedXML.with_message(format!("The XML is invalid: {reason:.200}"))
     })
 }
+
+/// Returns the value of the one of `choices` that is called `text`. `name` is its element.
+pub fn parse_choice<T, const N: usize>(
+    name: &str,
+    text: &str,
+    choices: [(&str, T); N],
+) -> Result<T> {
+    let expected = choices.each_ref().map(|(name, _)| *name).join(" or ");
+    let choice = choices.into_iter().find(|(name, _)| *name == text);
+    choice.map(|(_, value)| value).ok_or_else(|| {
+        ErrorCode::MalformedXML
+            .with_message(format!("{name} is {text:.100?}, but must be {expected}."))
+    })
+}

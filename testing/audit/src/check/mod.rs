@@ -31,6 +31,7 @@ enum Promise {
     P9,
     Status,
     Repair,
+    Versions,
 }
 
 pub fn check_history(path: &Path) -> Result<Report> {
@@ -71,6 +72,10 @@ fn check_events(events: &[Event]) -> Report {
                     *is_healthy,
                     event,
                 );
+            }
+            Event::VersionCheck { violation } => {
+                let rule = "a version exists until it is deleted, and a locked one never is";
+                report.check_rule(Promise::Versions, rule, violation.is_none(), event);
             }
             Event::Crash { .. } => report.check_rule(Promise::P9, "no node crashes", false, event),
             _ => {}

@@ -11,6 +11,7 @@ mod requests;
 mod session;
 mod shard_loss;
 mod stale_parts;
+mod versions;
 mod workload;
 
 use std::path::PathBuf;
@@ -80,6 +81,8 @@ pub async fn record_history(options: &RunOptions) -> Result<()> {
     races::run_races(&session, options, &mut random).await;
     recovery::wait_for_repair(&session).await?;
     recovery::read_from_survivors(&session, &mut random).await?;
+    recorder.log_progress("versions");
+    versions::run_version_round(&session, options, &mut random).await?;
     recorder.log_progress("finished");
     session.record_panics()
 }

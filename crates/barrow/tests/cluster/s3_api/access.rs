@@ -17,7 +17,7 @@ pub(super) async fn add_render_key(cluster: &Cluster) -> Result<Client> {
     add_key_with_rights(cluster, &["write"]).await
 }
 
-async fn add_key_with_rights(cluster: &Cluster, rights: &[&str]) -> Result<Client> {
+pub(super) async fn add_key_with_rights(cluster: &Cluster, rights: &[&str]) -> Result<Client> {
     const SECRET: &str = "the-secret-of-a-render-machine";
     fs::write(cluster.config_path.with_file_name("render.secret"), SECRET)?;
     let entry = format!(

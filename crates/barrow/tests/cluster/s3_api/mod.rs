@@ -10,6 +10,7 @@ mod health;
 mod limits;
 mod repeats;
 mod revocation;
+mod versions;
 mod wire;
 
 use anyhow::Result;

@@ -3,6 +3,9 @@
 use barrow_types::{Retention, RetentionMode, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::BucketSettings;
+use crate::error::StoreError;
+
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 #[derive(
@@ -52,4 +55,28 @@ impl DefaultRetention {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectLockSettings {
     pub default_retention: Option<DefaultRetention>,
+}
+
+impl BucketSettings {
+    /// Enables or suspends versioning. A bucket with object lock cannot suspend it.
+    pub fn set_versioning(&mut self, is_enabled: bool) -> Result<(), StoreError> {
+        if !is_enabled && self.object_lock.is_some() {
+            return Err(StoreError::ObjectLockNeedsVersioning);
+        }
+        let status =
+            if is_enabled { VersioningStatus::Enabled } else { VersioningStatus::Suspended };
+        if status != self.versioning.status {
+            self.versioning = Versioning { revision: self.versioning.revision + 1, status };
+        }
+        Ok(())
+    }
+
+    /// Object lock can never be disabled again.
+    pub fn set_object_lock(&mut self, settings: ObjectLockSettings) -> Result<(), StoreError> {
+        if self.versioning.status != VersioningStatus::Enabled {
+            return Err(StoreError::ObjectLockNeedsVersioning);
+        }
+        self.object_lock = Some(settings);
+        Ok(())
+    }
 }

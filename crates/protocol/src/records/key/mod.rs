@@ -478,8 +478,12 @@ impl From<KeyError> for StoreError {
             KeyError::TooManyUploads => Self::TooManyUploads { limit: MAX_UPLOADS_PER_KEY },
             KeyError::OtherCompletion(_) | KeyError::EpochEnded => Self::Contended,
             KeyError::InvocationReused => Self::InvocationReused,
-            KeyError::NoSuchVersion | KeyError::DeleteMarker { .. } => Self::NoSuchKey,
-            KeyError::Locked | KeyError::ObjectLockDisabled => Self::PreconditionFailed,
+            KeyError::NoSuchVersion => Self::NoSuchVersion,
+            KeyError::DeleteMarker { version, is_named } => {
+                Self::DeleteMarker { version, is_named }
+            }
+            KeyError::Locked => Self::Locked,
+            KeyError::ObjectLockDisabled => Self::ObjectLockDisabled,
             KeyError::ViewOutdated | KeyError::BucketUnconfirmed => Self::Contended,
             KeyError::OutcomeForgotten => Self::OutcomeUnknown,
         }
