@@ -1,11 +1,13 @@
 //! The admin calls. Each is a signed request for `/_barrow/admin/NAME`, with JSON both ways.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_admission::AdmissionStatus;
 use barrow_disk::FaultChange;
 use barrow_maintenance::LostObjectDeletion;
 use barrow_maintenance::{FormatReport, ResetReport};
+use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{RiskCursor, RiskPage};
 use barrow_protocol::reports::{ClusterStatus, DiskStatus, Inspection, Verification};
 use barrow_types::{ObjectKey, SetId};
@@ -189,4 +191,56 @@ pub struct ResetSet {
 impl AdminCall for ResetSet {
     const NAME: &str = "reset-set";
     type Reply = ResetReport;
+}
+
+/// Describes the map as the node that receives it knows it.
+#[derive(Serialize, Deserialize)]
+pub struct GetLayout;
+
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub map: ClusterMap,
+    /// The sets with higher ids are joining.
+    pub active_set_count: usize,
+    /// Why this node has not joined the cluster yet.
+    pub join_error: Option<String>,
+}
+
+impl AdminCall for GetLayout {
+    const NAME: &str = "layout";
+    const METHOD: Method = Method::GET;
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    type Reply = Layout;
+}
+
+/// Returns one page of the keys of `bucket`, or all buckets if that is empty, from the sets that
+/// answer.
+#[derive(Serialize, Deserialize)]
+pub struct ListAvailable {
+    pub bucket: String,
+    pub prefix: String,
+    pub start_after: String,
+    pub skipped_sets: BTreeSet<SetId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct AvailablePage {
+    pub entries: Vec<AvailableEntry>,
+    pub is_truncated: bool,
+    /// Those of the call, and all that have no quorum.
+    pub skipped_sets: BTreeSet<SetId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AvailableEntry {
+    pub name: String,
+    /// `None` for a bucket.
+    pub size: Option<u64>,
+}
+
+impl AdminCall for ListAvailable {
+    const NAME: &str = "list";
+    const METHOD: Method = Method::GET;
+    const TIMEOUT: Duration = Duration::from_hours(1);
+    type Reply = AvailablePage;
 }

@@ -1,6 +1,7 @@
 //! The paths under `/_barrow/`: health, metrics and the admin [`calls`].
 
 pub mod calls;
+mod listing;
 mod revoke_key;
 mod uploads;
 
@@ -35,9 +36,9 @@ pub struct AdminApi {
 impl AdminHandler for AdminApi {
     fn get_quorum_requirement(&self, path: &str) -> QuorumRequirement {
         match path.strip_prefix(PATH_PREFIX) {
-            Some(GetNodeReport::NAME | GetClusterStatus::NAME | ChangeFaults::NAME) => {
-                QuorumRequirement::Diagnostic
-            }
+            Some(
+                GetNodeReport::NAME | GetLayout::NAME | GetClusterStatus::NAME | ChangeFaults::NAME,
+            ) => QuorumRequirement::Diagnostic,
             Some(FormatCluster::NAME | ResetSet::NAME) => QuorumRequirement::Recovery,
             _ => QuorumRequirement::Required,
         }
@@ -73,6 +74,10 @@ impl AdminApi {
             GetClusterStatus::NAME => {
                 encode_reply::<GetClusterStatus>(administration.get_cluster_status().await)
             }
+            GetLayout::NAME => encode_reply::<GetLayout>(self.get_layout().await),
+            ListAvailable::NAME => encode_reply::<ListAvailable>(
+                listing::list_available(&self.node.gateway, decode_call(body)?).await?,
+            ),
             InspectKey::NAME => {
                 encode_reply::<InspectKey>(self.inspect_key(decode_call(body)?).await?)
             }
@@ -86,7 +91,7 @@ impl AdminApi {
             }
             ListKeysAtRisk::NAME => {
                 let ListKeysAtRisk { set, start } = decode_call(body)?;
-                if !self.node.cluster.map.list_sets().any(|known| known == set) {
+                if self.node.cluster.fetch_set(set).await?.is_none() {
                     return Err(convert_format_error(FormatError::UnknownSet { set: set.0 }));
                 }
                 encode_reply::<ListKeysAtRisk>(administration.list_keys_at_risk(set, start).await?)
@@ -140,6 +145,16 @@ impl AdminApi {
         NodeReport { gateway, disks: self.node.list_disk_statuses() }
     }
 
+    async fn get_layout(&self) -> Layout {
+        let cluster = &self.node.cluster;
+        cluster.attempt_map_refresh().await;
+        Layout {
+            active_set_count: cluster.count_active_sets(),
+            map: cluster.get_map().as_ref().clone(),
+            join_error: self.node.join_error.lock().clone(),
+        }
+    }
+
     async fn inspect_key(&self, InspectKey { key, upload_id }: InspectKey) -> Result<Inspection> {
         let Some(text) = upload_id else {
             return Ok(self.node.administration.inspect_object(&key).await?);
@@ -156,7 +171,7 @@ impl AdminApi {
         let find_disk = |name| {
             self.node
                 .cluster
-                .map
+                .get_map()
                 .find_disk(name)
                 .ok_or_else(|| S3Error::from_invalid_value("disk", name))
         };
@@ -166,7 +181,7 @@ impl AdminApi {
 
     fn describe_failures(&self, failures: Vec<(NodeId, CallError)>) -> NodeFailures {
         let describe_failure =
-            |(node, error)| format!("{}: {error}", self.node.cluster.map.get_node(node).name);
+            |(node, error)| format!("{}: {error}", self.node.cluster.get_map().get_node(node).name);
         failures.into_iter().map(describe_failure).collect()
     }
 }

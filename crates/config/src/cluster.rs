@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer};
 
 use crate::error::{InvalidValue, UniqueValues, check_identifier, check_range};
 use crate::secret::SecretSource;
-use barrow_placement::NodeLayout;
+use barrow_placement::{AddedNode, ExpansionNumber, NodeLayout};
 
 pub const DEFAULT_S3_PORT: u16 = 9000;
 pub const DEFAULT_RPC_PORT: u16 = 9001;
@@ -43,6 +43,9 @@ pub struct NodeConfig {
     pub rack: Option<String>,
     /// The directory of each disk, in the order of `DiskId::index`.
     pub disks: Vec<PathBuf>,
+    /// The expansion that added this node, or 0 if the cluster was formatted with it.
+    #[serde(default)]
+    pub expansion: ExpansionNumber,
 }
 
 impl NodeConfig {
@@ -52,6 +55,10 @@ impl NodeConfig {
             rack: self.rack.clone(),
             disk_count: self.disks.len(),
         }
+    }
+
+    pub(crate) fn to_added_node(&self) -> AddedNode {
+        AddedNode { layout: self.to_layout(), host: self.host.clone(), rpc_port: self.rpc_port }
     }
 }
 
@@ -63,6 +70,13 @@ pub(crate) fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), InvalidValue> {
         let format_key = |field: &str| format!("nodes[{index}].{field}");
         check_identifier(&format_key("name"), &node.name)?;
         names.insert_value(format_key("name"), "", &node.name)?;
+        let previous = index.checked_sub(1).map(|index| nodes[index].expansion);
+        let expected_numbers = previous.map_or(0..=0, |previous| previous..=previous + 1);
+        if !expected_numbers.contains(&node.expansion) {
+            let reason =
+                "must be 0 for the first nodes, and rise by 1 with each group of added nodes";
+            return Err(InvalidValue::new(format_key("expansion"), node.expansion, reason));
+        }
         if node.host.parse::<IpAddr>().is_err() {
             check_identifier(&format_key("host"), &node.host)?;
         }

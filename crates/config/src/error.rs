@@ -6,7 +6,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use barrow_placement::LayoutError;
+use barrow_placement::{ExpansionNumber, LayoutError};
 
 const MAX_IDENTIFIER_LENGTH: usize = 253;
 const MAX_EXCERPT_LENGTH: usize = 120;
@@ -34,6 +34,10 @@ pub(crate) enum ErrorKind {
     Value(#[from] InvalidValue),
     #[error("nodes: {0}")]
     Layout(#[from] LayoutError),
+    #[error(
+        "nodes: the nodes of expansion {0} must form sets as a cluster of their own would: {1}"
+    )]
+    Expansion(ExpansionNumber, LayoutError),
     #[error("access_keys: no entry has admin = true")]
     NoAdminKey,
 }

@@ -58,8 +58,7 @@ impl Gateway {
                 Ok((key.is_home() || key.is_owner(&record)).then_some((key, record)))
             }
         };
-        let (mut key, mut record) =
-            self.search_sets(&home.set, SILENCE_TIMEOUT, read_claim).await?;
+        let (mut key, mut record) = self.search_owners(&home.set, read_claim).await?;
         if let Ownership::Forwarded(forward) = record.get_ownership() {
             key = self.follow_forward(&home, forward).await?;
             record = key.read_record().await?;
@@ -76,7 +75,7 @@ impl Gateway {
     ) -> Result<LocatedKey, StoreError> {
         let home = self.locate_home(key);
         let Some(set) = id.get_set() else { return Ok(home) };
-        match self.cluster.find_set(set) {
+        match self.cluster.fetch_set(set).await? {
             Some(set) => Ok(home.with_set(set)),
             None => Err(self.explain_absence(&key.bucket, StoreError::NoSuchUpload).await),
         }
@@ -181,7 +180,7 @@ impl Gateway {
         Forward { set, .. }: Forward,
     ) -> Result<LocatedKey, StoreError> {
         let unknown_set = StoreError::from_write_quorum(set, 0);
-        self.find_key_on_set(home, set).ok_or(unknown_set)
+        Ok(home.with_set(self.cluster.fetch_set(set).await?.ok_or(unknown_set)?))
     }
 
     fn find_key_on_set(&self, home: &LocatedKey, set: SetId) -> Option<LocatedKey> {

@@ -8,26 +8,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ReadRevocations, RevocationCopy};
 use barrow_protocol::records::{REVOCATIONS_REGISTER, RevocationRecord};
-use barrow_set_client::SetClient;
+use barrow_set_client::{Cluster, SetClient};
 use barrow_types::encoding::Versioned;
-use barrow_types::{DiskId, MemberSet, READ_QUORUM, SET_SIZE, SetId};
-use futures::future::join_all;
+use barrow_types::{MemberSet, READ_QUORUM, SET_SIZE, SetId};
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryFutureExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::locate::SILENCE_TIMEOUT;
 use crate::state::Gateway;
 
-/// How long a request waits to share a read with others before it starts its own.
-const SHARED_READ_TIMEOUT: Duration = Duration::from_millis(250);
-/// A read without a preferred set asks more sets if none has answered after this long.
-const OTHER_SETS_DELAY: Duration = Duration::from_millis(100);
 const SPREAD_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
@@ -58,13 +53,18 @@ impl Gateway {
         &self,
         preferred_set: Option<SetId>,
     ) -> Result<(), StoreError> {
-        let local_disk = DiskId { node: self.cluster.node, index: 0 };
-        let (first, round_timeout) = match preferred_set {
-            Some(set) => (set, SILENCE_TIMEOUT),
-            None => (self.cluster.map.locate_disk(local_disk).0, OTHER_SETS_DELAY),
+        // A set that is not active may lack the list.
+        let Some(first) = preferred_set.and_then(|set| self.cluster.find_active_set(set)) else {
+            return self.cluster.read_any_set(|set| self.share_revocation_read(set)).await;
         };
-        let read_set = |set: SetClient| self.share_revocation_read(set.id).map_ok(Some);
-        self.search_sets(&self.cluster.get_set(first), round_timeout, read_set).await
+        let ask_set = |set| self.share_revocation_read(set).map_ok(Some);
+        self.cluster.search_sets(&first, Cluster::list_active_sets, SILENCE_TIMEOUT, ask_set).await
+    }
+
+    /// Gives `sets` every revocation that succeeded before this call.
+    pub async fn copy_revocations(&self, sets: &[SetClient]) -> Result<(), StoreError> {
+        self.refresh_revocations(None).await?;
+        try_join_all(sets.iter().map(|set| self.commit_known_revocations(set))).await.map(drop)
     }
 
     /// Revokes `key_id` for good, on behalf of the admin key `signer_id`. It can be repeated.
@@ -76,9 +76,8 @@ impl Gateway {
         };
         // The first available set decides between two admin keys that revoke each other.
         let mut decision = Ok(false);
-        for set in self.cluster.map.list_sets() {
-            decision =
-                self.cluster.get_set(set).change_register(REVOCATIONS_REGISTER, add_key).await;
+        for set in self.cluster.list_active_sets() {
+            decision = set.change_register(REVOCATIONS_REGISTER, add_key).await;
             if decision.is_ok() {
                 break;
             }
@@ -87,9 +86,7 @@ impl Gateway {
         let (failed_count, first_error) = match decision {
             Ok(true) => {
                 self.revocations.merge_key_ids([key_id.clone()].into());
-                let commits =
-                    self.cluster.map.list_sets().map(|set| self.commit_known_revocations(set));
-                let mut errors = join_all(commits).await.into_iter().filter_map(Result::err);
+                let mut errors = self.commit_on_every_set().await.into_iter();
                 let Some(first_error) = errors.next() else { return Ok(()) };
                 (1 + errors.count(), first_error)
             }
@@ -97,43 +94,44 @@ impl Gateway {
                 let signer_id = signer_id.to_owned();
                 return Err(RevocationError::NoOtherAdminKey { key_id, signer_id });
             }
-            Err(error) => (self.cluster.map.list_sets().len(), error),
+            Err(error) => (self.cluster.list_sets().len(), error),
         };
         Err(RevocationError::Incomplete { key_id, failed_count, first_error })
     }
 
-    async fn commit_known_revocations(&self, set: SetId) -> Result<(), StoreError> {
+    /// Returns the errors. A set that joins after the last read of the map copies the list later.
+    async fn commit_on_every_set(&self) -> Vec<StoreError> {
+        loop {
+            let sets = self.cluster.list_sets();
+            let commits = join_all(sets.iter().map(|set| self.commit_known_revocations(set))).await;
+            let mut errors: Vec<_> = commits.into_iter().filter_map(Result::err).collect();
+            if errors.is_empty() {
+                errors.extend(self.cluster.refresh_map().await.err());
+            }
+            if !errors.is_empty() || self.cluster.list_sets().len() == sets.len() {
+                return errors;
+            }
+        }
+    }
+
+    async fn commit_known_revocations(&self, set: &SetClient) -> Result<(), StoreError> {
         let add_known_keys = |record: &mut RevocationRecord| {
             record.key_ids.extend(self.list_revoked_keys());
             Ok(())
         };
-        self.cluster.get_set(set).change_register(REVOCATIONS_REGISTER, add_known_keys).await
+        set.change_register(REVOCATIONS_REGISTER, add_known_keys).await
     }
 
     /// Returns after a read of `set` that started after this call. Concurrent calls share one.
-    async fn share_revocation_read(&self, set: SetId) -> Result<(), StoreError> {
-        let state = &self.revocations;
-        let arrival = state.event_counter.fetch_add(1, SeqCst);
-        let last_start = state.last_read_starts.lock().entry(set).or_default().clone();
-        let lock = last_start.lock();
-        let Ok(mut last_start) = timeout(SHARED_READ_TIMEOUT, lock).await else {
-            return self.read_revocations(set).await;
-        };
-        if *last_start <= arrival {
-            let start = state.event_counter.fetch_add(1, SeqCst);
-            self.read_revocations(set).await?;
-            *last_start = start;
-        }
-        Ok(())
+    async fn share_revocation_read(&self, set: SetClient) -> Result<(), StoreError> {
+        let shared_read = self.revocations.reads.lock().entry(set.id).or_default().clone();
+        shared_read.run_read(self.read_revocations(&set)).await
     }
 
-    async fn read_revocations(&self, set: SetId) -> Result<(), StoreError> {
+    async fn read_revocations(&self, set: &SetClient) -> Result<(), StoreError> {
         let state = &self.revocations;
         let known_digest = state.list.lock().1;
-        let mut replies = self
-            .cluster
-            .get_set(set)
-            .call_members(MemberSet::ALL, &ReadRevocations { known_digest });
+        let mut replies = set.call_members(MemberSet::ALL, &ReadRevocations { known_digest });
         let (mut voter_count, mut failure_count) = (0, 0);
         let available_count = loop {
             match replies.next().await.map(|(_, reply)| reply.map(|reply| reply.value)) {
@@ -152,7 +150,7 @@ impl Gateway {
                 break SET_SIZE - failure_count;
             }
         };
-        Err(StoreError::NoQuorum { set, available_count, required_count: READ_QUORUM })
+        Err(StoreError::NoQuorum { set: set.id, available_count, required_count: READ_QUORUM })
     }
 }
 
@@ -160,16 +158,17 @@ impl Gateway {
 /// during a revocation.
 pub async fn spread_revocations(gateway: Arc<Gateway>) {
     // Nodes start at different sets, so that together they cover all sets sooner.
-    for set in gateway.cluster.map.list_sets().cycle().skip(gateway.cluster.node.0 as usize) {
+    for index in gateway.cluster.node.0 as usize.. {
         sleep(SPREAD_INTERVAL).await;
+        let set = gateway.cluster.select_active_set(index);
         let key_ids = gateway.list_revoked_keys();
         if !key_ids.is_empty()
             && let Ok(RevocationRecord { key_ids: stored_ids }) =
-                gateway.cluster.get_set(set).read_register(REVOCATIONS_REGISTER).await
+                set.read_register(REVOCATIONS_REGISTER).await
             && !stored_ids.is_superset(&key_ids)
-            && let Err(error) = gateway.commit_known_revocations(set).await
+            && let Err(error) = gateway.commit_known_revocations(&set).await
         {
-            tracing::warn!(set = set.0, %error, "cannot copy the revoked keys to a set");
+            tracing::warn!(set = set.id.0, %error, "cannot copy the revoked keys to a set");
         }
     }
 }

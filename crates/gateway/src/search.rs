@@ -1,62 +1,18 @@
-//! Asks the other sets when the one that should answer does not.
-
-use std::time::Duration;
+//! Asks the other sets for a key when its home does not answer.
 
 use barrow_protocol::StoreError;
-use barrow_set_client::SetClient;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
+use barrow_set_client::{Cluster, SetClient};
 
+use crate::locate::SILENCE_TIMEOUT;
 use crate::state::Gateway;
 
-/// Each round asks this many times as many sets as the previous one.
-const ROUND_GROWTH: usize = 8;
-
 impl Gateway {
-    /// Returns the first answer that `ask_set` gives. It asks `first`, and starts a round with more
-    /// sets whenever all others have ended without an answer or `round_timeout` has passed. If no
-    /// set answers, it returns the error of `first`, which must not return `None`.
-    pub(crate) async fn search_sets<T, F: Future<Output = Result<Option<T>, StoreError>>>(
+    /// Runs [`Cluster::search_sets`] over every set that may own a key.
+    pub(crate) async fn search_owners<T, F: Future<Output = Result<Option<T>, StoreError>>>(
         &self,
-        first: &SetClient,
-        round_timeout: Duration,
+        home: &SetClient,
         ask_set: impl Fn(SetClient) -> F,
     ) -> Result<T, StoreError> {
-        let ask_set = |set: SetClient| {
-            let (is_first, answer) = (set.id == first.id, ask_set(set));
-            async move { (is_first, answer.await) }
-        };
-        let mut pending = FuturesUnordered::from_iter([ask_set(first.clone())]);
-        let (mut unasked, mut round_size) = (None, 1);
-        let mut error = StoreError::Contended;
-        while !pending.is_empty() {
-            let deadline = Instant::now() + round_timeout;
-            while let Ok(Some(reply)) = timeout_at(deadline, pending.next()).await {
-                match reply {
-                    (_, Ok(Some(answer))) => return Ok(answer),
-                    (true, Err(first_error)) => error = first_error,
-                    _ => {}
-                }
-            }
-            let unasked = unasked.get_or_insert_with(|| {
-                let mut sets = self.cluster.list_sets();
-                sets.retain(|set| set.id != first.id);
-                sets
-            });
-            pending.extend(self.draw_sets(unasked, round_size).into_iter().map(ask_set));
-            round_size = round_size.saturating_mul(ROUND_GROWTH);
-        }
-        Err(error)
-    }
-
-    /// Removes up to `count` random sets from `sets`, and returns them.
-    pub(crate) fn draw_sets(&self, sets: &mut Vec<SetClient>, count: usize) -> Vec<SetClient> {
-        let draw_count = count.min(sets.len());
-        let draw_set = |_| {
-            let index = self.environment.generate_u64() % sets.len() as u64;
-            sets.swap_remove(index as usize)
-        };
-        (0..draw_count).map(draw_set).collect()
+        self.cluster.search_sets(home, Cluster::list_sets, SILENCE_TIMEOUT, ask_set).await
     }
 }

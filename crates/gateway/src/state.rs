@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use barrow_protocol::messages::GatewayLoad;
 use barrow_protocol::records::RevocationRecord;
 use barrow_runtime::Environment;
-use barrow_set_client::Cluster;
+use barrow_set_client::{Cluster, SharedRead};
 use barrow_types::encoding::Versioned;
 use barrow_types::{SetId, UploadId};
 use parking_lot::Mutex;
@@ -78,10 +77,7 @@ impl Gateway {
 pub struct KnownRevocations {
     /// The list and, unless it is empty, the SHA-256 of its stored form.
     pub list: Mutex<(RevocationRecord, Option<[u8; 32]>)>,
-    /// Orders the arrivals of requests and the starts of reads.
-    pub event_counter: AtomicU64,
-    /// By set: the event number at which its last successful shared read started.
-    pub last_read_starts: Mutex<BTreeMap<SetId, Arc<tokio::sync::Mutex<u64>>>>,
+    pub reads: Mutex<BTreeMap<SetId, Arc<SharedRead>>>,
 }
 
 impl KnownRevocations {

@@ -10,7 +10,6 @@ use barrow_protocol::envelope::{MemberAddress, Rejection, Response};
 use barrow_protocol::reports::DiskStatus;
 use barrow_replica::DiskSlot;
 use barrow_set_client::{Cluster, ClusterOptions};
-use futures::future::select_all;
 use parking_lot::Mutex;
 
 pub struct Node {
@@ -19,6 +18,8 @@ pub struct Node {
     pub administration: Arc<Administration>,
     /// What this node tells others about the configuration that it runs with.
     pub config_summary: Mutex<ConfigSummary>,
+    /// Why the last attempt to add this node to the cluster failed, until one succeeds.
+    pub join_error: Mutex<Option<String>>,
     /// In the order of `DiskId::index`.
     pub slots: Vec<Arc<DiskSlot<MaintainedReplica>>>,
 }
@@ -38,6 +39,7 @@ impl Node {
             gateway,
             administration: Arc::new(administration),
             config_summary: Mutex::default(),
+            join_error: Mutex::default(),
             slots,
         })
     }
@@ -59,11 +61,5 @@ impl Node {
     /// Describes this node's disks, without any I/O.
     pub fn list_disk_statuses(&self) -> Vec<DiskStatus> {
         self.slots.iter().map(|slot| get_disk_status(slot)).collect()
-    }
-
-    /// Resolves, with a description, once a disk of this cluster turns out to have been formatted
-    /// with another layout than the configured one.
-    pub async fn wait_for_layout_conflict(&self) -> String {
-        select_all(self.slots.iter().map(|slot| Box::pin(slot.wait_for_layout_conflict()))).await.0
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use barrow_gateway::spread_revocations;
 use barrow_maintenance::{MaintainedReplica, export_gauges};
 
+use crate::expansion::watch_map;
 use crate::node::Node;
 use crate::upgrade::raise_cluster_version;
 
@@ -21,6 +22,11 @@ impl Node {
             });
         }
         let environment = &self.cluster.environment;
+        for slot in &self.slots {
+            let (gateway, set) = (self.gateway.clone(), slot.set.clone());
+            environment.spawn_task(gateway.synchronize_home_buckets(set, slot.member));
+        }
+        environment.spawn_task(watch_map(self.clone()));
         environment.spawn_task(spread_revocations(self.gateway.clone()));
         environment.spawn_task(raise_cluster_version(self.clone()));
         environment.spawn_task(export_gauges(environment.clone(), self.slots.clone()));

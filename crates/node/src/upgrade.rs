@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use barrow_protocol::messages::ReportVersion;
 use barrow_replica::NodeHandler;
+use barrow_set_client::Cluster;
 use barrow_types::version::{OLDEST_VERSION, VersionReport};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -35,14 +36,23 @@ pub(crate) async fn raise_cluster_version(node: Arc<Node>) {
             return;
         }
         sleep(POLL_INTERVAL).await;
-        let calls =
-            node.cluster.map.list_nodes().map(|peer| node.cluster.call_node(peer, &ReportVersion));
-        let reports: Vec<_> = join_all(calls).await.into_iter().map(Result::ok).collect();
+        let reports = collect_reports(&node.cluster).await;
         if let Err(error) = node.cluster.versions.merge_reports(&reports) {
             tracing::error!(%error, "this node must be upgraded");
         }
         store_in_labels(&node).await;
     }
+}
+
+/// Returns one entry for each node, including those that this node learns of only now.
+async fn collect_reports(cluster: &Cluster) -> Vec<Option<VersionReport>> {
+    let calls = cluster.get_map().list_nodes().map(|peer| cluster.call_node(peer, &ReportVersion));
+    let mut reports: Vec<_> = join_all(calls).await.into_iter().map(Result::ok).collect();
+    let is_map_current = cluster.refresh_map().await.is_ok();
+    if !is_map_current || cluster.get_map().list_nodes().len() > reports.len() {
+        reports.push(None);
+    }
+    reports
 }
 
 async fn store_in_labels(node: &Node) {

@@ -37,19 +37,40 @@ impl Versioned for ClusterMap {
 impl ClusterMap {
     /// Builds the first epoch of a cluster. The result depends only on the arguments.
     pub fn new(cluster_id: ClusterId, nodes: Vec<NodeLayout>) -> Result<Self, LayoutError> {
-        let sets = build_sets(&nodes)?;
-        let mut locations: Vec<_> =
-            nodes.iter().map(|node| vec![(SetId(0), 0); node.disk_count]).collect();
-        let mut slot_ranges = Vec::with_capacity(sets.len());
-        for (set_index, members) in sets.iter().enumerate() {
-            let set = SetId(set_index as u32);
-            let first_slot = (set_index * SLOT_COUNT / sets.len()) as u16;
-            slot_ranges.push(SlotRange { first_slot, set });
-            for (member, disk) in members.iter().enumerate() {
-                locations[disk.node.0 as usize][usize::from(disk.index)] = (set, member);
+        let (sets, locations, slot_ranges) = Default::default();
+        let empty = Self { cluster_id, epoch: 0, nodes: Vec::new(), sets, locations, slot_ranges };
+        let mut map = empty.add_nodes(nodes)?;
+        let get_first_slot = |set: SetId| (set.0 as usize * SLOT_COUNT / map.sets.len()) as u16;
+        map.slot_ranges =
+            map.list_sets().map(|set| SlotRange { first_slot: get_first_slot(set), set }).collect();
+        Ok(map)
+    }
+
+    /// Returns the next epoch. The disks of `nodes` form new sets, which are the home of no key.
+    pub fn add_nodes(&self, nodes: Vec<NodeLayout>) -> Result<Self, LayoutError> {
+        let mut map = Self { epoch: self.epoch + 1, ..self.clone() };
+        map.locations.extend(nodes.iter().map(|node| vec![(SetId(0), 0); node.disk_count]));
+        for mut members in build_sets(&nodes)? {
+            let set = SetId(map.sets.len() as u32);
+            for (member, disk) in members.iter_mut().enumerate() {
+                disk.node.0 += self.nodes.len() as u32;
+                map.locations[disk.node.0 as usize][usize::from(disk.index)] = (set, member);
             }
+            map.sets.push(members);
         }
-        Ok(Self { cluster_id, epoch: 1, nodes, sets, locations, slot_ranges })
+        map.nodes.extend(nodes);
+        Ok(map)
+    }
+
+    /// Returns the first epoch of this map.
+    pub fn get_initial_map(&self) -> Self {
+        let set_count = self.slot_ranges.len();
+        let node_count = self.locations.partition_point(|it| (it[0].0.0 as usize) < set_count);
+        let mut map = Self { epoch: 1, ..self.clone() };
+        map.nodes.truncate(node_count);
+        map.locations.truncate(node_count);
+        map.sets.truncate(set_count);
+        map
     }
 
     /// Builds a map of equal nodes named `node0`, `node1` and so on, without racks.
@@ -71,12 +92,6 @@ impl ClusterMap {
         let slot = register.get_slot();
         let next_range = self.slot_ranges.partition_point(|range| range.first_slot <= slot);
         self.slot_ranges[next_range - 1].set
-    }
-
-    /// Returns the lowest slot that belongs to `set`.
-    pub fn get_first_slot(&self, set: SetId) -> u16 {
-        let range = self.slot_ranges.iter().find(|range| range.set == set);
-        range.expect("every set has slots").first_slot
     }
 
     pub fn get_members(&self, set: SetId) -> &[DiskId; SET_SIZE] {
@@ -127,9 +142,20 @@ impl ClusterMap {
         self.contains_disk(disk).then_some(disk)
     }
 
-    /// Returns the SHA-256 of the stored form, which nodes compare when they connect.
+    /// Returns the SHA-256 of the first epoch's stored form. Nodes compare it when they connect.
     pub fn compute_digest(&self) -> [u8; 32] {
-        Sha256::digest(self.to_bytes()).into()
+        Sha256::digest(self.get_initial_map().to_bytes()).into()
+    }
+
+    /// Like [`Self::find_conflict`], but either map may be a later epoch of the other.
+    pub fn find_extension_conflict(&self, stored: &Self) -> Option<String> {
+        let (earlier, later) =
+            if self.epoch < stored.epoch { (self, stored) } else { (stored, self) };
+        let is_extension = later.epoch > earlier.epoch
+            && later.get_initial_map() == earlier.get_initial_map()
+            && later.nodes.starts_with(&earlier.nodes)
+            && later.sets.starts_with(&earlier.sets);
+        if is_extension { None } else { self.find_conflict(stored) }
     }
 
     /// Describes the first way in which this configured map contradicts the map `stored` on a disk.
@@ -141,15 +167,23 @@ impl ClusterMap {
         let changed_node = self.nodes.iter().zip(&stored.nodes).find(|(new, old)| new != old);
         let [configured, formatted] = if self.cluster_id != stored.cluster_id {
             [self, stored].map(|map| format!("cluster.id {}", hex::encode(map.cluster_id.0)))
-        } else if self.nodes.len() != stored.nodes.len() {
-            [self, stored].map(|map| format!("{} nodes", map.nodes.len()))
         } else if let Some((new, old)) = changed_node {
             [new, old].map(describe_node)
         } else if self != stored {
-            [self, stored].map(|map| format!("map digest {}", hex::encode(map.compute_digest())))
+            [self, stored].map(Self::describe_epochs)
         } else {
             return None;
         };
         Some(format!("the configuration has {configured}, but the stored map has {formatted}"))
+    }
+
+    fn describe_epochs(&self) -> String {
+        let initial_count = self.get_initial_map().nodes.len();
+        match (self.nodes.len() - initial_count, self.epoch - 1) {
+            (0, _) => format!("{initial_count} nodes"),
+            (added_count, last) => {
+                format!("{initial_count} nodes and {added_count} more up to expansion {last}")
+            }
+        }
     }
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) const SLOT_COUNT: usize = 1 << 16;
 
 /// The properties of a node that placement depends on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeLayout {
     pub name: String,
     pub rack: Option<String>,

@@ -12,7 +12,6 @@ use barrow_types::version::ClusterVersion;
 use barrow_types::{DiskId, Incarnation, MemberIndex};
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::monitor::monitor_disk;
@@ -67,7 +66,6 @@ pub struct DiskSlot<O> {
     contents: Mutex<Result<Arc<O>, ClosedDisk>>,
     /// Held while the disk is opened or formatted.
     transition: tokio::sync::Mutex<()>,
-    layout_conflict: SetOnce<String>,
 }
 
 impl<O: Opening> DiskSlot<O> {
@@ -75,13 +73,12 @@ impl<O: Opening> DiskSlot<O> {
         let (set, member) = cluster.map.locate_disk(id);
         Self {
             id,
-            set: cluster.get_set(set),
+            set: cluster.get_configured_set(set),
             member,
             io: DiskIo::new(volume),
             cluster,
             contents: Mutex::new(Err(ClosedDisk { state: DiskState::Opening, reason: None })),
             transition: tokio::sync::Mutex::default(),
-            layout_conflict: SetOnce::new(),
         }
     }
 
@@ -92,12 +89,6 @@ impl<O: Opening> DiskSlot<O> {
 
     pub fn get_opening(&self) -> Option<Arc<O>> {
         self.contents.lock().as_ref().ok().cloned()
-    }
-
-    /// Resolves, with a description, once the disk turns out to have been formatted for this cluster
-    /// with another layout than the configured one.
-    pub async fn wait_for_layout_conflict(&self) -> String {
-        self.layout_conflict.wait().await.clone()
     }
 
     pub async fn format_blank_disk(&self) -> DiskResult<()> {
@@ -180,7 +171,7 @@ impl<O: Opening> DiskSlot<O> {
         };
         if let Some(conflict) = self.cluster.map.find_conflict(&stored_map) {
             if stored_map.cluster_id == self.cluster.map.cluster_id {
-                let _ = self.layout_conflict.set(conflict.clone());
+                self.cluster.report_layout_conflict(conflict.clone());
             }
             return Some(conflict);
         }

@@ -3,8 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 #[derive(Debug, thiserror::Error)]
@@ -35,12 +37,7 @@ impl TlsIdentity {
         certificate: &Path,
         private_key: &Path,
     ) -> Result<Self, TlsError> {
-        let mut authorities = RootCertStore::empty();
-        for authority in read_certificates("ca_certificate", ca_certificate)? {
-            authorities
-                .add(authority)
-                .map_err(|error| TlsError::new("ca_certificate", ca_certificate, error))?;
-        }
+        let authorities = read_authorities(ca_certificate)?;
         #[expect(deprecated, reason = "ring lacks post-quantum key exchange; see docs/security.md")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let client_config = ClientConfig::builder_with_provider(provider.clone())
@@ -62,6 +59,35 @@ impl TlsIdentity {
         server_config.send_tls13_tickets = 0;
         Ok(Self { server_config: Arc::new(server_config), client_config: Arc::new(client_config) })
     }
+
+    /// Like [`Self::load_files`], and verifies the certificate as a client of `host` would now.
+    pub fn check_files(
+        ca_certificate: &Path,
+        certificate: &Path,
+        private_key: &Path,
+        host: &str,
+    ) -> Result<(), TlsError> {
+        let identity = Self::load_files(ca_certificate, certificate, private_key)?;
+        let (authorities, chain) =
+            (read_authorities(ca_certificate)?, read_certificates("certificate", certificate)?);
+        let verify_chain = || -> Result<_, Box<dyn std::error::Error>> {
+            let provider = identity.client_config.crypto_provider().clone();
+            let verifier =
+                WebPkiServerVerifier::builder_with_provider(authorities.into(), provider)
+                    .build()?;
+            let name = ServerName::try_from(host)?;
+            Ok(verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now())?)
+        };
+        verify_chain().map(drop).map_err(|error| TlsError::new("certificate", certificate, error))
+    }
+}
+
+fn read_authorities(path: &Path) -> Result<RootCertStore, TlsError> {
+    let mut authorities = RootCertStore::empty();
+    for authority in read_certificates("ca_certificate", path)? {
+        authorities.add(authority).map_err(|error| TlsError::new("ca_certificate", path, error))?;
+    }
+    Ok(authorities)
 }
 
 fn read_certificates(

@@ -7,6 +7,8 @@ use barrow_types::version::NodeVersions;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+use crate::NodeAddress;
+
 /// Limit of a call's request or reply, and of a frame's header.
 pub const MAX_MESSAGE_SIZE: usize = 32 << 20;
 /// Limit of a frame's payload.
@@ -36,6 +38,10 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Opens a stream. The peer's [`Service`] receives it no later than its first frame.
     async fn open_stream(&self, node: NodeId) -> Result<Stream, RpcError>;
+
+    /// Makes `node` reachable. Every lower id must be known. A node that is known under the same
+    /// name keeps its address, because that comes from the configuration.
+    fn add_node(&self, _node: NodeId, _name: &str, _address: NodeAddress) {}
 
     /// Returns the versions that the transport accepts from peers. The store raises them.
     fn get_versions(&self) -> NodeVersions {

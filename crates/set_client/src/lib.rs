@@ -28,7 +28,7 @@ mod versions;
 mod write;
 
 pub use client::{MemberReplies, SetClient};
-pub use cluster::{Cluster, ClusterOptions};
+pub use cluster::{Cluster, ClusterOptions, SharedRead};
 pub use error::CallError;
 pub use health::{SetHealth, compute_median};
 pub use read::ObjectStream;

@@ -14,7 +14,7 @@ use crate::ports::reserve_ports;
 use crate::process::Process;
 use crate::{Cluster, Node, wait_until};
 
-const PORTS_PER_NODE: usize = 2;
+pub(crate) const PORTS_PER_NODE: usize = 2;
 
 /// The shape and settings of a [`Cluster`]. The default is 12 nodes with one disk each.
 #[derive(Clone, Debug)]
@@ -106,7 +106,7 @@ impl ClusterBuilder {
             binary: self.binary,
             _launcher: launcher,
             directory,
-            _ports: ports,
+            ports: vec![ports],
         })
     }
 }

@@ -72,7 +72,7 @@ pub struct Cluster {
     pub(crate) _launcher: Process,
     pub(crate) processes: Vec<Mutex<Process>>,
     pub(crate) directory: TempDir,
-    pub(crate) _ports: PortReservation,
+    pub(crate) ports: Vec<PortReservation>,
 }
 
 impl Cluster {

@@ -9,6 +9,7 @@ mod admin;
 mod builder;
 mod cluster;
 mod disks;
+mod expansion;
 mod load_balancer;
 mod metrics;
 mod network;

@@ -17,6 +17,8 @@ use super::probe::race_probes;
 
 pub struct AdminClient {
     pub map: Arc<ClusterMap>,
+    /// The nodes before the last expansion.
+    older_node_count: usize,
     /// Indexed by `NodeId`.
     node_clients: Vec<Client>,
     /// Tried in turn if a node does not accept the first admin key, which may be revoked.
@@ -36,21 +38,29 @@ impl AdminClient {
             })
             .collect::<Result<_, _>>()?;
         let other_admin_keys = config.load_readable_admin_keys().split_off(1);
-        Ok(Self { map: config.map.clone(), node_clients, other_admin_keys })
+        let older_node_count =
+            config.epochs.iter().nth_back(1).map_or(0, |map| map.list_nodes().len());
+        Ok(Self { map: config.map.clone(), older_node_count, node_clients, other_admin_keys })
     }
 
     /// Sends `call` to a node that answers, which executes it for the whole cluster.
     pub async fn call_cluster<C: AdminCall>(&self, call: &C) -> Result<C::Reply> {
-        self.send_call(self.find_live_node().await?, call).await
+        self.send_call(self.find_live_node(0).await?, call).await
+    }
+
+    /// Like [`Self::call_cluster`], on a node of the last expansion. Only such a node is sure to
+    /// know of every set while the first sets are lost.
+    pub async fn call_newest_node<C: AdminCall>(&self, call: &C) -> Result<C::Reply> {
+        self.send_call(self.find_live_node(self.older_node_count).await?, call).await
     }
 
     pub async fn call_node<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
         self.send_call(node, call).await.with_context(|| self.map.get_node(node).name.clone())
     }
 
-    async fn find_live_node(&self) -> Result<NodeId> {
+    async fn find_live_node(&self, first_index: usize) -> Result<NodeId> {
         let probe_node = |node| self.call_node(node, &GetNodeReport).map_ok(move |_| node);
-        race_probes(self.map.list_nodes().map(probe_node))
+        race_probes(self.map.list_nodes().skip(first_index).map(probe_node))
             .await
             .context("no node accepts admin calls")
     }

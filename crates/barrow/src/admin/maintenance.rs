@@ -57,7 +57,7 @@ pub async fn run_scrub(arguments: MaintenanceArguments) -> Result<ExitCode> {
 }
 
 pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
-    let report = client.call_cluster(&ResetSet { set }).await?;
+    let report = client.call_newest_node(&ResetSet { set }).await?;
     let status = report.previous_status;
     let names: Vec<_> =
         status.named_objects.iter().map(|object| escape_name(&object.name)).collect();

@@ -3,6 +3,7 @@
 mod access;
 mod client;
 mod dashboard;
+mod listing;
 mod maintenance;
 mod objects;
 mod output;
@@ -46,6 +47,8 @@ pub enum AdminCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// List buckets or keys from the sets that answer. Exits 2 if a set is missing
+    List(listing::ListArguments),
     /// List the multipart uploads in progress, oldest first
     Uploads {
         /// The most uploads to show
@@ -113,6 +116,7 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
             let uploads = client.call_cluster(&ListUploads { limit }).await?;
             print_report(&uploads, report.json, objects::write_uploads)?;
         }
+        AdminCommand::List(arguments) => return listing::print_listing(arguments).await,
         AdminCommand::AtRisk(arguments) => return risks::print_keys_at_risk(arguments).await,
         AdminCommand::DeleteLost(arguments) => return risks::delete_lost_objects(arguments).await,
         AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,

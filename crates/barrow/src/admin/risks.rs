@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use barrow_admin::calls::{DeleteLostObject, ListKeysAtRisk};
+use barrow_admin::calls::{DeleteLostObject, GetLayout, ListKeysAtRisk};
 use barrow_maintenance::LostObjectDeletion;
 use barrow_protocol::messages::RiskCursor;
 use barrow_protocol::reports::Availability;
@@ -75,7 +75,8 @@ impl Counts {
 pub async fn print_keys_at_risk(arguments: AtRiskArguments) -> Result<ExitCode> {
     let client = arguments.report.config.create_admin_client()?;
     let mut report = RiskReport::default();
-    let listings = stream::iter(client.map.list_sets()).map(|set| list_set(&client, set));
+    let map = client.call_cluster(&GetLayout).await?.map;
+    let listings = stream::iter(map.list_sets()).map(|set| list_set(&client, set));
     let mut listings = listings.buffered(CALL_CONCURRENCY);
     while let Some(listing) = listings.next().await {
         report.objects.extend(listing.objects);

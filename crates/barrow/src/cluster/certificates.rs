@@ -1,5 +1,6 @@
 //! A private certificate authority for one cluster.
 
+use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
@@ -8,6 +9,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm,
 };
+use x509_parser::extensions::GeneralName;
+use x509_parser::pem::parse_x509_pem;
 
 /// Longer than the life of the hardware, because an expired certificate stops the cluster.
 const VALIDITY: Duration = Duration::from_hours(10 * 365 * 24);
@@ -36,6 +39,12 @@ impl Authority {
         Ok((Self(Issuer::new(parameters, key)), files))
     }
 
+    /// Opens an existing authority from its PEM text.
+    pub fn from_files(files: &CertificateFiles) -> Result<Self> {
+        let key = KeyPair::from_pem(&files.private_key)?;
+        Ok(Self(Issuer::from_ca_cert_pem(&files.certificate, key)?))
+    }
+
     /// Issues a server certificate for `names`, which are host names or IP addresses.
     pub fn issue_certificate(&self, names: &[&str]) -> Result<CertificateFiles> {
         let mut parameters = create_parameters("Barrow node", names)?;
@@ -47,6 +56,22 @@ impl Authority {
         let certificate = parameters.signed_by(&key, &self.0)?.pem();
         Ok(CertificateFiles { certificate, private_key: key.serialize_pem() })
     }
+}
+
+/// Returns the host names and IP addresses for which the PEM `certificate` is valid.
+pub fn list_certificate_names(certificate: &str) -> Result<Vec<String>> {
+    let (_, pem) = parse_x509_pem(certificate.as_bytes())?;
+    let certificate = pem.parse_x509()?;
+    let format_name = |name: &GeneralName| match *name {
+        GeneralName::DNSName(name) => Some(name.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let ipv4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            Some(ipv4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
+    };
+    let extensions = certificate.subject_alternative_name()?.into_iter();
+    Ok(extensions.flat_map(|it| &it.value.general_names).filter_map(format_name).collect())
 }
 
 fn create_parameters(common_name: &str, names: &[&str]) -> Result<CertificateParams> {

@@ -59,6 +59,7 @@ pub fn create_document(
     let text = format!(
         r#"# This file is the same on every node. Relative paths start at its directory.
 # After formatting, the cluster id and the names, order, racks and disk counts of the nodes are fixed.
+# `barrow cluster expand` adds nodes.
 
 [cluster]
 id = "{cluster_id:032x}"
@@ -76,6 +77,16 @@ admin = true
     document
 }
 
+/// Appends `nodes` to the node list, and leaves the rest of the text as it is.
+pub fn append_nodes(document: &mut DocumentMut, nodes: &[NodeConfig]) {
+    let tables = nodes.iter().map(create_node_table);
+    match &mut document["nodes"] {
+        Item::Value(Value::Array(array)) => array.extend(tables.map(Table::into_inline_table)),
+        Item::ArrayOfTables(array) => array.extend(tables),
+        _ => unreachable!("a valid configuration has a list of nodes"),
+    }
+}
+
 fn create_node_table(node: &NodeConfig) -> Table {
     let mut table = Table::new();
     table["name"] = value(&node.name);
@@ -86,6 +97,9 @@ fn create_node_table(node: &NodeConfig) -> Table {
     }
     if let Some(rack) = &node.rack {
         table["rack"] = value(rack);
+    }
+    if node.expansion > 0 {
+        table["expansion"] = value(i64::from(node.expansion));
     }
     table["disks"] =
         value(node.disks.iter().map(|path| path.display().to_string()).collect::<Array>());

@@ -1,15 +1,16 @@
-//! Writes the files of a new cluster.
+//! Writes the files of a cluster.
 
 use std::fs::{self, Permissions};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use barrow_config::Config;
+use barrow_config::{Config, NodeConfig, TlsConfig};
+use barrow_rpc::TlsIdentity;
 use rand::distr::{Alphanumeric, SampleString};
 
-use super::certificates::Authority;
+use super::certificates::{Authority, CertificateFiles, list_certificate_names};
 use super::document::{ADMIN_SECRET_PATH, CLUSTER_SECRET_PATH};
 
 pub const CONFIG_FILE_NAME: &str = "cluster.toml";
@@ -49,20 +50,65 @@ pub fn write_secrets(directory: &Path) -> Result<()> {
 /// valid for its node's host and for `shared_names`.
 pub fn write_certificates(config: &Config, shared_names: &[&str]) -> Result<()> {
     let Some(tls) = &config.tls else { return Ok(()) };
-    let (authority, authority_files) = Authority::new(config.map.cluster_id)?;
-    let authority_key_path = tls.ca_certificate.with_extension("key");
-    let mut outputs = vec![(authority_files, tls.ca_certificate.clone(), authority_key_path)];
-    for node in &config.nodes {
-        let files = authority.issue_certificate(&[&[node.host.as_str()], shared_names].concat())?;
-        outputs.push((
-            files,
-            tls.get_certificate_path(&node.name),
-            tls.get_private_key_path(&node.name),
-        ));
-    }
-    for (files, certificate_path, private_key_path) in outputs {
-        write_file(&certificate_path, &files.certificate, FileMode::Public)?;
-        write_file(&private_key_path, &files.private_key, FileMode::Secret)?;
+    let (authority, files) = Authority::new(config.map.cluster_id)?;
+    write_key_pair(&files, &tls.ca_certificate, &get_authority_key_path(tls))?;
+    config.nodes.iter().try_for_each(|node| issue_certificate(&authority, tls, node, shared_names))
+}
+
+/// If `config` uses TLS, issues a certificate to each of `nodes` that lacks a valid one. It has the
+/// names of the first node's certificate, other than that node's host.
+pub fn add_certificates(config: &Config, nodes: &[NodeConfig]) -> Result<()> {
+    let Some(tls) = &config.tls else { return Ok(()) };
+    let first_node = &config.nodes[0];
+    for node in nodes.iter().filter(|node| check_certificate(tls, node).is_err()) {
+        let authority = open_authority(tls).with_context(|| {
+            let path = tls.get_certificate_path(&node.name);
+            format!("{} needs the authority's key, or a valid {}", node.name, path.display())
+        })?;
+        let template = read_file(&tls.get_certificate_path(&first_node.name))?;
+        let names = list_certificate_names(&template)?;
+        let shared_names = names.iter().map(String::as_str).filter(|&it| it != first_node.host);
+        issue_certificate(&authority, tls, node, &shared_names.collect::<Vec<_>>())?;
     }
     Ok(())
+}
+
+/// Fails unless `node` can load its certificate, and the other nodes would accept it now.
+pub fn check_certificate(tls: &TlsConfig, node: &NodeConfig) -> Result<()> {
+    let (certificate, private_key) =
+        (tls.get_certificate_path(&node.name), tls.get_private_key_path(&node.name));
+    Ok(TlsIdentity::check_files(&tls.ca_certificate, &certificate, &private_key, &node.host)?)
+}
+
+pub fn read_file(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn open_authority(tls: &TlsConfig) -> Result<Authority> {
+    let certificate = read_file(&tls.ca_certificate)?;
+    let private_key = read_file(&get_authority_key_path(tls))?;
+    Authority::from_files(&CertificateFiles { certificate, private_key })
+}
+
+fn get_authority_key_path(tls: &TlsConfig) -> PathBuf {
+    tls.ca_certificate.with_extension("key")
+}
+
+fn issue_certificate(
+    authority: &Authority,
+    tls: &TlsConfig,
+    node: &NodeConfig,
+    shared_names: &[&str],
+) -> Result<()> {
+    let files = authority.issue_certificate(&[&[node.host.as_str()], shared_names].concat())?;
+    write_key_pair(
+        &files,
+        &tls.get_certificate_path(&node.name),
+        &tls.get_private_key_path(&node.name),
+    )
+}
+
+fn write_key_pair(files: &CertificateFiles, certificate: &Path, private_key: &Path) -> Result<()> {
+    write_file(certificate, &files.certificate, FileMode::Public)?;
+    write_file(private_key, &files.private_key, FileMode::Secret)
 }

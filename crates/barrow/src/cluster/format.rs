@@ -27,7 +27,7 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
     if let Err(error) = wait_for_disks(&client, *arguments.timeout, has_opened).await {
         eprintln!("warning: {error}");
     }
-    let report = client.call_cluster(&FormatCluster).await?;
+    let report = client.call_newest_node(&FormatCluster).await?;
     if report.unavailable_disks.is_empty() {
         wait_for_disks(&client, *arguments.timeout, has_settled).await?;
     } else {

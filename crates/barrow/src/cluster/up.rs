@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{env, path, thread};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +18,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
+use tokio::time::sleep;
 use toml_edit::DocumentMut;
 
 use super::document::{Setting, apply_settings, assign_ports, create_document};
@@ -30,6 +31,7 @@ use crate::signals::StopSignals;
 const START_TIMEOUT: Duration = Duration::from_mins(2);
 /// A node that has not drained by then is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct UpArguments {
@@ -124,6 +126,7 @@ fn create_local_document(arguments: &UpArguments) -> Result<DocumentMut> {
         rpc_port,
         rack: None,
         disks: (0..disk_count).map(|disk| format!("node{index}/disk{disk}").into()).collect(),
+        expansion: 0,
     };
     let nodes: Vec<_> = ports.enumerate().map(create_node).collect();
     let mut document = create_document(&nodes, Ipv4Addr::LOCALHOST.into(), arguments.tls);
@@ -138,14 +141,17 @@ fn create_local_document(arguments: &UpArguments) -> Result<DocumentMut> {
 /// Keeps the user's edits. The ports may change, but the layout may not.
 fn reopen_document(arguments: &UpArguments, path: &Path) -> Result<DocumentMut> {
     let nodes = Config::load_file(path)?.nodes;
+    // The command that created the cluster also reopens it after an expansion.
+    let initial_count = nodes.iter().filter(|node| node.expansion == 0).count();
+    let node_count = arguments.node_count.map(usize::from).filter(|&count| count != initial_count);
     for (option, requested, actual) in [
-        ("--nodes", arguments.node_count.map(usize::from), nodes.len()),
+        ("--nodes", node_count, nodes.len()),
         ("--disks-per-node", arguments.disks_per_node.map(usize::from), nodes[0].disks.len()),
     ] {
         if let Some(requested) = requested.filter(|&requested| requested != actual) {
             let path = path.display();
             bail!(
-                "{option} {requested}: {path} has {actual}, and a cluster's layout cannot change"
+                "{option} {requested}: {path} has {actual}, and a cluster's layout cannot change, except with `barrow cluster expand`"
             );
         }
     }
@@ -160,10 +166,11 @@ fn reopen_document(arguments: &UpArguments, path: &Path) -> Result<DocumentMut> 
     Ok(document)
 }
 
-/// Formats and announces the cluster, and then reports nodes that exit. Returns only on failure.
+/// Formats and announces the cluster, and then reports nodes that exit and starts added ones.
+/// Returns only on failure.
 async fn supervise_nodes(
     config: &Config,
-    nodes: &mut [NodeProcess],
+    nodes: &mut Vec<NodeProcess>,
     description_path: &Path,
 ) -> Result<()> {
     tokio::select! {
@@ -176,7 +183,7 @@ async fn supervise_nodes(
         result = format_when_ready(config) => result?,
     }
     let admin_key = config.load_admin_key()?;
-    let description = ClusterDescription {
+    let mut description = ClusterDescription {
         config: config.path.clone(),
         secret_key: admin_key.secret.expose_value().to_owned(),
         access_key: admin_key.id,
@@ -185,27 +192,55 @@ async fn supervise_nodes(
     };
     let environment_path = description_path.with_file_name("env.sh");
     write_file(&environment_path, &format_environment(config, &description)?, FileMode::Secret)?;
-    write_file(description_path, &serde_json::to_string_pretty(&description)?, FileMode::Secret)?;
+    write_description(description_path, &description)?;
     let [first, last] = [0, nodes.len() - 1].map(|index| &description.nodes[index].endpoint);
     println!("{} nodes serve S3 at {first} to {last}. Ctrl-C stops them.", nodes.len());
     println!("To point the AWS CLI, boto3 and `barrow admin` at them, run in another shell:\n");
     println!("  . {}\n", shlex::try_quote(&environment_path.to_string_lossy())?);
 
-    while let Some((node, status)) = wait_for_exit(nodes).await {
-        eprintln!(
-            "{} exited ({status}); its log is {}",
-            node.description.name,
-            node.log_path.display()
-        );
+    // It continues without any child, because another program may have restarted the nodes.
+    let mut modified = None;
+    loop {
+        tokio::select! {
+            Some((node, status)) = wait_for_exit(nodes) => {
+                let (name, log_path) = (&node.description.name, node.log_path.display());
+                eprintln!("{name} exited ({status}); its log is {log_path}");
+            }
+            () = sleep(CONFIG_POLL_INTERVAL) => {}
+        }
+        let previous = std::mem::replace(&mut modified, get_modification_time(&config.path));
+        if modified != previous && start_added_nodes(&config.path, nodes)? {
+            description.nodes = nodes.iter().map(|node| node.description.clone()).collect();
+            write_description(description_path, &description)?;
+        }
     }
-    // Nodes that another program has restarted may still be running.
-    std::future::pending().await
+}
+
+fn get_modification_time(path: &Path) -> Option<SystemTime> {
+    fs::metadata(path).and_then(|metadata| metadata.modified()).ok()
+}
+
+/// Starts the nodes that `barrow cluster expand` has added. Returns whether there were any.
+fn start_added_nodes(config_path: &Path, nodes: &mut Vec<NodeProcess>) -> Result<bool> {
+    // The user may be in the middle of an edit.
+    let Ok(config) = Config::load_file(config_path) else { return Ok(false) };
+    let (directory, previous_count) = (config_path.with_file_name(""), nodes.len());
+    let unstarted = config.map.list_nodes().skip(previous_count);
+    for node in unstarted.filter(|&node| config.get_node(node).expansion > 0) {
+        nodes.push(NodeProcess::spawn(&config, node, &directory)?);
+        println!("Started {} at {}.", config.get_node(node).name, config.get_endpoint(node));
+    }
+    Ok(nodes.len() > previous_count)
+}
+
+fn write_description(path: &Path, description: &ClusterDescription) -> Result<()> {
+    write_file(path, &serde_json::to_string_pretty(description)?, FileMode::Secret)
 }
 
 async fn format_when_ready(config: &Config) -> Result<()> {
     let client = AdminClient::new(config)?;
     wait_for_disks(&client, START_TIMEOUT, has_opened).await?;
-    match client.call_cluster(&FormatCluster).await {
+    match client.call_newest_node(&FormatCluster).await {
         Ok(_) => wait_for_disks(&client, START_TIMEOUT, has_settled).await?,
         // The other sets can serve, and `barrow admin` needs running nodes to examine this one.
         Err(error) => eprintln!("warning: {error:#}"),

@@ -96,8 +96,8 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
 
     tokio::select! {
         () = stop_signals.receive_signal() => {}
-        conflict = node.wait_for_layout_conflict() => {
-            bail!("{}: a cluster's layout cannot change: {conflict}", config.path.display());
+        conflict = node.cluster.wait_for_layout_conflict() => {
+            bail!("{}: a cluster's layout can only be extended: {conflict}", config.path.display());
         }
     }
     let drain_timeout = config.cluster.drain_timeout;
@@ -164,9 +164,10 @@ fn start_node(
         if config.faults.enabled { volume.with_fault_injection() } else { volume }
     };
     let volumes = config.get_node(node).disks.iter().map(create_volume).collect();
+    let expansion_number = config.get_node(node).expansion;
     let options = ClusterOptions {
         node,
-        map: config.map.clone(),
+        map: config.epochs[expansion_number as usize].clone(),
         config: config.store.clone(),
         environment: Environment::from_system(),
         transport: transport.clone(),
@@ -174,5 +175,8 @@ fn start_node(
     let node = Node::new(options, volumes);
     transport.start_server(listener, create_service(node.clone()));
     node.start_background_tasks();
+    if expansion_number > 0 {
+        tokio::spawn(node.clone().join_cluster(config.get_expansion(expansion_number)));
+    }
     node
 }

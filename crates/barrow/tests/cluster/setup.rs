@@ -41,7 +41,18 @@ fn init_writes_a_secure_configuration_once() -> Result<()> {
     let admin_key = config.load_admin_key()?;
     assert_output(directory, arguments, 2, "exists already");
     assert_eq!(config.load_admin_key()?, admin_key);
-    assert_output(directory, "check --config cluster.toml", 0, "Disks: 24");
+    assert_output(directory, "check --offline --config cluster.toml", 0, "Disks: 24");
+
+    let check = "check --offline --config cluster.toml";
+    for extension in ["crt", "key"] {
+        let [from, to] = [1, 2].map(|index| format!("tls/nodes/store0{index}.{extension}"));
+        fs::copy(directory.join(from), directory.join(to))?;
+    }
+    assert_output(directory, check, 2, "not valid for name \"store02\"");
+    fs::write(directory.join("tls/nodes/store01.crt"), "")?;
+    assert_output(directory, check, 2, "contains no PEM certificate");
+    fs::remove_dir_all(directory.join("tls"))?;
+    assert_output(directory, check, 2, "no node has a file");
     Ok(())
 }
 

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use crate::error::{ErrorKind, InvalidValue};
 use crate::*;
-use barrow_placement::ClusterMap;
+use barrow_placement::{ClusterMap, Expansion, ExpansionNumber};
 pub use summary::{ConfigSummary, SectionDigest};
 
 /// The file as it is written.
@@ -77,6 +77,19 @@ impl ConfigFile {
         validate_nodes(&self.nodes)
     }
 
+    fn build_epochs(&self) -> Result<Vec<Arc<ClusterMap>>, ErrorKind> {
+        let list_layouts = |nodes: &[NodeConfig]| nodes.iter().map(NodeConfig::to_layout).collect();
+        let mut groups = self.nodes.chunk_by(|left, right| left.expansion == right.expansion);
+        let initial_nodes = list_layouts(groups.next().unwrap_or_default());
+        let mut epochs = vec![Arc::new(ClusterMap::new(self.cluster.id, initial_nodes)?)];
+        for nodes in groups {
+            let map = epochs[epochs.len() - 1].add_nodes(list_layouts(nodes));
+            epochs
+                .push(map.map_err(|error| ErrorKind::Expansion(nodes[0].expansion, error))?.into());
+        }
+        Ok(epochs)
+    }
+
     fn resolve_paths(&mut self, base_directory: &Path) {
         let key_secrets = self.access_keys.iter_mut().filter_map(|key| key.secret.get_path_mut());
         let secrets = key_secrets.chain(self.cluster.secret.get_path_mut());
@@ -103,7 +116,10 @@ pub struct StoreConfig {
 #[derive(Clone, Debug)]
 pub struct Config {
     pub path: PathBuf,
+    /// Includes every expansion of the file.
     pub map: Arc<ClusterMap>,
+    /// The map after each expansion, indexed by its number.
+    pub epochs: Vec<Arc<ClusterMap>>,
     pub cluster: ClusterConfig,
     /// Indexed by `NodeId`.
     pub nodes: Vec<NodeConfig>,
@@ -129,13 +145,12 @@ impl Config {
         let document = text.parse().expect("the text has parsed as TOML");
         let section_digests = file.compute_section_digests(&document);
         file.resolve_paths(path.parent().unwrap_or(path));
-        let layouts = file.nodes.iter().map(NodeConfig::to_layout).collect();
-        let map = ClusterMap::new(file.cluster.id, layouts);
-        let map = map.map_err(|error| ConfigError::new(path, error))?;
+        let epochs = file.build_epochs().map_err(|kind| ConfigError::new(path, kind))?;
         let ConfigFile { write, read, repair, scrub, garbage, storage, .. } = file;
         Ok(Self {
             path: path.to_owned(),
-            map: Arc::new(map),
+            map: epochs[epochs.len() - 1].clone(),
+            epochs,
             cluster: file.cluster,
             nodes: file.nodes,
             tls: file.tls,
@@ -150,6 +165,11 @@ impl Config {
 
     pub fn get_node(&self, node: NodeId) -> &NodeConfig {
         &self.nodes[node.0 as usize]
+    }
+
+    pub fn get_expansion(&self, number: ExpansionNumber) -> Expansion {
+        let nodes = self.nodes.iter().filter(|node| node.expansion == number);
+        Expansion { nodes: nodes.map(NodeConfig::to_added_node).collect() }
     }
 
     /// Returns the TLS section if the S3 port uses it.

@@ -65,14 +65,21 @@ impl ConfigFile {
             (section, SectionDigest { written, effective })
         });
         // The handshake between nodes compares the cluster's id, secret and layout.
-        let addresses: Vec<_> = nodes.iter().map(|node| (&node.host, node.s3_port)).collect();
-        let other_digests = [
-            ("cluster", format!("{:?}", cluster.drain_timeout)),
-            ("nodes", format!("{addresses:?}")),
-        ]
-        .map(|(section, text)| (section, SectionDigest::from_digest(Sha256::digest(text))));
-        let all_digests = digests.into_iter().chain(other_digests);
-        all_digests.map(|(section, digest)| (section.to_owned(), digest)).collect()
+        let mut texts = vec![("cluster".to_owned(), format!("{:?}", cluster.drain_timeout))];
+        // A file from before an expansion lacks its section, and so does not differ in it.
+        for group in nodes.chunk_by(|left, right| left.expansion == right.expansion) {
+            let addresses: Vec<_> = group.iter().map(|node| (&node.host, node.s3_port)).collect();
+            let section = match group[0].expansion {
+                0 => "nodes".to_owned(),
+                number => format!("nodes of expansion {number}"),
+            };
+            texts.push((section, format!("{addresses:?}")));
+        }
+        let other_digests = texts
+            .into_iter()
+            .map(|(section, text)| (section, SectionDigest::from_digest(Sha256::digest(text))));
+        let digests = digests.map(|(section, digest)| (section.to_owned(), digest));
+        digests.into_iter().chain(other_digests).collect()
     }
 }
 

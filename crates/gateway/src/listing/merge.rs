@@ -84,7 +84,7 @@ impl<'a> Merge<'a> {
     async fn scan_further(&mut self, count: usize) -> Result<bool, StoreError> {
         // Keys are spread, so each set has about an equal share of a page. Common prefixes occur
         // in many sets at once, which the growth from round to round covers.
-        let share = count.min(MAX_SCAN_LIMIT).div_ceil(self.positions.len());
+        let share = count.min(MAX_SCAN_LIMIT).div_ceil(self.positions.len().max(1));
         let limit =
             ((2 * share + 4) << (2 * self.round_count.min(5))).min(count).min(MAX_SCAN_LIMIT);
         self.round_count += 1;

@@ -7,6 +7,7 @@
 pub(crate) mod fetch;
 pub(crate) mod merge;
 pub(crate) mod page;
+mod subsets;
 pub(crate) mod tally;
 pub(crate) mod versions;
 
@@ -18,7 +19,7 @@ use barrow_protocol::records::{
 };
 use barrow_protocol::selection::Selection;
 use barrow_types::encoding::{DecodeError, Versioned};
-use barrow_types::{ObjectKey, UploadId};
+use barrow_types::{ObjectKey, SetId, UploadId};
 use bytes::Bytes;
 
 use self::merge::{Filter, Found, Merge};
@@ -32,18 +33,20 @@ struct Query {
     scope_length: usize,
     selection: Selection,
     start: Bytes,
+    /// `None` selects every set of the cluster.
+    sets: Option<Vec<SetId>>,
 }
 
 impl Query {
     fn from_scope(scope: String) -> Self {
         let (scope_length, selection) = (scope.len(), Selection::new(scope, ""));
-        Self { scope_length, start: selection.prefix.clone(), selection }
+        Self { scope_length, start: selection.prefix.clone(), selection, sets: None }
     }
 
     fn from_request(scope: &str, request: &ListRequest) -> Self {
         let selection = Selection::new(scope.to_owned() + &request.prefix, &request.delimiter);
         let start = selection.get_successor(&(scope.to_owned() + &request.start_after).into());
-        Self { scope_length: scope.len(), selection, start }
+        Self { scope_length: scope.len(), selection, start, sets: None }
     }
 
     /// With `includes_start`, the query starts with the key `request.start_after` itself.
@@ -155,9 +158,14 @@ impl Gateway {
         filter: Filter<'_>,
         count: usize,
     ) -> Result<Vec<ListEntry<T>>, StoreError> {
-        let merge =
-            Merge::new(self, self.cluster.map.list_sets(), query.selection, query.start, filter);
-        let names = merge.collect_names::<R>(count).await?;
+        let scan_sets = |sets| {
+            let (selection, start) = (query.selection.clone(), query.start.clone());
+            Merge::new(self, sets, selection, start, filter).collect_names::<R>(count)
+        };
+        let names = match query.sets.clone() {
+            Some(sets) => scan_sets(sets).await?,
+            None => self.scan_every_set(scan_sets).await?,
+        };
         names.into_iter().map(|found| Ok(decode_entry(found, query.scope_length)?)).collect()
     }
 }

@@ -32,9 +32,9 @@ impl Administration {
     async fn fetch_config_summaries(&self) -> NodeSummaries {
         let fetch_summary = |node| async move {
             let summary = self.cluster.call_node(node, &GetConfigSummary).await.ok()?;
-            Some((self.cluster.map.get_node(node).name.clone(), summary))
+            Some((self.cluster.get_map().get_node(node).name.clone(), summary))
         };
-        join_all(self.cluster.map.list_nodes().map(fetch_summary))
+        join_all(self.cluster.get_map().list_nodes().map(fetch_summary))
             .await
             .into_iter()
             .flatten()

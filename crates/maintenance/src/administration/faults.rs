@@ -17,8 +17,11 @@ impl Administration {
         disk: Option<DiskId>,
         change: FaultChange,
     ) -> Vec<(NodeId, CallError)> {
-        let nodes =
-            self.cluster.map.list_nodes().filter(|&node| disk.is_none_or(|disk| disk.node == node));
+        let nodes = self
+            .cluster
+            .get_map()
+            .list_nodes()
+            .filter(|&node| disk.is_none_or(|disk| disk.node == node));
         let calls = nodes.map(|node| {
             let reply = self.cluster.call_node(node, &ChangeFaults { disk, change });
             reply.map(move |reply| Some((node, reply.and_then(|result| Ok(result?)).err()?)))

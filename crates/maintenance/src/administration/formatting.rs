@@ -1,6 +1,8 @@
 //! The two operator steps that let a blank disk count as one that has lost nothing: formatting a
 //! new cluster, and resetting a set that has too few disks with state left to catch up from.
 
+use std::time::Duration;
+
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskFormatState, FormatDisk, ReadFormatState};
 use barrow_protocol::reports::SetStatus;
@@ -9,9 +11,14 @@ use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, SetId, WRITE_Q
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use super::Administration;
 use super::forwards::LostSet;
+
+/// How long a set may take to serve again after its reset.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
@@ -67,12 +74,21 @@ impl FormatState {
     fn get_unavailable(&self) -> MemberSet {
         !(self.blank | self.formatted)
     }
+
+    fn require_disks(&self, set: &SetClient, required_count: usize) -> Result<(), FormatError> {
+        if (!self.get_unavailable()).len() >= required_count {
+            return Ok(());
+        }
+        let disks = set.list_member_names(self.get_unavailable());
+        Err(FormatError::DisksUnavailable { set: set.id.0, required_count, disks })
+    }
 }
 
 impl Administration {
     /// Formats the blank disks of a cluster that holds no data yet. It can be repeated.
     pub async fn format_cluster(&self) -> Result<FormatReport, FormatError> {
-        let sets = self.cluster.list_sets();
+        // An added set may have data, and may be all that remains of the cluster.
+        let sets = self.cluster.list_possible_sets();
         let states = sets.iter().map(|set| self.read_format_state(set, WRITE_QUORUM));
         let states: Vec<_> = sets.iter().zip(try_join_all(states).await?).collect();
         let has_data = states.iter().any(|(_, state)| state.has_data);
@@ -83,7 +99,7 @@ impl Administration {
             if !has_data {
                 report.formatted_count += state.blank.len();
                 formatting.push(self.format_members(set, state.blank));
-            } else if formatted_count < READ_QUORUM {
+            } else if formatted_count < READ_QUORUM && self.cluster.find_set(set.id).is_some() {
                 return Err(FormatError::SetLost { set: set.id.0, formatted_count });
             }
         }
@@ -91,9 +107,29 @@ impl Administration {
         Ok(report)
     }
 
+    /// Formats the `sets` of an expansion that is not active. All disks of a set must be open,
+    /// unless it has data from an earlier attempt.
+    pub async fn format_added_sets(&self, sets: &[SetClient]) -> Result<(), FormatError> {
+        let format_set = async |set| {
+            let state = self.read_format_state(set, 0).await?;
+            if state.has_data {
+                return Ok(());
+            }
+            state.require_disks(set, SET_SIZE)?;
+            self.format_members(set, state.blank).await
+        };
+        try_join_all(sets.iter().map(format_set)).await.map(drop)
+    }
+
     /// Lets a set that has lost the state of 5 or more disks serve again, and accepts the loss.
     /// All 12 disks must be open, so that no survivor is overlooked.
     pub async fn reset_set(&self, id: SetId) -> Result<ResetReport, FormatError> {
+        // Any set may own keys of this one. If all are lost, the configured map has to do.
+        if let Err(source) = self.cluster.refresh_map().await
+            && self.cluster.get_map().epoch < self.cluster.map.epoch
+        {
+            return Err(FormatError::OwnersUnknown { set: id.0, source });
+        }
         let set = &self.cluster.find_set(id).ok_or(FormatError::UnknownSet { set: id.0 })?;
         let state = self.read_format_state(set, MemberSet::ALL.len()).await?;
         let formatted_count = state.formatted.len();
@@ -105,6 +141,9 @@ impl Administration {
         let restored = self.restore_ownership(&target, &self.list_lost_sets().await).await;
         restored.map_err(|source| FormatError::OwnersUnknown { set: id.0, source })?;
         self.format_members(set, state.blank).await?;
+        if let Err(error) = self.restore_copies(set).await {
+            tracing::warn!(set = set.id.0, %error, "the buckets are restored in the background");
+        }
         tracing::warn!(
             set = set.id.0,
             object_count = previous_status.object_count,
@@ -125,6 +164,25 @@ impl Administration {
             .collect()
     }
 
+    /// Gives a `set` that was reset the map and the buckets, which the other sets have too.
+    async fn restore_copies(&self, set: &SetClient) -> Result<(), StoreError> {
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        loop {
+            let restoration = async {
+                self.cluster.store_expansions(set).await?;
+                self.gateway.synchronize_buckets(&self.cluster.list_active_sets()).await
+            };
+            match restoration.await {
+                Err(error @ StoreError::NoQuorum { set: id, .. }) if id != set.id => {
+                    return Err(error);
+                }
+                // The disks of `set` start to serve one by one.
+                Err(_) if Instant::now() < deadline => sleep(CATCH_UP_POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
     async fn read_format_state(
         &self,
         set: &SetClient,
@@ -139,10 +197,7 @@ impl Administration {
             if is_blank { &mut state.blank } else { &mut state.formatted }.insert(member);
             state.has_data |= has_data;
         }
-        if (!state.get_unavailable()).len() < required_count {
-            let disks = set.list_member_names(state.get_unavailable());
-            return Err(FormatError::DisksUnavailable { set: set.id.0, required_count, disks });
-        }
+        state.require_disks(set, required_count)?;
         Ok(state)
     }
 

@@ -14,9 +14,12 @@ use crate::set_summary::create_set_status;
 
 impl Administration {
     pub async fn get_cluster_status(&self) -> ClusterStatus {
-        let nodes = join_all(self.cluster.map.list_nodes().map(|node| self.get_node_status(node)));
-        let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
+        self.cluster.attempt_map_refresh().await;
+        // The map may grow in between, so the sets come first.
         let clients = self.cluster.list_sets();
+        let nodes =
+            join_all(self.cluster.get_map().list_nodes().map(|node| self.get_node_status(node)));
+        let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
         let get_set_status = |set| {
             let disks = SetClient::clone(set).disks;
             let select_members = |state| -> MemberSet {
@@ -69,19 +72,19 @@ impl Administration {
         let error = reply.as_ref().err().map(CallError::to_string);
         let disks = reply.unwrap_or_else(|_| {
             let reason = || Some("its node does not answer".to_owned());
-            let disks = self.cluster.map.list_disks(node);
+            let disks = self.cluster.get_map().list_disks(node);
             disks
                 .map(|id| {
                     DiskStatus::new(
-                        &self.cluster.map.get_disk_name(id),
-                        self.cluster.map.locate_disk(id).0,
+                        &self.cluster.get_map().get_disk_name(id),
+                        self.cluster.get_map().locate_disk(id).0,
                         DiskState::Failed,
                         reason(),
                     )
                 })
                 .collect()
         });
-        NodeStatus { name: self.cluster.map.get_node(node).name.clone(), error, disks }
+        NodeStatus { name: self.cluster.get_map().get_node(node).name.clone(), error, disks }
     }
 }
 

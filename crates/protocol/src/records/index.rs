@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `b` bucket | [`BucketSummary`] |
 //! | `c` home set `/` bucket `/` key | None. The set owns or may adopt a key of that other set |
+//! | `r` bucket | [`BucketSummary`] of the set's copy |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
 
@@ -15,7 +16,7 @@ use barrow_types::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::bucket::{BucketGeneration, BucketInfo, BucketRecord};
+use super::bucket::{BucketCopy, BucketGeneration, BucketInfo, BucketRecord};
 use super::demand::SpaceDemand;
 use super::key::{CompletionEpoch, KeyRecord, Upload};
 use super::register::RegisterRecord;
@@ -23,6 +24,7 @@ use super::summary::{IndexedUploads, encode_summary};
 use super::version::VersionLabel;
 
 pub const BUCKET_SCOPE: &str = "b";
+pub const BUCKET_COPY_SCOPE: &str = "r";
 pub const ALL_OBJECTS_SCOPE: &str = "o";
 pub const ALL_UPLOADS_SCOPE: &str = "u";
 
@@ -98,13 +100,23 @@ impl RegisterRecord for KeyRecord {
 
 impl RegisterRecord for BucketRecord {
     fn get_index_entries(&self) -> Vec<IndexEntry> {
-        let buckets = self.get_bucket().into_iter().map(BucketSummary::from);
-        buckets.map(|it| create_entry(BUCKET_SCOPE.to_owned() + &it.name, &it)).collect()
+        list_bucket_entries(BUCKET_SCOPE, self)
     }
 
     fn get_space_demand(&self, previous: &Self) -> SpaceDemand {
         SpaceDemand::from_bucket_change(previous, self)
     }
+}
+
+impl RegisterRecord for BucketCopy {
+    fn get_index_entries(&self) -> Vec<IndexEntry> {
+        list_bucket_entries(BUCKET_COPY_SCOPE, self.get_record())
+    }
+}
+
+fn list_bucket_entries(scope: &str, record: &BucketRecord) -> Vec<IndexEntry> {
+    let buckets = record.get_bucket().into_iter().map(BucketSummary::from);
+    buckets.map(|bucket| create_entry(scope.to_owned() + &bucket.name, &bucket)).collect()
 }
 
 fn create_entry(key: String, summary: &impl Versioned) -> IndexEntry {

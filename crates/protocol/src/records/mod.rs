@@ -4,6 +4,7 @@
 mod bucket;
 mod conditions;
 mod demand;
+mod expansion;
 mod index;
 mod invocations;
 mod key;
@@ -19,6 +20,7 @@ mod version;
 pub use bucket::*;
 pub use conditions::*;
 pub use demand::*;
+pub use expansion::*;
 pub use index::*;
 pub use invocations::*;
 pub use key::*;

@@ -1,8 +1,8 @@
 //! PutObject against two DeleteBuckets. A deleted bucket must never contain an object.
 
 use barrow_protocol::records::{
-    BucketRecord, CompletionEpoch, CompletionStart, DeletionEpoch, KeyRecord, PartListDigest,
-    WriteConditions,
+    BucketChange, BucketRecord, BucketRevision, CompletionEpoch, CompletionStart, KeyRecord,
+    PartListDigest, WriteConditions,
 };
 use barrow_types::{ManifestHash, NodeId, ObjectKey, Timestamp, UploadId};
 use stateright::{Model, Property};
@@ -35,11 +35,11 @@ enum Request {
     BeginNextEpoch,
 
     BeginDeletion,
-    ScanUploads(DeletionEpoch),
-    ReopenUpload(DeletionEpoch, CompletionEpoch),
-    ScanObjects(DeletionEpoch),
-    CancelDeletion(DeletionEpoch),
-    FinishDeletion(DeletionEpoch),
+    ScanUploads(BucketRevision),
+    ReopenUpload(BucketRevision, CompletionEpoch),
+    ScanObjects(BucketRevision),
+    CancelDeletion(BucketRevision),
+    FinishDeletion(BucketRevision),
 
     Ended,
 }
@@ -64,13 +64,11 @@ impl State {
                     _ => Request::ReadBucket(epoch),
                 }
             }
-            Request::ReadBucket(epoch) if self.bucket.get_deletion_epoch().is_some() => {
+            Request::ReadBucket(epoch) if self.bucket.get_undecided_change().is_some() => {
                 Request::CancelAnyDeletion(epoch)
             }
             Request::ReadBucket(epoch) | Request::CancelAnyDeletion(epoch) => {
-                if let Some(deletion) = self.bucket.get_deletion_epoch() {
-                    self.bucket.cancel_deletion(deletion);
-                }
+                self.bucket.cancel_any_deletion();
                 self.bucket.get_bucket().map_or(Request::Ended, |_| Request::Publish(epoch))
             }
             Request::Publish(epoch) => {
@@ -96,7 +94,8 @@ impl State {
             Request::BeginDeletion => {
                 let first_scan =
                     if is_reordered { Request::ScanObjects } else { Request::ScanUploads };
-                self.bucket.begin_deletion().map_or(Request::Ended, first_scan)
+                let frozen = self.bucket.begin_change(BucketChange::Deletion);
+                frozen.map_or(Request::Ended, |frozen| first_scan(frozen.get_revision()))
             }
             Request::ScanUploads(deletion) => {
                 match self.key.find_upload(UPLOAD).and_then(|upload| upload.get_running_epoch()) {
@@ -114,11 +113,11 @@ impl State {
                 None => Request::FinishDeletion(deletion),
             },
             Request::CancelDeletion(deletion) => {
-                self.bucket.cancel_deletion(deletion);
+                self.bucket.cancel_change(deletion);
                 Request::Ended
             }
             Request::FinishDeletion(deletion) => {
-                self.bucket.finish_deletion(deletion);
+                self.bucket.finish_change(deletion, None);
                 Request::Ended
             }
             _ => return None,

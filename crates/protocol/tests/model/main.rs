@@ -4,8 +4,10 @@
 //! the protocol as it is, where the invariant must hold, and then with one safeguard removed, where
 //! the checker must find a violation.
 
+mod bucket_copies;
 mod bucket_deletion;
 mod completion;
+mod expansion;
 mod ownership;
 mod part_versions;
 mod versions;

@@ -15,7 +15,6 @@
 
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_types::{ClusterId, NodeId};
@@ -31,7 +30,7 @@ use tokio_util::either::Either;
 
 use super::TcpOptions;
 use super::connection::{Connection, ConnectionKind, connect_socket};
-use super::resolver::Resolver;
+use super::directory::Endpoint;
 
 const MAGIC: [u8; 6] = *b"barrow";
 /// The protocol of release 0.1.0, whose hello names one version instead of a range.
@@ -69,6 +68,7 @@ pub(super) struct Hello {
     /// Changes each time the node's process starts.
     pub(super) instance_id: u64,
     cluster_id: ClusterId,
+    /// Of the first epoch, so that nodes connect whichever expansions they know of.
     map_digest: [u8; 32],
     nonce: u128,
 }
@@ -141,29 +141,22 @@ impl Transcript {
 /// Opens and accepts the connections of one node. Both return the peer's authenticated hello.
 pub(super) struct Authenticator {
     pub(super) options: TcpOptions,
-    /// Indexed by `NodeId`.
-    pub(super) resolvers: Vec<Arc<Resolver>>,
     instance_id: u64,
     map_digest: [u8; 32],
 }
 
 impl Authenticator {
     pub(super) fn new(options: TcpOptions) -> Self {
-        Self {
-            resolvers: options.addresses.iter().cloned().map(Resolver::new).collect(),
-            instance_id: rand::random(),
-            map_digest: options.map.compute_digest(),
-            options,
-        }
+        Self { instance_id: rand::random(), map_digest: options.map.compute_digest(), options }
     }
 
     pub(super) async fn open_connection(
         &self,
-        node: NodeId,
+        endpoint: &Endpoint,
         kind: ConnectionKind,
     ) -> Result<(Connection, Hello), HandshakeError> {
         // Boxed, so that the futures of callers that reuse a connection stay small.
-        let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(self.run_client(node, kind)));
+        let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(self.run_client(endpoint, kind)));
         handshake.await.map_err(|_| HandshakeError::Timeout)?
     }
 
@@ -177,17 +170,15 @@ impl Authenticator {
 
     async fn run_client(
         &self,
-        node: NodeId,
+        endpoint: &Endpoint,
         kind: ConnectionKind,
     ) -> Result<(Connection, Hello), HandshakeError> {
-        let address = &self.options.addresses[node.0 as usize];
-        let stream =
-            connect_socket(self.resolvers[node.0 as usize].resolve_addresses().await?).await?;
+        let stream = connect_socket(endpoint.resolver.resolve_addresses().await?).await?;
         stream.set_nodelay(true)?;
         let mut socket = match &self.options.tls {
             None => Either::Left(stream),
             Some(tls) => {
-                let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
+                let name = ServerName::try_from(endpoint.host.clone()).map_err(io::Error::other)?;
                 let connector = TlsConnector::from(tls.client_config.clone());
                 Either::Right(Box::new(connector.connect(name, stream).await?.into()))
             }
@@ -196,7 +187,7 @@ impl Authenticator {
         write_message(&mut socket, &client_hello.to_bytes()).await?;
         let server_hello = Hello::read_from(&mut socket).await?;
         self.check_hello(&server_hello)?;
-        if server_hello.node != node {
+        if server_hello.node != endpoint.node {
             return Err(HandshakeError::Mismatch("node at this address"));
         }
         let transcript = self.build_transcript(&socket, client_hello, server_hello)?;
@@ -247,9 +238,7 @@ impl Authenticator {
             Err(HandshakeError::Version { peer, local })
         } else if hello.cluster_id != self.options.map.cluster_id {
             Err(HandshakeError::Mismatch("cluster.id"))
-        } else if hello.map_digest != self.map_digest
-            || hello.node.0 as usize >= self.options.addresses.len()
-        {
+        } else if hello.map_digest != self.map_digest {
             Err(HandshakeError::Mismatch("layout of nodes and disks"))
         } else {
             Ok(())

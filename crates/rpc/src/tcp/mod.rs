@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `handshake`, `connection` | Authenticate and configure a connection |
+//! | `directory` | Find the peer of a node id |
 //! | `peer` | Pool the connections to one node, and track its outages |
 //! | `resolver` | Keep a node's addresses through a resolver outage |
 //! | `server` | Accept connections |
@@ -16,6 +17,7 @@
 
 mod connection;
 pub(crate) mod control;
+mod directory;
 pub(crate) mod frame;
 mod half;
 mod handshake;
@@ -40,16 +42,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 pub use self::connection::bind_listener;
+use self::directory::Directory;
 use self::handshake::Authenticator;
-use self::peer::Peer;
 use crate::{MAX_MESSAGE_SIZE, RpcError, Service, Stream, TlsIdentity, Transport};
 
-/// The limit over all peers.
-const MAX_IDLE_CONNECTIONS: usize = 4096;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug)]
@@ -72,7 +71,7 @@ pub struct TcpOptions {
 
 pub struct TcpTransport {
     authenticator: Arc<Authenticator>,
-    peers: Vec<Arc<Peer>>,
+    directory: Directory,
     service: OnceLock<Arc<dyn Service>>,
     call_count: metrics::Counter,
     stream_count: metrics::Counter,
@@ -80,12 +79,9 @@ pub struct TcpTransport {
 
 impl TcpTransport {
     pub fn new(options: TcpOptions) -> Arc<Self> {
-        let nodes = options.map.list_nodes();
         let authenticator = Arc::new(Authenticator::new(options));
-        let pool_capacity = Arc::new(Semaphore::new(MAX_IDLE_CONNECTIONS));
-        let create_peer = |node| Peer::new(node, authenticator.clone(), pool_capacity.clone());
         Arc::new(Self {
-            peers: nodes.map(create_peer).map(Arc::new).collect(),
+            directory: Directory::new(authenticator.clone()),
             authenticator,
             service: OnceLock::new(),
             call_count: metrics::counter!("barrow_rpc_calls_total"),
@@ -99,10 +95,10 @@ impl TcpTransport {
         assert!(self.service.set(service.clone()).is_ok(), "the server was already started");
         tokio::spawn(server::accept_connections(self.clone(), listener, service));
         // An outage may begin before the first connection to a peer.
-        let resolvers = self.authenticator.resolvers.clone();
+        let peers = self.directory.list_peers();
         tokio::spawn(async move {
-            for resolver in resolvers {
-                let _ = resolver.resolve_addresses().await;
+            for peer in peers {
+                let _ = peer.endpoint.resolver.resolve_addresses().await;
             }
         });
         let transport = self.clone();
@@ -115,11 +111,12 @@ impl TcpTransport {
     }
 
     fn close_idle_connections(&self, now: Instant) {
-        self.peers.iter().for_each(|peer| peer.close_idle_connections(now));
+        self.directory.list_peers().iter().for_each(|peer| peer.close_idle_connections(now));
     }
 
-    fn get_peer(&self, node: NodeId) -> &Arc<Peer> {
-        &self.peers[node.0 as usize]
+    #[cfg(test)]
+    fn get_peer(&self, node: NodeId) -> Arc<peer::Peer> {
+        self.directory.find_peer(node).unwrap()
     }
 
     fn get_local_service(&self, node: NodeId) -> Option<Arc<dyn Service>> {
@@ -137,8 +134,13 @@ impl Transport for TcpTransport {
         if let Some(service) = self.get_local_service(node) {
             return local::call_service(service, request);
         }
-        let pending_reply = self.get_peer(node).start_call(request);
+        let pending_reply =
+            self.directory.find_peer(node).and_then(|peer| peer.start_call(request));
         async move { pending_reply?.receive_reply().await }.boxed()
+    }
+
+    fn add_node(&self, node: NodeId, name: &str, address: NodeAddress) {
+        self.directory.add_peer(node, name, address);
     }
 
     fn get_versions(&self) -> NodeVersions {
@@ -149,7 +151,7 @@ impl Transport for TcpTransport {
         self.stream_count.increment(1);
         match self.get_local_service(node) {
             Some(service) => Ok(local::open_stream(service)),
-            None => self.get_peer(node).open_stream().await,
+            None => self.directory.find_peer(node)?.open_stream().await,
         }
     }
 

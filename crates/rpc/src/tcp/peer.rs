@@ -9,7 +9,6 @@ use std::io::ErrorKind::ConnectionRefused;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_types::NodeId;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -21,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::{Connection, ConnectionKind};
 use super::control::{CallDriver, CallQueue, PendingReply};
+use super::directory::Endpoint;
 use super::handshake::{Authenticator, HandshakeError};
 use super::stream::create_stream;
 use crate::{RpcError, Stream};
@@ -30,7 +30,7 @@ pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 const PROBE_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Peer {
-    node: NodeId,
+    pub(super) endpoint: Endpoint,
     authenticator: Arc<Authenticator>,
     /// One permit per idle stream connection, shared by all peers.
     pool_capacity: Arc<Semaphore>,
@@ -85,11 +85,11 @@ impl PeerState {
 
 impl Peer {
     pub(super) fn new(
-        node: NodeId,
+        endpoint: Endpoint,
         authenticator: Arc<Authenticator>,
         pool_capacity: Arc<Semaphore>,
     ) -> Self {
-        Self { node, authenticator, pool_capacity, state: Mutex::default() }
+        Self { endpoint, authenticator, pool_capacity, state: Mutex::default() }
     }
 
     pub(super) fn start_call(self: &Arc<Self>, request: Bytes) -> Result<PendingReply, RpcError> {
@@ -152,7 +152,7 @@ impl Peer {
     }
 
     fn get_name(&self) -> &str {
-        &self.authenticator.options.map.get_node(self.node).name
+        &self.endpoint.name
     }
 
     async fn run_control_connection(self: Arc<Self>, mut driver: CallDriver) {
@@ -205,7 +205,7 @@ impl Peer {
         self: &Arc<Self>,
         kind: ConnectionKind,
     ) -> Result<Connection, RpcError> {
-        let result = self.authenticator.open_connection(self.node, kind).await;
+        let result = self.authenticator.open_connection(&self.endpoint, kind).await;
         let (connection, hello) = result.map_err(|error| self.record_failure(&error))?;
         self.record_handshake(hello.instance_id);
         Ok(connection)

@@ -48,7 +48,10 @@ pub(super) async fn accept_connections(
                 Err(error) => return tracing::warn!(%address, %error, "refused a connection"),
             };
             drop(permit);
-            transport.get_peer(hello.node).record_handshake(hello.instance_id);
+            // A node connects before it is in the map, in order to join the cluster.
+            if let Ok(peer) = transport.directory.find_peer(hello.node) {
+                peer.record_handshake(hello.instance_id);
+            }
             match hello.kind {
                 ConnectionKind::Control => serve_calls(connection, service).await,
                 ConnectionKind::Stream => {

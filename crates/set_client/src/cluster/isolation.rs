@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use barrow_placement::ClusterMap;
-use barrow_types::{DiskId, NodeId, READ_QUORUM};
+use barrow_types::{NodeId, READ_QUORUM};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -22,9 +22,9 @@ impl Cluster {
     /// set's read quorum, so it can serve nothing, and under half of the nodes, so others may.
     pub async fn probe_isolation(&self) -> bool {
         // The nodes of one set normally decide, so the others are asked only from the second step.
-        let (set, _) = self.map.locate_disk(DiskId { node: self.node, index: 0 });
-        let is_in_set = |&node: &NodeId| self.map.get_members(set).iter().any(|it| it.node == node);
-        let (set_nodes, other_nodes): (Vec<_>, Vec<_>) = self.map.list_nodes().partition(is_in_set);
+        let (map, set) = (self.get_map(), self.get_local_set());
+        let is_in_set = |&node: &NodeId| set.disks.iter().any(|disk| disk.node == node);
+        let (set_nodes, other_nodes): (Vec<_>, Vec<_>) = map.list_nodes().partition(is_in_set);
         let mut batches = [set_nodes, other_nodes].into_iter();
         // A node refuses the empty request, but any reply shows that it is reachable.
         let probe_node =
@@ -47,7 +47,7 @@ impl Cluster {
                     continue;
                 }
                 reachable.insert(node);
-                if !is_isolated(&self.map, &reachable) {
+                if !is_isolated(&map, &reachable) {
                     return false;
                 }
             }

@@ -1,6 +1,9 @@
 //! One node's view of the cluster: the map, and a client for each set.
 
+mod growth;
 pub(crate) mod isolation;
+mod search;
+mod shared_read;
 
 use std::sync::Arc;
 
@@ -10,9 +13,13 @@ use barrow_protocol::envelope::NodeCall;
 use barrow_rpc::Transport;
 use barrow_runtime::Environment;
 use barrow_types::version::NodeVersions;
-use barrow_types::{NodeId, SetId};
+use barrow_types::{DiskId, NodeId, SetId};
 use futures::future::join_all;
+use parking_lot::RwLock;
+use tokio::sync::SetOnce;
 
+use self::growth::View;
+pub use self::shared_read::SharedRead;
 use crate::client::SetClient;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
@@ -20,6 +27,7 @@ use crate::resources::Resources;
 
 pub struct ClusterOptions {
     pub node: NodeId,
+    /// The epoch that added `node`.
     pub map: Arc<ClusterMap>,
     pub config: StoreConfig,
     pub environment: Environment,
@@ -29,14 +37,19 @@ pub struct ClusterOptions {
 pub struct Cluster {
     /// The node that this process is.
     pub node: NodeId,
+    /// The epoch that added this node, as configured. It has this node's disks and the home of
+    /// every key. Whatever concerns other nodes or all sets needs [`Self::get_map`].
     pub map: Arc<ClusterMap>,
     pub config: Arc<StoreConfig>,
     pub environment: Environment,
     pub versions: NodeVersions,
     nodes: NodeClient,
     resources: Arc<Resources>,
-    /// By set id.
-    sets: Vec<SetClient>,
+    /// The sets of `map`, by id. They count only once the view has them too.
+    configured_sets: Vec<SetClient>,
+    view: RwLock<View>,
+    map_read: SharedRead,
+    layout_conflict: SetOnce<String>,
 }
 
 impl Cluster {
@@ -50,27 +63,76 @@ impl Cluster {
             let (environment, config) = (environment.clone(), config.clone());
             SetClient::new(id, &map, environment, config, nodes.clone(), resources.clone())
         };
-        let sets = map.list_sets().map(create_client).collect();
-        Self { node, map, config, environment, versions, nodes, resources, sets }
+        let configured_sets: Vec<_> = map.list_sets().map(create_client).collect();
+        let initial_map = Arc::new(map.get_initial_map());
+        let active_set_count = initial_map.list_sets().len();
+        let sets = configured_sets[..active_set_count].to_vec();
+        let view = View { map: initial_map, sets, active_set_count, expansions: Vec::new() };
+        Self {
+            node,
+            map,
+            config,
+            environment,
+            versions,
+            nodes,
+            resources,
+            configured_sets,
+            view: RwLock::new(view),
+            map_read: SharedRead::default(),
+            layout_conflict: SetOnce::new(),
+        }
     }
 
-    /// Returns `None` if the map has no such set.
+    /// Returns the latest map that this node has learned of. It lacks this node until its
+    /// expansion is listed. Whoever must not miss a set calls [`Self::refresh_map`] first.
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.view.read().map.clone()
+    }
+
+    /// Returns `None` if the map has no such set yet. [`Self::fetch_set`] then asks the cluster.
     pub fn find_set(&self, id: SetId) -> Option<SetClient> {
-        self.sets.get(id.0 as usize).cloned()
+        self.view.read().sets.get(id.0 as usize).cloned()
     }
 
-    /// Panics if the map has no such set.
+    /// Panics if the map has no such set, so `id` must come from the map.
     pub fn get_set(&self, id: SetId) -> SetClient {
-        self.sets[id.0 as usize].clone()
+        self.view.read().sets[id.0 as usize].clone()
     }
 
     pub fn list_sets(&self) -> Vec<SetClient> {
-        self.sets.clone()
+        self.view.read().sets.clone()
     }
 
     /// Returns the sets that may take keys.
     pub fn list_active_sets(&self) -> Vec<SetClient> {
-        self.list_sets()
+        let view = self.view.read();
+        view.sets[..view.active_set_count].to_vec()
+    }
+
+    pub fn find_active_set(&self, id: SetId) -> Option<SetClient> {
+        let view = self.view.read();
+        view.sets[..view.active_set_count].get(id.0 as usize).cloned()
+    }
+
+    /// Consecutive values of `index` cycle through the active sets.
+    pub fn select_active_set(&self, index: usize) -> SetClient {
+        let view = self.view.read();
+        view.sets[index % view.active_set_count].clone()
+    }
+
+    /// The active sets are those with the lowest ids.
+    pub fn count_active_sets(&self) -> usize {
+        self.view.read().active_set_count
+    }
+
+    /// Returns a set of the configured map, also before its expansion is listed.
+    pub fn get_configured_set(&self, id: SetId) -> SetClient {
+        self.configured_sets[id.0 as usize].clone()
+    }
+
+    /// Returns the set of this node's first disk.
+    pub fn get_local_set(&self) -> SetClient {
+        self.get_configured_set(self.map.locate_disk(DiskId { node: self.node, index: 0 }).0)
     }
 
     pub fn call_node<C: NodeCall>(
@@ -86,8 +148,9 @@ impl Cluster {
         &self,
         call: &impl NodeCall<Reply = ()>,
     ) -> Vec<(NodeId, CallError)> {
-        let replies = join_all(self.map.list_nodes().map(|node| self.call_node(node, call))).await;
-        let replies = self.map.list_nodes().zip(replies);
+        let nodes = self.get_map().list_nodes();
+        let replies = join_all(nodes.clone().map(|node| self.call_node(node, call))).await;
+        let replies = nodes.zip(replies);
         replies.filter_map(|(node, reply)| Some((node, reply.err()?))).collect()
     }
 

@@ -1,5 +1,6 @@
 //! The value of a bucket's register, as a state machine without I/O.
 
+mod copy;
 mod lifecycle;
 mod settings;
 mod v1;
@@ -9,6 +10,7 @@ use barrow_types::Timestamp;
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use serde::{Deserialize, Serialize};
 
+pub use self::copy::BucketCopy;
 pub use self::lifecycle::*;
 pub use self::settings::*;
 pub use self::versioning::*;
@@ -16,8 +18,14 @@ pub use self::versioning::*;
 /// Distinguishes a bucket from earlier buckets of the same name.
 pub type BucketGeneration = u64;
 
-/// Identifies one attempt to delete a bucket.
-pub type DeletionEpoch = u64;
+/// Rises with every transition of a [`BucketRecord`], and so identifies an undecided change.
+pub type BucketRevision = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BucketChange {
+    Deletion,
+    Settings,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BucketInfo {
@@ -30,18 +38,17 @@ pub struct BucketInfo {
 }
 
 /// ```text
-/// absent --create--> live --begin_deletion--> deleting(epoch) --finish_deletion--> absent
-///                      ^-----cancel_deletion-------/
+/// absent --create_bucket--> live --begin_change--> frozen --finish_change--> live or absent
+///                             ^----cancel_change------/
 /// ```
 ///
-/// The bucket exists until `finish_deletion`, but a write may publish only after it has seen the
-/// bucket live.
+/// A frozen bucket exists as it did before. A change may finish only once every set's
+/// [`BucketCopy`] is frozen too, and a write may not publish while a deletion is undecided.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BucketRecord {
-    /// The last generation or deletion epoch issued.
-    last_number: u64,
+    revision: BucketRevision,
     bucket: Option<BucketInfo>,
-    deletion: Option<DeletionEpoch>,
+    change: Option<BucketChange>,
 }
 
 impl Versioned for BucketRecord {
@@ -54,50 +61,61 @@ impl Versioned for BucketRecord {
 }
 
 impl BucketRecord {
-    /// Returns the bucket, also while a deletion is undecided.
+    /// Returns the bucket, also while a change is undecided.
     pub fn get_bucket(&self) -> Option<&BucketInfo> {
         self.bucket.as_ref()
     }
 
-    /// Returns the epoch of the undecided deletion, if there is one.
-    pub fn get_deletion_epoch(&self) -> Option<DeletionEpoch> {
-        self.deletion
+    pub fn get_revision(&self) -> BucketRevision {
+        self.revision
+    }
+
+    pub fn get_undecided_change(&self) -> Option<BucketChange> {
+        self.change
     }
 
     /// Starts a new generation, unless the bucket exists.
     pub fn create_bucket(&mut self, name: &str, owner: &str, created: Timestamp) -> &BucketInfo {
         self.bucket.get_or_insert_with(|| {
-            self.last_number += 1;
-            let generation = self.last_number;
-            let settings = BucketSettings::default();
+            self.revision += 1;
+            let (generation, settings) = (self.revision, BucketSettings::default());
             BucketInfo { name: name.into(), owner: owner.into(), created, generation, settings }
         })
     }
 
-    /// Returns `None` if the bucket does not exist.
+    /// For a bucket that is created in the same change. Any other needs [`Self::begin_change`].
     pub fn get_settings_mut(&mut self) -> Option<&mut BucketSettings> {
         self.bucket.as_mut().map(|bucket| &mut bucket.settings)
     }
 
-    /// Starts a deletion or joins the undecided one. Returns `None` if the bucket does not exist.
-    pub fn begin_deletion(&mut self) -> Option<DeletionEpoch> {
-        if self.bucket.is_some() && self.deletion.is_none() {
-            self.last_number += 1;
-            self.deletion = Some(self.last_number);
+    /// Joins an undecided change of the same kind, and replaces one of another kind. Returns the
+    /// frozen record, or `None` if the bucket does not exist.
+    pub fn begin_change(&mut self, change: BucketChange) -> Option<Self> {
+        self.bucket.as_ref()?;
+        if self.change.replace(change) != Some(change) {
+            self.revision += 1;
         }
-        self.deletion
+        Some(self.clone())
     }
 
-    /// Ends `epoch` without deleting the bucket. Anyone may do so at any time.
-    pub fn cancel_deletion(&mut self, epoch: DeletionEpoch) {
-        self.deletion.take_if(|current| *current == epoch);
+    /// Ends the change of `revision` without an effect. Anyone may do so at any time.
+    pub fn cancel_change(&mut self, revision: BucketRevision) {
+        self.finish_change(revision, self.bucket.clone());
     }
 
-    /// Deletes the bucket. Returns false, and changes nothing, if `epoch` has ended.
-    pub fn finish_deletion(&mut self, epoch: DeletionEpoch) -> bool {
-        let is_current = self.deletion == Some(epoch);
+    /// Cancels an undecided deletion, as a writer must before it publishes.
+    pub fn cancel_any_deletion(&mut self) {
+        if self.change == Some(BucketChange::Deletion) {
+            self.cancel_change(self.revision);
+        }
+    }
+
+    /// Replaces or deletes the bucket. Returns false, and changes nothing, if the change of
+    /// `revision` has ended.
+    pub fn finish_change(&mut self, revision: BucketRevision, bucket: Option<BucketInfo>) -> bool {
+        let is_current = self.change.is_some() && self.revision == revision;
         if is_current {
-            (self.bucket, self.deletion) = (None, None);
+            *self = Self { revision: revision + 1, bucket, change: None };
         }
         is_current
     }

@@ -26,7 +26,8 @@ impl Versioned for BucketRecord {
 
 impl From<BucketRecord> for super::BucketRecord {
     fn from(BucketRecord { last_number, bucket, deletion }: BucketRecord) -> Self {
-        Self { last_number, bucket: bucket.map(Into::into), deletion }
+        let change = deletion.map(|_| super::BucketChange::Deletion);
+        Self { revision: last_number, bucket: bucket.map(Into::into), change }
     }
 }
 

@@ -1,14 +1,17 @@
 //! Bucket operations, and the handshake that keeps writes out of a deleted bucket.
 //!
-//! A writer commits `Completing` on its key and then reads the bucket. DeleteBucket commits a
-//! deletion epoch and then scans the keys. At least one of the two sees the other's mark, and ends
-//! the other's epoch before it proceeds.
+//! A writer commits `Completing` on its key and then reads the bucket. DeleteBucket freezes the
+//! bucket and then scans the keys. At least one of the two sees the other's mark, and ends the
+//! other's attempt before it proceeds.
+
+mod copies;
+mod synchronization;
 
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BucketInfo, BucketRecord, BucketSettings, IndexedUpload, KeyRecord,
+    BucketChange, BucketInfo, BucketRecord, BucketSettings, IndexedUpload, KeyRecord,
 };
 use barrow_set_client::SetClient;
 use barrow_types::{ObjectKey, RegisterId};
@@ -18,7 +21,9 @@ use crate::located_key::LocatedKey;
 use crate::state::Gateway;
 
 const MAX_DELETION_ATTEMPTS: usize = 5;
-const MAX_DELETION_BACKOFF: Duration = Duration::from_millis(200);
+/// Of the concurrent changes to one bucket's settings, only one finishes per attempt.
+const MAX_SETTINGS_ATTEMPTS: usize = 32;
+const MAX_CHANGE_BACKOFF: Duration = Duration::from_millis(200);
 /// How many key registers DeleteBucket changes at a time.
 const KEY_CONCURRENCY: usize = 32;
 
@@ -45,47 +50,57 @@ impl Gateway {
         owner: &str,
         settings: &BucketSettings,
     ) -> Result<BucketCreation, StoreError> {
-        // Some clients send CreateBucket before every upload, so that case must not write.
-        // It may also be the retry that acknowledges the creation, so 9 disks must have it.
-        let record = self.read_durable_bucket(name).await?;
-        if let Some(bucket) = record.get_bucket() {
+        // Some clients send CreateBucket before every upload, so that case must not write, and must
+        // work without the bucket's home. It may also be the retry that acknowledges the creation,
+        // so 9 disks must have it.
+        if let Some(bucket) = self.read_durable_bucket_through_any_set(name).await?.get_bucket() {
             return Ok(BucketCreation { bucket: bucket.clone(), is_new: false });
         }
         let created = self.environment.get_timestamp();
-        self.change_bucket(name, |record| {
+        let create = |record: &mut BucketRecord| {
             let is_new = record.get_bucket().is_none();
             record.create_bucket(name, owner, created);
             if let Some(initial) = record.get_settings_mut().filter(|_| is_new) {
                 initial.clone_from(settings);
             }
             BucketCreation { bucket: record.create_bucket(name, owner, created).clone(), is_new }
-        })
-        .await
+        };
+        // No copy of an absent bucket is live, so none needs freezing.
+        self.change_bucket_and_copies(name, create).await
     }
 
+    /// Needs any one set if the bucket exists, and otherwise its home.
     pub async fn get_bucket(&self, name: &str) -> Result<BucketInfo, StoreError> {
-        let bucket = self.read_bucket(name).await?.get_bucket().cloned();
-        self.known_buckets.record_existence(name, bucket.is_some());
-        bucket.ok_or(StoreError::NoSuchBucket)
+        self.extract_bucket(name, &self.read_bucket_through_any_set(name).await?)
+    }
+
+    /// Like [`Self::get_bucket`], but asks only the set of `key` if the bucket exists.
+    pub async fn get_key_bucket(&self, key: &LocatedKey) -> Result<BucketInfo, StoreError> {
+        let name = &key.name.bucket;
+        self.extract_bucket(name, &self.read_bucket_through(&key.set, name).await?)
     }
 
     /// Applies `change` to the current settings, which stay as they are if it fails. It may be
     /// called more than once. After success, [`Self::confirm_bucket`] returns the result on every
-    /// node.
+    /// node. Needs every set.
     pub async fn change_bucket_settings<E: From<StoreError> + Send>(
         &self,
         name: &str,
         change: impl Fn(&mut BucketSettings) -> Result<(), E> + Send + Sync,
     ) -> Result<(), E> {
-        let change_record = |record: &mut BucketRecord| {
-            let settings = record.get_settings_mut().ok_or(StoreError::NoSuchBucket)?;
-            let mut changed = settings.clone();
-            change(&mut changed).map(|()| *settings = changed)
+        let decide = |mut bucket: BucketInfo| {
+            std::future::ready(change(&mut bucket.settings).map(|()| Some(bucket)))
         };
-        self.change_bucket(name, change_record).await?
+        for _ in 0..MAX_SETTINGS_ATTEMPTS {
+            if self.attempt_bucket_change(name, BucketChange::Settings, decide).await? {
+                return Ok(());
+            }
+            tokio::time::sleep(self.environment.generate_jitter(MAX_CHANGE_BACKOFF)).await;
+        }
+        Err(StoreError::Contended.into())
     }
 
-    /// Deletes a bucket without objects, and aborts its multipart uploads.
+    /// Deletes a bucket without objects, and aborts its multipart uploads. Needs every set.
     pub async fn delete_bucket(&self, name: &str) -> Result<(), StoreError> {
         for _ in 0..MAX_DELETION_ATTEMPTS {
             // Refusing a bucket that is in use must not disturb its writers.
@@ -94,7 +109,7 @@ impl Gateway {
             if self.attempt_deletion(name).await? {
                 return Ok(());
             }
-            tokio::time::sleep(self.environment.generate_jitter(MAX_DELETION_BACKOFF)).await;
+            tokio::time::sleep(self.environment.generate_jitter(MAX_CHANGE_BACKOFF)).await;
         }
         Err(StoreError::Contended)
     }
@@ -113,19 +128,20 @@ impl Gateway {
     /// and before it publishes in that epoch.
     pub async fn confirm_bucket(&self, key: &LocatedKey) -> Result<BucketInfo, StoreError> {
         let name = &key.name.bucket;
-        let mut record = self.read_bucket(name).await?;
-        if record.get_deletion_epoch().is_some() {
+        let mut record = self.read_bucket_through(&key.set, name).await?;
+        if record.get_undecided_change() == Some(BucketChange::Deletion) {
             let cancel_any_deletion = |record: &mut BucketRecord| {
-                if let Some(epoch) = record.get_deletion_epoch() {
-                    record.cancel_deletion(epoch);
-                }
+                record.cancel_any_deletion();
                 record.clone()
             };
             record = self.change_bucket(name, cancel_any_deletion).await?;
         }
-        let bucket = record.get_bucket().cloned();
-        self.known_buckets.record_existence(name, bucket.is_some());
-        bucket.ok_or(StoreError::NoSuchBucket)
+        self.extract_bucket(name, &record)
+    }
+
+    fn extract_bucket(&self, name: &str, record: &BucketRecord) -> Result<BucketInfo, StoreError> {
+        self.known_buckets.record_existence(name, record.get_bucket().is_some());
+        record.get_bucket().cloned().ok_or(StoreError::NoSuchBucket)
     }
 
     /// Returns `NoSuchBucket` if the bucket is known not to exist, and otherwise `absence`, which
@@ -137,19 +153,14 @@ impl Gateway {
         }
     }
 
-    /// Runs one deletion epoch. Returns false if another request ended it.
+    /// Returns false if another request has ended the attempt.
     async fn attempt_deletion(&self, name: &str) -> Result<bool, StoreError> {
-        let epoch = self.change_bucket(name, BucketRecord::begin_deletion).await?;
-        let epoch = epoch.ok_or(StoreError::NoSuchBucket)?;
-        let uploads = match self.fence_writers(name).await {
-            Ok(uploads) => uploads,
-            Err(error) => {
-                // If this fails too, the next writer cancels the epoch.
-                _ = self.change_bucket(name, |record| record.cancel_deletion(epoch)).await;
-                return Err(error);
-            }
+        let mut uploads = Vec::new();
+        let decision = async {
+            uploads = self.fence_writers(name).await?;
+            Ok::<_, StoreError>(None)
         };
-        if !self.change_bucket(name, |record| record.finish_deletion(epoch)).await? {
+        if !self.attempt_bucket_change(name, BucketChange::Deletion, |_| decision).await? {
             return Ok(false);
         }
         // Garbage collection aborts the uploads that this misses.

@@ -1,0 +1,127 @@
+//! `barrow cluster expand`: adds nodes to the configuration. They join by themselves once they run.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use barrow_admin::calls::{GetLayout, Layout};
+use barrow_config::{ClusterDescription, Config, NodeConfig};
+use barrow_types::NodeId;
+use clap::Args;
+use tokio::time::{Instant, sleep};
+use toml_edit::DocumentMut;
+
+use super::check::check_extension;
+use super::document::append_nodes;
+use super::files::{FileMode, add_certificates, read_file, write_file};
+use super::init::{describe_layout, print_node_steps};
+use super::nodes::NodeArguments;
+use crate::ConfigArgument;
+use crate::admin::AdminClient;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Args)]
+#[command(
+    after_help = "The added disks must form whole sets of 12. Repeat the command to wait for \
+                        an expansion that has not finished.\n\n\
+                        barrow cluster expand --hosts 'store{49..60}' --disks '/mnt/disk{1..12}'\n\n\
+                        While `barrow cluster up` runs, it starts the nodes, and --hosts only names them:\n\n\
+                        barrow cluster expand --hosts 'node{12..23}' --disks disk0"
+)]
+pub struct ExpandArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    #[command(flatten)]
+    nodes: NodeArguments,
+    /// How long to wait for the nodes to join. They keep trying after that
+    #[arg(long, value_name = "DURATION", default_value = "2m")]
+    timeout: humantime::Duration,
+}
+
+pub async fn run_expansion(arguments: ExpandArguments) -> Result<()> {
+    let mut config = arguments.config.load_config()?;
+    let layout = AdminClient::new(&config)?.call_cluster(&GetLayout).await?;
+    check_extension(&config, &layout.map)?;
+    let is_local = config.path.with_file_name(ClusterDescription::FILE_NAME).exists();
+    let build_nodes =
+        if is_local { NodeArguments::build_local_nodes } else { NodeArguments::build_nodes };
+    let nodes = build_nodes(&arguments.nodes, &config.nodes)?;
+
+    if !is_last_expansion(&config, &nodes) {
+        check_settled(&config, &layout)?;
+        config = extend_config(&config, &nodes, is_local)?;
+        println!("Added {} nodes to {}.", nodes.len(), config.path.display());
+        println!("{}", describe_layout(&config.map));
+        if !is_local {
+            print_node_steps(&config, &nodes);
+            println!("They join once all of them run. Repeat this command to wait for that.");
+            return Ok(());
+        }
+    }
+    let first_node = NodeId((config.nodes.len() - nodes.len()) as u32);
+    wait_for_join(&config, first_node, *arguments.timeout).await?;
+    println!("The nodes have joined, and their sets take new masters.");
+    Ok(())
+}
+
+/// Returns whether an earlier run has already added `nodes` to `config`.
+fn is_last_expansion(config: &Config, nodes: &[NodeConfig]) -> bool {
+    let number = config.epochs.len() as u32 - 1;
+    let added = config.get_expansion(number).list_layouts().into_iter();
+    let requested = nodes.iter().map(|node| (node.name.clone(), node.disks.len()));
+    number > 0 && added.map(|layout| (layout.name, layout.disk_count)).eq(requested)
+}
+
+/// Fails unless `config` has exactly the cluster's nodes, and all of them have joined.
+fn check_settled(config: &Config, layout: &Layout) -> Result<()> {
+    let path = config.path.display();
+    ensure!(
+        layout.map.epoch <= config.map.epoch,
+        "{path} has {} nodes, but the cluster has grown to {}; use the file of its last expansion",
+        config.nodes.len(),
+        layout.map.list_nodes().len()
+    );
+    ensure!(
+        layout.active_set_count == config.map.list_sets().len(),
+        "the nodes of expansion {} in {path} have not joined; `barrow cluster expand` with their \
+         --hosts and --disks shows why",
+        config.epochs.len() - 1
+    );
+    Ok(())
+}
+
+/// Writes the configuration file last, so that an interrupted run has added nothing.
+fn extend_config(config: &Config, nodes: &[NodeConfig], is_local: bool) -> Result<Config> {
+    let mut document: DocumentMut = read_file(&config.path)?.parse()?;
+    append_nodes(&mut document, nodes);
+    let text = document.to_string();
+    let extended = Config::parse_text(&text, &config.path)?;
+    for NodeConfig { host, s3_port, rpc_port, .. } in nodes.iter().filter(|_| is_local) {
+        for port in [*s3_port, *rpc_port] {
+            TcpListener::bind((host.as_str(), port))
+                .with_context(|| format!("cannot use port {port}; choose another --base-port"))?;
+        }
+    }
+    add_certificates(&extended, nodes)?;
+    write_file(&config.path, &text, FileMode::Public)?;
+    Ok(extended)
+}
+
+async fn wait_for_join(config: &Config, first_node: NodeId, timeout: Duration) -> Result<()> {
+    let (client, deadline) = (AdminClient::new(config)?, Instant::now() + timeout);
+    loop {
+        let layout = client.call_cluster(&GetLayout).await?;
+        check_extension(config, &layout.map)?;
+        if layout.active_set_count >= config.map.list_sets().len() {
+            return Ok(());
+        } else if Instant::now() >= deadline {
+            let reason = match client.call_node(first_node, &GetLayout).await {
+                Ok(layout) => layout.join_error.unwrap_or("they are still joining".to_owned()),
+                Err(error) => format!("{error:#}"),
+            };
+            bail!("the nodes have not joined after {timeout:?}: {reason}");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,108 @@
+//! What works while one of two sets is lost, and after its reset.
+
+use anyhow::Result;
+use barrow_client::{Content, Method, Request};
+use barrow_config::Config;
+use barrow_testkit::{Cluster, wait_until};
+use barrow_types::{ObjectKey, RegisterId, SetId};
+
+use crate::{KIB, configure_cluster};
+
+const LOST_SET: SetId = SetId(1);
+
+/// A cluster of two sets without a common node, and a bucket whose home is [`LOST_SET`].
+struct Site {
+    cluster: Cluster,
+    config: Config,
+    bucket: String,
+}
+
+impl Site {
+    async fn start() -> Result<Self> {
+        let cluster = configure_cluster().with_nodes(24).start().await?;
+        let config = Config::load_file(&cluster.config_path)?;
+        let is_on_lost_set =
+            |name: &String| config.map.get_set(RegisterId::for_bucket(name)) == LOST_SET;
+        let bucket = (0..).map(|number| format!("bucket{number}")).find(is_on_lost_set).unwrap();
+        cluster.create_node_client(0).create_bucket(&bucket).await?;
+        Ok(Self { cluster, config, bucket })
+    }
+
+    fn list_nodes(&self, set: SetId) -> [usize; 12] {
+        self.config.map.get_members(set).map(|disk| disk.node.0 as usize)
+    }
+
+    fn list_keys(&self, home: SetId) -> impl Iterator<Item = String> {
+        (0..).map(|number| format!("key{number}")).filter(move |key| {
+            self.config.map.get_set(RegisterId::for_key(&ObjectKey::new(&self.bucket, key))) == home
+        })
+    }
+}
+
+#[tokio::test]
+async fn lost_home_of_a_bucket_stops_only_listings_changes_and_its_own_keys() -> Result<()> {
+    let site = Site::start().await?;
+    let Site { cluster, bucket, .. } = &site;
+    let (keys, lost_key) = (site.list_keys(SetId(0)), site.list_keys(LOST_SET).next().unwrap());
+    let keys: Vec<_> = keys.take(4).collect();
+    cluster.create_client().put_object(bucket, &lost_key, "content").await?;
+    cluster.kill_nodes(site.list_nodes(LOST_SET)[..5].to_vec()).await?;
+
+    // Neither of the two gateways has seen the bucket, and one of them belongs to the lost set.
+    for node in [site.list_nodes(SetId(0))[11], site.list_nodes(LOST_SET)[11]] {
+        let (client, content) = (cluster.create_node_client(node), Content::new(1, 100 * KIB));
+        client.put_object(bucket, &keys[0], "inline").await?;
+        client.put_object(bucket, &keys[1], content).await?;
+        let upload = client.create_upload(bucket, &keys[2]).await?;
+        let part = client.upload_part(&upload, 1, content).await?;
+        assert_eq!(client.list_parts(&upload).await?.len(), 1);
+        client.complete_upload(&upload, &[part]).await?;
+        client.verify_object(bucket, &keys[2], content).await?;
+        client.delete_object(bucket, &keys[3]).await?;
+        client.send(&Request::new(Method::HEAD, format!("/{bucket}"))).await?;
+        client.create_bucket(bucket).await?;
+
+        for error in [
+            client.get_object(bucket, &lost_key).await.unwrap_err(),
+            client.list_objects(bucket, "").await.unwrap_err(),
+            client.delete_bucket(bucket).await.unwrap_err(),
+        ] {
+            assert_eq!(error.get_status().map(u16::from), Some(503), "{error}");
+        }
+    }
+
+    let output = cluster.try_command(&["admin", "list", bucket]).await?;
+    let text = String::from_utf8(output.stdout)?;
+    let mut expected_keys = keys[..3].to_vec();
+    expected_keys.sort();
+    assert_eq!(text.split_whitespace().skip(1).step_by(2).collect::<Vec<_>>(), expected_keys);
+    assert!(String::from_utf8(output.stderr)?.contains("set 1 is unavailable"));
+    assert_eq!(output.status.code(), Some(2));
+    let buckets = cluster.try_command(&["admin", "list"]).await?.stdout;
+    assert_eq!(String::from_utf8(buckets)?.trim(), bucket);
+    Ok(())
+}
+
+#[tokio::test]
+async fn bucket_survives_the_reset_of_its_home_and_can_be_deleted() -> Result<()> {
+    let site = Site::start().await?;
+    let Site { cluster, bucket, .. } = &site;
+    let (key, nodes) = (site.list_keys(SetId(0)).next().unwrap(), site.list_nodes(LOST_SET));
+    let client = cluster.create_node_client(site.list_nodes(SetId(0))[0]);
+    client.put_object(bucket, &key, "content").await?;
+    cluster.kill_nodes(nodes).await?;
+    nodes.iter().try_for_each(|&node| cluster.nodes[node].disks[0].wipe_files())?;
+    cluster.start_nodes(nodes).await?;
+    wait_until("the set is reset", || async {
+        cluster.run_command(&["admin", "reset-set", "1", "--accept-data-loss"]).await.map(|_| true)
+    })
+    .await?;
+
+    let buckets = client.send(&Request::new(Method::GET, "/")).await?.get_text();
+    assert!(buckets.contains(bucket.as_str()), "{buckets}");
+    client.delete_object(bucket, &key).await?;
+    client.delete_bucket(bucket).await?;
+    let error = client.put_object(bucket, &key, "content").await.unwrap_err();
+    assert_eq!(error.get_code(), "NoSuchBucket");
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! Every set but a bucket's home has a copy of its record, so that a write reads only its own set.
+//!
+//! The bucket's register alone decides. A change freezes the record, then every copy, and only then
+//! commits. A copy that is not frozen is therefore current. A reader whose copy is frozen or absent
+//! asks the register.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{BucketChange, BucketCopy, BucketInfo, BucketRecord};
+use barrow_set_client::SetClient;
+use barrow_types::{RegisterId, SetId};
+use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
+
+use crate::state::Gateway;
+
+/// How long a request waits for the copies of a decided record. Synchronization does the rest.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Gateway {
+    /// Returns the current record of the bucket `name`. It asks only `set` if that has a live copy.
+    pub(super) async fn read_bucket_through(
+        &self,
+        set: &SetClient,
+        name: &str,
+    ) -> Result<BucketRecord, StoreError> {
+        match self.read_live_copy(set, name).await? {
+            Some(record) => Ok(record),
+            None => self.read_bucket(name).await,
+        }
+    }
+
+    /// Like [`Self::read_bucket_through`], with whichever set answers first.
+    pub(super) async fn read_bucket_through_any_set(
+        &self,
+        name: &str,
+    ) -> Result<BucketRecord, StoreError> {
+        self.cluster.read_any_set(async |set| self.read_bucket_through(&set, name).await).await
+    }
+
+    /// Like [`Self::read_bucket_through_any_set`], but 9 disks have accepted the record.
+    pub(super) async fn read_durable_bucket_through_any_set(
+        &self,
+        name: &str,
+    ) -> Result<BucketRecord, StoreError> {
+        let read_set = async |set| match self.read_live_copy(&set, name).await? {
+            Some(record) => Ok(record),
+            None => self.read_durable_bucket(name).await,
+        };
+        self.cluster.read_any_set(read_set).await
+    }
+
+    async fn read_live_copy(
+        &self,
+        set: &SetClient,
+        name: &str,
+    ) -> Result<Option<BucketRecord>, StoreError> {
+        if set.id == self.get_bucket_home(name) {
+            return Ok(None);
+        }
+        Ok(read_copy(set, name).await?.into_live_record())
+    }
+
+    /// Freezes the bucket on every set, and replaces it by the result of `decide`, where `None`
+    /// deletes it. Returns false if another request has ended the change first.
+    pub(super) async fn attempt_bucket_change<E: From<StoreError>, F>(
+        &self,
+        name: &str,
+        change: BucketChange,
+        decide: impl FnOnce(BucketInfo) -> F,
+    ) -> Result<bool, E>
+    where
+        F: Future<Output = Result<Option<BucketInfo>, E>>,
+    {
+        let frozen = self.change_bucket(name, |record| record.begin_change(change)).await?;
+        let frozen = frozen.ok_or(StoreError::NoSuchBucket)?;
+        let bucket = frozen.get_bucket().cloned().ok_or(StoreError::NoSuchBucket)?;
+        let (decision, result) = match self.freeze_copies(name, &frozen).await {
+            Ok(true) => match decide(bucket).await {
+                Ok(decision) => (Some(decision), Ok(())),
+                Err(error) => (None, Err(error)),
+            },
+            outcome => (None, outcome.map(drop).map_err(E::from)),
+        };
+        let end_change = |record: &mut BucketRecord| {
+            let revision = frozen.get_revision();
+            let is_finished = decision.clone().is_some_and(|it| record.finish_change(revision, it));
+            record.cancel_change(revision);
+            is_finished
+        };
+        // If this fails, a writer or the synchronization cancels the change.
+        let ending = self.change_bucket_and_copies(name, end_change).await;
+        result?;
+        Ok(ending?)
+    }
+
+    /// Commits `change`, and sends the record to the sets that take it in time.
+    pub(super) async fn change_bucket_and_copies<T: Send>(
+        &self,
+        name: &str,
+        change: impl Fn(&mut BucketRecord) -> T + Send + Sync,
+    ) -> Result<T, StoreError> {
+        // Only a set that is active before the commit is frozen by every later change.
+        let sets = self.exclude_home(name, self.cluster.list_active_sets());
+        let (result, record) =
+            self.change_bucket(name, |record| (change(record), record.clone())).await?;
+        let updates = sets.iter().map(|set| store_copy(set, name, &record));
+        _ = timeout(UPDATE_TIMEOUT, join_all(updates)).await;
+        Ok(result)
+    }
+
+    /// Returns whether every copy equals `frozen`.
+    async fn freeze_copies(&self, name: &str, frozen: &BucketRecord) -> Result<bool, StoreError> {
+        // A set that this misses gets its first copy from a later read of the register.
+        self.cluster.refresh_map().await?;
+        let sets = self.exclude_home(name, self.cluster.list_sets());
+        let freezes = sets.iter().map(|set| store_copy(set, name, frozen));
+        Ok(try_join_all(freezes).await?.into_iter().all(|is_frozen| is_frozen))
+    }
+
+    pub(super) fn exclude_home(&self, name: &str, mut sets: Vec<SetClient>) -> Vec<SetClient> {
+        let home = self.get_bucket_home(name);
+        sets.retain(|set| set.id != home);
+        sets
+    }
+
+    pub(super) fn get_bucket_home(&self, name: &str) -> SetId {
+        self.cluster.map.get_set(RegisterId::for_bucket(name))
+    }
+}
+
+pub(super) async fn read_copy(set: &SetClient, name: &str) -> Result<BucketCopy, StoreError> {
+    set.read_register(BucketCopy::get_register_id(name)).await
+}
+
+/// Returns false if the set has a later record.
+pub(super) async fn store_copy(
+    set: &SetClient,
+    name: &str,
+    record: &BucketRecord,
+) -> Result<bool, StoreError> {
+    let merge_record = |copy: &mut BucketCopy| Ok(copy.merge_record(record));
+    set.change_register(BucketCopy::get_register_id(name), merge_record).await
+}

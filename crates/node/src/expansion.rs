@@ -1,0 +1,121 @@
+//! Adds this node's sets to a running cluster, and keeps every node's map current.
+//!
+//! Every step can be repeated, and any added node can finish the work of another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_maintenance::FormatError;
+use barrow_placement::{Expansion, ExpansionNumber};
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::AnnounceExpansions;
+use barrow_protocol::records::{DECIDING_SET, ExpansionPhase, ExpansionRecord};
+use barrow_replica::NodeHandler;
+use barrow_types::NodeId;
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::node::Node;
+
+const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The first added node tries at this interval, and the others ever more rarely.
+const JOIN_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+enum JoinError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error("expansion {0} must finish first")]
+    EarlierExpansion(ExpansionNumber),
+}
+
+impl Node {
+    /// Returns once `expansion`, which has this node and ends its configured map, is active.
+    pub async fn join_cluster(self: Arc<Self>, expansion: Expansion) {
+        let number = (self.cluster.map.epoch - 1) as ExpansionNumber;
+        let rank = self.cluster.node.0 - self.get_first_node(&expansion).0;
+        loop {
+            sleep(MAX_JOIN_INTERVAL.min(JOIN_INTERVAL * (1 + rank * rank))).await;
+            let Err(error) = self.attempt_join(number, &expansion).await else { break };
+            let reason = error.to_string();
+            if self.join_error.lock().replace(reason.clone()).as_ref() != Some(&reason) {
+                tracing::info!(expansion = number, reason, "waiting to join the cluster");
+            }
+        }
+        *self.join_error.lock() = None;
+    }
+
+    fn get_first_node(&self, expansion: &Expansion) -> NodeId {
+        NodeId((self.cluster.map.list_nodes().len() - expansion.nodes.len()) as u32)
+    }
+
+    async fn attempt_join(
+        &self,
+        number: ExpansionNumber,
+        expansion: &Expansion,
+    ) -> Result<(), JoinError> {
+        let cluster = &*self.cluster;
+        if cluster.count_active_expansions() < number {
+            // One set may have missed the last phase, and an active set must never be formatted.
+            let sets = cluster.list_active_sets();
+            try_join_all(sets.iter().map(|set| cluster.refresh_map_from(set))).await?;
+        }
+        let next_number = cluster.count_active_expansions() + 1;
+        if next_number > number {
+            return Ok(());
+        } else if next_number < number {
+            return Err(JoinError::EarlierExpansion(next_number));
+        }
+        let sets: Vec<_> =
+            cluster.map.list_sets().map(|id| cluster.get_configured_set(id)).collect();
+        let first_node = self.get_first_node(expansion);
+        let added_sets = &sets[sets.partition_point(|set| set.disks[0].node < first_node)..];
+        // Until the decision, the added nodes can be removed or configured differently.
+        self.administration.format_added_sets(added_sets).await?;
+        let propose = |record: &mut ExpansionRecord| Ok(record.propose_expansion(expansion));
+        let id = ExpansionRecord::get_register_id(number);
+        let listed = cluster.get_set(DECIDING_SET).change_register(id, propose).await?;
+        cluster.adopt_expansion(number, &listed)?;
+
+        try_join_all(sets.iter().map(|set| cluster.store_expansions(set))).await?;
+        self.gateway.synchronize_buckets(&sets).await?;
+        self.gateway.copy_revocations(added_sets).await?;
+
+        let active = ExpansionRecord { phase: ExpansionPhase::Active, ..listed };
+        cluster.adopt_expansion(number, &active)?;
+        try_join_all(sets.iter().map(|set| cluster.store_expansions(set))).await?;
+        tracing::info!(expansion = number, set_count = added_sets.len(), "added sets take keys");
+        Ok(())
+    }
+}
+
+/// Learns of expansions, and passes them on to the sets and nodes that lack them after an outage or a reset.
+pub(crate) async fn watch_map(node: Arc<Node>) {
+    let cluster = &node.cluster;
+    // Nodes start at different sets, so that together they cover all sets sooner.
+    for (index, slot) in (cluster.node.0 as usize..).zip(node.slots.iter().cycle()) {
+        let other_set = cluster.select_active_set(index);
+        if cluster.refresh_map_from(&slot.set).await.is_err() {
+            _ = cluster.refresh_map_from(&other_set).await;
+        }
+        _ = cluster.store_expansions(&other_set).await;
+        let expansions = cluster.list_expansions();
+        if !expansions.is_empty() {
+            let node_count = cluster.get_map().list_nodes().len() as u64;
+            let peer = NodeId((cluster.environment.generate_u64() % node_count) as u32);
+            drop(cluster.call_node(peer, &AnnounceExpansions(expansions)));
+        }
+        sleep(MAP_POLL_INTERVAL).await;
+    }
+}
+
+impl NodeHandler<AnnounceExpansions> for Node {
+    async fn handle_call(self: &Arc<Self>, call: AnnounceExpansions) {
+        // A conflict with this node's configuration stops the node.
+        let mut records = (1..).zip(&call.0);
+        _ = records.try_for_each(|(number, record)| self.cluster.adopt_expansion(number, record));
+    }
+}

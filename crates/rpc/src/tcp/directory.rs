@@ -1,0 +1,64 @@
+//! The peers by node id. The list grows with the cluster.
+
+use std::sync::Arc;
+
+use barrow_types::NodeId;
+use parking_lot::RwLock;
+use tokio::sync::Semaphore;
+
+use super::NodeAddress;
+use super::handshake::Authenticator;
+use super::peer::Peer;
+use super::resolver::Resolver;
+use crate::RpcError;
+
+/// The limit over all peers.
+const MAX_IDLE_CONNECTIONS: usize = 4096;
+
+pub(super) struct Endpoint {
+    pub(super) node: NodeId,
+    pub(super) name: String,
+    pub(super) host: String,
+    pub(super) resolver: Arc<Resolver>,
+}
+
+pub(super) struct Directory {
+    authenticator: Arc<Authenticator>,
+    pool_capacity: Arc<Semaphore>,
+    peers: RwLock<Vec<Arc<Peer>>>,
+}
+
+impl Directory {
+    pub(super) fn new(authenticator: Arc<Authenticator>) -> Self {
+        let pool_capacity = Arc::new(Semaphore::new(MAX_IDLE_CONNECTIONS));
+        let directory = Self { authenticator, pool_capacity, peers: RwLock::default() };
+        let options = &directory.authenticator.options;
+        for (node, address) in options.map.list_nodes().zip(&options.addresses) {
+            directory.add_peer(node, &options.map.get_node(node).name, address.clone());
+        }
+        directory
+    }
+
+    /// [`Transport::add_node`](crate::Transport::add_node) has the rules.
+    pub(super) fn add_peer(&self, node: NodeId, name: &str, address: NodeAddress) {
+        let (name, host) = (name.to_owned(), address.host.clone());
+        let endpoint = Endpoint { node, name, host, resolver: Resolver::new(address) };
+        let peer = Peer::new(endpoint, self.authenticator.clone(), self.pool_capacity.clone());
+        let mut peers = self.peers.write();
+        match peers.get_mut(node.0 as usize) {
+            Some(known) if known.endpoint.name == peer.endpoint.name => {}
+            Some(known) => *known = Arc::new(peer),
+            None => peers.push(Arc::new(peer)),
+        }
+    }
+
+    pub(super) fn find_peer(&self, node: NodeId) -> Result<Arc<Peer>, RpcError> {
+        self.peers.read().get(node.0 as usize).cloned().ok_or_else(|| RpcError::Unreachable {
+            reason: format!("node {} is not in this node's map", node.0),
+        })
+    }
+
+    pub(super) fn list_peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.read().clone()
+    }
+}

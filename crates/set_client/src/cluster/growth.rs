@@ -1,0 +1,163 @@
+//! Learns of expansions from the sets' registers.
+//!
+//! A new set takes keys only after every set has committed its expansion. A read of any one set
+//! therefore finds every set that had a key when the read started.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_placement::{ClusterMap, ExpansionNumber};
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{ExpansionPhase, ExpansionRecord};
+use barrow_rpc::NodeAddress;
+use barrow_types::{READ_QUORUM, SetId};
+
+use super::Cluster;
+use super::search::ANY_SET_TIMEOUT;
+use crate::client::SetClient;
+
+const REPORT_REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What this node has learned of the map.
+pub(super) struct View {
+    pub map: Arc<ClusterMap>,
+    /// By set id.
+    pub sets: Vec<SetClient>,
+    pub active_set_count: usize,
+    /// In the order of their numbers. All are active, except that the last may be only listed.
+    pub expansions: Vec<ExpansionRecord>,
+}
+
+impl Cluster {
+    /// Learns of every set that could take keys before this call. Needs 8 disks of any set.
+    pub async fn refresh_map(&self) -> Result<(), StoreError> {
+        let ask_set = async |set| self.refresh_map_from(&set).await.map(Some);
+        let first = self.get_local_set();
+        let refresh = self.search_sets(&first, Self::list_possible_sets, ANY_SET_TIMEOUT, ask_set);
+        self.map_read.run_read(refresh).await
+    }
+
+    /// Like [`Self::refresh_map`], for a report that must also work while no set has a quorum.
+    pub async fn attempt_map_refresh(&self) {
+        _ = tokio::time::timeout(REPORT_REFRESH_TIMEOUT, self.refresh_map()).await;
+    }
+
+    /// Returns the sets of the view, and the configured ones that it lacks. After a restart, those
+    /// may be the only ones to answer.
+    pub fn list_possible_sets(&self) -> Vec<SetClient> {
+        let mut sets = self.list_sets();
+        sets.extend(self.configured_sets.iter().skip(sets.len()).cloned());
+        sets
+    }
+
+    /// Like [`Self::refresh_map`], but asks only `set`.
+    pub async fn refresh_map_from(&self, set: &SetClient) -> Result<(), StoreError> {
+        loop {
+            let number = self.count_active_expansions() + 1;
+            let id = ExpansionRecord::get_register_id(number);
+            let record: ExpansionRecord = set.read_register(id).await?;
+            self.adopt_expansion(number, &record)?;
+            if record.phase < ExpansionPhase::Active {
+                break;
+            }
+        }
+        // A set that has not joined knows nothing of the cluster.
+        let error =
+            StoreError::NoQuorum { set: set.id, available_count: 0, required_count: READ_QUORUM };
+        self.find_set(set.id).map(drop).ok_or(error)
+    }
+
+    /// Returns the client for an `id` from a record or a request, which may be newer than this
+    /// node's map. `None` means that the set has never had a key.
+    pub async fn fetch_set(&self, id: SetId) -> Result<Option<SetClient>, StoreError> {
+        if self.find_set(id).is_none() {
+            Box::pin(self.refresh_map()).await?;
+        }
+        Ok(self.find_set(id))
+    }
+
+    /// Returns once 9 disks of `set` have every expansion that this node knows of.
+    pub async fn store_expansions(&self, set: &SetClient) -> Result<(), StoreError> {
+        for (number, record) in (1..).zip(self.list_expansions()) {
+            let id = ExpansionRecord::get_register_id(number);
+            let merge_record = |stored: &mut ExpansionRecord| {
+                stored.merge_record(&record);
+                Ok(())
+            };
+            if set.read_durable_register::<ExpansionRecord>(id).await?.phase < record.phase {
+                set.change_register(id, merge_record).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the records of the expansions from number 1 on.
+    pub fn list_expansions(&self) -> Vec<ExpansionRecord> {
+        self.view.read().expansions.clone()
+    }
+
+    pub fn count_active_expansions(&self) -> ExpansionNumber {
+        let view = self.view.read();
+        view.expansions.iter().filter(|it| it.phase == ExpansionPhase::Active).count() as _
+    }
+
+    /// Takes `record` into the view. Every earlier expansion must be in it already.
+    pub fn adopt_expansion(
+        &self,
+        number: ExpansionNumber,
+        record: &ExpansionRecord,
+    ) -> Result<(), StoreError> {
+        if record.phase < ExpansionPhase::Listed {
+            return Ok(());
+        }
+        let mut view = self.view.write();
+        let index = number as usize - 1;
+        if index == view.expansions.len() {
+            self.extend_view(&mut view, record).map_err(|reason| {
+                self.report_layout_conflict(reason.clone());
+                StoreError::UnreadableRecord { reason }
+            })?;
+        }
+        view.expansions[index].merge_record(record);
+        if view.expansions.iter().all(|it| it.phase == ExpansionPhase::Active) {
+            view.active_set_count = view.sets.len();
+        }
+        Ok(())
+    }
+
+    fn extend_view(&self, view: &mut View, record: &ExpansionRecord) -> Result<(), String> {
+        let map = view.map.add_nodes(record.expansion.list_layouts());
+        let map = map.map_err(|error| error.to_string())?;
+        if let Some(conflict) = self.map.find_extension_conflict(&map) {
+            return Err(conflict);
+        }
+        let new_nodes = map.list_nodes().skip(view.map.list_nodes().len());
+        for (id, node) in new_nodes.zip(&record.expansion.nodes) {
+            let address = NodeAddress { host: node.host.clone(), port: node.rpc_port };
+            self.nodes.transport.add_node(id, &node.layout.name, address);
+        }
+        view.active_set_count = view.sets.len();
+        for id in map.list_sets().skip(view.sets.len()) {
+            let configured = self.configured_sets.get(id.0 as usize).cloned();
+            view.sets.push(configured.unwrap_or_else(|| self.create_set_client(&map, id)));
+        }
+        tracing::info!(epoch = map.epoch, set_count = view.sets.len(), "adopted a later map");
+        view.map = Arc::new(map);
+        view.expansions.push(record.clone());
+        Ok(())
+    }
+
+    fn create_set_client(&self, map: &ClusterMap, id: SetId) -> SetClient {
+        let (environment, config) = (self.environment.clone(), self.config.clone());
+        SetClient::new(id, map, environment, config, self.nodes.clone(), self.resources.clone())
+    }
+
+    /// Records that this node's configuration contradicts a disk or the cluster.
+    pub fn report_layout_conflict(&self, description: String) {
+        _ = self.layout_conflict.set(description);
+    }
+
+    pub async fn wait_for_layout_conflict(&self) -> String {
+        self.layout_conflict.wait().await.clone()
+    }
+}
