@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::body::{BodySignals, build_body};
-use crate::connection::{ConnectionPool, build_tls_connector};
+use crate::connection::{ConnectionPool, build_tls_config};
 use crate::signing::sign_request;
 use crate::{ClientOptions, Endpoint, Error, Request, Response, Result, StreamingResponse};
 
@@ -43,7 +43,7 @@ impl Client {
         }
         let path = options.ca_certificate.as_deref().unwrap_or(Path::new(SYSTEM_CA_CERTIFICATES));
         let uses_tls = endpoints.iter().any(|endpoint| endpoint.uses_tls);
-        let connector = uses_tls.then(|| build_tls_connector(path)).transpose()?;
+        let connector = uses_tls.then(|| build_tls_config(path)).transpose()?;
         let create_pool = |endpoint: &Endpoint| {
             Arc::new(ConnectionPool::new(endpoint.clone(), connector.clone()))
         };

@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
+use barrow_tls::{TlsStream, create_client_config};
 use http::Uri;
 use http::uri::Authority;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -62,8 +63,8 @@ impl fmt::Display for Endpoint {
     }
 }
 
-/// Builds a connector that trusts the certificates in the PEM file at `path`.
-pub(crate) fn build_tls_connector(path: &Path) -> Result<TlsConnector> {
+/// Builds a configuration that trusts the certificates in the PEM file at `path`.
+pub(crate) fn build_tls_config(path: &Path) -> Result<Arc<ClientConfig>> {
     let describe_error = |error: &dyn fmt::Display| {
         Error::InvalidOption(format!("cannot load CA certificates from {path:?}: {error}"))
     };
@@ -75,14 +76,7 @@ pub(crate) fn build_tls_connector(path: &Path) -> Result<TlsConnector> {
     if roots.is_empty() {
         return Err(describe_error(&"the file contains no valid certificate"));
     }
-    #[expect(deprecated, reason = "ring lacks post-quantum key exchange but builds with only gcc")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .expect("ring supports the default TLS versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    Ok(Arc::new(config).into())
+    Ok(create_client_config(roots, rustls::DEFAULT_VERSIONS))
 }
 
 /// An open connection. Dropping it closes the socket.
@@ -93,14 +87,14 @@ pub(crate) struct Connection {
 
 pub(crate) struct ConnectionPool {
     pub endpoint: Endpoint,
-    tls_connector: Option<TlsConnector>,
+    tls_config: Option<Arc<ClientConfig>>,
     idle_connections: Mutex<Vec<(Connection, Instant)>>,
 }
 
 impl ConnectionPool {
-    pub fn new(endpoint: Endpoint, tls_connector: Option<TlsConnector>) -> Self {
-        let tls_connector = tls_connector.filter(|_| endpoint.uses_tls);
-        Self { endpoint, tls_connector, idle_connections: Mutex::default() }
+    pub fn new(endpoint: Endpoint, tls_config: Option<Arc<ClientConfig>>) -> Self {
+        let tls_config = tls_config.filter(|_| endpoint.uses_tls);
+        Self { endpoint, tls_config, idle_connections: Mutex::default() }
     }
 
     pub async fn take_connection(&self, send_buffer_size: Option<usize>) -> Result<Connection> {
@@ -131,15 +125,15 @@ impl ConnectionPool {
     async fn open_stream(
         &self,
         send_buffer_size: Option<usize>,
-    ) -> io::Result<Either<TcpStream, tokio_rustls::client::TlsStream<TcpStream>>> {
+    ) -> io::Result<Either<TcpStream, TlsStream<TcpStream>>> {
         let (host, port) = self.endpoint.get_address();
         let stream = TcpStream::connect((host, port)).await?;
         stream.set_nodelay(true)?;
         if let Some(size) = send_buffer_size {
             socket2::SockRef::from(&stream).set_send_buffer_size(size)?;
         }
-        let Some(connector) = &self.tls_connector else { return Ok(Either::Left(stream)) };
+        let Some(config) = &self.tls_config else { return Ok(Either::Left(stream)) };
         let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        Ok(Either::Right(connector.connect(server_name, stream).await?))
+        Ok(Either::Right(TlsStream::connect(config.clone(), server_name, stream).await?))
     }
 }

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use barrow_tls::{create_client_config, create_server_config};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::{self, PemObject};
@@ -38,26 +39,13 @@ impl TlsIdentity {
         private_key: &Path,
     ) -> Result<Self, TlsError> {
         let authorities = read_authorities(ca_certificate)?;
-        #[expect(deprecated, reason = "ring lacks post-quantum key exchange; see docs/security.md")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let client_config = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("ring supports TLS 1.3")
-            .with_root_certificates(authorities)
-            .with_no_client_auth();
-
         let key = PrivateKeyDer::from_pem_file(private_key)
             .map_err(|error| TlsError::new("private_key", private_key, error))?;
-        let mut server_config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect("ring supports the default versions")
-            .with_no_client_auth()
-            .with_single_cert(read_certificates("certificate", certificate)?, key)
-            .map_err(|error| TlsError::new("private_key", private_key, error))?;
-        // After a session ticket, boto3 waits 60 s instead of 1 s for `100 Continue`. Connections
-        // are long-lived, so resumption would gain little.
-        server_config.send_tls13_tickets = 0;
-        Ok(Self { server_config: Arc::new(server_config), client_config: Arc::new(client_config) })
+        let server_config =
+            create_server_config(read_certificates("certificate", certificate)?, key)
+                .map_err(|error| TlsError::new("private_key", private_key, error))?;
+        let client_config = create_client_config(authorities, &[&rustls::version::TLS13]);
+        Ok(Self { server_config, client_config })
     }
 
     /// Like [`Self::load_files`], and verifies the certificate as a client of `host` would now.

@@ -11,7 +11,6 @@ use barrow_gateway::Gateway;
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
@@ -55,7 +54,6 @@ pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpLi
 /// Serves `listener` until `shutdown`, and returns when the requests in progress have finished.
 pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: CancellationToken) {
     let ServerOptions { gateway, config, tls, access_keys, admission, admin } = options;
-    let tls = tls.map(TlsAcceptor::from);
     let (pools, isolation) = (Pools::new(admission.clone()), Arc::<IsolationMonitor>::default());
     let load_monitor = monitor_load(gateway.clone(), admission.clone());
     let _load_monitor = AbortOnDropHandle::new(tokio::spawn(load_monitor));

@@ -62,7 +62,7 @@ pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {
     }
 }
 
-impl Socket for tokio_rustls::TlsStream<TcpStream> {}
+impl Socket for barrow_tls::TlsStream<TcpStream> {}
 
 impl Socket for TcpStream {
     fn as_plain(&self) -> Option<&TcpStream> {

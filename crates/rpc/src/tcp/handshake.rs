@@ -8,7 +8,7 @@
 //!
 //! A proof is an HMAC, keyed with the cluster secret, of the prover's role and both hellos. The
 //! hellos contain fresh nonces, so a proof cannot be replayed. Under TLS it also covers a value
-//! exported from the session, so it cannot be relayed through another session.
+//! derived from the session's keys, so it cannot be relayed through another session.
 //!
 //! A hello names the range of cluster versions that its node accepts, and the two ranges must
 //! overlap. The layout of a hello is the same in all versions from 2.
@@ -17,6 +17,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use barrow_tls::TlsStream;
 use barrow_types::{ClusterId, NodeId};
 use bytes::{Buf, BufMut};
 use hmac::{Hmac, KeyInit, Mac};
@@ -25,7 +26,6 @@ use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use super::TcpOptions;
@@ -37,7 +37,6 @@ const MAGIC: [u8; 6] = *b"barrow";
 const UNNEGOTIATED_VERSION: u16 = 1;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROOF_SIZE: usize = 32;
-const EXPORTER_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 
 type PendingSocket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
@@ -179,8 +178,8 @@ impl Authenticator {
             None => Either::Left(stream),
             Some(tls) => {
                 let name = ServerName::try_from(endpoint.host.clone()).map_err(io::Error::other)?;
-                let connector = TlsConnector::from(tls.client_config.clone());
-                Either::Right(Box::new(connector.connect(name, stream).await?.into()))
+                let config = tls.client_config.clone();
+                Either::Right(Box::new(TlsStream::connect(config, name, stream).await?))
             }
         };
         let client_hello = self.create_hello(kind);
@@ -190,7 +189,7 @@ impl Authenticator {
         if server_hello.node != endpoint.node {
             return Err(HandshakeError::Mismatch("node at this address"));
         }
-        let transcript = self.build_transcript(&socket, client_hello, server_hello)?;
+        let transcript = self.build_transcript(&socket, client_hello, server_hello);
         transcript.verify_proof(Role::Server, read_array(&mut socket).await?)?;
         write_message(&mut socket, &transcript.compute_proof(Role::Client)).await?;
         Ok((finish_connection(socket, kind, Role::Client)?, server_hello))
@@ -201,13 +200,12 @@ impl Authenticator {
         let mut socket = match &self.options.tls {
             None => Either::Left(stream),
             Some(tls) => {
-                let acceptor = TlsAcceptor::from(tls.server_config.clone());
-                Either::Right(Box::new(acceptor.accept(stream).await?.into()))
+                Either::Right(Box::new(TlsStream::accept(tls.server_config.clone(), stream).await?))
             }
         };
         let client_hello = Hello::read_from(&mut socket).await?;
         let server_hello = self.create_hello(client_hello.kind);
-        let transcript = self.build_transcript(&socket, client_hello, server_hello)?;
+        let transcript = self.build_transcript(&socket, client_hello, server_hello);
         let mut reply = server_hello.to_bytes();
         reply.extend(transcript.compute_proof(Role::Server));
         // The reply precedes the check, so that the client too can report what differs.
@@ -250,22 +248,14 @@ impl Authenticator {
         socket: &PendingSocket,
         client_hello: Hello,
         server_hello: Hello,
-    ) -> io::Result<Transcript> {
+    ) -> Transcript {
         let mut hmac = Hmac::new_from_slice(self.options.secret.expose_value().as_bytes())
             .expect("HMAC accepts keys of any length");
         Mac::update(&mut hmac, &[client_hello.to_bytes(), server_hello.to_bytes()].concat());
         if let Either::Right(stream) = socket {
-            let channel_binding = match stream.as_ref() {
-                TlsStream::Client(stream) => {
-                    stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)
-                }
-                TlsStream::Server(stream) => {
-                    stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)
-                }
-            };
-            Mac::update(&mut hmac, &channel_binding.map_err(io::Error::other)?);
+            Mac::update(&mut hmac, &stream.get_channel_binding());
         }
-        Ok(Transcript(hmac))
+        Transcript(hmac)
     }
 }
 
@@ -280,7 +270,7 @@ fn finish_connection(
             Ok(Connection::new(Box::new(stream), kind))
         }
         Either::Right(stream) => {
-            kind.configure_socket(stream.get_ref().0, role)?;
+            kind.configure_socket(stream.get_socket(), role)?;
             Ok(Connection::new(stream, kind))
         }
     }

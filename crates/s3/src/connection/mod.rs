@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
+use barrow_tls::TlsStream;
 use futures::FutureExt;
 use http::Request;
 use hyper::body::{Body, Incoming};
@@ -25,7 +26,6 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::receive_buffer::ReceiveBuffer;
@@ -93,7 +93,7 @@ pub(crate) async fn serve_client(
     mut socket: TcpStream,
     peer: SocketAddr,
     slot: Slot,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<rustls::ServerConfig>>,
     shutdown: CancellationToken,
 ) {
     let mut client = SocketAddr::new(peer.ip().to_canonical(), peer.port());
@@ -125,12 +125,12 @@ struct Connection {
 }
 
 impl Connection {
-    async fn serve_socket(self, mut socket: TcpStream, tls: Option<TlsAcceptor>) {
+    async fn serve_socket(self, mut socket: TcpStream, tls: Option<Arc<rustls::ServerConfig>>) {
         let client = self.state.client;
         let result = match tls {
             None => self.serve_requests(&mut socket).await,
-            Some(acceptor) => {
-                let handshake = acceptor.accept(&mut socket);
+            Some(config) => {
+                let handshake = TlsStream::accept(config, &mut socket);
                 let handshake = timeout(self.service.config.idle_timeout, handshake);
                 match self.shutdown.run_until_cancelled(async { handshake.await? }).await {
                     Some(Ok(stream)) => self.serve_requests(stream).await,

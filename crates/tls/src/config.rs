@@ -1,0 +1,48 @@
+//! The rustls configurations that a [`TlsStream`](crate::TlsStream) needs.
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
+
+/// Prefers AES-128-GCM, which is the fastest cipher on server CPUs.
+fn create_provider() -> Arc<CryptoProvider> {
+    let mut provider = default_provider();
+    let preferred = CipherSuite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);
+    Arc::new(provider)
+}
+
+pub fn create_client_config(
+    authorities: RootCertStore,
+    versions: &[&'static SupportedProtocolVersion],
+) -> Arc<ClientConfig> {
+    let mut config = ClientConfig::builder_with_provider(create_provider())
+        .with_protocol_versions(versions)
+        .expect("aws-lc-rs supports all versions")
+        .with_root_certificates(authorities)
+        .with_no_client_auth();
+    config.enable_secret_extraction = true;
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}
+
+/// Accepts TLS 1.2 and 1.3. Fails if `private_key` is invalid or does not match `certificates`.
+pub fn create_server_config(
+    certificates: Vec<CertificateDer<'static>>,
+    private_key: PrivateKeyDer<'static>,
+) -> Result<Arc<ServerConfig>, rustls::Error> {
+    let mut config = ServerConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(certificates, private_key)?;
+    config.enable_secret_extraction = true;
+    config.ignore_client_order = true;
+    // After a session ticket, boto3 waits 60 s instead of 1 s for `100 Continue`. Connections are
+    // long-lived, so resumption would gain little.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
