@@ -4,25 +4,29 @@ use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::crypto::ring::kx_group::{SECP256R1, X25519};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
 
-/// Prefers AES-128-GCM, which is the fastest cipher on server CPUs.
-fn create_provider() -> Arc<CryptoProvider> {
-    let mut provider = default_provider();
+/// Prefers AES-128-GCM, the fastest cipher on server CPUs.
+fn create_provider() -> CryptoProvider {
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange; see docs/security.md")]
+    let mut provider = rustls::crypto::ring::default_provider();
     let preferred = CipherSuite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);
-    Arc::new(provider)
+    provider
 }
 
 pub fn create_client_config(
     authorities: RootCertStore,
     versions: &[&'static SupportedProtocolVersion],
 ) -> Arc<ClientConfig> {
-    let mut config = ClientConfig::builder_with_provider(create_provider())
+    // A rustls server selects P-384 whenever it is offered, which costs more than the rest of a
+    // handshake. Every TLS 1.3 server supports P-256.
+    let provider = CryptoProvider { kx_groups: vec![X25519, SECP256R1], ..create_provider() };
+    let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(versions)
-        .expect("aws-lc-rs supports all versions")
+        .expect("ring supports all versions")
         .with_root_certificates(authorities)
         .with_no_client_auth();
     config.enable_secret_extraction = true;
@@ -35,7 +39,7 @@ pub fn create_server_config(
     certificates: Vec<CertificateDer<'static>>,
     private_key: PrivateKeyDer<'static>,
 ) -> Result<Arc<ServerConfig>, rustls::Error> {
-    let mut config = ServerConfig::builder_with_provider(create_provider())
+    let mut config = ServerConfig::builder_with_provider(create_provider().into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(certificates, private_key)?;

@@ -2,8 +2,8 @@
 //!
 //! rustls runs the handshake and derives all keys. Its own record layer copies each byte twice per
 //! direction and reads 4 KiB per system call, so the records that follow are handled here, through
-//! the interface that rustls has for kernel TLS. The cipher reads the caller's buffer when sending
-//! and writes it when receiving, and a system call carries many records. See `journal/tls.md`.
+//! the interface that rustls has for kernel TLS. Sending copies each byte once, receiving decrypts
+//! within the caller's buffer, and a system call carries many records. See `journal/tls.md`.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -16,7 +16,6 @@ mod config;
 mod handshake;
 mod reader;
 mod record;
-mod scratch;
 mod stream;
 mod writer;
 

@@ -1,18 +1,17 @@
-//! Receives records, and decrypts them into the caller's buffer.
+//! Receives records, and decrypts them within the caller's buffer.
 
-use std::collections::VecDeque;
-use std::io::{self, Read};
-use std::mem;
+use std::io;
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use rustls::{AlertDescription, ContentType, Error, InvalidMessage};
 use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::handshake::{Session, convert_error};
 use crate::record::{KEY_UPDATE, MAX_RECORD_SIZE, RecordCipher, parse_record_size};
-use crate::scratch::{return_scratch, take_scratch};
 
 const NEW_SESSION_TICKET: u8 = 4;
 /// The type and a length of 3 bytes.
@@ -25,8 +24,8 @@ pub(crate) struct RecordReader {
     partial_record: Vec<u8>,
     /// The start of a handshake message that continues in the next record.
     partial_message: Vec<u8>,
-    /// Plaintext that did not fit in the caller's buffer: about two records at most.
-    surplus: VecDeque<u8>,
+    /// Plaintext that did not fit in the caller's buffer: less than two records.
+    surplus: Bytes,
     /// The result of every read after `surplus`. It is `Ok` after the peer's `close_notify`.
     end: Option<Result<(), Arc<io::Error>>>,
     /// Set when the peer asks for a key update, which must precede the next data sent to it.
@@ -41,7 +40,7 @@ impl RecordReader {
             cipher,
             partial_record: Vec::new(),
             partial_message: Vec::new(),
-            surplus: VecDeque::new(),
+            surplus: Bytes::new(),
             end: None,
             is_key_update_requested: false,
             fatal_alert: None,
@@ -58,15 +57,26 @@ impl RecordReader {
     ) -> Poll<io::Result<()>> {
         let capacity = output.remaining();
         loop {
-            self.drain_surplus(output)?;
+            let size = self.surplus.len().min(output.remaining());
+            output.put_slice(&self.surplus.split_to(size));
             if output.remaining() == 0 {
                 return Poll::Ready(Ok(()));
             } else if self.end.is_some() {
                 break;
             }
-            let mut scratch = take_scratch();
-            let progress = self.poll_records(context, socket, session, &mut scratch, output);
-            return_scratch(scratch);
+            let progress = if output.remaining() >= MAX_RECORD_SIZE {
+                self.poll_records(context, socket, session, output)
+            } else {
+                let mut storage = [const { MaybeUninit::uninit() }; 2 * MAX_RECORD_SIZE];
+                let mut buffer =
+                    ReadBuf::uninit(&mut storage[..output.remaining() + MAX_RECORD_SIZE]);
+                let progress = self.poll_records(context, socket, session, &mut buffer);
+                let (head, rest) =
+                    buffer.filled().split_at(buffer.filled().len().min(output.remaining()));
+                output.put_slice(head);
+                self.surplus = Bytes::copy_from_slice(rest);
+                progress
+            };
             match progress {
                 Poll::Ready(Ok(())) => {}
                 Poll::Ready(Err(error)) => self.end = Some(Err(Arc::new(error))),
@@ -80,98 +90,83 @@ impl RecordReader {
         }
     }
 
-    fn drain_surplus(&mut self, output: &mut ReadBuf<'_>) -> io::Result<()> {
-        let size = self.surplus.len().min(output.remaining());
-        self.surplus.read_exact(output.initialize_unfilled_to(size))?;
-        output.advance(size);
-        if self.surplus.is_empty() {
-            self.surplus = VecDeque::new();
-        }
-        Ok(())
-    }
-
-    /// Reads the socket once, and processes every record that is then complete.
+    /// Reads the socket once into `buffer`, which has room for a record, and leaves only
+    /// authenticated application data filled.
     fn poll_records(
         &mut self,
         context: &mut Context<'_>,
         socket: &mut (impl AsyncRead + Unpin),
         session: &mut Session,
-        scratch: &mut [u8],
-        output: &mut ReadBuf<'_>,
+        buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        // The rest stays in the socket, where it counts toward the receive window.
-        let limit = scratch.len().min(output.remaining() + MAX_RECORD_SIZE);
-        let start = self.partial_record.len();
-        let mut input = ReadBuf::new(&mut scratch[start..limit]);
-        std::task::ready!(Pin::new(socket).poll_read(context, &mut input))?;
-        let end = start + input.filled().len();
-        if end == start {
-            const MESSAGE: &str = "the peer closed the connection without a TLS close_notify";
-            return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, MESSAGE)));
-        }
-        scratch[..start].copy_from_slice(&mem::take(&mut self.partial_record));
-        let result = self.process_records(session, &scratch[..end], output);
-        self.fatal_alert = result.as_ref().err().and_then(select_alert);
-        Poll::Ready(result.map_err(convert_error))
+        let start = buffer.filled().len();
+        buffer.put_slice(&self.partial_record);
+        let progress = Pin::new(socket).poll_read(context, buffer);
+        let input = &mut buffer.filled_mut()[start..];
+        let mut data_size = 0;
+        let progress = progress.map(|result| {
+            result?;
+            if input.len() == self.partial_record.len() {
+                const MESSAGE: &str = "the peer closed the connection without a TLS close_notify";
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, MESSAGE));
+            }
+            let result = self.process_records(session, input, &mut data_size);
+            self.fatal_alert = result.as_ref().err().and_then(select_alert);
+            result.map_err(convert_error)
+        });
+        buffer.set_filled(start + data_size);
+        progress
     }
 
+    /// Collects the application data of the complete records of `input` in `input[..data_size]`.
+    /// That is valid also after an error.
     fn process_records(
         &mut self,
         session: &mut Session,
-        mut input: &[u8],
-        output: &mut ReadBuf<'_>,
+        input: &mut [u8],
+        data_size: &mut usize,
     ) -> Result<(), Error> {
+        let mut offset = 0;
         while self.end.is_none()
-            && let Some(record_size) = parse_record_size(input)
+            && let Some(record_size) = parse_record_size(&input[offset..])
         {
             if record_size > MAX_RECORD_SIZE {
                 return Err(Error::PeerSentOversizedRecord);
             }
-            let Some(record) = input.split_off(..record_size) else { break };
-            let size = self.cipher.get_plaintext_size(record)?;
-            if self.surplus.is_empty() && size <= output.remaining() {
-                let plaintext = output.initialize_unfilled_to(size);
-                let data_size = self.process_record(session, record, plaintext)?;
-                output.advance(data_size);
+            let Some(buffer) = input.get_mut(*data_size..offset + record_size) else { break };
+            let (content_type, content) =
+                self.cipher.decrypt_record(buffer, offset - *data_size)?;
+            if content_type == ContentType::ApplicationData && self.partial_message.is_empty() {
+                *data_size += content.len();
             } else {
-                let mut plaintext = vec![0; size];
-                let data_size = self.process_record(session, record, &mut plaintext)?;
-                plaintext.truncate(data_size);
-                if self.surplus.is_empty() {
-                    self.surplus = plaintext.into();
-                } else {
-                    self.surplus.extend(plaintext);
-                }
+                self.process_control_record(session, content_type, content)?;
             }
+            offset += record_size;
         }
-        if self.end.is_none() {
-            self.partial_record = input.to_vec();
-        }
+        self.partial_record =
+            if self.end.is_none() { input[offset..].to_vec() } else { Vec::new() };
         Ok(())
     }
 
-    /// Returns the size of the application data that is now at the start of `plaintext`.
-    fn process_record(
+    fn process_control_record(
         &mut self,
         session: &mut Session,
-        record: &[u8],
-        plaintext: &mut [u8],
-    ) -> Result<usize, Error> {
-        let is_between_messages = self.partial_message.is_empty();
-        match self.cipher.decrypt_record(record, plaintext)? {
-            (ContentType::ApplicationData, data) if is_between_messages => return Ok(data.len()),
+        content_type: ContentType,
+        content: &[u8],
+    ) -> Result<(), Error> {
+        match (content_type, content) {
             (ContentType::Alert, &[_level, description]) => match description.into() {
                 AlertDescription::CloseNotify => self.end = Some(Ok(())),
                 // Java sends it ahead of `close_notify`.
                 AlertDescription::UserCanceled => {}
                 description => return Err(Error::AlertReceived(description)),
             },
-            (ContentType::Handshake, fragment @ [_, ..]) if self.cipher.is_tls13 => {
-                self.process_fragment(session, fragment)?;
+            (ContentType::Handshake, [_, ..]) if self.cipher.is_tls13 => {
+                self.process_fragment(session, content)?;
             }
             _ => return Err(InvalidMessage::UnexpectedMessage("record after the handshake").into()),
         }
-        Ok(0)
+        Ok(())
     }
 
     /// Processes the handshake messages that `fragment` completes.

@@ -4,7 +4,7 @@
 //! header | explicit nonce (AES-GCM in 1.2) | content | type and padding (1.3) | tag
 //! ```
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::{ConnectionTrafficSecrets, ContentType, Error};
 
 /// The content type, the version and the length of the rest.
@@ -66,73 +66,71 @@ impl RecordCipher {
         })
     }
 
-    /// Writes a record whose content is `content` followed by `suffix` to the start of `output`,
-    /// and returns its size. `suffix` is left empty.
+    /// Returns the offset of the content in a record.
+    pub fn get_content_offset(&self) -> usize {
+        HEADER_SIZE + self.explicit_nonce_size
+    }
+
+    /// Completes the record at the start of `buffer`, whose `content_size` bytes of content are at
+    /// their offset, and returns its size.
     pub fn encrypt_record(
         &mut self,
         mut content_type: ContentType,
-        content: &[u8],
-        suffix: &mut Vec<u8>,
-        output: &mut [u8],
+        content_size: usize,
+        buffer: &mut [u8],
     ) -> Result<usize, Error> {
+        let plaintext_size = content_size + usize::from(self.is_tls13);
+        let body_size = self.explicit_nonce_size + plaintext_size + TAG_SIZE;
+        let (header, body) = buffer[..HEADER_SIZE + body_size].split_at_mut(HEADER_SIZE);
+        let (explicit_nonce, body) = body.split_at_mut(self.explicit_nonce_size);
+        let (plaintext, tag) = body.split_at_mut(plaintext_size);
         if self.is_tls13 {
-            suffix.push(content_type.into());
+            plaintext[content_size] = content_type.into();
             content_type = ContentType::ApplicationData;
         }
-        let plaintext_size = content.len() + suffix.len();
-        let body_size = self.explicit_nonce_size + plaintext_size + TAG_SIZE;
-        let (header, body) = output[..HEADER_SIZE + body_size].split_at_mut(HEADER_SIZE);
         header[0] = content_type.into();
         header[1..3].copy_from_slice(&RECORD_VERSION);
         header[3..].copy_from_slice(&(body_size as u16).to_be_bytes());
 
         let nonce = self.compute_nonce();
-        let (explicit_nonce, body) = body.split_at_mut(self.explicit_nonce_size);
         explicit_nonce.copy_from_slice(&nonce[NONCE_LEN - self.explicit_nonce_size..]);
         let (aad, aad_size) = self.build_aad(header, plaintext_size);
         self.sequence_number += 1;
         let (nonce, aad) = (Nonce::assume_unique_for_key(nonce), Aad::from(&aad[..aad_size]));
-        let (ciphertext, suffix_and_tag) = body.split_at_mut(content.len());
-        self.key
-            .seal_out_of_place_scatter(nonce, aad, content, ciphertext, suffix, suffix_and_tag)
-            .map_err(|_| Error::EncryptError)?;
-        suffix.clear();
+        let computed_tag = self.key.seal_in_place_separate_tag(nonce, aad, plaintext);
+        tag.copy_from_slice(computed_tag.map_err(|_| Error::EncryptError)?.as_ref());
         Ok(HEADER_SIZE + body_size)
     }
 
-    /// Returns the size of the output that [`Self::decrypt_record`] needs for `record`.
-    pub fn get_plaintext_size(&self, record: &[u8]) -> Result<usize, Error> {
-        let overhead = HEADER_SIZE + self.explicit_nonce_size + TAG_SIZE;
-        let size = record.len().checked_sub(overhead).ok_or(Error::DecryptError)?;
-        if size > MAX_CONTENT_SIZE + usize::from(self.is_tls13) {
-            return Err(Error::PeerSentOversizedRecord);
-        }
-        Ok(size)
-    }
-
-    /// Authenticates `record`, and returns its type and its content, which is a prefix of `output`.
+    /// Authenticates the record `buffer[record_offset..]`, and returns its type and its content,
+    /// which is then at the start of `buffer`.
     pub fn decrypt_record<'a>(
         &mut self,
-        record: &[u8],
-        output: &'a mut [u8],
+        buffer: &'a mut [u8],
+        record_offset: usize,
     ) -> Result<(ContentType, &'a [u8]), Error> {
-        let (header, body) = record.split_at(HEADER_SIZE);
-        let (explicit_nonce, body) = body.split_at(self.explicit_nonce_size);
-        let (ciphertext, tag) = body.split_at(output.len());
+        let ciphertext_offset = record_offset + self.get_content_offset();
+        let plaintext_size =
+            buffer.len().checked_sub(ciphertext_offset + TAG_SIZE).ok_or(Error::DecryptError)?;
+        if plaintext_size > MAX_CONTENT_SIZE + usize::from(self.is_tls13) {
+            return Err(Error::PeerSentOversizedRecord);
+        }
+        let (header, explicit_nonce) =
+            buffer[record_offset..ciphertext_offset].split_at(HEADER_SIZE);
+        let outer_type = header[0].into();
         let mut nonce = self.compute_nonce();
         nonce[NONCE_LEN - self.explicit_nonce_size..].copy_from_slice(explicit_nonce);
-        let (aad, aad_size) = self.build_aad(header, output.len());
+        let (aad, aad_size) = self.build_aad(header, plaintext_size);
         self.sequence_number += 1;
         let (nonce, aad) = (Nonce::assume_unique_for_key(nonce), Aad::from(&aad[..aad_size]));
-        self.key
-            .open_separate_gather(nonce, aad, ciphertext, tag, output)
+        let plaintext = (self.key.open_within(nonce, aad, buffer, ciphertext_offset..))
             .map_err(|_| Error::DecryptError)?;
         if !self.is_tls13 {
-            return Ok((header[0].into(), output));
+            return Ok((outer_type, plaintext));
         }
-        let type_index = (output.iter().rposition(|&byte| byte != 0))
+        let type_index = (plaintext.iter().rposition(|&byte| byte != 0))
             .ok_or(rustls::PeerMisbehaved::IllegalTlsInnerPlaintext)?;
-        Ok((output[type_index].into(), &output[..type_index]))
+        Ok((plaintext[type_index].into(), &plaintext[..type_index]))
     }
 
     fn compute_nonce(&self) -> [u8; NONCE_LEN] {

@@ -1,6 +1,8 @@
 //! Encrypts the caller's slices into a batch of records, and sends it with one system call.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
+use std::iter::{self, Peekable};
 use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -11,14 +13,18 @@ use tokio::io::AsyncWrite;
 
 use crate::handshake::Session;
 use crate::record::{KEY_UPDATE, MAX_CONTENT_SIZE, MAX_RECORD_SIZE, RecordCipher};
-use crate::scratch::{return_scratch, take_scratch};
 
-/// Short slices, up to this total, are copied into the record of the slice before them.
-const MAX_SUFFIX_SIZE: usize = 1 << 10;
+/// The most ciphertext in one system call.
+const BATCH_SIZE: usize = 256 << 10;
 /// A key update that asks for none in return.
 const KEY_UPDATE_MESSAGE: [u8; 5] = [KEY_UPDATE, 0, 0, 1, 0];
 const WARNING_LEVEL: u8 = 1;
 const FATAL_LEVEL: u8 = 2;
+
+thread_local! {
+    /// The connections of a thread share it, so it stays in the CPU cache and idle ones have none.
+    static SPARE_BUFFER: Cell<Option<AlignedBuffer>> = const { Cell::new(None) };
+}
 
 /// Encrypted records, and the range of them that the socket has not accepted.
 struct Batch {
@@ -29,15 +35,13 @@ struct Batch {
 pub(crate) struct RecordWriter {
     cipher: RecordCipher,
     batch: Option<Batch>,
-    /// Empty between records.
-    suffix: Vec<u8>,
     /// Set by the last alert, after which nothing may be sent.
     pub is_closed: bool,
 }
 
 impl RecordWriter {
     pub fn new(cipher: RecordCipher) -> Self {
-        Self { cipher, batch: None, suffix: Vec::new(), is_closed: false }
+        Self { cipher, batch: None, is_closed: false }
     }
 
     /// Queues as much of `slices` as fits in the batch, and returns that size.
@@ -47,34 +51,22 @@ impl RecordWriter {
         slices: &[IoSlice],
     ) -> Result<usize, Error> {
         let record_limit = session.get_record_limit();
-        let mut slices = slices.iter().filter(|slice| !slice.is_empty()).peekable();
-        let (mut rest, mut total_size): (&[u8], _) = (&[], 0);
-        while self.has_room_for_record() {
-            if rest.is_empty() {
-                let Some(slice) = slices.next() else { break };
-                rest = slice;
-            }
+        let mut slices =
+            slices.iter().map(|slice| &**slice).filter(|slice| !slice.is_empty()).peekable();
+        let mut queued_size = 0;
+        while slices.peek().is_some() && self.has_room_for_record() {
             // The key update is itself a record of the old key.
             if self.cipher.sequence_number + 1 >= record_limit {
                 self.queue_key_update(session)?;
             }
-            let content;
-            (content, rest) = rest.split_at(rest.len().min(MAX_CONTENT_SIZE));
-            let suffix_limit = MAX_SUFFIX_SIZE.min(MAX_CONTENT_SIZE - content.len());
-            while let Some(slice) =
-                slices.next_if(|slice| self.suffix.len() + slice.len() <= suffix_limit)
-            {
-                self.suffix.extend_from_slice(slice);
-            }
-            total_size += content.len() + self.suffix.len();
-            self.queue_record(ContentType::ApplicationData, content)?;
+            queued_size += self.queue_record(ContentType::ApplicationData, &mut slices)?;
         }
-        Ok(total_size)
+        Ok(queued_size)
     }
 
     pub fn queue_key_update(&mut self, session: &mut Session) -> Result<(), Error> {
         let next_cipher = session.derive_write_cipher()?;
-        self.queue_record(ContentType::Handshake, &KEY_UPDATE_MESSAGE)?;
+        self.queue_message(ContentType::Handshake, &KEY_UPDATE_MESSAGE)?;
         self.cipher = next_cipher;
         Ok(())
     }
@@ -84,7 +76,7 @@ impl RecordWriter {
         self.is_closed = true;
         let level = if fatal_alert.is_some() { FATAL_LEVEL } else { WARNING_LEVEL };
         let description = fatal_alert.unwrap_or(AlertDescription::CloseNotify);
-        self.queue_record(ContentType::Alert, &[level, description.into()])
+        self.queue_message(ContentType::Alert, &[level, description.into()])
     }
 
     /// The size limit of a record leaves room for a key update ahead of one without padding.
@@ -94,13 +86,34 @@ impl RecordWriter {
             .is_none_or(|batch| batch.unsent.end + MAX_RECORD_SIZE <= batch.buffer.len())
     }
 
-    fn queue_record(&mut self, content_type: ContentType, content: &[u8]) -> Result<(), Error> {
-        let Batch { buffer, unsent } =
-            self.batch.get_or_insert_with(|| Batch { buffer: take_scratch(), unsent: 0..0 });
-        let output = &mut buffer[unsent.end..];
-        unsent.end +=
-            self.cipher.encrypt_record(content_type, content, &mut self.suffix, output)?;
-        Ok(())
+    fn queue_message(&mut self, content_type: ContentType, message: &[u8]) -> Result<(), Error> {
+        self.queue_record(content_type, &mut iter::once(message).peekable()).map(drop)
+    }
+
+    /// Moves the first bytes of `slices` into one record, and returns their number.
+    fn queue_record<'a>(
+        &mut self,
+        content_type: ContentType,
+        slices: &mut Peekable<impl Iterator<Item = &'a [u8]>>,
+    ) -> Result<usize, Error> {
+        let Batch { buffer, unsent } = self.batch.get_or_insert_with(|| Batch {
+            buffer: SPARE_BUFFER.take().unwrap_or_else(|| AlignedBuffer::allocate(BATCH_SIZE)),
+            unsent: 0..0,
+        });
+        let record = &mut buffer[unsent.end..];
+        let content = &mut record[self.cipher.get_content_offset()..][..MAX_CONTENT_SIZE];
+        let mut content_size = 0;
+        while content_size < MAX_CONTENT_SIZE
+            && let Some(slice) = slices.peek_mut()
+        {
+            let (copied, rest) = slice.split_at(slice.len().min(MAX_CONTENT_SIZE - content_size));
+            content[content_size..][..copied.len()].copy_from_slice(copied);
+            content_size += copied.len();
+            *slice = rest;
+            slices.next_if(|slice| slice.is_empty());
+        }
+        unsent.end += self.cipher.encrypt_record(content_type, content_size, record)?;
+        Ok(content_size)
     }
 
     /// Sends the queued records. Until it is ready, the connection keeps their buffer.
@@ -118,7 +131,7 @@ impl RecordWriter {
             }
         }
         if let Some(batch) = self.batch.take() {
-            return_scratch(batch.buffer);
+            SPARE_BUFFER.set(Some(batch.buffer));
         }
         Poll::Ready(Ok(()))
     }

@@ -1,10 +1,12 @@
 //! Runs `TlsStream` against the record layer of rustls, in both roles and with every cipher suite.
 
+#![expect(deprecated, reason = "the ring provider lacks post-quantum key exchange")]
+
 use std::io::{self, ErrorKind, IoSlice};
 use std::sync::Arc;
 
 use barrow_tls::{TlsStream, create_client_config, create_server_config};
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
+use rustls::crypto::ring::{cipher_suite, default_provider};
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 use rustls::{

@@ -6,6 +6,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::path::Path;
 use std::sync::Arc;
 
+use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
 
@@ -20,8 +21,8 @@ pub fn load_tls_config(path: &Path) -> Result<Arc<ClientConfig>, String> {
     roots.add_parsable_certificates(certificates);
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange")]
     let mut provider = rustls::crypto::ring::default_provider();
-    // What OpenSSL and Go offer first. The default of rustls, P-384, costs far more.
-    provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+    // The order of OpenSSL and Go.
+    provider.kx_groups = vec![X25519, SECP256R1, SECP384R1];
     let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
