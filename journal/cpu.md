@@ -68,6 +68,31 @@ Ingest had 3 runs on 12 CPUs of a busy machine, and small objects 4 runs on 6 CP
 Only the memory gain exceeds the variation between runs. On an idle Zen 3 machine, the six together left multipart
 throughput unchanged. On `disk`, the last one took 4.37 (4.31-4.60) s/GB against 4.48 (4.28-4.60).
 
+## Kernels and settings, second round
+
+CPU s/GB with 8 parts per master on idle Zen 3 machines, as the median (range) of 3 runs in rotation, or by stage from
+one `perf record`. [tls.md](tls.md) has the encrypted path.
+
+| Change by itself | Ingest | Read | Kept |
+|---|---|---|---|
+| CRC-64 with 256-bit VPCLMULQDQ; `crc-fast` has only 128 and 512 | Its stage 0.30 to 0.18 | 0.10 to 0.05 | Yes |
+| MD5 in two AVX2 vectors, 16 lanes | Its stage 0.28 to 0.22 | | Yes |
+| Both together | 3.28 (3.26-3.51) to 3.20 (3.13-3.38) | 1.14 to 1.16 | |
+| Shard sockets of 1 MiB | 3.20 to 3.09 (3.02-3.40) | | No |
+| Client sockets of 1 MiB | 3.20 to 3.16 (3.01-3.57) | | No |
+| mimalloc never returns memory | 3.20 to 3.15 (2.99-3.18) | | No |
+| Frames of 512 KiB | 3.53 (3.49-3.77) to 3.59 (3.59-3.64) | | No |
+| Frames of 64 KiB and extents of 256 KiB | 3.53 to 3.53 (3.50-3.71) | | No |
+| One worker thread per node | 3.53 to 3.48 (3.37-3.57) | 1.17 to 1.23 | No |
+
+- The MD5 pair hashes 3.9 instead of 2.2 GB/s in a microbenchmark on Zen 5. With SHA-256 it spills registers and fell
+  from 1.2 to 0.73 GB/s, so signed payloads run two passes of 8 lanes.
+- Reed-Solomon is 0.09 s/GB, and the library already uses 256-bit GFNI. A 512-bit kernel passed the codec's tests,
+  but the idle machines lack GFNI, so it was not timed and not kept. It could gain 2% at most.
+- A disk's verification of received blocks is half of the checksum stage: 0.09 s/GB, or 3% of plaintext ingest.
+- The [read of the revoked keys](revocation.md) costs 0.2 ms per request, which is 0.003 s/GB with parts of 64 MiB.
+- The 0.5 s/GB of tasks and allocation has no peak. Apart from the allocator, no function reaches 0.01 s/GB.
+
 ## Considered and not built
 
 - **`splice` from the socket into the file.** A microbenchmark gave 0.82 s/GB against 0.84 for `recv` and `write`.

@@ -65,6 +65,8 @@ The same profile showed over 6% in big-number arithmetic. `rcgen` had generated 
 short run opens about 1,200 connections. Certificates now use P-256. The cluster's total did not
 measurably change: 60.1 (56.4-61.2) against 58.4.
 
+[tls.md](tls.md) has the later work that found the remaining costs.
+
 ## Failure detection
 
 There are no heartbeats. Each case has its own signal:
