@@ -1,0 +1,36 @@
+# Adding nodes to a running cluster
+
+The map was derived from the configuration file and never changed. A node that restarted with 12 more
+nodes in its file exited, after `cluster check` had called the file valid.
+
+## Where the map lives
+
+| Option | Problem |
+|---|---|
+| In the disk labels | 576 files to rewrite, and no agreement between two operators |
+| One register with the whole map, copied to each set | About 50 kB at 480 nodes, which every listing would read from 12 disks |
+| An epoch in every reply | Changes every message, for three operations that need it |
+| **One write-once register per expansion, on each set** | A listing makes 12 more calls, answered from memory |
+
+A node asks only for the next number, whose register is normally empty. Labels keep the epoch in which
+their node joined, so none is rewritten.
+
+## Who drives it
+
+The first plan reserved the nodes in the map and then started them. A wrong disk count would have been
+permanent, since the map only grows. Now the added nodes format their sets first and swap last, so
+nothing is decided until all their disks work. They also drive every step, because only they know
+both the old and the new addresses. Resuming is then their normal loop, and the command only writes
+files and waits.
+
+The price: the loser of two simultaneous expansions may have formatted its disks, and must be wiped.
+
+## What was wrong at first
+
+- An added node trusted its configured sets. With a losing file, its set 1 is not the cluster's set 1.
+  A configured set now counts only once a register confirms it.
+- Nodes learned the map only from sets. If the only first set is lost and its nodes restart, they
+  know of no other set, and `cluster format` or `reset-set` on one of them would have dropped every
+  forward. Nodes now also announce the map to each other, and both commands go to an added node.
+- The model shows why readers ignore the phase `Decided`: one that
+  adopts a proposal from 8 disks can end up with the loser's nodes.
