@@ -68,6 +68,7 @@ impl AdminCall for GetClusterStatus {
 pub struct InspectKey {
     pub key: ObjectKey,
     pub upload_id: Option<String>,
+    pub version_id: Option<String>,
 }
 
 impl AdminCall for InspectKey {
@@ -78,6 +79,7 @@ impl AdminCall for InspectKey {
 #[derive(Serialize, Deserialize)]
 pub struct VerifyObject {
     pub key: ObjectKey,
+    pub version_id: Option<String>,
 }
 
 impl AdminCall for VerifyObject {

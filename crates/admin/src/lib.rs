@@ -22,7 +22,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 
 use crate::calls::*;
 pub use crate::revoke_key::RevokeKey;
-use barrow_s3::{AdminHandler, ErrorCode, QuorumRequirement, Result, S3Error};
+use barrow_s3::{AdminHandler, ErrorCode, QuorumRequirement, Result, S3Error, parse_version_id};
 use barrow_s3::{Response, ResponseExt, create_body};
 
 pub struct AdminApi {
@@ -82,8 +82,9 @@ impl AdminApi {
                 encode_reply::<InspectKey>(self.inspect_key(decode_call(body)?).await?)
             }
             VerifyObject::NAME => {
-                let VerifyObject { key } = decode_call(body)?;
-                encode_reply::<VerifyObject>(administration.verify_object(&key).await?)
+                let VerifyObject { key, version_id } = decode_call(body)?;
+                let version = parse_version_id("--version-id", version_id.as_deref())?;
+                encode_reply::<VerifyObject>(administration.verify_object(&key, version).await?)
             }
             ListUploads::NAME => {
                 let ListUploads { limit } = decode_call(body)?;
@@ -155,9 +156,13 @@ impl AdminApi {
         }
     }
 
-    async fn inspect_key(&self, InspectKey { key, upload_id }: InspectKey) -> Result<Inspection> {
+    async fn inspect_key(
+        &self,
+        InspectKey { key, upload_id, version_id }: InspectKey,
+    ) -> Result<Inspection> {
         let Some(text) = upload_id else {
-            return Ok(self.node.administration.inspect_object(&key).await?);
+            let version = parse_version_id("--version-id", version_id.as_deref())?;
+            return Ok(self.node.administration.inspect_object(&key, version).await?);
         };
         Ok(self.node.administration.inspect_upload(&key, parse_upload_id(&text)?).await?)
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http::Method;
 use serde::Deserialize;
 
-use crate::{Client, Content, Error, Payload, Request, Result};
+use crate::{Client, Content, Error, Payload, Request, Response, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -42,8 +42,16 @@ impl Client {
         key: &str,
         payload: impl Into<Payload>,
     ) -> Result<String> {
-        let request = self.attach_data(Request::for_object(Method::PUT, bucket, key), payload);
-        self.send(&request).await?.require_header("etag")
+        self.send_put(bucket, key, payload.into()).await?.require_header("etag")
+    }
+
+    pub(crate) async fn send_put(
+        &self,
+        bucket: &str,
+        key: &str,
+        payload: Payload,
+    ) -> Result<Response> {
+        self.send(&self.attach_data(Request::for_object(Method::PUT, bucket, key), payload)).await
     }
 
     pub async fn get_object(&self, bucket: &str, key: &str) -> Result<Bytes> {

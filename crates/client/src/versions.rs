@@ -61,8 +61,7 @@ impl Client {
         key: &str,
         payload: impl Into<Payload>,
     ) -> Result<String> {
-        let request = self.attach_data(Request::for_object(Method::PUT, bucket, key), payload);
-        self.send(&request).await?.require_header("x-amz-version-id")
+        self.send_put(bucket, key, payload.into()).await?.require_header("x-amz-version-id")
     }
 
     /// Returns the version id of the marker.

@@ -28,7 +28,14 @@ impl Gateway {
         } else if request.version.is_some() {
             self.change_version(key, request.version, ChangeKind::Deletion, delete).await?
         } else {
-            let policy = &self.read_policy(&self.guess_owner(key, None)).await?;
+            let guess = self.guess_owner(key, None);
+            let policy = &match self.read_unconfirmed_policy(&guess).await {
+                // The key may have left the set on which this node last found it.
+                Err(StoreError::NoQuorum { .. }) if !guess.is_home() => {
+                    self.read_unconfirmed_policy(&self.locate_key(key).await?.0).await?
+                }
+                policy => policy?,
+            };
             // Even without an object this is a change, so that no earlier undecided write succeeds
             // later.
             self.change_key(key, |record| delete(record, policy, &ArchiveView::default())).await?.1

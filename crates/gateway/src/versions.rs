@@ -42,9 +42,18 @@ impl Gateway {
         Ok(self.change_version(key, id, ChangeKind::Attributes, apply).await??)
     }
 
-    /// Like [`Self::confirm_bucket`], for a swap that publishes or deletes.
+    /// Like [`Self::confirm_bucket`], for a swap that can make the bucket nonempty.
     pub(crate) async fn read_policy(&self, key: &LocatedKey) -> Result<WritePolicy, StoreError> {
         let (bucket, now) = futures::join!(self.confirm_bucket(key), key.set.read_clock());
+        Ok(WritePolicy::new(&bucket?, now?))
+    }
+
+    /// Like [`Self::read_policy`], for any other swap. It does not cancel a DeleteBucket.
+    pub(crate) async fn read_unconfirmed_policy(
+        &self,
+        key: &LocatedKey,
+    ) -> Result<WritePolicy, StoreError> {
+        let (bucket, now) = futures::join!(self.get_key_bucket(key), key.set.read_clock());
         Ok(WritePolicy::new(&bucket?, now?))
     }
 
@@ -67,7 +76,7 @@ impl Gateway {
                 }
                 Ok::<_, StoreError>(view)
             };
-            let (policy, view) = futures::join!(self.read_policy(&key), read_view);
+            let (policy, view) = futures::join!(self.read_unconfirmed_policy(&key), read_view);
             let (policy, view) = (&policy?, &view?);
             let swap = |record: &mut KeyRecord| change(record, policy, view);
             let result = match swap(&mut record) {

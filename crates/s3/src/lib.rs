@@ -33,6 +33,7 @@ mod withdrawal;
 
 pub use error::{ErrorCode, Result, S3Error};
 pub use payload::chunked;
+pub use protocol::versions::parse_version_id;
 pub use response::{Response, ResponseExt, create_body};
 pub use server::{ServerOptions, bind_listener, serve};
 pub use service::{AdminHandler, QuorumRequirement};

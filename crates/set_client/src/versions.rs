@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, FileRetention, KeyRecord, Version, VersionRecord, VersionUpdate,
+    ArchiveView, FileRetention, KeyRecord, Version, VersionLabel, VersionRecord, VersionUpdate,
 };
 use barrow_types::{ObjectKey, RegisterId, UploadRef, VersionId};
 use futures::future::join_all;
@@ -62,6 +62,17 @@ impl SetClient {
         self.evict_updates(register, &revisions).await
     }
 
+    /// Empties the register of a version that its key's record does not know.
+    pub async fn delete_orphaned_version(
+        &self,
+        key: &ObjectKey,
+        label: VersionLabel,
+    ) -> Result<(), StoreError> {
+        self.store_update(key, &VersionUpdate { label, revision: u64::MAX, version: None })
+            .await
+            .map(drop)
+    }
+
     /// Flushes `updates`, which 9 members have accepted in the key's `register`. It returns once
     /// repair and status know the versions, and evicts the updates in the background.
     pub(crate) async fn flush_updates(
@@ -82,16 +93,21 @@ impl SetClient {
 
     /// Returns the revisions of the updates that are now in their own registers.
     async fn store_updates(&self, key: &ObjectKey, updates: &[VersionUpdate]) -> Vec<u64> {
-        let store_update = async |update: &VersionUpdate| {
-            let register = UploadRef::new(key, update.label.upload).get_version_register();
-            let apply = |record: &mut VersionRecord| {
-                record.apply_update(key, update);
-                Ok(update.revision)
-            };
-            self.change_register(register, apply).await.ok()
-        };
-        let stores: Vec<_> = updates.iter().map(store_update).collect();
+        let stores: Vec<_> = updates.iter().map(|update| self.store_update(key, update)).collect();
         join_all(stores).await.into_iter().flatten().collect()
+    }
+
+    async fn store_update(
+        &self,
+        key: &ObjectKey,
+        update: &VersionUpdate,
+    ) -> Result<u64, StoreError> {
+        let register = UploadRef::new(key, update.label.upload).get_version_register();
+        let apply = |record: &mut VersionRecord| {
+            record.apply_update(key, update);
+            Ok(update.revision)
+        };
+        self.change_register(register, apply).await
     }
 
     async fn evict_updates(

@@ -34,6 +34,9 @@ pub enum AdminCommand {
     Inspect {
         #[arg(value_name = "BUCKET/KEY", value_parser = parse_object_key)]
         key: ObjectKey,
+        /// Use this version instead of the current object
+        #[arg(long, value_name = "ID", conflicts_with = "upload_id")]
+        version_id: Option<String>,
         /// Show this upload in progress instead of the object
         #[arg(long, value_name = "ID")]
         upload_id: Option<String>,
@@ -44,6 +47,9 @@ pub enum AdminCommand {
     Verify {
         #[arg(value_name = "BUCKET/KEY", value_parser = parse_object_key)]
         key: ObjectKey,
+        /// Use this version instead of the current object
+        #[arg(long, value_name = "ID")]
+        version_id: Option<String>,
         #[command(flatten)]
         report: ReportArguments,
     },
@@ -100,14 +106,15 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
             return status::print_status(&report.config.create_admin_client()?, report.json).await;
         }
         AdminCommand::Dashboard(arguments) => dashboard::serve_dashboard(arguments).await?,
-        AdminCommand::Inspect { key, upload_id, report } => {
+        AdminCommand::Inspect { key, version_id, upload_id, report } => {
             let client = report.config.create_admin_client()?;
-            let inspection = client.call_cluster(&InspectKey { key, upload_id }).await?;
+            let inspection =
+                client.call_cluster(&InspectKey { key, upload_id, version_id }).await?;
             print_report(&inspection, report.json, objects::write_inspection)?;
         }
-        AdminCommand::Verify { key, report } => {
+        AdminCommand::Verify { key, version_id, report } => {
             let client = report.config.create_admin_client()?;
-            let verification = client.call_cluster(&VerifyObject { key }).await?;
+            let verification = client.call_cluster(&VerifyObject { key, version_id }).await?;
             print_report(&verification, report.json, objects::write_verification)?;
             return Ok(verification.health.get_exit_code().into());
         }

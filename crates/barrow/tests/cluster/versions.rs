@@ -73,6 +73,10 @@ async fn noncurrent_versions_are_kept_repaired_scrubbed_and_read_from_eight_disk
         .await?;
     cluster.wait_until_healthy().await?;
 
+    let verification = ["admin", "verify", "masters/master", "--version-id", &ids[0], "--json"];
+    let report: serde_json::Value = cluster.run_command(&verification).await?.parse()?;
+    assert_eq!(report["min_intact_shards"], 12);
+
     cluster.kill_nodes(8..12).await?;
     let survivor = cluster.create_node_client(0);
     verify_versions(&survivor, &ids).await?;

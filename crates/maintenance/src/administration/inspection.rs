@@ -10,7 +10,7 @@ use barrow_protocol::reports::{
 use barrow_set_client::SetClient;
 use barrow_types::{
     Holders, Manifest, ManifestHash, MemberIndex, MemberSet, ObjectData, ObjectKey, PartNumber,
-    READ_QUORUM, SET_SIZE, UploadId, UploadRef, WRITE_QUORUM,
+    READ_QUORUM, SET_SIZE, UploadId, UploadRef, VersionId, WRITE_QUORUM,
 };
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -23,8 +23,12 @@ const VERIFICATION_CONCURRENCY: usize = 2;
 const DECODING_CONCURRENCY: usize = 8;
 
 impl Administration {
-    pub async fn inspect_object(&self, key: &ObjectKey) -> Result<Inspection, StoreError> {
-        let OpenObject { key, info: object, .. } = self.gateway.open_object(key).await?;
+    pub async fn inspect_object(
+        &self,
+        key: &ObjectKey,
+        version: Option<VersionId>,
+    ) -> Result<Inspection, StoreError> {
+        let OpenObject { key, info: object, .. } = self.gateway.open_version(key, version).await?;
         let set = &key.set;
 
         let holders = match &object.data {
@@ -66,8 +70,12 @@ impl Administration {
 
     /// Makes all 12 disks read their shards of an object, and checks each part against its MD5.
     /// Repair replaces what is damaged.
-    pub async fn verify_object(&self, key: &ObjectKey) -> Result<Verification, StoreError> {
-        let OpenObject { key, info: object, .. } = self.gateway.open_object(key).await?;
+    pub async fn verify_object(
+        &self,
+        key: &ObjectKey,
+        version: Option<VersionId>,
+    ) -> Result<Verification, StoreError> {
+        let OpenObject { key, info: object, .. } = self.gateway.open_version(key, version).await?;
         let set = &key.set;
         let upload = key.get_upload_ref(object.upload_id);
         let manifest = match object.data {

@@ -5,7 +5,9 @@ use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
 use barrow_protocol::records::{DeleteRequest, KeyRecord, Version};
 use barrow_protocol::reports::{Availability, KeyAtRisk};
 use barrow_set_client::SetClient;
-use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, SetId, UploadId};
+use barrow_types::{
+    ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, SetId, UploadId, UploadRef, VersionId,
+};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +86,14 @@ impl Administration {
             Err(StoreError::Locked) => return Ok(LostObjectDeletion::Locked),
             result => _ = result?,
         }
+        // After a reset, the key's record may be older than the version's register.
+        let upload = located.get_upload_ref(id);
+        if located.set.read_version(upload).await?.is_some() {
+            if !object.attributes.lock.permits_deletion(located.set.read_clock().await?, true) {
+                return Ok(LostObjectDeletion::Locked);
+            }
+            located.set.delete_orphaned_version(key, label).await?;
+        }
         tracing::warn!(key = ?key.to_string(), upload_id = %id, "deleted a lost object");
         Ok(LostObjectDeletion::Deleted)
     }
@@ -92,12 +102,19 @@ impl Administration {
     /// `None` if the object has been deleted.
     async fn check_object(&self, set: &SetClient, mut entry: KeyAtRisk) -> Option<KeyAtRisk> {
         let register = RegisterId::for_key(&ObjectKey::new(&entry.bucket, &entry.key));
-        let id = entry.version_id.as_deref().and_then(|id| id.parse().ok());
+        let version = entry.version_id.as_deref().map(str::parse);
+        let read_object = async move {
+            Ok::<_, StoreError>(match version {
+                Some(Ok(VersionId::Unique { upload: id, .. })) => {
+                    set.read_version(UploadRef { register, id }).await?.and_then(|it| it.object)
+                }
+                _ => set.read_register::<KeyRecord>(register).await?.into_object(),
+            })
+        };
         if entry.availability != Availability::Readable
-            && let Ok(record) = set.read_register::<KeyRecord>(register).await
-            && let Ok(view) = set.read_archive(register, &record, id).await
+            && let Ok(object) = read_object.await
         {
-            let object = record.find_version(id, &view).ok()??.object?;
+            let object = object?;
             entry.availability = set.check_availability(register, &object).await;
             entry.upload_id = Some(object.upload_id.to_string());
         }

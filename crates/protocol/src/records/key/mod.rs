@@ -12,6 +12,7 @@
 mod deletion;
 mod history;
 mod ownership;
+mod upload;
 mod v1;
 mod versions;
 
@@ -20,8 +21,8 @@ use std::mem::discriminant;
 
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use barrow_types::{
-    Checksum, ChecksumAlgorithm, ChecksumType, ETag, Holders, ManifestHash, NodeId,
-    ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId, VersionId,
+    Holders, ManifestHash, NodeId, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId,
+    VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,37 +31,18 @@ pub use self::history::ArchiveView;
 use self::history::History;
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
+pub use self::upload::*;
 pub use self::versions::AttributeChange;
-use super::bucket::BucketGeneration;
 use super::conditions::WriteConditions;
 use super::invocations::{Answer, InvocationId, InvocationLog};
 use super::version::{VersionLabel, WritePolicy};
 use crate::error::StoreError;
-
-impl PublishedObject {
-    pub fn into_info(
-        self,
-        upload_id: UploadId,
-        attributes: ObjectAttributes,
-        data: ObjectData,
-    ) -> ObjectInfo {
-        let Self { size, etag, checksum, modified, .. } = self;
-        ObjectInfo { upload_id, size, etag, checksum, modified, attributes, data }
-    }
-}
 
 /// Limit on the multipart uploads of one key and, separately, on its concurrent PutObjects. Every
 /// change transfers the whole record, so it must stay small.
 pub const MAX_UPLOADS_PER_KEY: usize = 256;
 /// How many completed multipart uploads a key remembers, to answer a repeated Complete.
 const COMPLETION_LOG_LENGTH: usize = 16;
-
-/// Identifies one attempt to complete an upload.
-pub type CompletionEpoch = u32;
-
-/// SHA-256 of the part numbers, entity tags and checksums that a Complete lists.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PartListDigest(pub [u8; 32]);
 
 /// Why a [`KeyRecord`] refuses a transition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -89,77 +71,6 @@ pub enum KeyError {
     ViewOutdated,
     /// The caller must begin an upload and confirm the bucket first.
     BucketUnconfirmed,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum UploadKind {
-    Multipart(MultipartSettings),
-    /// A PutObject that `gateway` is running. Clients never see its id.
-    Put {
-        gateway: NodeId,
-    },
-}
-
-/// What CreateMultipartUpload fixes for the object.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct MultipartSettings {
-    pub bucket_generation: BucketGeneration,
-    pub attributes: ObjectAttributes,
-    pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
-    /// The id of the access key that created the upload. Version 1 did not record it.
-    pub creator: Option<String>,
-    /// By the clock of a set.
-    pub created: Timestamp,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum UploadState {
-    Open,
-    Completing(PartListDigest),
-}
-
-/// An upload that has been neither published nor aborted.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Upload {
-    pub id: UploadId,
-    pub initiated: Timestamp,
-    pub kind: UploadKind,
-    pub state: UploadState,
-    /// The last epoch begun. It is running if `state` is `Completing`.
-    pub epoch: CompletionEpoch,
-}
-
-impl Upload {
-    /// Returns `None` for a PutObject.
-    pub fn get_settings(&self) -> Option<&MultipartSettings> {
-        match &self.kind {
-            UploadKind::Multipart(settings) => Some(settings),
-            UploadKind::Put { .. } => None,
-        }
-    }
-
-    /// Returns `None` if the upload is open.
-    pub fn get_running_epoch(&self) -> Option<CompletionEpoch> {
-        (self.state != UploadState::Open).then_some(self.epoch)
-    }
-}
-
-/// The answer to a successful Complete or PutObject.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PublishedObject {
-    pub size: u64,
-    pub etag: ETag,
-    pub checksum: Option<(ChecksumType, Checksum)>,
-    pub modified: Timestamp,
-    /// `None` if the key has no history.
-    pub version: Option<VersionId>,
-}
-
-impl From<&ObjectInfo> for PublishedObject {
-    fn from(object: &ObjectInfo) -> Self {
-        let ObjectInfo { size, etag, modified, .. } = *object;
-        Self { size, etag, checksum: object.checksum.clone(), modified, version: None }
-    }
 }
 
 /// The result of [`KeyRecord::begin_completion`].
