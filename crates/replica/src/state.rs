@@ -18,6 +18,8 @@ pub struct Backlog {
     pub lagging_counts: BTreeMap<DigestGroup, usize>,
     /// Uploads whose markers depend on a peer that did not answer.
     pub undecided_uploads: BTreeSet<UploadRef>,
+    /// Uploads whose markers are copied after the catch-up, each with the peers that it needs.
+    pub deferred_uploads: BTreeMap<UploadRef, usize>,
     /// Uploads that were open at the catch-up, and may have a receipt from before it.
     pub interrupted_uploads: BTreeSet<UploadRef>,
     /// The starts that the disk knew when it chose its own start number.

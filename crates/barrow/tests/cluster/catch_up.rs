@@ -6,6 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use barrow_client::{Client, Content, StatusCode};
 use barrow_testkit::{Cluster, wait_until};
+use barrow_types::{ObjectKey, RegisterId};
 use futures::future::try_join_all;
 
 use crate::disks::wait_for_disk_state;
@@ -174,5 +175,36 @@ async fn shard_commit_of_a_disk_wiped_since_does_not_count() -> Result<()> {
 
     assert_eq!(reply?.status, StatusCode::INTERNAL_SERVER_ERROR);
     client.send(&request).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn wiped_disk_copies_the_markers_of_an_old_upload_before_it_answers_about_it() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let start_upload = async |index: usize| {
+        let upload = client.create_upload(BUCKET, &format!("master-{index}")).await?;
+        client.upload_part(&upload, 1, "content").await?;
+        anyhow::Ok(upload)
+    };
+    // Over twice as many as a disk copies before it serves.
+    let mut uploads = Vec::new();
+    for index in 0..150 {
+        uploads.push(start_upload(index).await?);
+    }
+    cluster.kill_nodes(0..4).await?;
+    let disk = &cluster.nodes[0].disks[0];
+    disk.wipe_files()?;
+    // With 3 other members down, every inventory waits for the wiped disk.
+    cluster.start_node(0).await?;
+    wait_for_disk_state(&cluster, 0, "serving", "").await?;
+    for upload in &uploads {
+        assert_eq!(cluster.create_node_client(4).list_parts(upload).await?.len(), 1);
+        let has_upload = |(path, _): &(std::path::PathBuf, u64)| {
+            let register =
+                format!("{:?}", RegisterId::for_key(&ObjectKey::new(BUCKET, &upload.key)));
+            path.to_string_lossy().contains(&register)
+        };
+        assert!(disk.list_files().iter().any(has_upload), "{} has no marker", upload.key);
+    }
     Ok(())
 }

@@ -13,7 +13,6 @@ use barrow_set_client::CallError;
 use barrow_types::{MemberIndex, SET_SIZE};
 use tokio::time::sleep;
 
-use super::Peers;
 use crate::replica::Replica;
 use crate::state::Backlog;
 
@@ -26,7 +25,9 @@ impl Replica {
     /// it has them.
     pub fn get_lagging_register_count(&self) -> usize {
         let backlog = self.backlog.lock();
-        backlog.lagging_counts.values().sum::<usize>() + backlog.undecided_uploads.len()
+        backlog.lagging_counts.values().sum::<usize>()
+            + backlog.undecided_uploads.len()
+            + backlog.deferred_uploads.len()
     }
 
     pub(crate) fn update_backlog<T>(&self, update: impl FnOnce(&mut Backlog) -> T) -> T {
@@ -35,13 +36,14 @@ impl Replica {
 
     pub(crate) async fn run_anti_entropy(self: Arc<Self>) {
         let worker = self.workers.register_worker("anti-entropy");
+        let markers = self.workers.register_worker("markers");
         sleep(self.environment.generate_jitter(COMPARISON_INTERVAL)).await;
         for peer in (0..SET_SIZE).cycle().skip(self.member + 1) {
             sleep(COMPARISON_INTERVAL).await;
             if !self.is_serving() {
                 continue;
             }
-            self.retry_undecided_markers().await;
+            markers.record_run(self.copy_remaining_markers().await);
             if peer != self.member {
                 worker.record_run(self.compare_with_peer(peer).await);
             }
@@ -51,12 +53,5 @@ impl Replica {
     async fn compare_with_peer(&self, peer: MemberIndex) -> Result<(), CallError> {
         let summary = self.set.call_member(peer, &ExchangeStarts(StartVector::default())).await?;
         self.merge_peer(peer, summary.value).await
-    }
-
-    async fn retry_undecided_markers(&self) {
-        let uploads = self.update_backlog(|backlog| backlog.undecided_uploads.clone());
-        if let Err(error) = self.copy_markers_of(Peers::for_replica(self), uploads).await {
-            tracing::debug!(disk = self.get_name(), %error, "copying markers failed");
-        }
     }
 }

@@ -2,10 +2,15 @@
 //!
 //! Without them, disks that lose their state one after another could make an acknowledged part
 //! look absent, although never more than 4 had lost it at a time.
+//!
+//! Abandoned uploads must not delay a start, so only the newest are copied before the disk serves.
+//! It answers nothing about another until it has copied that one, on demand or in the background.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use barrow_consensus::StartVector;
+use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_protocol::messages::{ListOpenUploads, ReadInventoryForCatchUp};
 use barrow_protocol::versions::select_markers;
 use barrow_types::{MemberSet, UploadRef};
@@ -17,6 +22,10 @@ use crate::index_scan::list_open_uploads;
 use crate::replica::Replica;
 
 const UPLOAD_CONCURRENCY: usize = 8;
+/// The uploads that are copied before the disk serves.
+const IMMEDIATE_UPLOAD_COUNT: usize = 64;
+/// The deferred uploads that one run of anti-entropy copies.
+const DEFERRED_BATCH_SIZE: usize = 2048;
 /// An I/O error repeats one upload, because a catch-up that starts again would meet another.
 const ATTEMPTS_PER_UPLOAD: usize = 5;
 
@@ -28,15 +37,48 @@ impl Replica {
         for (_, peer_uploads) in self.call_peers(peers, ListOpenUploads).await? {
             uploads.extend(peer_uploads);
         }
-        self.update_backlog(|backlog| backlog.interrupted_uploads.extend(&uploads));
+        let mut uploads = Vec::from_iter(uploads);
+        // The nonce of a multipart upload starts with its creation time.
+        uploads.sort_by_key(|upload| Reverse(upload.id.nonce));
+        self.update_backlog(|backlog| {
+            backlog.interrupted_uploads.extend(&uploads);
+            backlog
+                .deferred_uploads
+                .extend(uploads.iter().map(|&upload| (upload, peers.required_count)));
+        });
+        uploads.truncate(IMMEDIATE_UPLOAD_COUNT);
+        self.copy_markers_of(peers, uploads).await
+    }
+
+    /// Must precede every answer that depends on the markers of `upload`.
+    pub(crate) async fn copy_deferred_markers(&self, upload: UploadRef) -> DiskResult<()> {
+        let required_count = self.backlog.lock().deferred_uploads.get(&upload).copied();
+        let Some(required_count) = required_count else { return Ok(()) };
+        let copy = self
+            .copy_markers_of(Peers { required_count, ..Peers::for_replica(self) }, vec![upload]);
+        Box::pin(copy).await.map_err(|_| DiskError::NotServing(DiskState::CatchingUp))
+    }
+
+    /// Copies some of the deferred uploads, and repeats the undecided ones.
+    pub(crate) async fn copy_remaining_markers(&self) -> Result<(), CatchUpError> {
+        let (mut uploads, mut peers) = (Vec::new(), Peers::for_replica(self));
+        self.update_backlog(|backlog| {
+            uploads.extend(&backlog.undecided_uploads);
+            for (&upload, &required_count) in
+                backlog.deferred_uploads.iter().take(DEFERRED_BATCH_SIZE)
+            {
+                uploads.push(upload);
+                peers.required_count = peers.required_count.max(required_count);
+            }
+        });
         self.copy_markers_of(peers, uploads).await
     }
 
     /// Leaves the uploads that have an undecided part in the disk's backlog.
-    pub(crate) async fn copy_markers_of(
+    async fn copy_markers_of(
         &self,
         peers: Peers,
-        uploads: BTreeSet<UploadRef>,
+        uploads: Vec<UploadRef>,
     ) -> Result<(), CatchUpError> {
         // A peer that was too slow for one upload is not waited for again.
         let responsive = &Mutex::new(peers.members);
@@ -71,9 +113,12 @@ impl Replica {
         if !markers.is_empty() {
             self.disk.store_markers(upload, markers).await?;
         }
-        self.update_backlog(|backlog| match is_decided {
-            true => backlog.undecided_uploads.remove(&upload),
-            false => backlog.undecided_uploads.insert(upload),
+        self.update_backlog(|backlog| {
+            backlog.deferred_uploads.remove(&upload);
+            match is_decided {
+                true => backlog.undecided_uploads.remove(&upload),
+                false => backlog.undecided_uploads.insert(upload),
+            }
         });
         Ok(peer_inventories.iter().map(|&(peer, _)| peer).collect())
     }

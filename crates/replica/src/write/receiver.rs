@@ -118,6 +118,7 @@ impl ShardReceiver<'_> {
 
     async fn survey_part(&self) -> DiskResult<PartSurvey> {
         let ShardTarget { upload, number, version, .. } = self.target;
+        self.replica.copy_deferred_markers(upload).await?;
         let mut inventory = self.replica.disk.get_part_inventory(upload, number).await?;
         inventory.in_progress.retain(|(_, other)| other.attempt_id != version.attempt_id);
         if inventory.in_progress.is_empty() {
@@ -182,6 +183,7 @@ impl DiskHandler<StoreRecord> for Replica {
 
 impl DiskHandler<ReadInventory> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReadInventory) -> DiskResult<Inventory> {
+        self.copy_deferred_markers(call.0).await?;
         self.disk.get_inventory(call.0).await
     }
 }
