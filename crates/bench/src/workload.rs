@@ -35,7 +35,7 @@ pub(crate) struct Workload {
     /// Start no part after this time. Masters in progress complete with the parts they have
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub duration: Option<Duration>,
-    /// Choose keys that spread the clients evenly over the sets, to measure what hashing costs
+    /// Choose keys that pin the clients evenly to the sets of a cluster with `placement.sample_count = 1`
     #[arg(long)]
     pub balance_sets: bool,
     #[command(flatten)]

@@ -16,6 +16,7 @@ mod locate;
 mod located_key;
 mod manifests;
 mod objects;
+mod placing;
 mod put;
 mod put_rules;
 mod requests;

@@ -118,9 +118,9 @@ impl Put {
     /// Returns an upload and its running epoch, or `None` for a repeated request. The caller must
     /// confirm the bucket before it publishes the upload.
     async fn begin_upload(&mut self) -> Result<Option<(UploadId, CompletionEpoch)>, StoreError> {
-        let Self { gateway, request, attempt, .. } = &*self;
+        let Self { gateway, key, request, attempt, .. } = &*self;
         let begin = |record: &mut KeyRecord| request.begin_attempt(record, *attempt);
-        let (key, result) = gateway.change_key_idempotently(&request.key, begin).await?;
+        let (key, result) = gateway.change_key_with_room(key, attempt.size, begin).await?;
         let upload = match result {
             Err(KeyError::NoSuchKey) => {
                 return Err(gateway

@@ -63,13 +63,13 @@ impl Gateway {
         creator: &str,
     ) -> Result<UploadId, StoreError> {
         let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
-        let created = self.guess_owner(key, None).set.read_clock().await?;
+        let created = self.locate_home(key).set.read_clock().await?;
         let creator = Some(creator.into());
         let settings =
             MultipartSettings { bucket_generation, attributes, checksum, creator, created };
         let initiated = self.environment.get_timestamp();
         let nonce = UploadId::build_nonce(initiated, self.environment.generate_u64());
-        let creation = self.change_key_idempotently(key, |record| {
+        let creation = self.place_and_change_key(key, 0, |record| {
             if let Some(upload) = record.find_upload_by_nonce(nonce) {
                 return Ok(upload.id);
             }

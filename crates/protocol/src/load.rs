@@ -16,8 +16,10 @@ pub struct SetLoad {
     pub uploads: UploadCounts,
     /// The member that `uploads` comes from. Gateways use the first live one, so they agree on it.
     pub counting_member: MemberIndex,
-    /// `None` if the set has written no part lately.
+    /// `None` if the set has written no part since its nodes started.
     pub bytes_per_second: Option<u64>,
+    /// Whether the set has written a part lately.
+    pub is_rate_recent: bool,
     /// How long the median disk needs for the I/O that it has queued.
     pub backlog: Duration,
     pub free_bytes: u64,

@@ -196,6 +196,18 @@ pub struct SetStatus {
     /// The pending repairs that keep failing. An object counts once for each disk that lacks it.
     pub failing_repair_count: u64,
     pub uploads: UploadStatus,
+    pub load: LoadStatus,
+}
+
+/// What placement sees of a set. Sizes and rates count the bytes of objects, not of shards.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LoadStatus {
+    /// Keys that were placed on the set or sent a part to it in the last 15 s.
+    pub active_uploads: u32,
+    /// The rate that the disks can take, or `None` if they have written no part since they started.
+    pub bytes_per_second: Option<u64>,
+    pub free_bytes: u64,
+    pub capacity_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

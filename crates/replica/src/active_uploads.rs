@@ -14,7 +14,7 @@ use crate::replica::Replica;
 
 /// An upload without a shard for this long is idle. At peak a part waits 11 s for its permit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A set that was avoided as slow gets an upload again after this long, which measures it anew.
+/// A set that was avoided as slow gets one upload again after this long, which measures it anew.
 const RATE_LIFETIME: Duration = Duration::from_mins(2);
 /// The weight of the newest part in the moving average of the time per byte.
 const RATE_WEIGHT: f64 = 1.0 / 16.0;
@@ -34,8 +34,13 @@ pub struct ActiveUploads {
 }
 
 impl ActiveUploads {
-    pub fn record_part_start(&mut self, register: RegisterId) {
-        self.record_activity(register, true);
+    /// The shard of a PutObject, which is not `is_part`, ends its reservation.
+    pub fn record_shard_start(&mut self, register: RegisterId, is_part: bool) {
+        if is_part {
+            self.record_activity(register, true)
+        } else {
+            self.record_upload_end(register)
+        }
     }
 
     /// `report` is the disk's state after it has written the part's shard.
@@ -46,7 +51,7 @@ impl ActiveUploads {
         }
         if let Some(rate) = report.load.write_rate {
             let cost = 1.0 / rate.bytes_per_second.max(1) as f64;
-            let previous = self.get_write_cost().unwrap_or(cost);
+            let previous = self.get_recent_write_cost().unwrap_or(cost);
             self.write_cost = Some((previous + (cost - previous) * RATE_WEIGHT, now));
         }
     }
@@ -77,7 +82,7 @@ impl ActiveUploads {
         self.uploads.retain(|_, upload| now < upload.last_activity + IDLE_TIMEOUT);
     }
 
-    fn get_write_cost(&self) -> Option<f64> {
+    fn get_recent_write_cost(&self) -> Option<f64> {
         self.write_cost.filter(|(_, time)| time.elapsed() < RATE_LIFETIME).map(|(cost, _)| cost)
     }
 }
@@ -92,8 +97,9 @@ impl DiskHandler<ReadUploadLoad> for Replica {
     async fn handle_call(self: &Arc<Self>, _: ReadUploadLoad) -> DiskResult<UploadLoad> {
         let receiving = self.list_receiving_keys();
         let mut active = self.active_uploads.lock();
-        let write_rate = active.get_write_cost().map(|cost| cost.recip() as u64);
-        Ok(UploadLoad { uploads: active.count_uploads(receiving), write_rate })
+        let write_rate = active.write_cost.map(|(cost, _)| cost.recip() as u64);
+        let is_rate_recent = active.get_recent_write_cost().is_some();
+        Ok(UploadLoad { uploads: active.count_uploads(receiving), write_rate, is_rate_recent })
     }
 }
 
@@ -118,8 +124,8 @@ mod tests {
         let [reserved, running, ended, receiving] = [0, 1, 2, 3].map(|it| RegisterId([it; 32]));
         let mut active = ActiveUploads::default();
         active.record_activity(reserved, false);
-        active.record_part_start(running);
-        active.record_part_start(ended);
+        active.record_shard_start(running, true);
+        active.record_shard_start(ended, true);
         active.record_upload_end(ended);
         let counts = active.count_uploads([running, receiving].into());
         assert_eq!(counts, UploadCounts { active_count: 3, reserved_count: 1 });

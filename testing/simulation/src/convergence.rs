@@ -9,7 +9,7 @@ use barrow_gateway::ListEntry;
 use barrow_protocol::StoreError;
 use barrow_protocol::reports::{ClusterStatus, Health};
 use barrow_types::{
-    MemberSet, ObjectData, ObjectInfo, ObjectKey, READ_QUORUM, UploadRef, WRITE_QUORUM,
+    MemberSet, ObjectData, ObjectInfo, ObjectKey, READ_QUORUM, UploadId, UploadRef, WRITE_QUORUM,
 };
 use tokio::time::{Instant, sleep};
 
@@ -41,8 +41,8 @@ pub async fn wait_until<T>(goal: &str, check: impl AsyncFn() -> Result<Result<T>
 }
 
 /// Requires 12 holders of every object, no other file on any drive, no permit in use and a
-/// healthy status. Returns the keys that have an object.
-pub async fn check_convergence(workload: &Workload<'_>) -> Result<Vec<ObjectKey>> {
+/// healthy status. Returns the keys that have an object, and its upload.
+pub async fn check_convergence(workload: &Workload<'_>) -> Result<Vec<(ObjectKey, UploadId)>> {
     let world = workload.world;
     for key in &workload.keys {
         let create_bucket = async || Ok(workload.create_bucket(key).await.map_err(Into::into));
@@ -56,7 +56,7 @@ pub async fn check_convergence(workload: &Workload<'_>) -> Result<Vec<ObjectKey>
             objects
                 .extend(read_object(workload, key, is_overdue).await?.map(|object| (key, object)));
         }
-        let keys = objects.iter().map(|&(key, _)| key.clone()).collect();
+        let keys = objects.iter().map(|(key, object)| ((*key).clone(), object.upload_id)).collect();
         Ok(check_steady_state(workload, &objects).await.map(|()| keys))
     })
     .await?;
@@ -108,14 +108,14 @@ async fn is_beyond_tolerance(workload: &Workload<'_>, key: &ObjectKey) -> Result
     let ReadOutcome::Found(object) = workload.head_object(key).await? else { return Ok(false) };
     let ObjectData::Sharded { holders, .. } = &object.data else { return Ok(false) };
     let upload_start = workload.find_content(object.etag)?.1.start;
-    let losses = workload.world.find_set(key).find_state_losses(upload_start);
+    let losses = workload.world.find_set(key, object.upload_id).find_state_losses(upload_start);
     let survivor_count = (holders.get_members() - losses).len();
     Ok(survivor_count < READ_QUORUM && survivor_count + losses.len() >= WRITE_QUORUM)
 }
 
 /// Returns whether 8 drives have each shard of `object`.
 async fn is_repairable(world: &World, key: &ObjectKey, object: &ObjectInfo) -> bool {
-    let set = world.find_set(key);
+    let set = world.find_set(key, object.upload_id);
     list_object_paths(world, key, object).await.is_ok_and(|paths| {
         paths.iter().skip(1).all(|shard_path| set.find_copies(shard_path).len() >= READ_QUORUM)
     })
@@ -153,7 +153,7 @@ async fn check_steady_state(
         let members = holders.get_members();
         ensure!(members == MemberSet::ALL, "{key} records only the holders {members:?}");
         let paths = list_object_paths(world, key, object).await?;
-        expected_paths[world.find_set(key).id.0 as usize].extend(paths);
+        expected_paths[world.find_set(key, object.upload_id).id.0 as usize].extend(paths);
     }
     world.sets.iter().zip(&expected_paths).try_for_each(|(set, paths)| check_files(set, paths))?;
     world.nodes.iter().try_for_each(|&node| world.get_endpoint(node).admission.check_idle())?;

@@ -83,7 +83,7 @@ async fn run_rounds(workload: &Workload<'_>) -> Result<Report> {
     let world = workload.world;
     prepare_cluster(workload).await?;
     check_addressing(world, world.random.choose_item(&world.nodes)).await?;
-    let [hot_set, cold_set] = [0, 1].map(|index| world.find_set(&workload.keys[index]).id);
+    let [hot_set, cold_set] = [0, 1].map(|index| world.get_home(&workload.keys[index]));
     workload.count_event("seeds with a bucket on several sets", (hot_set != cold_set).into());
 
     for round in 1..=world.random.generate_in(1..=2) {

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use tokio::time::sleep;
 
 use crate::faults::{Fault, inject_fault};
+use crate::workload::objects::ReadOutcome;
 use crate::workload::status::STATUS_EVENT;
 use crate::{prepare_cluster, run_in_world};
 
@@ -22,7 +23,11 @@ fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result
         run_in_world(seed, async |workload| {
             prepare_cluster(workload).await?;
             let (world, key) = (workload.world, &workload.keys[0]);
-            let (set, member) = (world.find_set(key), world.random.generate_in(..SET_SIZE));
+            // A key with an object stays on its set.
+            workload.upload_master(key).await?;
+            let ReadOutcome::Found(object) = workload.head_object(key).await? else { return Ok(0) };
+            let set = world.find_set(key, object.upload_id);
+            let member = world.random.generate_in(..SET_SIZE);
             let fault = Fault::RollbackDuringPublication;
             let publish = async {
                 workload.upload_master(key).await?;

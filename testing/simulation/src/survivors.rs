@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use barrow_types::{DiskId, ObjectKey, READ_QUORUM, SET_SIZE};
+use barrow_types::{DiskId, ObjectKey, READ_QUORUM, SET_SIZE, UploadId};
 
 use crate::convergence::read_object;
 use crate::workload::Workload;
@@ -13,13 +13,13 @@ use crate::world::{DriveFaults, DriveSet, World};
 /// every set, because the answer for an absent key also depends on the set of its bucket.
 pub async fn check_eight_survivors(
     workload: &Workload<'_>,
-    with_object: &[ObjectKey],
+    with_object: &[(ObjectKey, UploadId)],
 ) -> Result<()> {
     let world = workload.world;
     let choose_survivors = |set| choose_survivors(world, set);
     for set in world.sets.iter().filter(|_| world.sets.len() > 1) {
-        let keys = with_object.iter().filter(|key| world.find_set(key).id == set.id);
-        let keys: Vec<_> = keys.cloned().collect();
+        let keys = with_object.iter().filter(|(key, id)| world.find_set(key, *id).id == set.id);
+        let keys: Vec<_> = keys.map(|(key, _)| key.clone()).collect();
         if !keys.is_empty() {
             read_from_survivors(workload, &choose_survivors(set), &keys).await?;
         }

@@ -1,5 +1,6 @@
 //! `barrow admin status`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -10,7 +11,7 @@ use barrow_admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
 use barrow_admission::AdmissionStatus;
 use barrow_disk::DiskState;
 use barrow_protocol::reports::{
-    ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, NodeStatus,
+    ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, LoadStatus, NodeStatus,
 };
 use barrow_types::{READ_QUORUM, SET_SIZE};
 use futures::future::{TryFutureExt, join_all};
@@ -27,6 +28,9 @@ use super::output::{
 pub struct StatusReport {
     #[serde(flatten)]
     cluster: ClusterStatus,
+    /// The bytes of objects that the sets can still take, and that they could if they were empty.
+    usable_free_bytes: u64,
+    usable_bytes: u64,
     /// The nodes whose S3 port answered.
     gateways: Vec<GatewayStatus>,
 }
@@ -36,7 +40,16 @@ pub async fn fetch_status(client: &AdminClient) -> Result<StatusReport> {
         |node| client.call_node(node, &GetNodeReport).map_ok(|report| report.gateway);
     let gateways = join_all(client.map.list_nodes().map(fetch_gateway));
     let (cluster, gateways) = tokio::join!(client.call_cluster(&GetClusterStatus), gateways);
-    Ok(StatusReport { cluster: cluster?, gateways: gateways.into_iter().flatten().collect() })
+    let cluster = cluster?;
+    let loads = cluster.sets.iter().map(|set| set.load);
+    let usable_free_bytes = loads.clone().map(|load| load.free_bytes).sum();
+    let usable_bytes = loads.map(|load| load.capacity_bytes).sum();
+    Ok(StatusReport {
+        cluster,
+        usable_free_bytes,
+        usable_bytes,
+        gateways: gateways.into_iter().flatten().collect(),
+    })
 }
 
 pub async fn print_status(client: &AdminClient, is_json: bool) -> Result<ExitCode> {
@@ -63,7 +76,7 @@ pub fn has_settled(state: DiskState) -> bool {
 }
 
 fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()> {
-    let StatusReport { cluster, gateways } = report;
+    let StatusReport { cluster, gateways, .. } = report;
     let up_count = cluster.nodes.iter().filter(|node| node.error.is_none()).count();
     let versions: BTreeSet<_> = gateways.iter().map(|gateway| gateway.version.as_str()).collect();
     let versions = Vec::from_iter(versions).join(" and ");
@@ -72,12 +85,15 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     writeln!(output, "Nodes    {up_count} of {} up, version {versions}", cluster.nodes.len())?;
     writeln!(output, "Disks    {}", describe_disks(cluster))?;
     writeln!(output, "Sets     {healthy_set_count} of {} healthy", cluster.sets.len())?;
+    let [free, total] = [report.usable_free_bytes, report.usable_bytes].map(format_bytes);
+    writeln!(output, "Space    {free} free for objects, of {total}")?;
     writeln!(output, "Objects  {}", describe_holders(cluster.objects_by_live_holders))?;
     writeln!(output, "Uploads  {}", describe_holders(cluster.uploads_by_live_holders))?;
     writeln!(output, "Queues   {}", describe_queues(gateways))?;
     writeln!(output, "Repair   {}", describe_repair(cluster))?;
     writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
     for (heading, lines) in [
+        ("Load by set, the busiest first", list_set_loads(cluster)),
         ("Nodes and disks with problems", list_hardware_problems(cluster)),
         ("Background work that keeps failing", list_failing_workers(cluster)),
         ("Configurations that differ", list_configuration_differences(&cluster.configuration)),
@@ -232,6 +248,19 @@ fn list_failing_workers(status: &ClusterStatus) -> Vec<String> {
         }
     }
     lines
+}
+
+fn list_set_loads(status: &ClusterStatus) -> Vec<String> {
+    let mut sets: Vec<_> = status.sets.iter().filter(|set| set.load.capacity_bytes > 0).collect();
+    sets.sort_by_key(|set| (Reverse(set.load.active_uploads), set.load.free_bytes));
+    let lines = sets.into_iter().map(|set| {
+        let LoadStatus { active_uploads, bytes_per_second, free_bytes, capacity_bytes } = set.load;
+        let rate = bytes_per_second.map(|rate| format!(", up to {}/s", format_bytes(rate)));
+        let used_percent = 100.0 * (1.0 - free_bytes as f64 / capacity_bytes as f64);
+        let (set, rate) = (set.set, rate.unwrap_or_default());
+        format!("set {set}: {active_uploads} active uploads{rate}, {used_percent:.0}% full")
+    });
+    lines.collect()
 }
 
 fn list_set_problems(status: &ClusterStatus) -> Vec<String> {

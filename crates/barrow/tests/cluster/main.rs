@@ -19,6 +19,7 @@ mod lost_sets;
 mod main_job;
 mod open_uploads;
 mod operations;
+mod placement;
 mod reads;
 mod repair;
 mod replaced_parts;

@@ -18,7 +18,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use self::reads::ReadObjects;
 use crate::histogram::add_counts;
-use crate::recording::{Operation, Outcome, Recording, Window};
+use crate::recording::{Master, Operation, Outcome, Recording, Window};
 use crate::target::Target;
 use crate::workload::Workload;
 
@@ -170,14 +170,29 @@ impl Load {
         self.state.recording.lock().clone()
     }
 
+    /// Deletes the masters that have completed, unread, and forgets them, so that a long warm-up
+    /// needs little space. Returns their number.
+    pub async fn discard_completed_masters(&self) -> Result<usize> {
+        let is_completed = |master: &mut Master| master.outcome == Outcome::Completed;
+        let masters: Vec<_> =
+            self.state.recording.lock().masters.extract_if(.., is_completed).collect();
+        self.delete_keys(masters.iter().map(|master| master.key.as_str())).await?;
+        Ok(masters.len())
+    }
+
     /// Deletes the objects of this run, except the corrupt and unreadable ones, which are evidence.
     pub async fn delete_objects(&self, recording: &Recording) -> Result<()> {
-        let LoadState { client, workload, read_objects, key_prefix, .. } = &*self.state;
         // A Complete whose reply was lost may have published a failed master.
         let masters = recording
             .list_masters(Outcome::Verified)
             .chain(recording.list_masters(Outcome::Failed));
-        stream::iter(masters.map(|master| master.key.as_str()).chain(read_objects.list_keys()))
+        let keys = masters.map(|master| master.key.as_str());
+        self.delete_keys(keys.chain(self.state.read_objects.list_keys())).await
+    }
+
+    async fn delete_keys(&self, keys: impl Iterator<Item = &str>) -> Result<()> {
+        let LoadState { client, workload, key_prefix, .. } = &*self.state;
+        stream::iter(keys)
             .map(|key| client.delete_object(&workload.bucket, key))
             .buffer_unordered(OBJECTS_IN_FLIGHT)
             .try_collect()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use barrow_client::{Client, Content, Part, Upload};
-use barrow_types::{ObjectKey, RegisterId};
+use barrow_types::{ObjectKey, RegisterId, UploadId};
 use tokio::task::JoinSet;
 
 use super::LoadState;
@@ -68,6 +68,8 @@ impl LoadState {
         }
         let create = client.create_upload(&workload.bucket, &master.key);
         let upload = Arc::new(self.time_request(Operation::Create, create).await?);
+        let owner = upload.id.parse::<UploadId>().ok().and_then(|id| id.get_set());
+        master.set = master.set.map(|home| owner.map_or(home, |set| set.0));
         let result = async {
             let parts = self.upload_parts(&upload, master, content).await?;
             master.is_truncated = (parts.len() as u64) < part_count;

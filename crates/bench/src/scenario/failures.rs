@@ -60,7 +60,7 @@ pub(super) async fn run_stalled_disk(arguments: &ScenarioArguments) -> Result<Fi
     let harness = Harness::start(arguments, 2).await?;
     let cluster = &harness.cluster;
     let load = harness.start_load(ALL_NODES, harness.build_peak_workload()).await?;
-    let stalled_disk = cluster.find_disk(&harness.list_first_set_disks()[0])?;
+    let stalled_disk = cluster.find_disk(&harness.list_set_disks(0)[0])?;
     let mut node_disks = cluster.nodes[stalled_disk.node_index].disks.iter();
     let other_disk = node_disks.find(|&disk| disk != stalled_disk).expect("a node has 2 disks");
     let count_stored_bytes =

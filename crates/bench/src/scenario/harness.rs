@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use barrow_client::{Client, ClientOptions, Method, Request};
 use barrow_config::Config;
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::{Cluster, ClusterBuilder, wait_until};
 use barrow_types::{READ_QUORUM, SET_SIZE};
 use futures::future::try_join_all;
 
@@ -48,6 +48,16 @@ impl Harness {
         unscaled_bandwidth: Option<u64>,
     ) -> Result<Self> {
         let builder = arguments.cluster.configure_cluster()?.with_disks_per_node(set_count);
+        // The peak workload chooses its sets through its keys.
+        let builder = builder.with_setting("placement.sample_count", 1);
+        Self::from_builder(arguments, builder, unscaled_bandwidth).await
+    }
+
+    pub async fn from_builder(
+        arguments: &ScenarioArguments,
+        builder: ClusterBuilder,
+        unscaled_bandwidth: Option<u64>,
+    ) -> Result<Self> {
         let cluster = builder.start().await?;
         let harness = Self {
             config: Config::load_file(&cluster.config_path)?,
@@ -77,10 +87,9 @@ impl Harness {
         &self.cluster.nodes[node_index].disks[0].id
     }
 
-    /// Returns the ids of the disks of set 0.
-    pub fn list_first_set_disks(&self) -> [String; SET_SIZE] {
+    pub fn list_set_disks(&self, set: usize) -> [String; SET_SIZE] {
         let map = &self.config.map;
-        map.get_members(barrow_types::SetId(0)).map(|disk| map.get_disk_name(disk))
+        map.get_members(barrow_types::SetId(set as u32)).map(|disk| map.get_disk_name(disk))
     }
 
     /// Returns an endless load of four times more parts than there are permits.

@@ -12,6 +12,7 @@ mod harness;
 mod maintenance;
 mod overload;
 mod permit_exhaustion;
+mod placement;
 
 use std::process::ExitCode;
 
@@ -22,13 +23,14 @@ use self::findings::Findings;
 use self::gateways::Starvation::{CpuShare, DutyCycle};
 use self::harness::{KIB, MB, MIB};
 use self::permit_exhaustion::ClientFault;
+use self::placement::Hardware;
 use crate::local_cluster::LocalClusterArguments;
 use crate::output::print_result;
 
 #[derive(Args, Debug)]
 #[command(arg_required_else_help = true)]
 pub(crate) struct ScenarioArguments {
-    /// Scenarios to run, one after another. Each takes 1 to 7 minutes and up to 30 GB
+    /// Scenarios to run, one after another. Each takes 1 to 10 minutes and up to 30 GB
     #[arg(value_name = "NAME", required_unless_present = "all")]
     scenarios: Vec<Scenario>,
     /// Run every scenario
@@ -104,6 +106,16 @@ enum Scenario {
     FastDisks,
     /// Parts of 64 MiB on disks of 180 MB/s that each fsync occupies for 10 ms
     HardDisks,
+    /// 200 clients upload one master after another to 24 sets
+    PlacementSteady,
+    /// The same, while 4 disks of each of 2 sets run at a tenth of their speed
+    PlacementSlowSets,
+    /// The same on sets that differ 2 times in speed and in size
+    PlacementMixed,
+    /// 200 clients start one master each at the same time
+    PlacementWave,
+    /// 200 clients fill sets that differ 2 times in size
+    PlacementFilling,
     /// A disk of an idle cluster is replaced, and then all disks are scrubbed
     RepairIdle,
     /// The same with 4 disks of one set
@@ -148,6 +160,13 @@ impl Scenario {
             Self::LargeParts => extremes::run_capped(arguments, 64 * MIB, 50 * MB).await,
             Self::SlowDisks => extremes::run_capped(arguments, 8 * MIB, 5 * MB).await,
             Self::HardDisks => maintenance::run_hard_disks(arguments).await,
+            Self::PlacementSteady => placement::run_steady(arguments, Hardware::Equal).await,
+            Self::PlacementSlowSets => {
+                placement::run_steady(arguments, Hardware::TwoSlowSets).await
+            }
+            Self::PlacementMixed => placement::run_steady(arguments, Hardware::Mixed).await,
+            Self::PlacementWave => placement::run_wave(arguments).await,
+            Self::PlacementFilling => placement::run_filling(arguments).await,
             Self::RepairIdle => maintenance::run_idle_repair(arguments, 1).await,
             Self::RepairFourDisks => maintenance::run_idle_repair(arguments, 4).await,
             Self::RepairPeak => maintenance::run_peak_repair(arguments).await,

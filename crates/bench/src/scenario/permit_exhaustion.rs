@@ -27,7 +27,7 @@ pub(super) async fn run_slow_set(arguments: &ScenarioArguments) -> Result<Findin
     // Three sets drain the queues three times faster than one, so shorter windows suffice.
     load.run_window(WINDOW_SECONDS / 3).await;
     let before = load.run_window(WINDOW_SECONDS / 2).await;
-    for disk_id in &harness.list_first_set_disks()[..4] {
+    for disk_id in &harness.list_set_disks(0)[..4] {
         harness.cluster.set_fault(disk_id, SLOW_DISK_FAULT).await?;
     }
     let during = load.run_window(3 * WINDOW_SECONDS).await;

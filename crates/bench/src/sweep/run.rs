@@ -35,8 +35,12 @@ struct Run<'a> {
 }
 
 pub(super) async fn run_case(case: &Case, arguments: &LocalClusterArguments) -> Result<CaseResult> {
-    let cluster =
-        arguments.configure_cluster()?.with_disks_per_node(case.set_count).start().await?;
+    let cluster = arguments
+        .configure_cluster()?
+        .with_disks_per_node(case.set_count)
+        .with_setting("placement.sample_count", 1)
+        .start()
+        .await?;
     let map = Config::load_file(&cluster.config_path)?.map;
     let list_disks = |set| {
         let names = map.get_members(SetId(set as u32)).map(|disk| map.get_disk_name(disk));

@@ -30,6 +30,8 @@ struct ConfigFile {
     #[serde(default)]
     faults: FaultsConfig,
     #[serde(default)]
+    placement: PlacementConfig,
+    #[serde(default)]
     write: WriteConfig,
     #[serde(default)]
     read: ReadConfig,
@@ -104,6 +106,7 @@ impl ConfigFile {
 /// The sections that the store uses.
 #[derive(Clone, Debug, Default)]
 pub struct StoreConfig {
+    pub placement: PlacementConfig,
     pub write: WriteConfig,
     pub read: ReadConfig,
     pub repair: RepairConfig,
@@ -146,7 +149,7 @@ impl Config {
         let section_digests = file.compute_section_digests(&document);
         file.resolve_paths(path.parent().unwrap_or(path));
         let epochs = file.build_epochs().map_err(|kind| ConfigError::new(path, kind))?;
-        let ConfigFile { write, read, repair, scrub, garbage, storage, .. } = file;
+        let ConfigFile { placement, write, read, repair, scrub, garbage, storage, .. } = file;
         Ok(Self {
             path: path.to_owned(),
             map: epochs[epochs.len() - 1].clone(),
@@ -157,7 +160,7 @@ impl Config {
             admission: file.admission,
             s3: file.s3,
             faults: file.faults,
-            store: StoreConfig { write, read, repair, scrub, garbage, storage },
+            store: StoreConfig { placement, write, read, repair, scrub, garbage, storage },
             access_keys: file.access_keys,
             section_digests,
         })

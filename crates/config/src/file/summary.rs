@@ -45,12 +45,13 @@ impl ConfigFile {
         document: &toml::Table,
     ) -> BTreeMap<String, SectionDigest> {
         let Self { cluster, nodes, access_keys: _, tls, admission, s3, faults, .. } = self;
-        let Self { write, read, repair, scrub, garbage, storage, .. } = self;
+        let Self { placement, write, read, repair, scrub, garbage, storage, .. } = self;
         let settings: [(&str, &dyn Debug); _] = [
             ("tls", tls),
             ("admission", admission),
             ("s3", s3),
             ("faults", faults),
+            ("placement", placement),
             ("write", write),
             ("read", read),
             ("repair", repair),

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use barrow_disk::DiskResult;
 use barrow_disk::registers::IndexRow;
+use barrow_protocol::load::SetLoad;
 use barrow_protocol::messages::{MissingHolders, SummarizeSet};
 use barrow_protocol::records::{ALL_OBJECTS_SCOPE, ObjectName};
-use barrow_protocol::reports::{DegradedObject, Health, SetStatus};
+use barrow_protocol::reports::{DegradedObject, Health, LoadStatus, SetStatus};
 use barrow_replica::DiskHandler;
 use barrow_set_client::SetClient;
 use barrow_types::{MemberSet, WRITE_QUORUM};
@@ -125,7 +126,11 @@ impl Tally {
 
 impl DiskHandler<SummarizeSet> for MaintainedReplica {
     async fn handle_call(self: &Arc<Self>, _: SummarizeSet) -> DiskResult<SetStatus> {
-        self.summarize_set().await
+        let (status, load) = futures::join!(self.summarize_set(), self.set.measure_load());
+        let SetLoad { uploads, bytes_per_second, free_bytes, capacity_bytes, .. } = load;
+        let active_uploads = uploads.active_count;
+        let load = LoadStatus { active_uploads, bytes_per_second, free_bytes, capacity_bytes };
+        Ok(SetStatus { load, ..status? })
     }
 }
 

@@ -25,8 +25,10 @@ pub struct ReadUploadLoad;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct UploadLoad {
     pub uploads: UploadCounts,
-    /// The bytes per second at which the disk has written parts, if it has lately.
+    /// The bytes per second at which the disk has written parts, if it has since it started.
     pub write_rate: Option<u64>,
+    /// Whether the disk has written a part lately.
+    pub is_rate_recent: bool,
 }
 
 impl DiskCall for ReadUploadLoad {

@@ -43,11 +43,17 @@ impl StreamHandler<WriteShard> for Replica {
         let shard = IncomingShard { upload, signed_at, handle };
         self.incoming_shards.lock().insert(key, shard);
         self.activity.record_shard_start();
+        let is_part = matches!(call.command, Command::Open);
+        self.active_uploads.lock().record_shard_start(upload.register, is_part);
 
         let mut receiver = ShardReceiver { replica: self, target: call.target, stream };
         let result =
             Abortable::new(receiver.write_shard(call.command, payload), registration).await;
         self.incoming_shards.lock().remove(&key);
+        if is_part {
+            let report = self.disk.get_report();
+            self.active_uploads.lock().record_part_end(upload.register, &report);
+        }
         if let Ok(Err(CallError::Disk(error))) = result {
             // If this fails too, the gateway has ended the stream and needs no cause.
             let _ = receiver.send_reply(Err(error)).await;

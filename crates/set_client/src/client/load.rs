@@ -1,7 +1,6 @@
 //! Measures the load of a set, and reserves a share of it for a new upload.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use barrow_disk::DiskReport;
 use barrow_protocol::load::SetLoad;
@@ -21,10 +20,7 @@ fn combine_replies(
     let Some(&(counting_member, UploadLoad { uploads, .. }, _)) = members.first() else {
         return SetLoad::default();
     };
-    let backlogs = members.iter().map(|(_, load, report)| {
-        let rate = load.write_rate.unwrap_or(u64::MAX).max(1);
-        Duration::from_secs_f64(report.load.backlog_bytes as f64 / rate as f64)
-    });
+    let backlogs = members.iter().map(|(.., report)| report.writes.delay);
     let mut spaces: Vec<_> = members.iter().map(|(.., it)| it.get_usable_space()).collect();
     spaces.sort_by_key(|space| space.available_bytes);
     let space = spaces[MAX_FULL_DISKS.min(spaces.len() - 1)];
@@ -34,6 +30,7 @@ fn combine_replies(
         uploads,
         counting_member,
         bytes_per_second: compute_set_rate(members.iter().map(|(_, load, _)| load.write_rate)),
+        is_rate_recent: members.iter().any(|(_, load, _)| load.is_rate_recent),
         backlog: compute_median(backlogs).unwrap_or_default(),
         free_bytes: space.available_bytes.saturating_mul(READ_QUORUM as u64),
         capacity_bytes: space.total_bytes.saturating_mul(READ_QUORUM as u64),

@@ -62,7 +62,8 @@ impl Workload<'_> {
         })
         .await;
         let Some(id) = self.accept_result(key, result)? else { return Ok(None) };
-        let upload = Upload { workload: self, key, set: self.world.find_set(key), id, start };
+        let upload = Upload { workload: self, key, set: self.world.find_set(key, id), id, start };
+        self.count_event("uploads on another set than the home", id.get_set().is_some().into());
         let numbers = 1..=self.world.random.generate_in(1..=4) as PartNumber;
         let parts = try_join_all(numbers.map(|number| upload.write_part(number))).await?;
         Ok(parts.into_iter().collect::<Option<_>>().map(|parts| (upload, parts)))

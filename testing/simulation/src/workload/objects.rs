@@ -124,7 +124,7 @@ impl Workload<'_> {
             return Ok(ReadOutcome::Unavailable);
         };
         self.record_reply(key, Effect::Read(Some(self.find_content(object.etag)?.0)), call, None);
-        check_holders(self.world.find_set(key), key, &object, start)?;
+        check_holders(self.world.find_set(key, object.upload_id), key, &object, start)?;
         Ok(ReadOutcome::Found(Box::new(object)))
     }
 
@@ -138,7 +138,8 @@ impl Workload<'_> {
         let start = if is_whole { 0 } else { random.generate_in(..expected.len()) };
         let end =
             if is_whole { expected.len() } else { random.generate_in(start + 1..=expected.len()) };
-        let copies = FileCopies::from_drives(self.world.find_set(key), key, object)?;
+        let copies =
+            FileCopies::from_drives(self.world.find_set(key, object.upload_id), key, object)?;
         let (call, name, info) = (self.advance_tick(), key.clone(), object.clone());
         let result = send_request(self.world, async move |connection| {
             let key = connection.node.gateway.locate_upload(&name, info.upload_id).await?;

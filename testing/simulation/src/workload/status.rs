@@ -18,7 +18,7 @@ impl Workload<'_> {
     pub async fn check_status_of_object(&self, key: &ObjectKey) -> Result<()> {
         let ReadOutcome::Found(object) = self.head_object(key).await? else { return Ok(()) };
         let ObjectData::Sharded { manifest, holders, .. } = &object.data else { return Ok(()) };
-        let set = self.world.find_set(key);
+        let set = self.world.find_set(key, object.upload_id);
         let paths = read_object_paths(set, UploadRef::new(key, object.upload_id), *manifest)?;
         let lacks_files = |&member: &usize| {
             !paths.iter().all(|path| set.drives[member].has_synced_since_state_loss(path))

@@ -20,7 +20,7 @@ use barrow_placement::ClusterMap;
 use barrow_protocol::reports::DiskStatus;
 use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
-use barrow_types::{ClusterId, DiskId, NodeId, ObjectKey};
+use barrow_types::{ClusterId, DiskId, NodeId, ObjectKey, RegisterId, SetId, UploadId};
 use tokio::time::Instant;
 
 use crate::admission::{CheckedAdmission, choose_limits};
@@ -73,10 +73,14 @@ impl World {
         Ok(world)
     }
 
-    /// Returns the set that stores `key`. Every check finds a key's drives through this.
-    pub fn find_set(&self, key: &ObjectKey) -> &DriveSet {
-        let located = self.get_endpoint(self.nodes[0]).node.gateway.guess_owner(key, None);
-        &self.sets[located.set.id.0 as usize]
+    /// Returns the set that stores the upload `id` of `key`. Every check finds drives through this.
+    pub fn find_set(&self, key: &ObjectKey, id: UploadId) -> &DriveSet {
+        &self.sets[id.get_set().unwrap_or_else(|| self.get_home(key)).0 as usize]
+    }
+
+    pub fn get_home(&self, key: &ObjectKey) -> SetId {
+        let gateway = self.get_endpoint(self.nodes[0]).node.gateway.clone();
+        gateway.get_home_set(RegisterId::for_key(key)).id
     }
 
     /// Returns the drives of `node`, in the order of its disk indexes.

@@ -1,0 +1,282 @@
+//! The choice of a master's set, and keys whose owner is not their home.
+
+use anyhow::Result;
+use barrow_client::{Client, Content, Method, Request, Upload};
+use barrow_config::Config;
+use barrow_testkit::{Cluster, wait_until};
+use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
+use futures::future::try_join_all;
+
+use crate::{BUCKET, KIB, configure_cluster, start_cluster_with};
+
+const PART_SIZE: u64 = 64 * KIB;
+
+/// A cluster whose sets have no node in common if it has one disk per node.
+struct Site {
+    cluster: Cluster,
+    client: Client,
+    config: Config,
+}
+
+impl Site {
+    async fn start(node_count: usize, disks_per_node: usize) -> Result<Self> {
+        let builder = configure_cluster().with_nodes(node_count);
+        let (cluster, client) =
+            start_cluster_with(builder.with_disks_per_node(disks_per_node)).await?;
+        cluster.wait_until_healthy().await?;
+        Ok(Self { config: Config::load_file(&cluster.config_path)?, cluster, client })
+    }
+
+    fn get_home(&self, key: &str) -> u32 {
+        self.config.map.get_set(RegisterId::for_key(&ObjectKey::new(BUCKET, key))).0
+    }
+
+    fn list_keys(&self, prefix: &str, home: u32) -> impl Iterator<Item = String> {
+        let keys = (0..).map(move |index| format!("{prefix}{index}"));
+        keys.filter(move |key| self.get_home(key) == home)
+    }
+
+    fn get_owner(&self, upload: &Upload) -> u32 {
+        let set = upload.id.parse::<UploadId>().unwrap().get_set();
+        set.map_or(self.get_home(&upload.key), |set| set.0)
+    }
+
+    fn list_nodes(&self, set: u32) -> Vec<usize> {
+        self.config.map.get_members(SetId(set)).iter().map(|disk| disk.node.0 as usize).collect()
+    }
+
+    fn list_disks(&self, set: u32) -> [String; 12] {
+        self.config.map.get_members(SetId(set)).map(|disk| self.config.map.get_disk_name(disk))
+    }
+
+    /// Creates an upload of the empty `key` on `owner`, by making the other sets busy.
+    async fn create_upload_on(&self, key: &str, owner: u32) -> Result<Upload> {
+        let mut others = Vec::new();
+        loop {
+            let upload = self.client.create_upload(BUCKET, key).await?;
+            if self.get_owner(&upload) == owner {
+                try_join_all(others.iter().map(|it| self.client.abort_upload(it))).await?;
+                return Ok(upload);
+            }
+            self.client.abort_upload(&upload).await?;
+            let other = self.client.create_upload(BUCKET, &format!("busy{}", others.len())).await?;
+            if self.get_owner(&other) == owner {
+                self.client.abort_upload(&other).await?;
+            } else {
+                others.push(other);
+            }
+        }
+    }
+
+    async fn upload_on(&self, key: &str, owner: u32, seed: u64) -> Result<()> {
+        finish_upload(&self.client, &self.create_upload_on(key, owner).await?, seed).await
+    }
+
+    /// Empties the disks of `nodes`, and resets `sets`.
+    async fn reset_sets(&self, nodes: &[usize], sets: &[u32]) -> Result<()> {
+        self.cluster.kill_nodes(nodes.to_vec()).await?;
+        let mut disks = nodes.iter().flat_map(|&index| &self.cluster.nodes[index].disks);
+        disks.try_for_each(|disk| disk.wipe_files())?;
+        self.cluster.start_nodes(nodes.to_vec()).await?;
+        for set in sets {
+            let command = ["admin", "reset-set", &set.to_string(), "--accept-data-loss"];
+            let reset_set = || async { self.cluster.run_command(&command).await.map(|_| true) };
+            wait_until("the set is reset", reset_set).await?;
+        }
+        wait_until("every disk serves", || async {
+            let status = self.cluster.get_status().await?;
+            Ok(status["sets"].as_array().unwrap().iter().all(|set| set["live_disk_count"] == 12))
+        })
+        .await
+    }
+
+    async fn list_objects(&self) -> Result<Vec<String>> {
+        Ok(self.client.list_objects(BUCKET, "").await?.into_iter().map(|it| it.key).collect())
+    }
+}
+
+fn create_content(seed: u64) -> Content {
+    Content::new(seed, 2 * PART_SIZE)
+}
+
+async fn upload_two_parts(
+    client: &Client,
+    upload: &Upload,
+    seed: u64,
+) -> Result<Vec<barrow_client::Part>> {
+    let parts = create_content(seed).split_parts(PART_SIZE).zip(1..);
+    Ok(try_join_all(parts.map(|(part, number)| client.upload_part(upload, number, part))).await?)
+}
+
+async fn finish_upload(client: &Client, upload: &Upload, seed: u64) -> Result<()> {
+    client.complete_upload(upload, &upload_two_parts(client, upload, seed).await?).await?;
+    Ok(())
+}
+
+async fn get_head_status(client: &Client, key: &str) -> Option<u16> {
+    client
+        .head_object(BUCKET, key)
+        .await
+        .map_or_else(|it| Some(it.get_status()?.into()), |_| Some(200))
+}
+
+#[tokio::test]
+async fn eight_holders_serve_a_forwarded_object_without_its_home() -> Result<()> {
+    let site = Site::start(24, 1).await?;
+    let [key, absent_key] = [0, 1].map(|index| site.list_keys("master", 0).nth(index).unwrap());
+    site.upload_on(&key, 1, 1).await?;
+    site.cluster.wait_until_healthy().await?;
+    let inspection = site.cluster.inspect_object(BUCKET, &key).await?;
+    assert_eq!((&inspection["home"], &inspection["set"]), (&0.into(), &1.into()));
+
+    let (home_nodes, holders) = (site.list_nodes(0), site.list_nodes(1));
+    site.cluster.kill_nodes(holders.clone()).await?;
+    home_nodes.iter().for_each(|&index| site.cluster.pause_node(index));
+    site.cluster.start_nodes(holders[4..].to_vec()).await?;
+    let read_object = async |index: usize| {
+        let client = site.cluster.create_node_client(index);
+        Ok(client.verify_object(BUCKET, &key, create_content(1)).await.map(|()| true)?)
+    };
+    wait_until("the object is read while its home is silent", || read_object(holders[4])).await?;
+
+    site.cluster.kill_nodes(home_nodes).await?;
+    wait_until("the object is read while its home is dead", || read_object(holders[5])).await?;
+    let client = site.cluster.create_node_client(holders[5]);
+    assert_eq!(get_head_status(&client, &absent_key).await, Some(503));
+    Ok(())
+}
+
+#[tokio::test]
+async fn moved_key_keeps_its_answers_and_corrects_cached_owners() -> Result<()> {
+    let site = Site::start(12, 3).await?;
+    let (client, key) = (&site.client, site.list_keys("master", 0).next().unwrap());
+    let [reader, writer] = [0, 1].map(|index| site.cluster.create_node_client(index));
+    let delete = |invocation: usize| {
+        let request = Request::for_object(Method::DELETE, BUCKET, &key);
+        request.with_header("amz-sdk-invocation-id", invocation)
+    };
+    let mut completions = Vec::new();
+    for (index, owner) in [1, 2, 0, 1, 0, 2].into_iter().enumerate() {
+        let upload = site.create_upload_on(&key, owner).await?;
+        let parts = upload_two_parts(client, &upload, index as u64).await?;
+        let etag = client.complete_upload(&upload, &parts).await?;
+        completions.push((upload, parts, etag));
+        for (upload, parts, etag) in &completions {
+            assert_eq!(&client.complete_upload(upload, parts).await?, etag);
+        }
+        for invocation in 0..index {
+            writer.send(&delete(invocation)).await?;
+        }
+        reader.verify_object(BUCKET, &key, create_content(index as u64)).await?;
+        assert_eq!(site.list_objects().await?, [key.as_str()]);
+        writer.send(&delete(index)).await?;
+        assert_eq!(get_head_status(&reader, &key).await, Some(404));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn reset_home_recovers_its_forwards() -> Result<()> {
+    let site = Site::start(24, 1).await?;
+    // The bucket must survive.
+    let owner = site.config.map.get_set(RegisterId::for_bucket(BUCKET)).0;
+    let keys: Vec<_> = site.list_keys("master", 1 - owner).take(2).collect();
+    site.upload_on(&keys[0], owner, 1).await?;
+    let open_upload = site.create_upload_on(&keys[1], owner).await?;
+    let home_nodes = site.list_nodes(1 - owner);
+    site.reset_sets(&home_nodes, &[1 - owner]).await?;
+
+    // The nodes of the home have restarted, so they have no cached owner.
+    let [reader, writer] = [0, 1].map(|index| site.cluster.create_node_client(home_nodes[index]));
+    reader.verify_object(BUCKET, &keys[0], create_content(1)).await?;
+    writer.put_object(BUCKET, &keys[1], "replaced by the open upload").await?;
+    finish_upload(&site.client, &open_upload, 2).await?;
+    reader.verify_object(BUCKET, &keys[1], create_content(2)).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn sets_that_are_lost_together_are_reset_one_after_another() -> Result<()> {
+    let site = Site::start(12, 2).await?;
+    let mut keys = Vec::new();
+    for home in [0, 1] {
+        let key = site.list_keys("master", home).next().unwrap();
+        site.upload_on(&key, 1 - home, 1).await?;
+        site.client.put_object(BUCKET, &key, "stored in its register").await?;
+        keys.push(key);
+    }
+    site.cluster.wait_until_healthy().await?;
+    site.reset_sets(&Vec::from_iter(0..10), &[0, 1]).await?;
+    let client = site.cluster.create_node_client(0);
+    for key in &keys {
+        assert_eq!(client.get_object(BUCKET, key).await?, "stored in its register");
+        client.delete_object(BUCKET, key).await?;
+        site.upload_on(key, site.get_home(key), 2).await?;
+        client.verify_object(BUCKET, key, create_content(2)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn simultaneous_uploads_spread_evenly_whatever_their_homes() -> Result<()> {
+    let site = Site::start(12, 4).await?;
+    let keys: Vec<_> = site.list_keys("master", 0).take(40).collect();
+    let uploads =
+        try_join_all(keys.iter().map(|key| site.client.create_upload(BUCKET, key))).await?;
+    let count_uploads = |set| uploads.iter().filter(|upload| site.get_owner(upload) == set).count();
+    let counts = [0, 1, 2, 3].map(count_uploads);
+    assert!(counts.iter().all(|count| (8..=12).contains(count)), "{counts:?}");
+
+    try_join_all(uploads.iter().map(|upload| finish_upload(&site.client, upload, 1))).await?;
+    let upload = site.client.create_upload(BUCKET, "active").await?;
+    wait_until("the status counts only the unfinished upload", || async {
+        upload_two_parts(&site.client, &upload, 1).await?;
+        let status = site.cluster.get_status().await?;
+        Ok((0..4).all(|set| {
+            let load = &status["sets"][set as usize]["load"];
+            load["active_uploads"] == u32::from(set == site.get_owner(&upload))
+                && load["bytes_per_second"].is_u64()
+        }))
+    })
+    .await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn idle_cluster_places_masters_on_sets_with_twelve_live_disks() -> Result<()> {
+    let site = Site::start(24, 1).await?;
+    site.cluster.kill_node(site.list_nodes(0)[3]).await?;
+    let client = site.cluster.create_node_client(site.list_nodes(1)[0]);
+    for key in site.list_keys("master", 0).take(8) {
+        let upload = client.create_upload(BUCKET, &key).await?;
+        assert_eq!(site.get_owner(&upload), 1);
+        finish_upload(&client, &upload, 1).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn new_keys_leave_a_full_home() -> Result<()> {
+    let site = Site::start(12, 2).await?;
+    for disk in site.list_disks(0) {
+        site.cluster.set_fault(&disk, "--capacity 32MiB").await?;
+    }
+    let content = Content::new(1, 4096 * KIB);
+    // These are larger than the set.
+    let keys: Vec<_> = site.list_keys("object", 0).take(80).collect();
+    wait_until("the capacity applies", || async {
+        let status = site.cluster.get_status().await?;
+        Ok(status["sets"][0]["load"]["capacity_bytes"] == 8 * 30 * 1024 * KIB)
+    })
+    .await?;
+    for key in &keys {
+        site.client.put_object(BUCKET, key, content).await?;
+    }
+    for (key, owner) in [(&keys[0], 0), (&keys[79], 1)] {
+        assert_eq!(site.cluster.inspect_object(BUCKET, key).await?["set"], owner);
+        site.client.verify_object(BUCKET, key, content).await?;
+    }
+    let key = site.list_keys("master", 0).next().unwrap();
+    assert_eq!(site.get_owner(&site.client.create_upload(BUCKET, &key).await?), 1);
+    Ok(())
+}
