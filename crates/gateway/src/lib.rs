@@ -21,7 +21,6 @@ mod put;
 mod put_rules;
 mod requests;
 mod revocations;
-mod search;
 mod state;
 mod uploads;
 mod versions;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Forward, Handover, KeyRecord, Ownership, Transfer};
-use barrow_set_client::SetClient;
+use barrow_set_client::{Cluster, SetClient};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -58,7 +58,10 @@ impl Gateway {
                 Ok((key.is_home() || key.is_owner(&record)).then_some((key, record)))
             }
         };
-        let (mut key, mut record) = self.search_owners(&home.set, read_claim).await?;
+        let (mut key, mut record) = self
+            .cluster
+            .search_sets(&home.set, Cluster::list_sets, SILENCE_TIMEOUT, read_claim)
+            .await?;
         if let Ownership::Forwarded(forward) = record.get_ownership() {
             key = self.follow_forward(&home, forward).await?;
             record = key.read_record().await?;

@@ -95,8 +95,7 @@ impl Gateway {
         let key = &self.locate_upload(key, id).await?;
         let resolved = key.set.resolve_parts(key.get_upload_ref(id)).await;
         // Read last: an upload that still exists had lost no file to garbage collection above.
-        let (bucket, upload) =
-            futures::join!(self.get_bucket(&key.name.bucket), self.read_upload(key, id));
+        let (bucket, upload) = futures::join!(self.get_key_bucket(key), self.read_upload(key, id));
         let (generation, (settings, _)) = (bucket?.generation, upload?);
         if settings.bucket_generation != generation {
             return Err(StoreError::NoSuchUpload);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use barrow_maintenance::MaintainedReplica;
 use barrow_protocol::messages::{
-    CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard, ExchangeStarts, FormatDisk,
-    GetConfigSummary, GetGatewayLoad, IsPutRunning, IsUploadIdle, ListChangedUploads,
+    AnnounceExpansions, CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard, ExchangeStarts,
+    FormatDisk, GetConfigSummary, GetGatewayLoad, IsPutRunning, IsUploadIdle, ListChangedUploads,
     ListDiskStatuses, ListFiles, ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions,
     Ping, Propose, ReadClock, ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp,
     ReadManifest, ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease,
@@ -29,6 +29,7 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_disk_call::<Replica, ReadFormatState>();
     router.add_node_call::<FormatDisk>();
     router.add_node_call::<ReportVersion>();
+    router.add_node_call::<AnnounceExpansions>();
     router.add_node_call::<StartRepair>();
     router.add_node_call::<StartScrub>();
     router.add_node_call::<ListDiskStatuses>();

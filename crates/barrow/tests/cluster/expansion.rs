@@ -5,10 +5,15 @@ use std::path::Path;
 use std::process::Output;
 
 use anyhow::Result;
-use barrow_testkit::ClusterBuilder;
+use barrow_client::{Client, Content};
+use barrow_testkit::{Cluster, ClusterBuilder, wait_until};
 use tokio::process::Command;
 
-use crate::{configure_cluster, start_cluster_with};
+use crate::{BUCKET, KIB, configure_cluster, start_cluster_with};
+
+fn get_content() -> Content {
+    Content::new(1, 100 * KIB)
+}
 
 /// One set, which stays writable without any one node.
 fn configure_one_set() -> ClusterBuilder {
@@ -25,6 +30,89 @@ async fn assert_refused(config_path: &Path, arguments: &str, expected: &str) -> 
     let output = run_with_config(config_path, arguments).await?;
     let is_explained = String::from_utf8_lossy(&output.stderr).contains(expected);
     assert!(output.status.code() == Some(2) && is_explained, "{arguments}: {output:?}");
+    Ok(())
+}
+
+/// Uploads masters until one is on `set`, and returns its key.
+async fn upload_master_to_set(cluster: &Cluster, client: &Client, set: u64) -> Result<String> {
+    for key in (0..200).map(|number| format!("set{set}/master{number}")) {
+        let upload = client.create_upload(BUCKET, &key).await?;
+        let part = client.upload_part(&upload, 1, get_content()).await?;
+        if cluster.inspect_upload(&upload).await?["set"] == set {
+            client.complete_upload(&upload, &[part]).await?;
+            return Ok(key);
+        }
+    }
+    anyhow::bail!("set {set} took none of 200 masters")
+}
+
+async fn list_keys(client: &Client) -> Result<Vec<String>> {
+    Ok(client.list_objects(BUCKET, "").await?.into_iter().map(|object| object.key).collect())
+}
+
+#[tokio::test]
+async fn added_sets_take_masters_that_a_node_with_the_old_file_serves() -> Result<()> {
+    let (mut cluster, client) =
+        start_cluster_with(configure_one_set().with_argument("--tls")).await?;
+    client.put_object(BUCKET, "before", get_content()).await?;
+    let old_path = cluster.config_path.with_file_name("old.toml");
+    fs::copy(&cluster.config_path, &old_path)?;
+    cluster.kill_node(3).await?;
+    cluster.nodes[3].command[2] = format!("--config={}", old_path.display());
+    cluster.expand_cluster(4).await?;
+    cluster.expand_cluster(4).await?;
+    let client = cluster.create_node_client(4);
+    let first_key = upload_master_to_set(&cluster, &client, 1).await?;
+    let second_key = upload_master_to_set(&cluster, &client, 2).await?;
+
+    cluster.start_node(3).await?;
+    let client = cluster.create_node_client(3);
+    assert_eq!(list_keys(&client).await?, ["before", &first_key, &second_key]);
+    client.verify_object(BUCKET, &second_key, get_content()).await?;
+    cluster.wait_until_healthy().await?;
+    assert_eq!(cluster.get_status().await?["sets"].as_array().map(Vec::len), Some(3));
+    assert!(run_with_config(&old_path, "cluster check").await?.status.success());
+    let arguments = "cluster expand --hosts other{1..4} --disks d{1..3}";
+    assert_refused(&old_path, arguments, "has grown to 12").await?;
+
+    // Only 9 disks of the master's own set return.
+    cluster.kill_nodes(0..12).await?;
+    cluster.start_nodes(9..12).await?;
+    let client = cluster.create_node_client(9);
+    let is_served = || async {
+        Ok(client.verify_object(BUCKET, &second_key, get_content()).await.map(|()| true)?)
+    };
+    wait_until("the added set serves its master alone", is_served).await
+}
+
+#[tokio::test]
+async fn interrupted_expansion_resumes() -> Result<()> {
+    let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
+    // With 8 disks the first set can be read, but it cannot decide.
+    for disk in ["node0/disk0", "node1/disk0", "node2/disk0", "node3/disk0"] {
+        cluster.set_fault(disk, "--error-rate 1").await?;
+    }
+    let arguments = cluster.start_expansion(4).await?;
+    let waiting = arguments.join(" ") + " --timeout=0s";
+    wait_until("the added nodes report the cause", || async {
+        let output = run_with_config(&cluster.config_path, &waiting).await?;
+        Ok(String::from_utf8(output.stderr)?.contains("set 0 has"))
+    })
+    .await?;
+    let other = "cluster expand --hosts other{1..4} --disks d{1..3}";
+    assert_refused(&cluster.config_path, other, "expansion 1 in").await?;
+
+    cluster.kill_nodes(4..8).await?;
+    cluster.clear_fault("all").await?;
+    cluster.wait_until_healthy().await?;
+    client.put_object(BUCKET, "during", get_content()).await?;
+    assert_eq!(list_keys(&client).await?, ["during"]);
+    cluster.start_nodes(4..8).await?;
+    cluster.run_command(&arguments.iter().map(String::as_str).collect::<Vec<_>>()).await?;
+    let key = upload_master_to_set(&cluster, &client, 1).await?;
+    client.delete_object(BUCKET, "during").await?;
+    assert_eq!(client.delete_bucket(BUCKET).await.unwrap_err().get_code(), "BucketNotEmpty");
+    assert_eq!(list_keys(&client).await?, [key]);
     Ok(())
 }
 
@@ -71,5 +159,28 @@ async fn check_refuses_a_layout_that_is_no_extension() -> Result<()> {
         fs::write(&edited_path, edited.replace("/disk", "/absent"))?;
         assert_refused(&edited_path, "cluster check", expected).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn masters_on_an_added_set_survive_the_loss_of_the_first_set() -> Result<()> {
+    let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
+    cluster.expand_cluster(4).await?;
+    let key = upload_master_to_set(&cluster, &client, 1).await?;
+    cluster.kill_nodes(0..4).await?;
+    cluster.list_disks()[..12].iter().try_for_each(|disk| disk.wipe_files())?;
+    cluster.start_nodes(0..4).await?;
+
+    let error = cluster.run_command(&["cluster", "format"]).await.unwrap_err();
+    assert!(error.to_string().contains("the cluster holds data"), "{error}");
+    let client = cluster.create_node_client(0);
+    wait_until("a node without the map serves the master", || async {
+        Ok(client.verify_object(BUCKET, &key, get_content()).await.map(|()| true)?)
+    })
+    .await?;
+    cluster.run_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await?;
+    client.verify_object(BUCKET, &key, get_content()).await?;
+    assert_eq!(list_keys(&client).await?, [key]);
+    client.put_object(BUCKET, "after", get_content()).await?;
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod reads;
 mod uploads;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -208,6 +209,11 @@ impl LoadState {
     pub fn stop_clients(&self) {
         self.recording.lock().stop_second.get_or_insert(self.get_second());
         self.stop.cancel();
+    }
+
+    /// Returns the keys of the masters that have ended with `outcome` so far.
+    pub fn list_keys(&self, outcome: Outcome) -> BTreeSet<String> {
+        self.recording.lock().list_masters(outcome).map(|master| master.key.clone()).collect()
     }
 
     pub fn get_acknowledged_bytes(&self) -> u64 {

@@ -4,6 +4,7 @@
 //! small machine. `--scale` multiplies both.
 
 mod drift;
+mod expansion;
 mod extremes;
 mod failures;
 mod findings;
@@ -74,6 +75,8 @@ enum Scenario {
     KilledNode,
     /// Each node in turn is drained and restarted at peak
     RollingRestart,
+    /// 12 nodes grow to 24 at peak, while a client lists the masters
+    Expansion,
     /// 2 nodes get almost no CPU time and a third is dead, and clients keep using all three
     StarvedGateways,
     /// The same, but the 2 nodes get 70% of the CPU time that they need
@@ -147,6 +150,7 @@ impl Scenario {
             Self::PausedNode => failures::run_paused_node(arguments).await,
             Self::KilledNode => failures::run_killed_node(arguments).await,
             Self::RollingRestart => failures::run_rolling_restart(arguments).await,
+            Self::Expansion => expansion::run_expansion(arguments).await,
             Self::StarvedGateways => gateways::run_starved(arguments, DutyCycle).await,
             Self::StarvedGateways70 => gateways::run_starved(arguments, CpuShare(0.7)).await,
             Self::StarvedGateways50 => gateways::run_starved(arguments, CpuShare(0.5)).await,
