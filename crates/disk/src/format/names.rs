@@ -16,7 +16,6 @@ pub const TOKEN_PREFIX: &str = "opened-";
 pub const ACTIVITY_FILE: &str = "activity";
 pub const DAMAGE_FILE: &str = "damage";
 pub const SCRUB_FILE: &str = "scrub";
-pub const SEGMENTS_DIRECTORY: &str = "segments";
 pub const TEMPORARY_DIRECTORY: &str = "tmp";
 pub const UPLOADS_DIRECTORY: &str = "uploads";
 
@@ -35,7 +34,6 @@ pub fn is_root_name(name: &str) -> bool {
         ACTIVITY_FILE,
         DAMAGE_FILE,
         SCRUB_FILE,
-        SEGMENTS_DIRECTORY,
         TEMPORARY_DIRECTORY,
         UPLOADS_DIRECTORY,
         "lost+found",

@@ -6,7 +6,6 @@
 mod faults;
 mod local;
 mod retrying;
-mod segments;
 mod thread_pool;
 
 use std::io;
@@ -22,7 +21,6 @@ pub use faults::{FaultChange, Faults};
 use faults::{FaultInjector, FaultyFileSystem};
 use local::LocalFileSystem;
 use retrying::Retrying;
-use segments::SegmentFileSystem;
 use thread_pool::ThreadPool;
 
 /// What a file of [`OpenMode::ReadWrite`] keeps allocated beyond its end.
@@ -132,12 +130,8 @@ impl Volume {
 
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.
     pub fn from_directory(root: impl Into<PathBuf>) -> Self {
-        // For the comparison in `journal/shard-layout.md` only.
-        let file_system: Arc<dyn FileSystem> = match std::env::var_os("BARROW_SEGMENTS") {
-            Some(_) => Arc::new(SegmentFileSystem::new(root.into())),
-            None => Arc::new(LocalFileSystem::new(root.into())),
-        };
-        Self::new(file_system, Arc::new(ThreadPool::new())).with_retries()
+        Self::new(Arc::new(LocalFileSystem::new(root.into())), Arc::new(ThreadPool::new()))
+            .with_retries()
     }
 
     fn with_retries(self) -> Self {
