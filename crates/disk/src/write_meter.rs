@@ -13,8 +13,8 @@ use tokio::time::Instant;
 
 use crate::Disk;
 
-/// The weight of a sample falls by a factor of e in this time.
-const DECAY_TIME: Duration = Duration::from_secs(4);
+/// The weight of a sample falls by a factor of e in this many commit gaps.
+const DECAY_GAP_COUNT: u32 = 4;
 /// Assumed until the first shard is durable. It is low because a body that has started stays.
 const INITIAL_BYTES_PER_SECOND: f64 = 1e6;
 /// A faster disk counts as this fast, so that a limit on the delay also limits the memory.
@@ -23,8 +23,9 @@ const MAX_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
 const MAX_COUNTED_BYTES: u64 = 16 << 20;
 /// A shard whose bytes are still arriving counts for this long. Later its client is the limit.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(1);
-/// A disk that finishes nothing for longer is slower than measured. Group commit pauses for less.
-const MAX_COMMIT_GAP: Duration = Duration::from_secs(1);
+/// Bounds of the commit gap. A disk that finishes nothing for longer is slower than measured.
+const MIN_COMMIT_GAP: Duration = Duration::from_secs(1);
+const MAX_COMMIT_GAP: Duration = Duration::from_secs(4);
 
 /// How a disk keeps up with the shards of clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +89,8 @@ pub(crate) struct WriteMeter {
     /// Exponentially weighted sums of the samples.
     sampled_bytes: f64,
     sampled_seconds: f64,
+    /// The most bytes that become durable at once, or 0 if shards do so one by one.
+    group_bytes: u64,
 }
 
 impl WriteMeter {
@@ -100,17 +103,33 @@ impl WriteMeter {
             busy_time: Duration::ZERO,
             sampled_bytes: 0.0,
             sampled_seconds: 0.0,
+            group_bytes: 0,
         }
+    }
+
+    pub fn set_group_bytes(&mut self, group_bytes: u64) {
+        self.group_bytes = group_bytes;
+    }
+
+    fn get_sampled_rate(&self) -> f64 {
+        match self.sampled_bytes {
+            0.0 => INITIAL_BYTES_PER_SECOND,
+            bytes => bytes / self.sampled_seconds,
+        }
+    }
+
+    /// Returns the longest time between two commits that the sampled rate explains.
+    fn compute_commit_gap(&self) -> Duration {
+        let seconds = self.group_bytes as f64 / self.get_sampled_rate();
+        let gap = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
+        gap.clamp(MIN_COMMIT_GAP, MAX_COMMIT_GAP)
     }
 
     pub fn compute_estimate(&mut self, now: Instant) -> WriteEstimate {
         self.advance_time(now);
-        let mut rate = match self.sampled_bytes {
-            0.0 => INITIAL_BYTES_PER_SECOND,
-            bytes => bytes / self.sampled_seconds,
-        };
+        let mut rate = self.get_sampled_rate();
         // One shard that takes long is a straggler, and two are a slow disk.
-        if self.busy_time > MAX_COMMIT_GAP
+        if self.busy_time > self.compute_commit_gap()
             && let Some(shard) = self.shards.iter().filter(|shard| shard.occupies_disk()).nth(1)
         {
             let (bytes, seconds) = self.add_to_samples(shard.get_counted_bytes(), now);
@@ -176,7 +195,8 @@ impl WriteMeter {
 
     /// Returns the sums of bytes and seconds, if `size` more bytes became durable at `now`.
     fn add_to_samples(&self, size: u64, now: Instant) -> (f64, f64) {
-        let weight = (-(now - self.sampled_at).div_duration_f64(DECAY_TIME)).exp();
+        let decay_time = self.compute_commit_gap() * DECAY_GAP_COUNT;
+        let weight = (-(now - self.sampled_at).div_duration_f64(decay_time)).exp();
         let seconds = self.sampled_seconds * weight + self.busy_time.as_secs_f64();
         (self.sampled_bytes * weight + size as f64, seconds)
     }

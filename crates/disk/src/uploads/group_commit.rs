@@ -240,6 +240,9 @@ async fn commit_group(disk: Disk, members: Vec<Member>) {
         state.last_sync_time = Some(sync_time);
         state.is_write_bound = write_time > sync_time;
     }
+    let uses_cache = write_time <= sync_time && disk.0.uploads.group_commit.has_slow_syncs();
+    // The writes that were running when a group became due join it too.
+    disk.0.write_meter.lock().set_group_bytes(if uses_cache { MAX_GROUP_BYTES / 2 * 3 } else { 0 });
     metrics::counter!("barrow_disk_fsync_groups_total").increment(1);
     metrics::counter!("barrow_disk_fsync_group_shards_total").increment(senders.len() as u64);
 

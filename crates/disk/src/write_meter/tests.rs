@@ -46,6 +46,24 @@ impl Fixture {
 }
 
 #[test]
+fn rate_is_steady_between_the_commits_of_large_groups() {
+    let mut now = Instant::now();
+    let mut meter = WriteMeter::new(now);
+    meter.set_group_bytes(192 << 20);
+    let mut rates = Vec::new();
+    for _ in 0..5 {
+        let ids: Vec<_> = (0..16).map(|_| meter.add_shard(8 << 20, now)).collect();
+        ids.iter().for_each(|&id| meter.set_waiting(id, true, now));
+        now += Duration::from_secs(3);
+        rates.push(meter.compute_estimate(now).bytes_per_second);
+        ids.iter().for_each(|&id| meter.remove_shard(id, true, now));
+        rates.push(meter.compute_estimate(now).bytes_per_second);
+    }
+    let expected = (128 << 20) / 3;
+    assert!(rates[1..].iter().all(|rate| rate.abs_diff(expected) < expected / 100), "{rates:?}");
+}
+
+#[test]
 fn low_bandwidth_and_high_latency_give_the_same_estimate() {
     for (burst_size, interval_ms) in [(1, 100), (20, 2000)] {
         let mut fixture = Fixture::new();
