@@ -111,6 +111,12 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the requests get status 500 or 503"
           runbook: docs/runbook.md#failed-requests
+      - alert: BarrowAuditLogFailing
+        expr: barrow_audit_write_failed == 1 or increase(barrow_audit_lost_lines_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log"
+          runbook: docs/monitoring.md#audit-log
       - alert: BarrowReloadFailed
         expr: barrow_config_reload_failed == 1
         labels: { severity: warning }

@@ -22,7 +22,9 @@ use metrics_exporter_prometheus::PrometheusHandle;
 
 use crate::calls::*;
 pub use crate::revoke_key::RevokeKey;
-use barrow_s3::{AdminHandler, ErrorCode, QuorumRequirement, Result, S3Error, parse_version_id};
+use barrow_s3::{
+    AdminAccess, AdminHandler, ErrorCode, QuorumRequirement, Result, S3Error, parse_version_id,
+};
 use barrow_s3::{Response, ResponseExt, create_body};
 
 pub struct AdminApi {
@@ -34,6 +36,19 @@ pub struct AdminApi {
 
 #[async_trait]
 impl AdminHandler for AdminApi {
+    fn get_access(&self, path: &str) -> AdminAccess {
+        match path.strip_prefix(PATH_PREFIX) {
+            None
+            | Some(
+                GetNodeReport::NAME | GetLayout::NAME | GetClusterStatus::NAME | ListUploads::NAME,
+            ) => AdminAccess::Monitor,
+            Some(
+                InspectKey::NAME | VerifyObject::NAME | ListKeysAtRisk::NAME | ListAvailable::NAME,
+            ) => AdminAccess::Read,
+            Some(_) => AdminAccess::Change,
+        }
+    }
+
     fn get_quorum_requirement(&self, path: &str) -> QuorumRequirement {
         match path.strip_prefix(PATH_PREFIX) {
             Some(

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use barrow_config::Config;
+use barrow_config::{AccessKey, Config};
 
 use crate::{Credentials, Endpoint, PayloadMode, Result};
 
@@ -45,7 +45,10 @@ impl ClientOptions {
 
     /// Uses the admin key of `config` and the endpoints of all its nodes, in their order.
     pub fn from_config(config: &Config) -> Result<Self> {
-        let key = config.load_admin_key().map_err(Box::new)?;
+        Self::from_config_with_key(config, config.load_admin_key().map_err(Box::new)?)
+    }
+
+    pub fn from_config_with_key(config: &Config, key: AccessKey) -> Result<Self> {
         let credentials = Credentials {
             secret_key: key.secret.expose_value().to_owned(),
             access_key: key.id,

@@ -34,7 +34,7 @@ pub enum Right {
     Configure,
 }
 
-/// Rights by bucket name. A name that ends in `*` matches every bucket with that prefix.
+/// Rights by `BUCKET` or `BUCKET/KEY_PREFIX*`. A bucket name that ends in `*` is a prefix too.
 pub type BucketRights = BTreeMap<String, BTreeSet<Right>>;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -44,6 +44,8 @@ pub(crate) struct AccessKeyConfig {
     pub(crate) secret: SecretSource,
     #[serde(default)]
     pub(crate) admin: bool,
+    #[serde(default)]
+    pub(crate) monitor: bool,
     #[serde(default)]
     buckets: BucketRights,
 }
@@ -56,6 +58,7 @@ impl AccessKeyConfig {
             id: self.id.clone(),
             secret,
             admin: self.admin,
+            monitor: self.monitor,
             buckets: self.buckets.clone(),
         })
     }
@@ -68,27 +71,38 @@ pub struct AccessKey {
     pub secret: Secret,
     /// Grants the admin and fault calls, and every right in every bucket.
     pub admin: bool,
+    /// Grants the admin calls of status and the dashboard.
+    pub monitor: bool,
     pub buckets: BucketRights,
 }
 
 impl AccessKey {
-    pub fn has_right(&self, bucket: &str, right: Right) -> bool {
-        self.admin || self.list_rights(bucket).any(|&granted| granted == right)
+    /// Whether `right` is granted for `key`, and therefore for every key that starts with it.
+    pub fn has_right(&self, bucket: &str, key: &str, right: Right) -> bool {
+        let mut grants = self.list_grants(bucket);
+        self.admin || grants.any(|(prefix, granted)| granted == right && key.starts_with(prefix))
+    }
+
+    /// Whether one of `rights` is granted for at least some keys of `bucket`.
+    pub fn has_right_for_some_keys(&self, bucket: &str, rights: &[Right]) -> bool {
+        self.admin || self.list_grants(bucket).any(|(_, granted)| rights.contains(&granted))
     }
 
     pub fn has_any_right(&self, bucket: &str) -> bool {
-        self.admin || self.list_rights(bucket).next().is_some()
+        self.admin || self.list_grants(bucket).next().is_some()
     }
 
-    fn list_rights(&self, bucket: &str) -> impl Iterator<Item = &Right> {
-        let is_match = move |pattern: &str| match pattern.strip_suffix('*') {
-            Some(prefix) => bucket.starts_with(prefix),
-            None => bucket == pattern,
-        };
-        self.buckets
-            .iter()
-            .filter(move |(pattern, _)| is_match(pattern))
-            .flat_map(|(_, rights)| rights)
+    /// Returns each right in `bucket` with the key prefix to which it is limited.
+    fn list_grants(&self, bucket: &str) -> impl Iterator<Item = (&str, Right)> {
+        self.buckets.iter().flat_map(move |(pattern, rights)| {
+            let (bucket_pattern, key_pattern) = pattern.split_once('/').unwrap_or((pattern, "*"));
+            let is_match = match bucket_pattern.strip_suffix('*') {
+                Some(prefix) => bucket.starts_with(prefix),
+                None => bucket == bucket_pattern,
+            };
+            let key_prefix = key_pattern.strip_suffix('*').filter(|_| is_match);
+            rights.iter().filter_map(move |&right| Some((key_prefix?, right)))
+        })
     }
 }
 
@@ -98,10 +112,36 @@ pub(crate) fn validate_access_keys(keys: &[AccessKeyConfig]) -> Result<(), Inval
         let id_key = format!("access_keys[{index}].id");
         check_identifier(&id_key, &key.id)?;
         ids.insert_value(id_key, "", &key.id)?;
-        for pattern in key.buckets.keys().filter(|&pattern| pattern != "*") {
-            let prefix = pattern.strip_suffix('*').unwrap_or(pattern);
-            check_identifier(&format!("access_keys[{index}].buckets"), prefix)?;
+        for (pattern, rights) in &key.buckets {
+            check_pattern(&format!("access_keys[{index}].buckets"), pattern, rights)?;
         }
     }
     Ok(())
+}
+
+/// `setting` names the table that has the entry `pattern = rights`.
+fn check_pattern(
+    setting: &str,
+    pattern: &str,
+    rights: &BTreeSet<Right>,
+) -> Result<(), InvalidValue> {
+    let (bucket_pattern, key_pattern) = pattern.split_once('/').unzip();
+    let bucket_pattern = bucket_pattern.unwrap_or(pattern);
+    let bucket_right = rights.iter().find(|it| matches!(it, Right::Manage | Right::Configure));
+    let reason = match (key_pattern.map(|pattern| pattern.strip_suffix('*')), bucket_right) {
+        _ if bucket_pattern.is_empty() => "must start with a bucket name".to_owned(),
+        (Some(None), _) => "must end with '*', as in \"masters/show-a/*\"".to_owned(),
+        (Some(Some(prefix)), _) if prefix.contains('*') => {
+            "may have '*' only at the end of the bucket name and of the key prefix".to_owned()
+        }
+        (Some(_), Some(right)) => {
+            format!("has a key prefix, but the {right} right applies to a whole bucket")
+        }
+        _ if bucket_pattern == "*" => return Ok(()),
+        _ => {
+            let name = bucket_pattern.strip_suffix('*').unwrap_or(bucket_pattern);
+            return check_identifier(setting, name);
+        }
+    };
+    Err(InvalidValue::new(setting, pattern, reason))
 }

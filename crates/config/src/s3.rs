@@ -1,6 +1,7 @@
 //! The `[s3]` section: the client-facing API.
 
 use std::net::IpAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use barrow_types::MAX_PART_SIZE;
@@ -33,6 +34,11 @@ pub struct S3Config {
     pub receive_buffer_size: ByteSize,
     /// Load balancers that may name their client in a header of the PROXY protocol.
     pub trusted_proxies: Vec<Network>,
+    /// Where the audit log goes instead of standard error, relative to the configuration file.
+    pub audit_file: Option<PathBuf>,
+    /// Whether the audit log also has reads. Off because they far outnumber changes; turn it on to
+    /// learn who downloaded an object (journal/audit-log.md).
+    pub audit_reads: bool,
 }
 
 /// An IP address, or a range in CIDR notation.
@@ -62,6 +68,8 @@ impl Default for S3Config {
             max_body_lag: Duration::from_secs(5),
             receive_buffer_size: ByteSize::kib(256),
             trusted_proxies: Vec::new(),
+            audit_file: None,
+            audit_reads: false,
         }
     }
 }

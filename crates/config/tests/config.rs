@@ -108,9 +108,13 @@ fn keys_load_their_secrets_and_grant_only_their_rights() {
     let key = &config.load_access_keys().unwrap()[0];
     assert_eq!(key.secret.expose_value(), "0123456789abcdef");
     assert!(!format!("{key:?}").contains("0123456789abcdef"));
-    assert!(key.has_right("masters", Right::Write) && key.has_right("scratch-1", Right::Delete));
     assert!(
-        !key.has_right("masters", Right::Overwrite) && !key.has_right("masters", Right::Delete)
+        key.has_right("masters", "key", Right::Write)
+            && key.has_right("scratch-1", "key", Right::Delete)
+    );
+    assert!(
+        !key.has_right("masters", "key", Right::Overwrite)
+            && !key.has_right("masters", "key", Right::Delete)
     );
     assert!(!key.has_any_right("masters-2") && !key.has_any_right("scratch"));
     assert!(config.load_admin_key().unwrap_err().to_string().contains("admin = true"));
@@ -156,6 +160,9 @@ fn summaries_differ_only_in_the_sections_whose_meaning_does() {
         ("[s3]", "[faults]\nenabled = true\n[s3]", Some("faults")),
         ("[s3]", "[tls]\n[s3]", Some("tls")),
         ("\"read\", \"delete\"", "\"read\"", Some("access_keys")),
+        ("scratch-*", "scratch-*/a/*", Some("access_keys")),
+        ("id = \"render\"", "id = \"render\"\nmonitor = true", Some("access_keys")),
+        ("[s3]", "[s3]\naudit_reads = true", Some("s3")),
     ] {
         assert!(VALID_TEXT.contains(old), "{old}");
         let changed = summarize_text(&VALID_TEXT.replace(old, new));
@@ -163,5 +170,22 @@ fn summaries_differ_only_in_the_sections_whose_meaning_does() {
         let differing =
             sections.find(|&(name, digest)| !digest.is_equivalent(&changed.sections[name]));
         assert_eq!(differing.map(|(name, _)| name.as_str()), expected, "{new}");
+    }
+}
+
+#[test]
+fn invalid_pattern_is_named_with_its_cause() {
+    for (entry, expected) in [
+        ("'masters/show-a/' = ['read']", "must end with '*'"),
+        ("'masters/*/final/*' = ['read']", "'*' only at the end"),
+        ("'/show-a/*' = ['read']", "must start with a bucket name"),
+        ("'mas*ters/show-a/*' = ['read']", "must start with a letter or digit"),
+        ("'masters/show-a/*' = ['configure']", "the configure right applies to a whole bucket"),
+    ] {
+        let key =
+            format!("id = 'other'\nsecret = {{ file = 'other.key' }}\nbuckets = {{ {entry} }}");
+        let message = parse_config(&format!("{VALID_TEXT}\n[[access_keys]]\n{key}")).unwrap_err();
+        assert!(message.contains("access_keys[1].buckets"), "{message}");
+        assert!(message.contains(expected), "{message}");
     }
 }

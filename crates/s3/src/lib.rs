@@ -12,10 +12,12 @@
 //! 6. `operations` calls the store, with one file per family. `payload` decodes and verifies the
 //!    body as the store pulls it.
 //!
+//! `audit` collects what a request did, and emits its line of the audit log.
 //! `withdrawal` fails the health check of a node that is far slower than its peers.
 //! `protocol` holds the text formats of headers and documents, and does no I/O.
 
 mod admission;
+mod audit;
 mod authentication;
 mod connection;
 mod error;
@@ -36,4 +38,4 @@ pub use payload::chunked;
 pub use protocol::versions::parse_version_id;
 pub use response::{Response, ResponseExt, create_body};
 pub use server::{ServerOptions, bind_listener, serve};
-pub use service::{AdminHandler, QuorumRequirement};
+pub use service::{AdminAccess, AdminHandler, QuorumRequirement};

@@ -11,6 +11,7 @@ use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, UploadId, VersionId};
 use http::request::Parts;
 use tokio::time::Instant;
 
+use crate::audit::AuditRecord;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::isolation::IsolationWatch;
 use crate::protocol::headers::HeaderMapExt;
@@ -45,6 +46,7 @@ pub(crate) struct Request {
     /// The key is empty in a request for a bucket, and so is the bucket in ListBuckets.
     pub target: ObjectKey,
     pub access_key: AccessKey,
+    pub audit: Arc<AuditRecord>,
     pub isolation: IsolationWatch,
     pub service: Arc<Service>,
 }
@@ -98,19 +100,32 @@ impl Request {
     pub fn authorize_operation(&self, operation: Operation) -> Result<()> {
         let (id, bucket) = (&self.access_key.id, &self.target.bucket);
         match operation.get_required_right() {
-            Some(right) => self.require_right(bucket, right),
+            // A listing returns only keys that start with its prefix.
+            Some(Right::List) => {
+                let prefix = self.query.get_value("prefix").unwrap_or_default();
+                self.require_right(&ObjectKey::new(bucket, prefix), Right::List)
+            }
+            Some(right) => self.require_right(&self.target, right),
             None if bucket.is_empty() || self.access_key.has_any_right(bucket) => Ok(()),
             None => Err(ErrorCode::AccessDenied
                 .with_message(format!("The key {id} has no rights in the bucket {bucket:?}."))),
         }
     }
 
-    pub fn require_right(&self, bucket: &str, right: Right) -> Result<()> {
-        if self.access_key.has_right(bucket, right) {
+    /// An empty key in `target` stands for the whole bucket.
+    pub fn require_right(&self, target: &ObjectKey, right: Right) -> Result<()> {
+        let ObjectKey { bucket, key } = target;
+        if self.access_key.has_right(bucket, key, right) {
             return Ok(());
         }
+        let scope = match self.access_key.has_right_for_some_keys(bucket, &[right]) {
+            true if right == Right::List => format!(" for the prefix {key:?}"),
+            true => format!(" for {key:?}"),
+            false => String::new(),
+        };
         let id = &self.access_key.id;
-        let message = format!("The key {id} lacks the {right} right in the bucket {bucket:?}.");
-        Err(ErrorCode::AccessDenied.with_message(message))
+        Err(ErrorCode::AccessDenied.with_message(format!(
+            "The key {id} lacks the {right} right{scope} in the bucket {bucket:?}."
+        )))
     }
 }

@@ -12,10 +12,13 @@ use http::header::{CONTENT_TYPE, IntoHeaderName};
 use http_body::Frame;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
+use tokio::task::JoinError;
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::Instrument;
 
-use crate::error::{Result, S3Error};
+use crate::audit::Effect;
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::protocol::versions::VERSION_HEADER;
 use crate::protocol::xml::{XML_DECLARATION, XmlWriter};
 use crate::request::{Request, RequestId};
 
@@ -102,13 +105,48 @@ impl From<XmlWriter> for Document {
 /// with whitespace until the result or an `<Error>` follows, as on S3.
 pub(crate) async fn respond_with_keep_alive<F>(
     request: Request,
-    operation: impl FnOnce(Request) -> F,
+    operation: impl FnOnce(Request) -> F + 'static,
 ) -> Result<Response>
 where
     F: Future<Output = Result<Document>> + Send + 'static,
 {
     let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
-    wait_for_document(operation(request).in_current_span().boxed(), request_id, deadline).await
+    wait_for_document(audit_operation(request, operation).boxed(), request_id, deadline).await
+}
+
+/// Like [`respond_with_keep_alive`], but `operation` also ends, and is audited, if the client leaves.
+pub(crate) async fn respond_detached<F>(
+    request: Request,
+    operation: impl FnOnce(Request) -> F + 'static,
+) -> Result<Response>
+where
+    F: Future<Output = Result<Document>> + Send + 'static,
+{
+    let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
+    let task = request.service.tasks.clone().spawn(audit_operation(request, operation));
+    let convert_error = |error: JoinError| ErrorCode::InternalError.with_message(error.to_string());
+    let outcome = task.map(move |result| result.map_err(convert_error)?);
+    wait_for_document(outcome.boxed(), request_id, deadline).await
+}
+
+/// Records the result of `operation`, which the status of the response may not show.
+fn audit_operation<F, O>(
+    request: Request,
+    operation: O,
+) -> impl Future<Output = Result<Document>> + use<F, O>
+where
+    F: Future<Output = Result<Document>>,
+    O: FnOnce(Request) -> F,
+{
+    let audit = request.audit.clone();
+    audit.lock_fields().ignores_response = true;
+    operation(request).in_current_span().inspect(move |result| {
+        audit.record_outcome(result.as_ref().map(|Document { versions, .. }| {
+            let version = versions.iter().find(|(name, _)| *name == VERSION_HEADER);
+            let version_id = version.and_then(|(_, id)| Some(id.as_ref()?.to_string()));
+            Effect { version_id, is_delete_marker: false }
+        }));
+    })
 }
 
 async fn wait_for_document(
@@ -141,7 +179,6 @@ async fn wait_for_document(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::error::ErrorCode;
 
     /// Returns the response body of an operation that ends `delay_ms` after its request arrived.
     async fn run_operation(delay_ms: u64, result: Result<XmlWriter>) -> Result<String> {

@@ -60,8 +60,9 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
     let probes = isolation.clone().run_probes(gateway.clone(), admission);
     let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
     let slots = ConnectionSlots::new(config.max_connections);
-    let service = Arc::new(Service { gateway, config, access_keys, pools, isolation, admin });
-    let connections = TaskTracker::new();
+    let tasks = TaskTracker::new();
+    let service =
+        Arc::new(Service { gateway, config, access_keys, pools, isolation, admin, tasks });
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         let next_buffer = ReceiveBuffer::for_queue_depth(service.pools.get_queue_depth());
         if let Err(error) = next_buffer.configure_listener(&listener, &service.config) {
@@ -71,7 +72,7 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
             Ok((socket, peer)) => {
                 if let Some(slot) = slots.acquire_slot().await {
                     let (service, tls, shutdown) = (service.clone(), tls.clone(), shutdown.clone());
-                    connections.spawn(slot.eviction.clone().run_until_cancelled_owned(
+                    service.tasks.clone().spawn(slot.eviction.clone().run_until_cancelled_owned(
                         serve_client(service, socket, peer, slot, tls, shutdown),
                     ));
                 }
@@ -83,6 +84,6 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
         }
     }
     drop(listener);
-    connections.close();
-    connections.wait().await;
+    service.tasks.close();
+    service.tasks.wait().await;
 }

@@ -15,10 +15,12 @@ use hyper::body::Incoming;
 use metrics::{counter, histogram};
 use tokio::sync::watch;
 use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
 use tracing::field::Empty;
 use tracing::{Instrument, Span, debug, info, info_span, warn};
 
 use crate::admission::Pools;
+use crate::audit::AuditRecord;
 use crate::authentication::{Authentication, authenticate_request};
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error};
@@ -46,12 +48,23 @@ pub enum QuorumRequirement {
     Diagnostic,
 }
 
+/// What an admin call does, which decides who may make it and whether it is audited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AdminAccess {
+    /// Serves status and the dashboard. A monitoring key suffices.
+    Monitor,
+    Read,
+    Change,
+}
+
 /// Answers the paths under `/_barrow/`.
 #[async_trait]
 pub trait AdminHandler: Send + Sync {
+    fn get_access(&self, path: &str) -> AdminAccess;
+
     fn get_quorum_requirement(&self, path: &str) -> QuorumRequirement;
 
-    /// The caller has verified the admin key `signer_id`, except for the health and metrics paths.
+    /// The caller has authorized the key `signer_id`, except for the health and metrics paths.
     async fn handle_request(&self, head: &Parts, body: &[u8], signer_id: &str) -> Result<Response>;
 }
 
@@ -63,6 +76,8 @@ pub(crate) struct Service {
     pub pools: Pools,
     pub isolation: Arc<IsolationMonitor>,
     pub admin: Arc<dyn AdminHandler>,
+    /// Connections, and operations that outlive theirs. A drain waits for them.
+    pub tasks: TaskTracker,
 }
 
 /// What is recorded about a request, however far it got.
@@ -72,6 +87,7 @@ struct Exchange {
     method: Method,
     operation: &'static str,
     connection: Arc<ConnectionState>,
+    audit: Arc<AuditRecord>,
 }
 
 impl Service {
@@ -86,11 +102,14 @@ impl Service {
             method = %head.method, path = head.uri.path(), access_key = Empty);
         let payload = Payload::new(body, connection.clone());
         let (arrival, method) = (Instant::now(), head.method.clone());
-        let mut exchange = Exchange { id, arrival, method, operation: "Unknown", connection };
+        let audit = Arc::new(AuditRecord::new(id, connection.client, &head, &self.config));
+        let mut exchange =
+            Exchange { id, arrival, method, operation: "Unknown", connection, audit };
 
         let result = self.route_request(head, payload, &mut exchange);
         let result = result.instrument(span.clone()).await;
         span.in_scope(|| exchange.record_outcome(&result));
+        exchange.audit.record_response(&result);
 
         let mut response = result.unwrap_or_else(|error| error.into_response(id));
         response.set_header("x-amz-request-id", id);
@@ -121,6 +140,8 @@ impl Service {
         let target = parse_target(&head, &self.config.domains)?;
         let is_admin_call =
             target.bucket.starts_with('_') && head.uri.path().starts_with(ADMIN_PATH_PREFIX);
+        let admin_access = is_admin_call.then(|| self.admin.get_access(head.uri.path()));
+        exchange.audit.lock_fields().set_target(&target, admin_access, &self.config);
         if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
             exchange.operation = "Monitor";
             if head.uri.path() == HEALTH_PATH && self.gateway.load.lock().is_withdrawn {
@@ -132,6 +153,7 @@ impl Service {
         }
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
+        exchange.audit.lock_fields().set_query(&query);
         let Authentication { access_key, signing } = authenticate_request(
             &mut head,
             &query,
@@ -140,25 +162,39 @@ impl Service {
             SystemTime::now(),
         )?;
         Span::current().record("access_key", &access_key.id);
-        check_known_revocations(&self.gateway, &access_key.id)?;
+        exchange.audit.lock_fields().access_key = Some(access_key.id.clone());
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
-        let isolation = self.isolation.start_watch();
-        let request =
-            Request { id, arrival, client, head, query, target, access_key, isolation, service };
+        let (isolation, audit) = (self.isolation.start_watch(), exchange.audit.clone());
+        let request = Request {
+            id,
+            arrival,
+            client,
+            head,
+            query,
+            target,
+            access_key,
+            audit,
+            isolation,
+            service,
+        };
 
-        if is_admin_call {
+        let revocation = check_known_revocations(&self.gateway, &request.access_key.id);
+        if let Some(access) = admin_access {
             exchange.operation = "Admin";
-            if !request.access_key.admin {
-                return Err(ErrorCode::AccessDenied.with_message("This call needs an admin key."));
-            }
+            revocation?;
+            authorize_admin_call(&request.access_key, access)?;
             let _permit = self.pools.admin.acquire_permit(requester, exchange.arrival).await?;
             request.check_admin_revocations().await?;
             let body = payload.read_document(&request).await?;
             return self.admin.handle_request(&request.head, &body, &request.access_key.id).await;
         }
 
-        let operation = select_operation(&request)?;
+        let operation = select_operation(&request);
+        if let Ok(operation) = operation {
+            exchange.audit.lock_fields().set_operation(operation, &self.config);
+        }
+        let operation = revocation.and(operation)?;
         exchange.operation = operation.into();
         request.authorize_operation(operation)?;
         if exchange.connection.slot.is_reserve_in_use() {
@@ -168,6 +204,16 @@ impl Service {
         let response = run_operation(operation, request, payload).await?;
         Ok(response.hold_until_sent(permit))
     }
+}
+
+fn authorize_admin_call(key: &AccessKey, access: AdminAccess) -> Result<()> {
+    let message = match access {
+        _ if key.admin => return Ok(()),
+        AdminAccess::Monitor if key.monitor => return Ok(()),
+        AdminAccess::Monitor => "This call needs an admin key or a monitoring key.",
+        AdminAccess::Read | AdminAccess::Change => "This call needs an admin key.",
+    };
+    Err(ErrorCode::AccessDenied.with_message(message))
 }
 
 impl Exchange {

@@ -21,13 +21,14 @@ pub struct AdminClient {
     older_node_count: usize,
     /// Indexed by `NodeId`.
     node_clients: Vec<Client>,
-    /// Tried in turn if a node does not accept the first admin key, which may be revoked.
-    other_admin_keys: Vec<AccessKey>,
+    /// Tried in turn if a node does not accept the first key, which may be revoked.
+    other_keys: Vec<AccessKey>,
 }
 
 impl AdminClient {
     pub fn new(config: &Config) -> Result<Self> {
-        let mut options = ClientOptions::from_config(config)?;
+        let mut other_keys = config.load_operator_keys()?;
+        let mut options = ClientOptions::from_config_with_key(config, other_keys.remove(0))?;
         options.max_attempts = 1;
         // Each call has a timeout of its own.
         options.timeout = Duration::from_hours(24);
@@ -37,10 +38,9 @@ impl AdminClient {
                 Client::new(ClientOptions { endpoints: vec![endpoint], ..options.clone() })
             })
             .collect::<Result<_, _>>()?;
-        let other_admin_keys = config.load_readable_admin_keys().split_off(1);
         let older_node_count =
             config.epochs.iter().nth_back(1).map_or(0, |map| map.list_nodes().len());
-        Ok(Self { map: config.map.clone(), older_node_count, node_clients, other_admin_keys })
+        Ok(Self { map: config.map.clone(), older_node_count, node_clients, other_keys })
     }
 
     /// Sends `call` to a node that answers, which executes it for the whole cluster.
@@ -68,7 +68,7 @@ impl AdminClient {
     async fn send_request(&self, node: NodeId, request: &Request) -> Result<Response, Error> {
         let client = &self.node_clients[node.0 as usize];
         let mut result = client.send(request).await;
-        for key in &self.other_admin_keys {
+        for key in &self.other_keys {
             if !result.as_ref().is_err_and(|error| error.get_code() == "InvalidAccessKeyId") {
                 break;
             }

@@ -1,6 +1,7 @@
 //! `barrow server`: assembles one node from the other crates.
 
 mod access_keys;
+mod audit_log;
 mod descriptors;
 mod scheduling;
 mod telemetry;
@@ -35,7 +36,8 @@ use crate::signals::StopSignals;
 #[derive(Args)]
 #[command(
     after_help = "SIGTERM and SIGINT drain the node and then stop it; a second signal stops \
-                        it at once. SIGHUP reloads the access keys. BARROW_LOG sets the log level."
+                        it at once. SIGHUP reloads the access keys and reopens s3.audit_file. \
+                        BARROW_LOG sets the log level."
 )]
 pub struct ServerArguments {
     #[command(flatten)]
@@ -63,7 +65,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let node_id = config.map.find_node(&arguments.node).with_context(|| {
         format!("--node {:?}: {} has no node of that name", arguments.node, config.path.display())
     })?;
-    let _log_guard = telemetry::install_logger(arguments.log_format)?;
+    let _log_guard = telemetry::install_logger(arguments.log_format, &config)?;
     let metrics = telemetry::install_metrics_recorder()?;
     let tls = load_tls_identity(&config, &arguments.node)?;
     let access_keys = watch_access_keys(&config)?;

@@ -5,12 +5,18 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use barrow_config::Config;
 use clap::ValueEnum;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+use tracing_subscriber::{EnvFilter, fmt};
 
+use super::audit_log::AuditLog;
+
+/// The target of the events that form the audit log.
+const AUDIT_TARGET: &str = "audit";
 const LOG_FILTER_VARIABLE: &str = "BARROW_LOG";
 /// Lines that wait for a slow reader of the log. Further ones are dropped.
 const MAX_BUFFERED_LINES: usize = 16_384;
@@ -32,10 +38,11 @@ pub enum LogFormat {
 }
 
 /// Writes the buffered lines when dropped.
-pub struct LogGuard(Option<WorkerGuard>);
+pub struct LogGuard(Option<WorkerGuard>, AuditLog);
 
 impl Drop for LogGuard {
     fn drop(&mut self) {
+        self.1.flush_lines(LOG_FLUSH_TIMEOUT);
         // `WorkerGuard` reports its own timeout on standard output, which may be the blocked pipe.
         let (guard, (sender, receiver)) = (self.0.take(), mpsc::channel::<()>());
         std::thread::spawn(|| drop((guard, sender)));
@@ -44,7 +51,7 @@ impl Drop for LogGuard {
 }
 
 /// Logs through a thread of its own, so that a reader who stops never blocks a request.
-pub fn install_logger(format: LogFormat) -> Result<LogGuard> {
+pub fn install_logger(format: LogFormat, config: &Config) -> Result<LogGuard> {
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).finish(io::stderr());
     let dropped_lines = writer.error_counter();
@@ -53,22 +60,35 @@ pub fn install_logger(format: LogFormat) -> Result<LogGuard> {
             tokio::time::sleep(UPKEEP_INTERVAL).await;
             metrics::counter!("barrow_log_dropped_lines_total")
                 .absolute(dropped_lines.dropped_lines() as u64);
+            // The series must exist before the first loss, for an alert to see it increase.
+            metrics::counter!("barrow_audit_lost_lines_total").increment(0);
         }
     });
     let filter = EnvFilter::builder()
         .with_env_var(LOG_FILTER_VARIABLE)
         .with_default_directive(LevelFilter::INFO.into())
         .from_env()
-        .with_context(|| format!("{LOG_FILTER_VARIABLE} is invalid"))?;
-    let subscriber = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(writer)
-        .with_ansi(io::stderr().is_terminal());
-    match format {
-        LogFormat::Text => subscriber.init(),
-        LogFormat::Json => subscriber.json().flatten_event(true).with_span_list(false).init(),
-    }
-    Ok(LogGuard(Some(guard)))
+        .with_context(|| format!("{LOG_FILTER_VARIABLE} is invalid"))?
+        .add_directive(format!("{AUDIT_TARGET}=off").parse()?);
+    let layer = fmt::layer().with_writer(writer).with_ansi(io::stderr().is_terminal());
+    let layer = match format {
+        LogFormat::Text => layer.boxed(),
+        LogFormat::Json => layer.json().flatten_event(true).with_span_list(false).boxed(),
+    };
+    let audit_file = config.s3.audit_file.as_ref();
+    let audit_log =
+        AuditLog::open(audit_file.map(|file| config.path.with_file_name("").join(file)))?;
+    let audit_writer = audit_log.clone();
+    let audit_layer = fmt::layer()
+        .json()
+        .flatten_event(true)
+        .with_current_span(false)
+        .with_span_list(false)
+        .with_level(false)
+        .with_writer(move || audit_writer.clone())
+        .with_filter(Targets::new().with_target(AUDIT_TARGET, LevelFilter::INFO));
+    tracing_subscriber::registry().with(layer.with_filter(filter)).with(audit_layer).init();
+    Ok(LogGuard(Some(guard), audit_log))
 }
 
 pub fn install_metrics_recorder() -> Result<PrometheusHandle> {

@@ -215,10 +215,15 @@ impl Config {
         self.access_keys.iter().any(|key| key.admin)
     }
 
-    /// Loads the admin keys whose secrets are readable here.
-    pub fn load_readable_admin_keys(&self) -> Vec<AccessKey> {
-        let admin_keys = self.access_keys.iter().enumerate().filter(|(_, key)| key.admin);
-        admin_keys.filter_map(|(index, key)| key.load_key(index).ok()).collect()
+    /// Loads the admin keys and then the monitoring keys whose secrets are readable here. Fails if
+    /// there is none.
+    pub fn load_operator_keys(&self) -> Result<Vec<AccessKey>, ConfigError> {
+        let entries = self.access_keys.iter().enumerate();
+        let entries = entries.filter(|(_, key)| key.admin || key.monitor);
+        let mut keys: Vec<_> =
+            entries.filter_map(|(index, key)| key.load_key(index).ok()).collect();
+        keys.sort_by_key(|key| !key.admin);
+        if keys.is_empty() { Ok(vec![self.load_admin_key()?]) } else { Ok(keys) }
     }
 
     /// Loads the first access key that has `admin = true`.

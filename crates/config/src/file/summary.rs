@@ -94,7 +94,9 @@ impl Config {
     ) -> ConfigSummary {
         let keys_by_id: BTreeMap<_, _> = access_keys
             .iter()
-            .map(|key| (key.id.clone(), (key.secret.expose_value(), key.admin, &key.buckets)))
+            .map(|key| {
+                (key.id.clone(), (key.secret.expose_value(), key.admin, key.monitor, &key.buckets))
+            })
             .collect();
         let mac = Hmac::<Sha256>::new_from_slice(cluster_secret.expose_value().as_bytes())
             .expect("HMAC accepts a key of any length")

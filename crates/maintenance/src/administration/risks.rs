@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Administration;
 
 const CHECK_CONCURRENCY: usize = 16;
+use crate::garbage::AuditedDeletion;
 
 /// What [`Administration::delete_lost_object`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +83,11 @@ impl Administration {
         }
         let version = Some(label.get_unique_id());
         let request = DeleteRequest { version, bypasses_governance: true, ..Default::default() };
-        match self.gateway.delete_object(key, &request, None).await {
+        let result = self.gateway.delete_object(key, &request, None).await;
+        let (version, upload_id) = (Some(label.get_version_id()), Some(id));
+        AuditedDeletion { version, upload_id, ..AuditedDeletion::new("DeleteLostObject", key) }
+            .record_deletion(&result);
+        match result {
             Err(StoreError::Locked) => return Ok(LostObjectDeletion::Locked),
             result => _ = result?,
         }

@@ -22,7 +22,7 @@ use barrow_types::{ObjectKey, RegisterId, Timestamp, UploadId};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::SweepError;
+use super::{AuditedDeletion, SweepError};
 use crate::maintained::MaintainedReplica;
 
 const PAGE_LENGTH: usize = 1024;
@@ -207,24 +207,35 @@ impl MaintainedReplica {
         let Some(rule) = rules.find(|rule| rule.is_expired(&key.key, item, now, day)) else {
             return Ok(());
         };
-        let (kind, id) = match expiry {
-            Expiry::Version(request) => match self.gateway.delete_object(key, &request, None).await
-            {
-                Ok(_) => {
-                    ("version", request.expected.map(|it| it.label.get_version_id().to_string()))
-                }
-                Err(StoreError::Locked | StoreError::PreconditionFailed) => return Ok(()),
-                Err(error) => return Err(error.into()),
-            },
-            Expiry::Upload(register, id) => {
-                if self.set.change_key_record(register, |it| it.abort_upload(id)).await?.is_err() {
+        let create_audit = |operation| AuditedDeletion {
+            rule: Some(&rule.id),
+            ..AuditedDeletion::new(operation, key)
+        };
+        let kind = match expiry {
+            Expiry::Version(request) => {
+                let result = self.gateway.delete_object(key, &request, None).await;
+                // Every pass tries a locked version again.
+                if matches!(result, Err(StoreError::Locked | StoreError::PreconditionFailed)) {
                     return Ok(());
                 }
-                ("upload", Some(id.to_string()))
+                let version = request.expected.map(|it| it.label.get_version_id());
+                AuditedDeletion { version, ..create_audit("ExpireObject") }
+                    .record_deletion(&result);
+                result?;
+                "version"
+            }
+            Expiry::Upload(register, id) => {
+                let result = self.set.change_key_record(register, |it| it.abort_upload(id)).await;
+                if let Ok(Err(_)) = result {
+                    return Ok(());
+                }
+                AuditedDeletion { upload_id: Some(id), ..create_audit("ExpireUpload") }
+                    .record_outcome(result.as_ref().err(), false);
+                _ = result?;
+                "upload"
             }
         };
         metrics::counter!("barrow_lifecycle_expirations_total", "kind" => kind).increment(1);
-        tracing::info!(key = ?key.to_string(), kind, id, rule = ?rule.id, "a lifecycle rule expired it");
         Ok(())
     }
 

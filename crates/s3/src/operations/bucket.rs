@@ -76,11 +76,11 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
     }
     let mut settings = BucketSettings::default();
     if request.parse_flag("x-amz-bucket-object-lock-enabled")? {
-        request.require_right(name, Right::Configure)?;
+        request.require_right(&request.target, Right::Configure)?;
         settings.set_versioning(true)?;
         settings.set_object_lock(Default::default())?;
     }
-    let bucket = match request.require_right(name, Right::Manage) {
+    let bucket = match request.require_right(&request.target, Right::Manage) {
         Ok(()) => {
             gateway
                 .create_bucket_with_settings(name, &request.access_key.id, &settings)

@@ -17,7 +17,7 @@ use crate::protocol::part_list::parse_part_list;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
-use crate::response::{Document, Response, respond_with_keep_alive};
+use crate::response::{Document, Response, respond_detached};
 
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;
@@ -28,7 +28,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         parse_checksum(algorithm, text.trim_end_matches(&format!("-{}", parts.len())))
     };
     // Completing another key's upload early would publish a truncated object instead of the whole.
-    let can_overwrite = request.access_key.has_right(&request.target.bucket, Right::Overwrite);
+    let can_overwrite = request.require_right(&request.target, Right::Overwrite).is_ok();
     let completion = CompleteRequest {
         key: request.target.clone(),
         upload_id,
@@ -40,7 +40,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         min_part_size: request.service.config.min_part_size.as_u64(),
         parts,
     };
-    respond_with_keep_alive(request, |request| async move {
+    respond_detached(request, |request| async move {
         let object = request.get_gateway().complete_upload(completion).await;
         let object = object.map_err(|error| guard.explain_error(error.into()))?;
         let mut xml = XmlWriter::new("CompleteMultipartUploadResult");

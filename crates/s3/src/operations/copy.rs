@@ -7,6 +7,8 @@ use barrow_gateway::OpenObject;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ETagPattern, PublishedObject};
 use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey, VersionId};
+use futures::StreamExt;
+use tokio_util::sync::CancellationToken;
 
 use super::multipart::create_part_request;
 use super::object_lock::parse_lock_headers;
@@ -25,21 +27,25 @@ use crate::protocol::time::format_iso_date;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version, parse_version_id};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
-use crate::response::{Document, Response, respond_with_keep_alive};
+use crate::response::{Document, Response, ResponseExt, respond_detached, respond_with_keep_alive};
 
 const SOURCE_VERSION_HEADER: &str = "x-amz-copy-source-version-id";
 
 pub async fn copy_object(request: Request) -> Result<Response> {
-    respond_with_keep_alive(request, run_object_copy).await
+    let client_left = CancellationToken::new();
+    let guard = client_left.clone().drop_guard();
+    let response = respond_detached(request, |request| run_object_copy(request, client_left));
+    Ok(response.await?.hold_until_sent(guard))
 }
 
 pub async fn copy_part(request: Request) -> Result<Response> {
     respond_with_keep_alive(request, run_part_copy).await
 }
 
-async fn run_object_copy(request: Request) -> Result<Document> {
+/// After `client_left`, a copy that has not read all of its source fails, and any other finishes.
+async fn run_object_copy(request: Request, client_left: CancellationToken) -> Result<Document> {
     let invocation = compute_invocation_id(&request.access_key.id, &request.head, None);
-    let (object, source_version) = match (copy_source(&request).await, invocation) {
+    let (object, source_version) = match (copy_source(&request, client_left).await, invocation) {
         // The source may have changed or gone since an earlier attempt copied it.
         (Err(error), Some(invocation)) if error.get_status().is_client_error() => {
             let gateway = request.get_gateway();
@@ -57,7 +63,10 @@ async fn run_object_copy(request: Request) -> Result<Document> {
 }
 
 /// Returns the copy, and the version id of its source.
-async fn copy_source(request: &Request) -> Result<(PublishedObject, Option<VersionId>)> {
+async fn copy_source(
+    request: &Request,
+    client_left: CancellationToken,
+) -> Result<(PublishedObject, Option<VersionId>)> {
     let headers = &request.head.headers;
     let (source_key, source_id) = parse_source(request)?;
     let mut guard = WriteGuard::from_request(request)?;
@@ -66,7 +75,8 @@ async fn copy_source(request: &Request) -> Result<(PublishedObject, Option<Versi
     let replaces_headers = parse_directive(request, "x-amz-metadata-directive")?;
     let replaces_tags = parse_directive(request, "x-amz-tagging-directive")?;
 
-    let _permit = request.acquire_body_permit(None, 0).await?;
+    let permit = client_left.run_until_cancelled(request.acquire_body_permit(None, 0)).await;
+    let _permit = permit.ok_or(StoreError::Body)??;
     let source = find_source(request, &source_key, source_id).await?;
     // The copy of a named version to its own key restores that version.
     let is_in_place = source_key == request.target && source_id.and(source.version).is_none();
@@ -89,7 +99,7 @@ async fn copy_source(request: &Request) -> Result<(PublishedObject, Option<Versi
     }
     let algorithm =
         algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
-    let mut body = open_source(&source, 0..source.info.size, algorithm).await?;
+    let mut body = open_source(&source, 0..source.info.size, algorithm, client_left).await?;
     Ok((store_object(request, attributes, &guard, &mut body).await?, source.version))
 }
 
@@ -104,7 +114,8 @@ async fn run_part_copy(request: Request) -> Result<Document> {
         Some(header) => resolve_copy_range(header, source.info.size)?,
         None => 0..source.info.size,
     };
-    let mut body = open_source(&source, range, upload.checksum_algorithm).await?;
+    let mut body =
+        open_source(&source, range, upload.checksum_algorithm, Default::default()).await?;
     let part = upload.upload_part(&create_part_request(&request, number), &mut body).await;
     let part = part.map_err(|error| body.explain_error(error))?;
 
@@ -125,7 +136,8 @@ fn parse_source(request: &Request) -> Result<(ObjectKey, Option<VersionId>)> {
     if source.key.is_empty() {
         return Err(S3Error::from_invalid_value("x-amz-copy-source", header));
     }
-    request.require_right(&source.bucket, Right::Read)?;
+    request.audit.lock_fields().set_source(&source, version_id);
+    request.require_right(&source, Right::Read)?;
     Ok((source, version_id))
 }
 
@@ -162,6 +174,7 @@ async fn open_source(
     source: &OpenObject,
     range: Range<u64>,
     algorithm: Option<ChecksumAlgorithm>,
+    client_left: CancellationToken,
 ) -> Result<VerifiedBody> {
     let length = range.end - range.start;
     if length > MAX_PART_SIZE {
@@ -169,6 +182,9 @@ async fn open_source(
             "The source has {length} bytes, but one request can copy at most {MAX_PART_SIZE}."
         )));
     }
-    let chunks = source.read_range(range).await?;
-    Ok(VerifiedBody::from_stream(chunks, length, algorithm))
+    let chunks = source
+        .read_range(range)
+        .await?
+        .map(move |chunk| if client_left.is_cancelled() { Err(StoreError::Body) } else { chunk });
+    Ok(VerifiedBody::from_stream(chunks.boxed(), length, algorithm))
 }

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use super::object_lock::parse_bypass;
 use super::put::authorize_conditions;
+use crate::audit::Effect;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
@@ -56,15 +57,15 @@ pub async fn delete_object(request: &Request) -> Result<Response> {
 
 pub async fn delete_objects(request: Request, payload: Payload) -> Result<Response> {
     let bucket = &request.target.bucket;
-    if request.require_right(bucket, Right::DeleteVersion).is_err() {
-        request.require_right(bucket, Right::Delete)?;
+    if !request.access_key.has_right_for_some_keys(bucket, &[Right::Delete, Right::DeleteVersion]) {
+        request.require_right(&request.target, Right::Delete)?;
     }
     let Delete { objects, is_quiet } = parse_document(&payload.read_document(&request).await?)?;
     if !(1..=MAX_KEY_COUNT).contains(&objects.len()) {
         let message = format!("{} keys are listed, not 1 to {MAX_KEY_COUNT}.", objects.len());
         return Err(ErrorCode::MalformedXML.with_message(message));
     }
-    respond_with_keep_alive(request, |request| async move {
+    respond_with_keep_alive(request, move |request| async move {
         let request = &request;
         request.get_gateway().get_bucket(&request.target.bucket).await?;
         // The versions of one key are deleted in turn, since they would invalidate each other's reads.
@@ -106,7 +107,13 @@ async fn delete_listed_versions(
 ) -> Vec<(usize, (Result<Deletion>, ObjectElement))> {
     let mut outcomes = Vec::new();
     for (index, object) in versions {
-        outcomes.push((index, (delete_listed_object(request, &object).await, object)));
+        let audit = request.audit.split_off_key(&object.key, object.version_id.as_deref());
+        let result = delete_listed_object(request, &object).await;
+        audit.record_outcome(result.as_ref().map(|deletion| Effect {
+            version_id: deletion.version.map(|id| id.to_string()),
+            is_delete_marker: deletion.is_delete_marker,
+        }));
+        outcomes.push((index, (result, object)));
     }
     outcomes
 }
@@ -131,9 +138,9 @@ async fn delete_key(
     conditions: WriteConditions,
 ) -> Result<Deletion> {
     let invocation = compute_invocation_id(&request.access_key.id, &request.head, version);
-    let version = authorize_deletion(request, version).await?;
-    authorize_conditions(request, &conditions)?;
-    let bypasses_governance = parse_bypass(request)?;
+    let version = authorize_deletion(request, key, version).await?;
+    authorize_conditions(request, key, &conditions)?;
+    let bypasses_governance = parse_bypass(request, key)?;
     let deletion = DeleteRequest { version, conditions, bypasses_governance, expected: None };
     Ok(request.get_gateway().delete_object(key, &deletion, invocation).await?)
 }
@@ -141,19 +148,19 @@ async fn delete_key(
 /// Returns the version to delete. Without versioning, `null` is only another name for the object.
 async fn authorize_deletion(
     request: &Request,
+    key: &ObjectKey,
     version: Option<VersionId>,
 ) -> Result<Option<VersionId>> {
-    let bucket = &request.target.bucket;
     if version.is_some() {
-        let Err(denial) = request.require_right(bucket, Right::DeleteVersion) else {
+        let Err(denial) = request.require_right(key, Right::DeleteVersion) else {
             return Ok(version);
         };
         if version != Some(VersionId::Null)
-            || request.get_gateway().get_bucket(bucket).await?.settings.versioning.status
+            || request.get_gateway().get_bucket(&key.bucket).await?.settings.versioning.status
                 != VersioningStatus::Unversioned
         {
             return Err(denial);
         }
     }
-    request.require_right(bucket, Right::Delete).map(|()| None)
+    request.require_right(key, Right::Delete).map(|()| None)
 }

@@ -40,6 +40,7 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
     }
     let upload_id =
         gateway.create_upload(key, attributes, checksum, &request.access_key.id).await?;
+    request.audit.lock_fields().upload_id = Some(upload_id.to_string());
 
     let mut xml = XmlWriter::new("InitiateMultipartUploadResult");
     xml.add_object_key(key);

@@ -5,7 +5,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     AttributeChange, DefaultRetention, ObjectLockSettings, RetentionPeriod,
 };
-use barrow_types::{ObjectLock, Retention, RetentionMode};
+use barrow_types::{ObjectKey, ObjectLock, Retention, RetentionMode};
 use serde::Deserialize;
 
 use super::tagging::change_attributes;
@@ -129,7 +129,7 @@ pub async fn put_retention(request: &Request, payload: Payload) -> Result<Respon
         parse_document(&payload.read_document(request).await?)?;
     let (mode, date) = (mode.as_deref(), retain_until_date.as_deref());
     let retention = parse_retention(request, ("Mode", mode), ("RetainUntilDate", date))?;
-    let bypasses_governance = parse_bypass(request)?;
+    let bypasses_governance = parse_bypass(request, &request.target)?;
     require_object_lock(request).await?;
     change_attributes(request, AttributeChange::Retention { retention, bypasses_governance }).await
 }
@@ -160,7 +160,7 @@ pub async fn parse_lock_headers(request: &Request) -> Result<ObjectLock> {
     let lock = parse_lock()
         .map_err(|error: S3Error| ErrorCode::InvalidArgument.with_message(error.message))?;
     if lock != ObjectLock::default() {
-        request.require_right(&request.target.bucket, Right::Lock)?;
+        request.require_right(&request.target, Right::Lock)?;
         require_object_lock(request).await?;
     }
     Ok(lock)
@@ -177,10 +177,9 @@ pub fn add_lock_headers(lock: ObjectLock, response: &mut Response) {
 }
 
 /// Tools send the header with every deletion, so without the right it only has no effect.
-pub fn parse_bypass(request: &Request) -> Result<bool> {
+pub fn parse_bypass(request: &Request, key: &ObjectKey) -> Result<bool> {
     let is_requested = request.parse_flag("x-amz-bypass-governance-retention")?;
-    Ok(is_requested
-        && request.require_right(&request.target.bucket, Right::BypassGovernance).is_ok())
+    Ok(is_requested && request.require_right(key, Right::BypassGovernance).is_ok())
 }
 
 fn parse_retention(

@@ -3,7 +3,7 @@
 use barrow_config::Right;
 use barrow_gateway::PutRequest;
 use barrow_protocol::records::{ETagPattern, PublishedObject, WriteConditions};
-use barrow_types::ObjectAttributes;
+use barrow_types::{ObjectAttributes, ObjectKey};
 use http::header::ETAG;
 
 use super::object_lock::parse_lock_headers;
@@ -28,8 +28,8 @@ pub struct WriteGuard {
 impl WriteGuard {
     pub fn from_request(request: &Request) -> Result<Self> {
         let mut conditions = parse_write_conditions(&request.head.headers)?;
-        authorize_conditions(request, &conditions)?;
-        let denial = request.require_right(&request.target.bucket, Right::Overwrite).err();
+        authorize_conditions(request, &request.target, &conditions)?;
+        let denial = request.require_right(&request.target, Right::Overwrite).err();
         let denial = denial.filter(|_| conditions.if_none_match != Some(ETagPattern::Any));
         if denial.is_some() {
             conditions.if_none_match = Some(ETagPattern::Any);
@@ -43,10 +43,14 @@ impl WriteGuard {
 }
 
 /// A condition on the entity tag reveals the object's content, so it needs the read right.
-pub fn authorize_conditions(request: &Request, conditions: &WriteConditions) -> Result<()> {
+pub fn authorize_conditions(
+    request: &Request,
+    key: &ObjectKey,
+    conditions: &WriteConditions,
+) -> Result<()> {
     match conditions {
         WriteConditions { if_match: None, if_none_match: None | Some(ETagPattern::Any) } => Ok(()),
-        _ => request.require_right(&request.target.bucket, Right::Read),
+        _ => request.require_right(key, Right::Read),
     }
 }
 

@@ -86,10 +86,12 @@ impl Payload {
     /// Reads and verifies an XML or JSON document.
     pub async fn read_document(self, request: &Request) -> Result<Bytes> {
         let mut body = self.into_body(request, RateMonitor::new(&request.service.config))?;
-        body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {
+        let document = body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {
             let message = format!("The document exceeds {MAX_BUFFERED_SIZE} bytes.");
             ErrorCode::MaxMessageLengthExceeded.with_message(message)
-        })
+        })?;
+        request.audit.lock_fields().set_document(&document);
+        Ok(document)
     }
 
     fn get_decoded_length(&self, request: &Request) -> Result<Option<u64>> {

@@ -18,11 +18,15 @@ pub(super) async fn add_render_key(cluster: &Cluster) -> Result<Client> {
 }
 
 pub(super) async fn add_key_with_rights(cluster: &Cluster, rights: &[&str]) -> Result<Client> {
+    add_key(cluster, &format!("buckets = {{ 'masters*' = {rights:?} }}")).await
+}
+
+/// Adds the key `render` with the lines `settings` in its entry, and returns its client.
+pub(super) async fn add_key(cluster: &Cluster, settings: &str) -> Result<Client> {
     const SECRET: &str = "the-secret-of-a-render-machine";
     fs::write(cluster.config_path.with_file_name("render.secret"), SECRET)?;
     let entry = format!(
-        "\n[[access_keys]]\nid = 'render'\nsecret = {{ file = 'render.secret' }}\n\
-         buckets = {{ 'masters*' = {rights:?} }}\n"
+        "\n[[access_keys]]\nid = 'render'\nsecret = {{ file = 'render.secret' }}\n{settings}\n"
     );
     fs::write(&cluster.config_path, fs::read_to_string(&cluster.config_path)? + &entry)?;
     let use_key = |client: Client| {
@@ -34,7 +38,8 @@ pub(super) async fn add_key_with_rights(cluster: &Cluster, rights: &[&str]) -> R
     for index in cluster.list_running_nodes() {
         cluster.send_signal(index, Signal::HUP);
         let client = use_key(cluster.create_node_client(index))?;
-        let is_loaded = || async { Ok(client.create_bucket(BUCKET).await.is_ok()) };
+        let request = Request::new(Method::GET, "/");
+        let is_loaded = || async { Ok(client.send(&request).await.is_ok()) };
         wait_until("the node has loaded the key", is_loaded).await?;
     }
     Ok(use_key(cluster.create_client())?)

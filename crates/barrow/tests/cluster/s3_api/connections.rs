@@ -9,7 +9,7 @@ use super::wire::{CONTINUE, RawConnection, sign_head};
 use crate::{BUCKET, KIB};
 
 /// A header of the PROXY protocol for a TCP client at 192.0.2.7:4660.
-const PROXY_HEADER: &[u8] =
+pub(super) const PROXY_HEADER: &[u8] =
     b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c\xc0\0\x02\x07\x7f\0\0\x01\x12\x34\x23\x28";
 
 async fn open_idle_connections(cluster: &Cluster, count: usize) -> Result<Vec<RawConnection>> {

@@ -3,11 +3,13 @@
 //! `tests/clients` covers the operations themselves.
 
 mod access;
+mod audit_log;
 mod bad_input;
 mod configuration;
 mod connections;
 mod health;
 mod limits;
+mod privileges;
 mod repeats;
 mod revocation;
 mod versions;

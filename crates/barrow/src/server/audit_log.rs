@@ -1,0 +1,209 @@
+//! Writes the audit log through a thread of its own, so that its destination never blocks a request.
+//!
+//! Lines wait in memory while the destination is slow or fails. Past a limit they are counted, and
+//! a line with that count takes their position.
+
+use std::fmt::Write as _;
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use metrics::{counter, gauge};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// About 200,000 lines.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Lets lines accumulate, so that a busy node does not wake the thread for each.
+const BATCH_DELAY: Duration = Duration::from_millis(5);
+const POISON_MESSAGE: &str = "no thread panics with the queue's lock";
+
+#[derive(Clone, Default)]
+pub struct AuditLog(Arc<SharedState>);
+
+#[derive(Default)]
+struct SharedState {
+    queue: Mutex<LineQueue>,
+    changed: Condvar,
+    needs_reopen: AtomicBool,
+}
+
+#[derive(Default)]
+struct LineQueue {
+    text: String,
+    /// Lines that did not fit after `text`.
+    lost_line_count: u64,
+    is_writing: bool,
+}
+
+impl LineQueue {
+    fn add_line(&mut self, line: &str) {
+        if self.text.len() >= MAX_QUEUED_BYTES {
+            self.lost_line_count += 1;
+            return counter!("barrow_audit_lost_lines_total").increment(1);
+        }
+        // JSON allows these characters in a string, but terminals and line splitters act on them.
+        for character in line.trim_end().chars() {
+            if character.is_control() || matches!(character, '\u{2028}' | '\u{2029}') {
+                _ = write!(self.text, "\\u{:04x}", u32::from(character));
+            } else {
+                self.text.push(character);
+            }
+        }
+        self.text.push('\n');
+    }
+
+    fn take_text(&mut self) -> String {
+        let mut text = std::mem::take(&mut self.text);
+        if self.lost_line_count > 0 {
+            let gap = serde_json::json!({
+                "timestamp": humantime::format_rfc3339_micros(SystemTime::now()).to_string(),
+                "operation": "AuditGap",
+                "lost_lines": std::mem::take(&mut self.lost_line_count),
+                "target": "audit",
+            });
+            _ = writeln!(text, "{gap}");
+        }
+        text
+    }
+}
+
+impl AuditLog {
+    /// Appends to `path` and reopens it after each SIGHUP, or else writes to standard error.
+    pub fn open(path: Option<PathBuf>) -> Result<Self> {
+        let open_destination = |path: PathBuf| {
+            let file = open_file(&path).with_context(|| format!("s3.audit_file {path:?}"));
+            file.map(|file| Destination::File(path, file))
+        };
+        let destination = path.map_or(Ok(Destination::StandardError), open_destination)?;
+        let (log, mut hangups) = (Self::default(), signal(SignalKind::hangup())?);
+        let (writer, state) = (log.clone(), log.0.clone());
+        std::thread::Builder::new()
+            .name("audit".into())
+            .spawn(|| writer.run_writer(destination))?;
+        tokio::spawn(async move {
+            while hangups.recv().await.is_some() {
+                state.needs_reopen.store(true, Relaxed);
+            }
+        });
+        Ok(log)
+    }
+
+    /// Waits up to `timeout` until all lines have been written, and logs a failure to do so.
+    pub fn flush_lines(&self, timeout: Duration) {
+        let is_pending = |queue: &mut LineQueue| queue.is_writing || !queue.text.is_empty();
+        let result = self.0.changed.wait_timeout_while(self.lock_queue(), timeout, is_pending);
+        if result.map_or(true, |(_, wait)| wait.timed_out()) {
+            tracing::error!("the last lines of the audit log are lost");
+        }
+    }
+
+    fn lock_queue(&self) -> MutexGuard<'_, LineQueue> {
+        self.0.queue.lock().expect(POISON_MESSAGE)
+    }
+
+    fn run_writer(self, mut destination: Destination) {
+        loop {
+            let text = self.wait_for_text();
+            for line in text.split_inclusive('\n') {
+                self.write_line(&mut destination, line.as_bytes());
+            }
+            std::thread::sleep(BATCH_DELAY);
+        }
+    }
+
+    fn wait_for_text(&self) -> String {
+        let mut queue = self.lock_queue();
+        queue.is_writing = false;
+        self.0.changed.notify_all();
+        let result = self.0.changed.wait_while(queue, |queue| queue.text.is_empty());
+        let mut queue = result.expect(POISON_MESSAGE);
+        queue.is_writing = true;
+        queue.take_text()
+    }
+
+    /// Retries until all of `line` has been written.
+    fn write_line(&self, destination: &mut Destination, line: &[u8]) {
+        let (mut remainder, mut has_failed) = (line, false);
+        while let Err(error) = self.write_remainder(destination, &mut remainder) {
+            if !std::mem::replace(&mut has_failed, true) {
+                tracing::error!(%error, "cannot write the audit log; its lines wait in memory");
+                gauge!("barrow_audit_write_failed").set(1);
+            }
+            std::thread::sleep(RETRY_DELAY);
+            // The next file must start with a whole line.
+            if self.0.needs_reopen.load(Relaxed) {
+                remainder = line;
+            }
+        }
+        if has_failed {
+            tracing::info!("the audit log is written again");
+            gauge!("barrow_audit_write_failed").set(0);
+        }
+    }
+
+    fn write_remainder(&self, destination: &mut Destination, bytes: &mut &[u8]) -> io::Result<()> {
+        let Destination::File(path, file) = destination else {
+            return write_bytes(&mut io::stderr().lock(), bytes);
+        };
+        if self.0.needs_reopen.swap(false, Relaxed) {
+            *file = open_file(path).inspect_err(|_| self.0.needs_reopen.store(true, Relaxed))?;
+        }
+        write_bytes(file, bytes)
+    }
+}
+
+/// Each call takes one whole line.
+impl Write for AuditLog {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let mut queue = self.lock_queue();
+        queue.add_line(&String::from_utf8_lossy(line));
+        if !queue.is_writing {
+            self.0.changed.notify_all();
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+enum Destination {
+    StandardError,
+    File(PathBuf, File),
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().append(true).create(true).mode(0o600).open(path)
+}
+
+/// Unlike `write_all`, leaves what has not been written in `bytes`.
+fn write_bytes(writer: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        *bytes = &bytes[writer.write(bytes)?..];
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lines_past_the_limit_are_replaced_by_their_count() {
+        let (mut queue, line) = (LineQueue::default(), "x".repeat((1 << 20) - 1));
+        (0..70).for_each(|_| queue.add_line(&line));
+        let text = queue.take_text();
+        let gap: serde_json::Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+        assert_eq!((text.lines().count(), gap["lost_lines"].as_u64()), (64 + 1, Some(6)));
+        queue.add_line("next\n");
+        assert_eq!(queue.take_text(), "next\n");
+    }
+}

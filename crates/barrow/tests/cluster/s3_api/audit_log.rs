@@ -1,0 +1,183 @@
+//! The lines of the audit log, and its destinations.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
+use anyhow::Result;
+use barrow_client::Method;
+use barrow_testkit::{Cluster, Signal, wait_until};
+use serde_json::{Value, json};
+
+use super::access::add_render_key;
+use super::connections::PROXY_HEADER;
+use super::privileges::{build_copy, build_deletion};
+use super::wire::{CONTINUE, RawConnection, sign_head};
+use super::{build_request, start_small_cluster};
+use crate::BUCKET;
+
+/// Returns the lines of `text` that are JSON and have all fields of `expected`.
+fn find_lines(text: &str, expected: &Value) -> Vec<Value> {
+    let fields = expected.as_object().unwrap();
+    let lines = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    lines.filter(|line| fields.iter().all(|(name, value)| line[name] == *value)).collect()
+}
+
+fn read_logs(cluster: &Cluster) -> Result<String> {
+    cluster.nodes.iter().map(|node| node.read_log()).collect()
+}
+
+async fn wait_for_line(cluster: &Cluster, expected: Value) -> Result<Value> {
+    let read_lines = || anyhow::Ok(find_lines(&read_logs(cluster)?, &expected));
+    wait_until(&format!("a log has {expected}"), || async { Ok(!read_lines()?.is_empty()) })
+        .await?;
+    let mut lines = read_lines()?;
+    assert_eq!(lines.len(), 1, "{lines:?}");
+    Ok(lines.remove(0))
+}
+
+async fn wait_for_key_in_file(path: &Path, key: &str) -> Result<()> {
+    wait_until(&format!("{path:?} has {key}"), || async {
+        let text = fs::read_to_string(path).unwrap_or_default();
+        Ok(find_lines(&text, &json!({"key": key})).len() == 1)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn every_change_has_one_line_per_key() -> Result<()> {
+    const KEY: &str = "a \"b\"\\\n\u{1b}[2J\u{9b}\u{2028}é}";
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    let render = add_render_key(&cluster).await?;
+    admin.set_versioning(BUCKET, "Enabled").await?;
+    admin.enable_object_lock(BUCKET).await?;
+    let put = render.send(&build_request(Method::PUT, KEY)).await?;
+    let version = admin.put_version(BUCKET, "source", "content").await?;
+    admin.get_object(BUCKET, "source").await?;
+    let copy = admin.send(&build_copy("source", "copy")).await?;
+    let upload = render.create_upload(BUCKET, "master").await?;
+    render.complete_upload(&upload, &[render.upload_part(&upload, 1, "part").await?]).await?;
+    let master = admin.send(&build_request(Method::HEAD, "master")).await?;
+    let aborted = admin.create_upload(BUCKET, "aborted").await?;
+    admin.abort_upload(&aborted).await?;
+    admin.set_legal_hold(BUCKET, "source", &version, true).await?;
+    admin.delete_version(BUCKET, "source", &version).await.unwrap_err();
+    render.delete_object(BUCKET, "master").await.unwrap_err();
+    admin.send(&build_deletion(&["copy", "master"])).await?;
+    cluster.run_command(&["admin", "revoke-key", "render"]).await?;
+    render.put_object(BUCKET, "late", "content").await.unwrap_err();
+
+    let [put_version, copy_version, master_version] =
+        [&put, &copy, &master].map(|response| response.get_header("x-amz-version-id").unwrap());
+    for expected in [
+        json!({"operation": "PutBucketVersioning", "bucket": BUCKET, "key": null}),
+        json!({"operation": "PutObject", "bucket": BUCKET, "key": KEY, "outcome": "succeeded",
+            "access_key": "render", "client": "127.0.0.1", "version_id": put_version,
+            "request_id": put.get_header("x-amz-request-id")}),
+        json!({"operation": "CopyObject", "key": "copy", "source": "masters/source",
+            "version_id": copy_version}),
+        json!({"operation": "CreateMultipartUpload", "key": "master", "upload_id": upload.id}),
+        json!({"operation": "CompleteMultipartUpload", "version_id": master_version}),
+        json!({"operation": "AbortMultipartUpload", "key": "aborted", "upload_id": aborted.id}),
+        json!({"operation": "PutObjectLegalHold", "version_id": version,
+            "document": "<LegalHold><Status>ON</Status></LegalHold>"}),
+        json!({"operation": "DeleteObject", "version_id": version, "outcome": "refused"}),
+        json!({"operation": "DeleteObject", "key": "master", "error": "AccessDenied"}),
+        json!({"operation": "DeleteObjects", "key": "copy", "delete_marker": true}),
+        json!({"operation": "DeleteObjects", "key": "master", "outcome": "succeeded"}),
+        json!({"operation": "Admin", "call": "revoke-key", "outcome": "succeeded"}),
+        json!({"key": "late", "access_key": "render", "error": "InvalidAccessKeyId"}),
+    ] {
+        assert!(wait_for_line(&cluster, expected).await?["timestamp"].is_string());
+    }
+    let text = read_logs(&cluster)?;
+    assert!(!text.contains(['\u{1b}', '\u{9b}', '\u{2028}']));
+    for absent in [json!({"method": "GET"}), json!({"operation": "UploadPart"})] {
+        assert_eq!(find_lines(&text, &absent), [] as [Value; 0]);
+    }
+    assert_eq!(find_lines(&text, &json!({"operation": "DeleteObjects"})).len(), 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn read_has_a_line_on_request_with_the_address_behind_the_proxy() -> Result<()> {
+    let settings = [("s3.audit_reads", "true"), ("s3.trusted_proxies", "['127.0.0.1']")];
+    let (cluster, client) = start_small_cluster(&settings).await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    let head = sign_head(&cluster, "GET /masters/master", &[])?;
+    let mut connection = RawConnection::open(&cluster, "").await?;
+    connection.send_bytes(&[PROXY_HEADER, head.as_bytes()].concat()).await?;
+    connection.expect_response("content").await?;
+    let expected = json!({"operation": "GetObject", "key": "master", "client": "192.0.2.7"});
+    wait_for_line(&cluster, expected).await.map(drop)
+}
+
+#[tokio::test]
+async fn completion_that_outlives_its_client_has_its_final_outcome() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let etag = client.upload_part(&upload, 1, "part").await?.etag;
+    let document = format!(
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>\
+         </CompleteMultipartUpload>"
+    );
+    let length = document.len().to_string();
+    let headers = [("content-length", length.as_str()), ("expect", "100-continue")];
+    let line = format!("POST /masters/master?uploadId={}", upload.id);
+    let mut connection =
+        RawConnection::open(&cluster, &sign_head(&cluster, &line, &headers)?).await?;
+    connection.expect_response(CONTINUE).await?;
+    cluster.set_fault("all", "--latency 100ms").await?;
+    connection.send_bytes(document.as_bytes()).await?;
+    // This takes fewer rounds on the disks than the completion.
+    client.create_upload(BUCKET, "other").await?;
+    drop(connection);
+
+    let line = wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await?;
+    assert_eq!(line["outcome"], "succeeded", "{line}");
+    assert_eq!(client.get_object(BUCKET, "master").await?, "part");
+    Ok(())
+}
+
+#[tokio::test]
+async fn expiry_has_a_line_with_its_rule() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[("garbage.lifecycle_day", "'1s'")]).await?;
+    client.put_object(BUCKET, "old", "content").await?;
+    let upload = client.create_upload(BUCKET, "open").await?;
+    let rule = "<LifecycleConfiguration><Rule><ID>scratch</ID><Status>Enabled</Status><Filter/>\
+        <Expiration><Days>1</Days></Expiration><AbortIncompleteMultipartUpload>\
+        <DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>\
+        </Rule></LifecycleConfiguration>";
+    client.configure_bucket(BUCKET, "lifecycle", rule).await?;
+    for expected in [
+        json!({"operation": "PutBucketLifecycle", "document": rule}),
+        json!({"operation": "ExpireObject", "key": "old", "rule": "scratch", "outcome": "succeeded"}),
+        json!({"operation": "ExpireUpload", "upload_id": upload.id, "outcome": "succeeded"}),
+    ] {
+        wait_for_line(&cluster, expected).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn full_file_stops_no_request_and_its_lines_reach_the_next_file() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[("s3.audit_file", "'audit.jsonl'")]).await?;
+    let (client, path) =
+        (cluster.create_node_client(0), cluster.config_path.with_file_name("audit.jsonl"));
+    client.put_object(BUCKET, "first", "content").await?;
+    wait_for_key_in_file(&path, "first").await?;
+
+    fs::remove_file(&path)?;
+    symlink("/dev/full", &path)?;
+    cluster.send_signal(0, Signal::HUP);
+    wait_until("the node reports the failure", || async {
+        client.put_object(BUCKET, "probe", "content").await?;
+        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_audit_write_failed") == 1.0)
+    })
+    .await?;
+    client.put_object(BUCKET, "second", "content").await?;
+
+    fs::remove_file(&path)?;
+    cluster.send_signal(0, Signal::HUP);
+    wait_for_key_in_file(&path, "second").await
+}

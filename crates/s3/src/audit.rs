@@ -1,0 +1,210 @@
+//! Collects what a request did, and emits it as an event with the target `audit`.
+//!
+//! A record is emitted when it is dropped, so a request that is cancelled has its line too.
+
+use std::net::SocketAddr;
+
+use barrow_config::S3Config;
+use barrow_types::{ObjectKey, VersionId};
+use http::Method;
+use http::request::Parts;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::protocol::query::Query;
+use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER};
+use crate::request::RequestId;
+use crate::response::Response;
+use crate::routing::Operation;
+use crate::service::AdminAccess;
+
+/// Longer text from a client is cut off. A valid key has at most 1,024 bytes.
+const MAX_TEXT_LENGTH: usize = 4096;
+
+pub(crate) struct AuditRecord {
+    request_id: RequestId,
+    client: SocketAddr,
+    method: Method,
+    fields: Mutex<AuditFields>,
+}
+
+/// What a request reveals step by step.
+#[derive(Clone, Default)]
+pub(crate) struct AuditFields {
+    is_enabled: bool,
+    /// Set by an operation that records its own outcome.
+    pub ignores_response: bool,
+    omits_document: bool,
+    /// Whether the operation promises that status 503 means no effect.
+    fails_atomically: bool,
+    operation: Option<&'static str>,
+    /// Only set once the signature has been verified.
+    pub access_key: Option<String>,
+    bucket: Option<String>,
+    key: Option<String>,
+    /// The name of an admin call.
+    call: Option<String>,
+    prefix: Option<String>,
+    version_id: Option<String>,
+    pub upload_id: Option<String>,
+    source: Option<String>,
+    source_version_id: Option<String>,
+    document: Option<String>,
+    /// `None` if the request was cancelled.
+    result: Option<Result<Effect>>,
+}
+
+/// What a successful operation reports about the version that it affected.
+#[derive(Clone)]
+pub(crate) struct Effect {
+    pub version_id: Option<String>,
+    pub is_delete_marker: bool,
+}
+
+impl AuditRecord {
+    pub fn new(request_id: RequestId, client: SocketAddr, head: &Parts, config: &S3Config) -> Self {
+        let is_enabled = config.audit_reads || !head.method.is_safe();
+        let fields = Mutex::new(AuditFields { is_enabled, ..Default::default() });
+        Self { request_id, client, method: head.method.clone(), fields }
+    }
+
+    pub fn lock_fields(&self) -> MutexGuard<'_, AuditFields> {
+        self.fields.lock()
+    }
+
+    /// Returns the record for one key of a request with many, which then has no line of its own.
+    pub fn split_off_key(&self, key: &str, version_id: Option<&str>) -> Self {
+        let mut fields = self.lock_fields();
+        fields.is_enabled = false;
+        let (key, version_id) = (Some(truncate_text(key)), version_id.map(truncate_text));
+        let fields = AuditFields { is_enabled: true, key, version_id, ..fields.clone() }.into();
+        Self { method: self.method.clone(), fields, ..*self }
+    }
+
+    pub fn record_outcome(&self, result: Result<Effect, &S3Error>) {
+        self.lock_fields().result = Some(result.map_err(S3Error::clone));
+    }
+
+    pub fn record_response(&self, result: &Result<Response>) {
+        let mut fields = self.lock_fields();
+        if !fields.is_enabled || fields.ignores_response {
+            return;
+        }
+        fields.result = Some(result.as_ref().map_err(S3Error::clone).map(|response| {
+            let get_header = |name| response.headers().get(name)?.to_str().ok();
+            Effect {
+                version_id: get_header(VERSION_HEADER).map(str::to_owned),
+                is_delete_marker: get_header(DELETE_MARKER_HEADER) == Some("true"),
+            }
+        }));
+    }
+}
+
+impl AuditFields {
+    /// `admin_access` is set for a path under `/_barrow/`.
+    pub fn set_target(
+        &mut self,
+        target: &ObjectKey,
+        admin_access: Option<AdminAccess>,
+        config: &S3Config,
+    ) {
+        if let Some(access) = admin_access {
+            self.is_enabled = match access {
+                AdminAccess::Monitor => false,
+                AdminAccess::Read => config.audit_reads,
+                AdminAccess::Change => true,
+            };
+            self.operation = Some("Admin");
+            self.call = target.key.rsplit('/').next().map(str::to_owned);
+        } else if self.is_enabled {
+            let copy_name = |name: &str| (!name.is_empty()).then(|| truncate_text(name));
+            (self.bucket, self.key) = (copy_name(&target.bucket), copy_name(&target.key));
+        }
+    }
+
+    pub fn set_query(&mut self, query: &Query) {
+        if self.is_enabled {
+            [self.version_id, self.upload_id, self.prefix] = ["versionId", "uploadId", "prefix"]
+                .map(|name| query.get_value(name).map(truncate_text));
+        }
+    }
+
+    pub fn set_operation(&mut self, operation: Operation, config: &S3Config) {
+        use Operation::*;
+        self.operation = Some(operation.into());
+        self.fails_atomically = matches!(
+            operation,
+            PutObject | CopyObject | CompleteMultipartUpload | DeleteObject | DeleteObjects
+        );
+        match operation {
+            // A part changes no object, but its copy reads one.
+            UploadPart => self.is_enabled = false,
+            UploadPartCopy => self.is_enabled = config.audit_reads,
+            CompleteMultipartUpload | DeleteObjects => {
+                self.omits_document = true;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn set_source(&mut self, source: &ObjectKey, version_id: Option<VersionId>) {
+        self.source = Some(truncate_text(&source.to_string()));
+        self.source_version_id = version_id.map(|id| id.to_string());
+    }
+
+    /// Whether `error` proves that the request changed nothing.
+    fn is_refusal(&self, error: &S3Error) -> bool {
+        match error.code {
+            ErrorCode::InternalError => false,
+            ErrorCode::ServiceUnavailable => self.fails_atomically,
+            _ => true,
+        }
+    }
+
+    /// Records the body that states a new setting, or the arguments of an admin call.
+    pub fn set_document(&mut self, body: &[u8]) {
+        if self.is_enabled && !self.omits_document && !body.is_empty() {
+            self.document = Some(truncate_text(&String::from_utf8_lossy(body)));
+        }
+    }
+}
+
+impl Drop for AuditRecord {
+    fn drop(&mut self) {
+        let fields = self.fields.get_mut();
+        if !fields.is_enabled {
+            return;
+        }
+        let (outcome, effect, error) = match &fields.result {
+            Some(Ok(effect)) => ("succeeded", Some(effect), None),
+            Some(Err(error)) if fields.is_refusal(error) => ("refused", None, Some(error)),
+            Some(Err(error)) => ("unknown", None, Some(error)),
+            None => ("unknown", None, None),
+        };
+        let version_id = effect.and_then(|effect| effect.version_id.as_ref());
+        tracing::info!(
+            target: "audit",
+            operation = fields.operation.unwrap_or("Unknown"),
+            outcome,
+            error = error.map(|error| error.code.to_string()),
+            bucket = fields.bucket,
+            key = fields.key,
+            version_id = version_id.or(fields.version_id.as_ref()),
+            delete_marker = effect.is_some_and(|effect| effect.is_delete_marker).then_some(true),
+            upload_id = fields.upload_id,
+            source = fields.source,
+            source_version_id = fields.source_version_id,
+            prefix = fields.prefix,
+            call = fields.call,
+            document = fields.document,
+            access_key = fields.access_key,
+            client = %self.client.ip(),
+            method = self.method.as_str(),
+            request_id = %self.request_id,
+        );
+    }
+}
+
+fn truncate_text(text: &str) -> String {
+    text[..text.floor_char_boundary(MAX_TEXT_LENGTH)].to_owned()
+}

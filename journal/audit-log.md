@@ -1,0 +1,37 @@
+# The audit log and least privilege
+
+## The problem
+
+In an operator's trial of 0.1.0, two keys were deleted with DeleteObjects and two overwritten with
+PutObject and CopyObject. No log named any of the four. Rights were per bucket, and `admin status`
+needed the key that can delete everything.
+
+## Where the lines go
+
+Only the last option was built, so the others have no measurements.
+
+| Option | Why not, or why |
+|---|---|
+| The node's log, with its own target | `BARROW_LOG=warn` would turn it off, and it is JSON only with `--log-format json`. Its queue has 16,384 lines, which 17 DeleteObjects fill, and `tracing-appender` discards a line whose write fails without counting it |
+| A file by default | No directory is writable in every existing installation, so nodes would not start after the upgrade |
+| Write and sync before the change | The only option that survives a crash, but a full log disk would stop all uploads |
+| A queue of its own, to standard error or a file | Chosen. It works with every existing configuration, retries failed writes, and replaces what overflows with a count |
+
+Reads are off by default: a 200 GB master is one Complete, but thousands of ranged GETs.
+
+## One mechanism for all operations
+
+A request owns a record that is emitted when it is dropped. Every method other than GET and HEAD is
+audited unless the operation table says otherwise, and the version id comes from the response's
+header. A new operation is therefore audited without any code, and a cancelled request says `unknown`.
+
+The response does not show the outcome of a Complete or copy that ends after status 200, and hyper
+drops the handler when the client leaves. Both now run in a task that records its own result. Letting
+an abandoned copy run to its end would keep up to 5 GiB of work per retry alive, so its source fails
+at the next chunk. Only a copy that has read everything still publishes.
+
+## Listings under a prefix
+
+A listing could be filtered to the permitted prefixes, or refused unless its `prefix` lies within one.
+Filtering makes `sync` see an incomplete bucket without an error, so Barrow refuses, as S3 does with a
+condition on `s3:prefix`.
