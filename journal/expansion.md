@@ -34,3 +34,22 @@ The price: the loser of two simultaneous expansions may have formatted its disks
   forward. Nodes now also announce the map to each other, and both commands go to an added node.
 - The model shows why readers ignore the phase `Decided`: one that
   adopts a proposal from 8 disks can end up with the loser's nodes.
+
+## Measurement
+
+One run of `barrow bench scenario expansion`, in the test profile on a shared 32-vCPU machine with a
+load average above 100. 96 clients kept using the first 12 nodes.
+
+| Figure | Result |
+|---|---|
+| From the command until the set is active | 4.8 s |
+| Goodput before | 15.8 MB/s, 79% of one set's roofline |
+| Goodput in the first and the second minute | 1.94 and 1.98 times that |
+| Masters verified, and failed | 479 and 0 |
+| Listings complete, and failed or incomplete | 469 and 0 |
+
+An earlier run gave 0.95 times, because the harness had set `placement.sample_count = 1`. With that
+setting a new set gets no master.
+
+The copies of buckets first had the index prefix of the ownership claims. Only a test that resets the
+first set after an expansion found it.
