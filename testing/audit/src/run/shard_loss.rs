@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use barrow_config::Config;
 use barrow_placement::ClusterMap;
 use barrow_testkit::wait_until;
-use barrow_types::{ObjectKey, RegisterId};
+use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
 use fastrand::Rng;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -28,14 +28,14 @@ pub async fn lose_shard_combinations(session: &Arc<Session>, random: &mut Rng) -
     let uploads = masks.clone().map(|mask| {
         upload_object(LoadClient::new(session, random.fork(), ANSWER_TIMEOUT), get_key(mask))
     });
-    stream::iter(uploads).buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
+    let owners: Vec<_> = stream::iter(uploads).buffered(CONCURRENCY).try_collect().await?;
     wait_for_repair(session).await?;
 
     let map = Config::load_file(&session.cluster.config_path)?.map;
-    for mask in masks {
+    for (mask, owner) in masks.zip(owners) {
         let key = get_key(mask);
         let shard_indexes = (0..SHARD_COUNT).filter(|index| mask >> index & 1 == 1).collect();
-        delete_shards(session, &map, &key, &shard_indexes)?;
+        delete_shards(session, &map, &key, owner, &shard_indexes)?;
         // One attempt, because a retry could read what repair has rebuilt.
         let read =
             session.execute_call(mask % SHARD_COUNT, &key, Request::GET_WHOLE, ANSWER_TIMEOUT);
@@ -51,23 +51,26 @@ pub async fn lose_shard_combinations(session: &Arc<Session>, random: &mut Rng) -
     .await
 }
 
-async fn upload_object(mut client: LoadClient, key: ObjectKey) -> Result<()> {
+/// Returns the set of the object, unless that is the key's home.
+async fn upload_object(mut client: LoadClient, key: ObjectKey) -> Result<Option<SetId>> {
     let upload = client.prepare_upload(&key, PART_COUNT as u32).await;
     let (upload_id, parts) = upload.with_context(|| format!("cannot upload the parts of {key}"))?;
+    let owner = upload_id.parse::<UploadId>()?.get_set();
     let call = client
         .send_with_retries(&key, Request::Complete { upload_id, parts, condition: None })
         .await;
     ensure!(call.is_success(), "cannot complete {key}: {:?}", call.reply.error);
-    Ok(())
+    Ok(owner)
 }
 
 fn delete_shards(
     session: &Session,
     map: &ClusterMap,
     key: &ObjectKey,
+    owner: Option<SetId>,
     shard_indexes: &BTreeSet<usize>,
 ) -> Result<()> {
-    let members = map.get_members(map.get_set(RegisterId::for_key(key)));
+    let members = map.get_members(owner.unwrap_or(map.get_set(RegisterId::for_key(key))));
     let mut deleted_count = 0;
     for (node, entries) in session.disks.list_directories(key, None) {
         let member = members.iter().position(|disk| disk.node.0 as usize == node);
