@@ -10,18 +10,19 @@ use std::time::Duration;
 use barrow_types::{SetId, UploadId};
 use tokio::time::Instant;
 
-use self::set_state::{Rank, SetState, get_creation_order};
+use self::set_state::{Rank, SetState};
 use crate::refusals::RefusalHistory;
 use crate::{AdmissionStatus, Limits, Refusal, Request};
 
 /// The caller calls [`Scheduler::grant_permits`] this often while requests wait. A grant takes
 /// about as long to show in its set's delay.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A first attempt starts only while its set's delay is below this.
+/// Every request may start while its set's delay is below this.
 const BASE_DELAY_LIMIT: Duration = Duration::from_secs(4);
-/// Each of two retries raises the limit by this, and so precedes the first attempts of all nodes.
-/// The queue timeout plus the highest limit is below the 60 s for which stock clients wait.
-const DELAY_LIMIT_STEP: Duration = Duration::from_secs(2);
+/// Each of three attempts raises the limit by up to this. A higher rank has a higher limit, so it
+/// also precedes the requests on other nodes. The queue timeout plus the highest limit is below
+/// the 60 s for which stock clients wait.
+const DELAY_LIMIT_STEP: Duration = Duration::from_millis(1500);
 /// After this many retries of a part, a stock client aborts its upload.
 const STOCK_RETRY_COUNT: u32 = 2;
 /// How long a request that returns its permit gets no other.
@@ -155,7 +156,7 @@ impl Scheduler {
             }
             let predict = || (request.predict_delay)(self.sets[&request.set].granted_bytes);
             let delay = *delays.entry((request.set, request.get_upload())).or_insert_with(predict);
-            let delay_limit = self.compute_delay_limit(rank, now);
+            let delay_limit = self.compute_delay_limit(rank, &self.sets[&request.set], now);
             if delay <= delay_limit {
                 self.grant_permit(ticket, delay_limit, now);
                 delays.clear();
@@ -180,18 +181,19 @@ impl Scheduler {
         self.sets[&request.set].compute_rank(ticket, request)
     }
 
-    fn compute_delay_limit(&self, rank: Rank, now: Instant) -> Duration {
-        let ticket = rank.ticket;
-        let step_count = match ticket.retry_count {
-            _ if rank.postponed_upload.is_some() => 0.0,
-            // The node whose first attempts are closest to their deadline gets the set's capacity.
-            0 => {
+    fn compute_delay_limit(&self, rank: Rank, set: &SetState, now: Instant) -> Duration {
+        if rank.postponed_upload.is_some() {
+            return BASE_DELAY_LIMIT;
+        }
+        let urgency = match rank.creation_order {
+            Some(order) => set.compute_seniority(order),
+            None => {
                 let timeout = self.limits.queue_timeout.max(POLL_INTERVAL);
-                (1.0 - (ticket.deadline - now).div_duration_f64(timeout)) / 2.0
+                1.0 - (rank.ticket.deadline - now).div_duration_f64(timeout)
             }
-            retry_count => f64::from(retry_count.min(STOCK_RETRY_COUNT)),
         };
-        BASE_DELAY_LIMIT + DELAY_LIMIT_STEP.mul_f64(step_count)
+        let retry_count = rank.ticket.retry_count.min(STOCK_RETRY_COUNT);
+        BASE_DELAY_LIMIT + DELAY_LIMIT_STEP.mul_f64(f64::from(retry_count) + urgency)
     }
 
     /// A set may always have an equal share of the permits, and all slow uploads together a quarter.
@@ -209,7 +211,7 @@ impl Scheduler {
     }
 
     fn add_waiter(&mut self, ticket: Ticket, entry: Entry, now: Instant) {
-        self.get_set(entry.request.set, now).queue_depth += 1;
+        self.get_set(entry.request.set, now).record_arrival(&entry.request, now);
         self.waiting.insert(ticket, entry);
         self.grant_permits(now);
         if self.waiting.len() > self.limits.queue_limit {
@@ -219,14 +221,9 @@ impl Scheduler {
     }
 
     /// Selects the request that leaves an overfull queue: the last of the set with most requests.
-    /// Once retries fill the queue, spreading refusals like this would fail every upload, so they
-    /// all go to the newest one.
     fn select_victim(&self) -> Ticket {
-        let retry_count = self.waiting.keys().filter(|ticket| ticket.retry_count > 0).count();
-        let is_shedding = retry_count > (self.limits.queue_limit / 2).max(self.limits.permits);
         let victim = self.waiting.iter().max_by_key(|&(&ticket, entry)| {
-            let creation_order = is_shedding.then(|| get_creation_order(&entry.request));
-            (self.sets[&entry.request.set].queue_depth, creation_order, self.compute_rank(ticket))
+            (self.sets[&entry.request.set].queue_depth, self.compute_rank(ticket))
         });
         *victim.expect("an overfull queue has a waiter").0
     }

@@ -13,6 +13,9 @@ use crate::{Limits, Request};
 pub(super) const SHARE_RETENTION: Duration = Duration::from_secs(10);
 /// The rate of grants is averaged over about this time.
 const RATE_WINDOW: Duration = Duration::from_secs(10);
+/// An upload stays in the comparison of ages for this long after a request, which covers 3 attempts.
+const UPLOAD_RETENTION: Duration = Duration::from_secs(150);
+const MAX_RECENT_UPLOADS: usize = 1024;
 
 /// The lowest rank gets the next permit, and the highest leaves a full queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +23,7 @@ pub(super) struct Rank {
     pub postponed_upload: Option<u64>,
     retry_count: Reverse<u32>,
     /// Present if some uploads may fail. Every node then finishes the same ones, the oldest.
-    creation_order: Option<u64>,
+    pub creation_order: Option<u64>,
     pub ticket: Ticket,
 }
 
@@ -33,6 +36,8 @@ pub(super) struct SetState {
     interval_start: Instant,
     /// The grants of about the last [`RATE_WINDOW`].
     recent_grant_count: f64,
+    /// The creation order and latest arrival of recent uploads, in ascending order.
+    recent_uploads: Vec<(u64, Instant)>,
     /// Whether the queue takes longer to serve than two attempts of a part can wait.
     is_overloaded: bool,
     /// The creation order from which uploads get only the capacity that older ones leave, until
@@ -41,7 +46,7 @@ pub(super) struct SetState {
 }
 
 /// A PutObject is newer than every upload.
-pub(super) fn get_creation_order(request: &Request) -> u64 {
+fn get_creation_order(request: &Request) -> u64 {
     request.get_upload().map_or(u64::MAX, |upload| upload.nonce)
 }
 
@@ -54,6 +59,7 @@ impl SetState {
             granted_bytes: 0,
             interval_start: now,
             recent_grant_count: 0.0,
+            recent_uploads: Vec::new(),
             is_overloaded: false,
             first_postponed: None,
         }
@@ -69,6 +75,7 @@ impl SetState {
             return;
         }
         (self.granted_bytes, self.interval_start) = (0, now);
+        self.recent_uploads.retain(|&(_, arrival)| now < arrival + UPLOAD_RETENTION);
         self.recent_grant_count *= (-elapsed.div_duration_f64(RATE_WINDOW)).exp();
         let grants_per_timeout =
             self.recent_grant_count * limits.queue_timeout.div_duration_f64(RATE_WINDOW);
@@ -85,6 +92,23 @@ impl SetState {
             retry_count: Reverse(ticket.retry_count),
             creation_order: (ticket.retry_count > 0 || self.is_overloaded).then_some(order),
             ticket,
+        }
+    }
+
+    /// Returns the share of the recent uploads that are not older than `creation_order`. Every node
+    /// sees a sample of the same uploads, so the nodes agree on it without a message.
+    pub fn compute_seniority(&self, creation_order: u64) -> f64 {
+        let older_count = self.recent_uploads.partition_point(|&(it, _)| it < creation_order);
+        1.0 - older_count as f64 / self.recent_uploads.len().max(1) as f64
+    }
+
+    pub fn record_arrival(&mut self, request: &Request, now: Instant) {
+        self.queue_depth += 1;
+        let (uploads, order) = (&mut self.recent_uploads, get_creation_order(request));
+        match uploads.binary_search_by_key(&order, |&(it, _)| it) {
+            Ok(index) => uploads[index].1 = now,
+            Err(index) if uploads.len() < MAX_RECENT_UPLOADS => uploads.insert(index, (order, now)),
+            Err(_) => {}
         }
     }
 

@@ -129,15 +129,26 @@ fn retries_of_a_slow_upload_get_a_quarter_of_the_permits() {
 }
 
 #[test]
-fn queue_full_of_retries_sheds_the_newest_upload_and_serves_the_oldest() {
+fn failed_upload_and_newer_ones_yield_to_first_attempts_of_older_ones() {
     let mut fixture = Fixture::new(1, 3);
     let [holder] = fixture.submit_parts(0, 1);
-    let [newest, _, oldest] = [9, 5, 2].map(|upload| fixture.submit_attempt(0, upload, 1, 2));
-    let [first_attempt] = fixture.submit_parts(0, 3);
+    let [newest, failed] = [9, 5].map(|upload| fixture.submit_attempt(0, upload, 1, 3));
+    fixture.scheduler.expire_request(failed, fixture.now);
+    let older: [Ticket; 3] = fixture.submit_parts(0, 3);
     assert_eq!(fixture.get_decision(newest), Some(Err(Refusal::QueueFull)));
     fixture.remove_request(holder);
-    assert_eq!(fixture.get_decision(oldest), Some(Ok(())));
-    assert_eq!(fixture.get_decision(first_attempt), None);
+    assert_eq!(older.map(|ticket| fixture.get_decision(ticket)), [Some(Ok(())), None, None]);
+}
+
+#[test]
+fn retry_of_an_older_upload_has_a_higher_delay_limit() {
+    let mut fixture = Fixture::new(8, 64);
+    fixture.poll_with_delay(9);
+    let tickets = [4, 3, 2, 1].map(|upload| fixture.submit_attempt(0, upload, 1, 2));
+    // Once the older uploads are served, the others still wait for those on other nodes.
+    (0..4).for_each(|_| fixture.poll_with_delay(7));
+    let is_granted = tickets.map(|ticket| fixture.get_decision(ticket).is_some());
+    assert_eq!(is_granted, [false, false, false, true]);
 }
 
 #[test]

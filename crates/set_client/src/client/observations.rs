@@ -129,9 +129,18 @@ impl SetClient {
     pub fn predict_write_delay(&self, upload: Option<UploadId>, added_bytes: u64) -> Duration {
         // A PutObject has no upload yet, and any other stands in for it.
         let upload = upload.unwrap_or(UploadId { number: 0, nonce: 0 });
-        let load = self.get_load();
+        let mut load = self.get_load();
         let is_busy = |&member: &MemberIndex| load.estimates[member].delay > POLLED_DELAY;
         self.refresh_reports((0..SET_SIZE).filter(is_busy).collect());
+        if added_bytes == 0 {
+            // One request tries as soon as there may be room. Otherwise the room would always go to
+            // the node whose part has just finished, because it hears of it first.
+            let observations = self.lock_observations();
+            for (estimate, observation) in load.estimates.iter_mut().zip(&observations.members) {
+                let age = observation.observed_at.map_or(Duration::ZERO, |time| time.elapsed());
+                estimate.delay = estimate.delay.saturating_sub(age.min(REFRESH_INTERVAL));
+            }
+        }
         load.predict_delay(upload, added_bytes / DATA_SHARD_COUNT as u64)
     }
 
