@@ -142,7 +142,15 @@ impl WriteMeter {
         let bytes_per_second = rate.clamp(1.0, MAX_BYTES_PER_SECOND) as u64;
         let idle = WriteEstimate { delay: Duration::ZERO, bytes_per_second };
         let bytes = self.shards.iter().filter(is_ahead).map(Shard::get_counted_bytes).sum();
-        WriteEstimate { delay: idle.predict_delay(bytes), bytes_per_second }
+        // The oldest shard is partly written. A delay that fell in steps would admit the requests
+        // with different limits at the same moment.
+        let oldest = self.shards.iter().find(|shard| shard.occupies_disk());
+        let progress =
+            self.busy_time.min(idle.predict_delay(oldest.map_or(0, Shard::get_counted_bytes)));
+        WriteEstimate {
+            delay: idle.predict_delay(bytes).saturating_sub(progress),
+            bytes_per_second,
+        }
     }
 
     fn add_shard(&mut self, length: u64, now: Instant) -> u64 {

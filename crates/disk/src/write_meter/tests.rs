@@ -74,6 +74,15 @@ fn low_bandwidth_and_high_latency_give_the_same_estimate() {
 }
 
 #[test]
+fn delay_falls_continuously_between_commits() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(5);
+    fixture.commit_bursts(10, 1, 1000);
+    fixture.now += Duration::from_millis(400);
+    fixture.assert_estimate(4.6, 1.0);
+}
+
+#[test]
 fn rate_falls_while_nothing_finishes() {
     let mut fixture = Fixture::new();
     fixture.queue_shards(20);
