@@ -33,6 +33,12 @@ its first run. It finds a violation if eviction precedes the flush, if a flush i
 the sweep reads the version's register before the key's, or if a read never becomes outdated. It does
 not cover listings, DeleteBucket or a key that changes its set.
 
+## The simulation
+
+One seed left a version unexpired. The clocks of all three nodes had jumped by hours, so the set had
+dated it in the future. That is the documented limit of the set's clock, and the scenario now moves all
+clocks past those dates before it expects expiry.
+
 ## Time
 
 | Option | Why not |

@@ -106,6 +106,15 @@ pub async fn read_object(
 
 async fn is_beyond_tolerance(workload: &Workload<'_>, key: &ObjectKey) -> Result<bool> {
     let ReadOutcome::Found(object) = workload.head_object(key).await? else { return Ok(false) };
+    has_lost_redundancy(workload, key, &object)
+}
+
+/// Returns whether injected state losses have left fewer than 8 of the holders of `object`.
+pub fn has_lost_redundancy(
+    workload: &Workload<'_>,
+    key: &ObjectKey,
+    object: &ObjectInfo,
+) -> Result<bool> {
     let ObjectData::Sharded { holders, .. } = &object.data else { return Ok(false) };
     let upload_start = workload.find_content(object.etag)?.1.start;
     let losses = workload.world.find_set(key, object.upload_id).find_state_losses(upload_start);
@@ -114,7 +123,7 @@ async fn is_beyond_tolerance(workload: &Workload<'_>, key: &ObjectKey) -> Result
 }
 
 /// Returns whether 8 drives have each shard of `object`.
-async fn is_repairable(world: &World, key: &ObjectKey, object: &ObjectInfo) -> bool {
+pub async fn is_repairable(world: &World, key: &ObjectKey, object: &ObjectInfo) -> bool {
     let set = world.find_set(key, object.upload_id);
     list_object_paths(world, key, object).await.is_ok_and(|paths| {
         paths.iter().skip(1).all(|shard_path| set.find_copies(shard_path).len() >= READ_QUORUM)
@@ -122,7 +131,7 @@ async fn is_repairable(world: &World, key: &ObjectKey, object: &ObjectInfo) -> b
 }
 
 /// Returns the path of the manifest of `object`, and then those of its shards.
-async fn list_object_paths(
+pub async fn list_object_paths(
     world: &World,
     key: &ObjectKey,
     object: &ObjectInfo,
@@ -175,7 +184,7 @@ async fn abort_open_uploads(workload: &Workload<'_>, key: &ObjectKey) -> Result<
     Ok(())
 }
 
-async fn get_status(world: &World) -> Result<ClusterStatus> {
+pub async fn get_status(world: &World) -> Result<ClusterStatus> {
     let attempt = async |_| {
         send_request(world, async |connection| {
             Ok(connection.node.administration.get_cluster_status().await)

@@ -16,6 +16,7 @@ mod lost_objects;
 #[cfg(test)]
 mod publication_tests;
 mod survivors;
+mod versions;
 mod workload;
 mod world;
 
@@ -49,6 +50,11 @@ pub struct Report {
 /// Runs one simulation, and returns the first violation as an error. Panics if any task panics.
 pub fn run_seed(seed: u64) -> Result<Report> {
     run_in_world(seed, run_rounds)
+}
+
+/// Like [`run_seed`], with clients that add, lock and delete the versions of one key.
+pub fn run_version_seed(seed: u64) -> Result<Report> {
+    run_in_world(seed, versions::run_version_rounds)
 }
 
 fn run_in_world<T>(seed: u64, run: impl AsyncFnOnce(&Workload<'_>) -> Result<T>) -> Result<T> {

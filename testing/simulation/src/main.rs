@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::anyhow;
-use barrow_simulation::{Statistics, run_seed};
+use barrow_simulation::{Statistics, run_seed, run_version_seed};
 use clap::Parser;
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -20,6 +20,9 @@ struct Arguments {
     /// The number of consecutive seeds
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Simulate a bucket with versioning, object lock and lifecycle rules
+    #[arg(long)]
+    versions: bool,
 }
 
 fn format_simulated_time(writer: &mut Writer<'_>) -> std::fmt::Result {
@@ -28,7 +31,8 @@ fn format_simulated_time(writer: &mut Writer<'_>) -> std::fmt::Result {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count } = Arguments::parse();
+    let Arguments { seed, count, versions } = Arguments::parse();
+    let run_seed = if versions { run_version_seed } else { run_seed };
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off")),

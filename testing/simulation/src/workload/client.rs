@@ -9,7 +9,7 @@ use barrow_node::Node;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
 use barrow_set_client::{Body, BodyDigests, BodyError, PartRequest};
-use barrow_types::{Md5Digest, ObjectKey, PartInfo, PartNumber, UploadId};
+use barrow_types::{Md5Digest, NodeId, ObjectKey, PartInfo, PartNumber, UploadId};
 use bytes::Bytes;
 use md5::{Digest, Md5};
 use tokio::time::{sleep, timeout};
@@ -131,9 +131,20 @@ where
     T: Send,
     F: Future<Output = Result<T, StoreError>> + Send + 'static,
 {
+    send_request_to(world, world.random.choose_item(&world.nodes), request).await
+}
+
+pub async fn send_request_to<T, F>(
+    world: &World,
+    node: NodeId,
+    request: impl FnOnce(Connection) -> F,
+) -> F::Output
+where
+    T: Send,
+    F: Future<Output = Result<T, StoreError>> + Send + 'static,
+{
     let random = &world.random;
-    let Endpoint { process, node, admission, .. } =
-        world.get_endpoint(random.choose_item(&world.nodes));
+    let Endpoint { process, node, admission, .. } = world.get_endpoint(node);
     let client = Arc::new(());
     let handling = request(Connection {
         node,

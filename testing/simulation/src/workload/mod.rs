@@ -106,7 +106,7 @@ impl<'a> Workload<'a> {
         Ok((id, contents[id].clone()))
     }
 
-    fn add_content(&self, content: Content) -> ContentId {
+    pub fn add_content(&self, content: Content) -> ContentId {
         self.find_content(content.etag).map(|(id, _)| id).unwrap_or_else(|_| {
             let mut contents = self.contents.borrow_mut();
             contents.push(content);

@@ -34,6 +34,9 @@ pub use random::Random;
 const LAYOUTS: [(usize, usize); 10] =
     [(12, 1), (12, 1), (12, 1), (6, 2), (3, 4), (12, 2), (12, 2), (6, 4), (3, 8), (18, 2)];
 
+/// The length of a day in lifecycle rules.
+pub const LIFECYCLE_DAY: Duration = Duration::from_mins(2);
+
 pub struct World {
     pub random: Random,
     pub network: Arc<Network>,
@@ -59,6 +62,7 @@ impl World {
         // Safety must not depend on these timers, so they are short enough to race with requests.
         config.garbage.grace_period = Duration::from_secs(random.choose_item(&[1, 15]));
         config.garbage.sweep_interval = Duration::from_secs(random.choose_item(&[10, 60]));
+        config.garbage.lifecycle_day = LIFECYCLE_DAY;
         let world = Self {
             nodes: map.list_nodes().collect(),
             sets: map.list_sets().map(create_set).collect(),

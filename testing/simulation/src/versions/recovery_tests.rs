@@ -1,0 +1,84 @@
+//! Records that a gateway or a reset has left half finished.
+
+use anyhow::{Context, Result, ensure};
+use barrow_protocol::records::{
+    DeleteRequest, KeyRecord, VersionRecord, VersionUpdate, WritePolicy,
+};
+use barrow_protocol::reports::Health;
+use barrow_types::{ManifestHash, ObjectData, ObjectKey, UploadRef};
+
+use super::clients::VersionClients;
+use super::{start_clients, wait_for_state};
+use crate::convergence::{get_status, wait_until};
+use crate::run_in_world;
+use crate::workload::Workload;
+
+/// Returns once the key has an object with shards.
+async fn put_sharded_object<'a>(workload: &'a Workload<'a>) -> Result<VersionClients<'a>> {
+    let clients = start_clients(workload).await?;
+    let gateway = workload.world.get_endpoint(workload.world.nodes[0]).node.gateway.clone();
+    loop {
+        clients.put_object(false).await?;
+        if matches!(gateway.get_object_info(&clients.key).await?.data, ObjectData::Sharded { .. }) {
+            return Ok(clients);
+        }
+    }
+}
+
+#[test]
+fn disks_flush_the_version_that_a_gateway_has_only_committed() -> Result<()> {
+    run_in_world(1, async |workload| {
+        let clients = &put_sharded_object(workload).await?;
+        let gateway = workload.world.get_endpoint(workload.world.nodes[0]).node.gateway.clone();
+        let (key, _) = gateway.locate_key(&clients.key).await?;
+        let add_marker = |record: &mut KeyRecord| {
+            let (request, policy) = (DeleteRequest::default(), WritePolicy::default());
+            Ok(record.delete_version(&request, &policy, &Default::default(), None)?)
+        };
+        key.set.change_register(key.register, add_marker).await?;
+        assert!(!key.read_record().await?.get_updates().is_empty());
+        let ids = wait_for_state(clients, "all versions have 12 holders", |_| true).await?;
+        wait_until("the status counts every version", async || {
+            let sets = get_status(workload.world).await?.sets;
+            let count: u64 = sets.iter().map(|set| set.object_count).sum();
+            let is_flushed = key.read_record().await?.get_updates().is_empty();
+            Ok((is_flushed && count == ids.len() as u64).then_some(()).context("it does not"))
+        })
+        .await
+    })
+}
+
+#[test]
+fn lost_version_that_its_key_has_forgotten_can_be_deleted() -> Result<()> {
+    run_in_world(1, async |workload| {
+        let (world, clients) = (workload.world, &put_sharded_object(workload).await?);
+        let node = world.get_endpoint(world.nodes[0]).node;
+        let (_, record) = node.gateway.locate_key(&clients.key).await?;
+        let mut version = record.find_version(None, &Default::default()).unwrap().unwrap();
+        version.replaced = Some(version.label.published);
+        if let Some(ObjectData::Sharded { manifest, .. }) =
+            version.object.as_mut().map(|it| &mut it.data)
+        {
+            *manifest = ManifestHash([0; 32]);
+        }
+        let (name, label) = (ObjectKey::new(&clients.key.bucket, "forgotten"), version.label);
+        let set = node.gateway.locate_upload(&name, label.upload).await?.set;
+        let update = VersionUpdate { label, revision: 1, version: Some(version) };
+        let store_update = |record: &mut VersionRecord| {
+            record.apply_update(&name, &update);
+            Ok(())
+        };
+        let register = UploadRef::new(&name, label.upload).get_version_register();
+        set.change_register(register, store_update).await?;
+        let wait_for_health = |expected| {
+            wait_until("the status follows", async move || {
+                let health = get_status(world).await?.health;
+                Ok((health == expected).then_some(()).context("it has another health"))
+            })
+        };
+        wait_for_health(Health::AtRisk).await?;
+        node.administration.delete_lost_object(&name, label.upload).await?;
+        ensure!(set.read_register::<VersionRecord>(register).await?.into_version().is_none());
+        wait_for_health(Health::Healthy).await
+    })
+}
