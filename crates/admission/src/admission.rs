@@ -9,7 +9,7 @@ use barrow_types::UploadId;
 use metrics::{Gauge, counter, gauge, histogram};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::scheduler::{POLL_INTERVAL, Scheduler, Ticket};
 use crate::{AdmissionStatus, Limits, Refusal, Request};
@@ -18,8 +18,9 @@ use crate::{AdmissionStatus, Limits, Refusal, Request};
 #[derive(Clone)]
 pub struct Admission {
     state: Arc<Mutex<State>>,
-    /// Held by the one waiting request that polls the sets' delays for all.
-    poller: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the one waiting request that polls the sets' delays for all. It has the time of the
+    /// next poll, so that requests that leave in quick succession do not postpone it.
+    poller: Arc<tokio::sync::Mutex<Instant>>,
 }
 
 type DecisionReceiver = oneshot::Receiver<Result<Duration, Refusal>>;
@@ -50,7 +51,7 @@ impl Admission {
         gauge!("barrow_admission_permits").set(limits.permits as f64);
         gauge!("barrow_admission_queue_limit").set(limits.queue_limit as f64);
         let state = State { scheduler: Scheduler::new(limits), requests: BTreeMap::new(), gauges };
-        Self { state: Arc::new(Mutex::new(state)), poller: Arc::default() }
+        Self { state: Arc::new(Mutex::new(state)), poller: Arc::new(Instant::now().into()) }
     }
 
     /// Waits for a permit and for room on the request's set. Dropping the future withdraws the
@@ -67,9 +68,10 @@ impl Admission {
     }
 
     async fn poll_delays(&self) -> Infallible {
-        let _guard = self.poller.lock().await;
+        let mut next_poll = self.poller.lock().await;
         loop {
-            sleep(POLL_INTERVAL).await;
+            sleep_until(*next_poll).await;
+            *next_poll = Instant::now() + POLL_INTERVAL;
             self.change_scheduler(|scheduler| scheduler.grant_permits(Instant::now()));
         }
     }
