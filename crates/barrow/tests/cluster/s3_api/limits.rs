@@ -140,3 +140,24 @@ async fn oversized_and_idle_requests_end_their_connections() -> Result<()> {
     assert_eq!(in_headers.read_response().await?, "");
     in_body.expect_response("<Code>RequestTimeout</Code>").await.map(drop)
 }
+
+#[tokio::test]
+async fn connections_past_a_limit_of_busy_ones_are_closed_until_others_end() -> Result<()> {
+    // This limit is too low for a reserve, so requests can keep every connection busy.
+    let settings = [("s3.max_connections", "8"), ("s3.max_body_lag", "1h")];
+    let (cluster, _) = start_small_cluster(&settings).await?;
+    let mut busy = Vec::new();
+    for _ in 0..8 {
+        busy.push(start_put(&cluster, 1).await?);
+        busy.last_mut().unwrap().expect_response(CONTINUE).await?;
+    }
+    for _ in 0..20 {
+        assert_eq!(RawConnection::open(&cluster, "").await?.read_response().await?, "");
+    }
+    drop(busy);
+    wait_until("the node answers again", || async {
+        let metrics = cluster.get_node_metrics(0).await?;
+        Ok(metrics.sum_values("barrow_s3_refused_connections_total") >= 20.0)
+    })
+    .await
+}
