@@ -7,26 +7,33 @@ use serde::Deserialize;
 
 use crate::error::{InvalidValue, check_range};
 
-#[derive(Clone, Debug, Deserialize)]
+const DEFAULT_INTERVAL: Duration = Duration::from_hours(24 * 14);
+const DEFAULT_INTERVAL_WITH_BANDWIDTH: Duration = Duration::from_hours(24 * 7);
+
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ScrubConfig {
-    /// The time from the end of one pass over a disk to the start of the next.
+    /// See [`Self::get_interval`].
     #[serde(with = "humantime_serde")]
-    pub interval: Duration,
-    /// What a scheduled pass reads per second from each disk. The default covers 20 TB in 23 days.
-    pub bandwidth: ByteSize,
-}
-
-impl Default for ScrubConfig {
-    fn default() -> Self {
-        Self { interval: Duration::from_hours(24 * 7), bandwidth: ByteSize::mb(10) }
-    }
+    pub interval: Option<Duration>,
+    /// What a scheduled pass reads per second from each disk. By default it follows from the stored
+    /// bytes and the interval.
+    pub bandwidth: Option<ByteSize>,
 }
 
 impl ScrubConfig {
+    /// Returns the time from the start of one pass over a disk to the start of the next. With
+    /// `bandwidth`, it counts from the end of the pass.
+    pub fn get_interval(&self) -> Duration {
+        let default = self.bandwidth.map_or(DEFAULT_INTERVAL, |_| DEFAULT_INTERVAL_WITH_BANDWIDTH);
+        self.interval.unwrap_or(default)
+    }
+
     pub(crate) fn validate_values(&self) -> Result<(), InvalidValue> {
         let range = Duration::from_secs(1)..=Duration::from_hours(24 * 365);
-        check_range("scrub.interval", self.interval, range)?;
-        check_range("scrub.bandwidth", self.bandwidth, ByteSize::kb(1)..=ByteSize::tb(1))
+        check_range("scrub.interval", self.get_interval(), range)?;
+        self.bandwidth.map_or(Ok(()), |bandwidth| {
+            check_range("scrub.bandwidth", bandwidth, ByteSize::kb(1)..=ByteSize::tb(1))
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_disk::DiskState;
-use barrow_protocol::reports::{DiskStatus, SetStatus};
+use barrow_protocol::reports::SetStatus;
 use barrow_replica::DiskSlot;
 use barrow_runtime::Environment;
 use barrow_types::SetId;
@@ -23,13 +23,14 @@ pub async fn export_gauges(environment: Environment, slots: Vec<Arc<DiskSlot<Mai
     let export_disks = async {
         loop {
             sleep(DISK_INTERVAL).await;
-            slots.iter().for_each(|slot| export_disk(&get_disk_status(slot)));
+            slots.iter().for_each(|slot| export_disk(slot));
         }
     };
     tokio::join!(biased; export_disks, export_sets(&environment, &slots));
 }
 
-fn export_disk(disk: &DiskStatus) {
+fn export_disk(slot: &DiskSlot<MaintainedReplica>) {
+    let disk = get_disk_status(slot);
     let labels = [("disk", disk.id.clone()), ("set", disk.set.to_string())];
     let is_live = disk.state == DiskState::Serving && !disk.is_stalled && disk.error.is_none();
     gauge!("barrow_disk_live", &labels).set(f64::from(is_live));
@@ -42,6 +43,8 @@ fn export_disk(disk: &DiskStatus) {
     gauge!("barrow_disk_backlog_bytes", &labels).set(disk.backlog_bytes as f64);
     gauge!("barrow_repair_pending_objects", &labels).set(disk.repair.pending_objects as f64);
     gauge!("barrow_repair_pending_bytes", &labels).set(disk.repair.pending_bytes as f64);
+    let scrub_lag = slot.get_opening().map(|replica| replica.scrubber.get_lag());
+    gauge!("barrow_scrub_lag_seconds", &labels).set(scrub_lag.unwrap_or_default());
 }
 
 /// Each set is exported by its coordinator, so the sum over nodes counts each object once.

@@ -1,9 +1,12 @@
 //! The part of a disk's scrub that status and the admin command reach.
 
+use std::time::Duration;
+
 use barrow_protocol::reports::ScrubStatus;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// The part of a disk's scrub that status and the admin command reach.
 #[derive(Default)]
@@ -11,11 +14,18 @@ pub struct Scrubber {
     pub status: Mutex<ScrubStatus>,
     /// Notified with `status` locked.
     pub requested: Notify,
+    /// During a scheduled pass, when it should have reached its current position.
+    pub due_at: Mutex<Option<Instant>>,
 }
 
 impl Scrubber {
     pub fn get_status(&self) -> ScrubStatus {
         *self.status.lock()
+    }
+
+    /// Returns how far a scheduled pass is behind. It also grows while the pass is stuck.
+    pub fn get_lag(&self) -> Duration {
+        self.due_at.lock().map_or(Duration::ZERO, |due_at| due_at.elapsed())
     }
 
     pub fn request_pass(&self) {
@@ -26,6 +36,7 @@ impl Scrubber {
 
     /// Returns whether another pass has been requested meanwhile.
     pub(crate) fn finish_pass(&self) -> bool {
+        *self.due_at.lock() = None;
         let mut status = self.status.lock();
         status.completed_passes += 1;
         status.completed_fraction = 1.0;

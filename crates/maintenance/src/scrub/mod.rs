@@ -3,13 +3,15 @@
 //! A pass visits uploads in the order of their names and stores its position, so that a disk that
 //! restarts more often than a pass takes is still covered.
 
+mod pace;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_disk::{DiskError, DiskResult, IoClass, ScrubProgress};
 use barrow_erasure::PartLayout;
 use barrow_replica::RepairListener;
-use barrow_types::UploadRef;
+use barrow_types::{Timestamp, UploadRef};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -18,20 +20,22 @@ use crate::maintained::MaintainedReplica;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_mins(1);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const PAGE_SIZE: usize = 4096;
-/// What a shard costs at least against `scrub.bandwidth`, as an allowance for seeks.
-const MIN_SHARD_COST_BYTES: u64 = 1 << 20;
 
 /// Runs while the disk is open.
 pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
     let worker = replica.workers.register_worker("scrub");
     let stored = replica.disk.read_scrub_progress().await.ok().flatten();
-    let progress = stored.unwrap_or(ScrubProgress::IdleSince(replica.environment.get_timestamp()));
+    // A new disk may be filled at once, and its first pass can take most of an interval.
+    let config = &replica.config.scrub;
+    let age = config.bandwidth.map_or(config.get_interval() / 2, |_| Duration::ZERO);
+    let progress = stored.unwrap_or(ScrubProgress::IdleSince(get_past_timestamp(&replica, age)));
     let mut scrub = Scrub {
         replica: replica.clone(),
         progress,
         stored,
         checkpoint_at: Instant::now(),
         is_paced: true,
+        started_at: None,
     };
     loop {
         if worker.record_run(scrub.run_step().await).is_none() {
@@ -40,13 +44,19 @@ pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
     }
 }
 
+fn get_past_timestamp(replica: &MaintainedReplica, age: Duration) -> Timestamp {
+    Timestamp(replica.environment.get_timestamp().0.saturating_sub(age.as_millis() as u64))
+}
+
 struct Scrub {
     replica: Arc<MaintainedReplica>,
     progress: ScrubProgress,
     stored: Option<ScrubProgress>,
     checkpoint_at: Instant,
-    /// A pass that an operator requested ignores `scrub.bandwidth`.
+    /// A pass that an operator requested runs as fast as it can.
     is_paced: bool,
+    /// Of the current pass. For one that a restart has interrupted, it is an estimate.
+    started_at: Option<Timestamp>,
 }
 
 impl Scrub {
@@ -58,8 +68,8 @@ impl Scrub {
                 // After the clock is set back, the interval counts from now.
                 let now = self.replica.environment.get_timestamp();
                 self.progress = ScrubProgress::IdleSince(time.min(now));
-                let delay =
-                    self.replica.config.scrub.interval.saturating_sub(now.duration_since(time));
+                let interval = self.replica.config.scrub.get_interval();
+                let delay = interval.saturating_sub(now.duration_since(time));
                 if delay.is_zero() {
                     (self.progress, self.is_paced) = (ScrubProgress::RunningAfter(None), true);
                 }
@@ -69,6 +79,8 @@ impl Scrub {
         };
         if is_requested {
             (self.progress, self.is_paced) = (ScrubProgress::RunningAfter(None), false);
+            self.started_at = None;
+            *self.replica.scrubber.due_at.lock() = None;
         }
         self.store_checkpoint().await;
         Ok(())
@@ -76,6 +88,9 @@ impl Scrub {
 
     /// Returns whether an operator has requested a new pass.
     async fn continue_pass(&mut self, mut after: Option<UploadRef>) -> DiskResult<bool> {
+        if self.is_paced {
+            self.replica.scrubber.due_at.lock().get_or_insert_with(Instant::now);
+        }
         self.replica.disk.check_serving()?;
         self.replica.scrubber.status.lock().is_running = true;
         if after.is_none() {
@@ -83,10 +98,18 @@ impl Scrub {
             self.replica.repair_queue.request_inventory();
         }
         let (mut verified_count, upload_count) = self.count_uploads(after).await?;
+        let config = self.replica.config.scrub.clone();
+        let share = pace::PLANNED_SHARE * verified_count as f64 / upload_count.max(1) as f64;
+        let estimated_start =
+            get_past_timestamp(&self.replica, config.get_interval().mul_f64(share));
+        let started_at = *self.started_at.get_or_insert(estimated_start);
         loop {
             let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE).await?;
             if uploads.is_empty() {
-                self.progress = ScrubProgress::IdleSince(self.replica.environment.get_timestamp());
+                let now = self.replica.environment.get_timestamp();
+                self.progress =
+                    ScrubProgress::IdleSince(config.bandwidth.map_or(started_at, |_| now));
+                self.started_at = None;
                 metrics::counter!("barrow_scrub_passes_total").increment(1);
                 return Ok(self.replica.scrubber.finish_pass());
             }
@@ -140,11 +163,15 @@ impl Scrub {
             scrubber.status.lock().verified_bytes += length;
             metrics::counter!("barrow_scrub_verified_bytes_total").increment(length);
 
+            let space = self.replica.disk.get_report().space;
+            let stored_bytes = space.total_bytes.saturating_sub(space.available_bytes);
+            let next_start = scrubber.due_at.lock().as_mut().map(|due_at| {
+                let config = &self.replica.config.scrub;
+                pace::advance_schedule(config, stored_bytes, length, started_at, due_at)
+            });
             let requested = scrubber.requested.notified();
-            let is_requested = if self.is_paced {
-                let bandwidth = self.replica.config.scrub.bandwidth.as_u64();
-                let seconds = length.max(MIN_SHARD_COST_BYTES) as f64 / bandwidth as f64;
-                timeout_at(started_at + Duration::from_secs_f64(seconds), requested).await.is_ok()
+            let is_requested = if let Some(next_start) = next_start {
+                timeout_at(next_start, requested).await.is_ok()
             } else {
                 requested.now_or_never().is_some()
             };
