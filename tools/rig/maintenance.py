@@ -4,6 +4,7 @@ import subprocess
 import time
 
 from disks import DiskMeter, apply_faults, drop_page_caches
+from profiles import DATA_SHARD_COUNT
 
 REPLACED_DISK_INDEX = 5
 MAINTENANCE_TIMEOUT_S = 600
@@ -26,9 +27,16 @@ def run_maintenance(options, variant, directory, disks, spare_disk):
     report = {"scrub": run_barrow_admin(options, directory, "scrub") | meter.summarize_interval()}
 
     drop_page_caches(options, variant, disks)
+    report["refill"], report["refill_sources"] = refill_disk(options, variant, disks, spare_disk)
+    report["refill"] |= run_barrow_admin(options, directory, "repair")
+    return report
+
+
+def refill_disk(options, variant, disks, spare_disk):
+    """Replace one disk, wait for its shards, and return its counters and those of the others."""
     old_disk = disks.pop(REPLACED_DISK_INDEX)
     mount_point = old_disk.mount_point
-    expected_count = len(old_disk.count_extents(meter.shard_size))
+    expected_count = len(old_disk.count_extents(variant.part_size // DATA_SHARD_COUNT))
     apply_faults(options, variant, disks, throttled=True)
     old_disk.unmount_file_system()
     spare_disk.create_file_system(options.file_system, mount_point)
@@ -40,7 +48,5 @@ def run_maintenance(options, variant, directory, disks, spare_disk):
         expected_count
     ) and time.monotonic() < deadline:
         time.sleep(0.25)
-    report["refill"], report["refill_sources"] = (meter.summarize_interval() for meter in meters)
-    report["refill"] |= {"shard_count": shard_count, "expected_count": expected_count}
-    report["refill"] |= run_barrow_admin(options, directory, "repair")
-    return report
+    target, sources = (meter.summarize_interval() for meter in meters)
+    return target | {"shard_count": shard_count, "expected_count": expected_count}, sources
