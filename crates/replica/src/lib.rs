@@ -22,6 +22,7 @@ mod handler;
 mod index_scan;
 mod manifests;
 mod monitor;
+mod read_limits;
 mod reads;
 mod rebuild;
 mod records;

@@ -38,6 +38,8 @@ impl Replica {
         if range.is_empty() || range.end - range.start > MAX_PAYLOAD_SIZE as u64 {
             return Err(DiskError::InvalidArgument(format!("shard range {range:?}")));
         }
+        let load = self.disk.get_report().load;
+        let _guard = self.read_limits.acquire_lock(class, range.end - range.start, load).await;
         self.disk.read_shard(upload, &part, range, class).await
     }
 }

@@ -11,6 +11,7 @@ use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
 use parking_lot::Mutex;
 
 use crate::active_uploads::ActiveUploads;
+use crate::read_limits::ReadLimits;
 use crate::state::{Activity, Backlog, Claims, IncomingShard};
 use crate::workers::Workers;
 
@@ -38,6 +39,7 @@ pub struct Replica {
     /// The client shards that the disk is receiving.
     pub incoming_shards: Mutex<BTreeMap<PartVersion, IncomingShard>>,
     pub claims: Claims,
+    pub read_limits: ReadLimits,
     /// Deletions that are waiting for a grace period or for leases.
     pub pending_deletions: Mutex<BTreeSet<UploadRef>>,
 }
@@ -58,6 +60,7 @@ impl Replica {
             activity: Activity::default(),
             incoming_shards: Mutex::default(),
             claims: Claims::default(),
+            read_limits: ReadLimits::default(),
             pending_deletions: Mutex::default(),
             set,
             member,

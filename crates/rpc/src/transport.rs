@@ -12,7 +12,7 @@ use crate::NodeAddress;
 /// Limit of a call's request or reply, and of a frame's header.
 pub const MAX_MESSAGE_SIZE: usize = 32 << 20;
 /// Limit of a frame's payload.
-pub const MAX_PAYLOAD_SIZE: usize = 8 << 20;
+pub const MAX_PAYLOAD_SIZE: usize = 9 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RpcError {

@@ -34,3 +34,24 @@ async fn idle_readers_stay_within_the_budget_and_others_are_served() -> Result<(
     drop(responses);
     wait_until("the budget is free", || async { Ok(get_buffered_bytes().await? == 0) }).await
 }
+
+#[tokio::test]
+async fn a_fast_reader_of_slow_disks_gets_large_windows_and_decodes_them() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let content = Content::new(2, 200 * MIB);
+    client.upload_object(BUCKET, "master", content, 64 * MIB).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.set_fault("all", "--bandwidth 50MB").await?;
+    cluster.kill_node(5).await?;
+    let client = cluster.create_node_client(0);
+
+    // Standard windows hold at most 40 MiB: two in flight and two being sent.
+    let buffering = wait_until("the reader has large windows", || async {
+        let metrics = cluster.get_node_metrics(0).await?;
+        Ok(metrics.sum_values("barrow_read_buffered_bytes") as u64 > 48 * MIB)
+    });
+    tokio::try_join!(buffering, async {
+        anyhow::Ok(client.verify_object(BUCKET, "master", content).await?)
+    })?;
+    Ok(())
+}

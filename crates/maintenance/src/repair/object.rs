@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use super::rounds::Round;
 
 /// Enough to keep the disk writing while the next shards are read behind client traffic.
-const PART_CONCURRENCY: usize = 6;
+const PART_CONCURRENCY: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RepairError {

@@ -6,7 +6,7 @@
 use std::future::ready;
 use std::time::Duration;
 
-use barrow_disk::{DiskError, DiskReport, DiskState, WriteEstimate};
+use barrow_disk::{DiskError, DiskLoad, DiskReport, DiskState, WriteEstimate};
 use barrow_erasure::DATA_SHARD_COUNT;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::Rejection;
@@ -19,9 +19,9 @@ use tokio::time::{Instant, sleep};
 
 use super::SetClient;
 use crate::error::CallError;
-use crate::health::SetHealth;
 use crate::health::latencies::ReplyLatencies;
 use crate::health::selection::SetLoad;
+use crate::health::{SetHealth, compute_median};
 
 /// Requests may wait for a set whose delay is above this, so its members are polled.
 const POLLED_DELAY: Duration = Duration::from_secs(4);
@@ -31,6 +31,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// An observation is disregarded after this long, and an unhealthy disk is polled for this long
 /// after its set was last used.
 const RETENTION: Duration = Duration::from_secs(5);
+/// Longer than the pause between two groups of writes on a busy disk.
+const WRITE_IDLE_TIME: Duration = Duration::from_secs(2);
+const MAX_HARD_DISK_BYTES_PER_SECOND: u64 = 400_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Condition {
@@ -61,6 +64,7 @@ impl Condition {
 struct Observation {
     condition: Condition,
     writes: WriteEstimate,
+    load: DiskLoad,
     observed_at: Option<Instant>,
     polled_at: Option<Instant>,
     is_polled: bool,
@@ -102,6 +106,16 @@ impl SetObservations {
             health: SetHealth { slow: slow | late, failed: refusing | unresponsive },
             estimates,
         }
+    }
+
+    /// Returns the members that are writing shards while a write quorum of the others is not.
+    fn find_rebuild_targets(&self, now: Instant) -> MemberSet {
+        let observed = self.find_members(Condition::Healthy, now);
+        let is_writing = |&member: &MemberIndex| {
+            self.members[member].load.write_rate.is_some_and(|rate| rate.age < WRITE_IDLE_TIME)
+        };
+        let writing: MemberSet = observed.iter().filter(is_writing).collect();
+        if (observed - writing).len() >= WRITE_QUORUM { writing } else { MemberSet::EMPTY }
     }
 
     fn find_members(&self, condition: Condition, now: Instant) -> MemberSet {
@@ -156,6 +170,31 @@ impl SetClient {
         }
     }
 
+    /// Returns the members on which a read would wait behind rebuilt shards, and watches them.
+    pub(crate) fn get_rebuild_targets(&self) -> MemberSet {
+        let targets = self.lock_observations().find_rebuild_targets(Instant::now());
+        self.refresh_reports(targets);
+        targets
+    }
+
+    /// Returns whether most members read as slowly as hard disks do, so that large reads pay.
+    pub(crate) fn has_seeking_disks(&self) -> bool {
+        let observations = self.lock_observations();
+        let rates = observations.members.iter().filter_map(|member| member.load.read_rate);
+        compute_median(rates.map(|rate| rate.bytes_per_second))
+            .is_none_or(|rate| rate < MAX_HARD_DISK_BYTES_PER_SECOND)
+    }
+
+    /// Returns whether any member has lately reported that it serves clients.
+    pub(crate) fn has_active_clients(&self) -> bool {
+        let (observations, now) = (self.lock_observations(), Instant::now());
+        let mut members = observations.members.iter();
+        members.any(|it| {
+            it.is_newer_than(RETENTION, now)
+                && it.load.client_idle_time.is_some_and(|time| time < RETENTION)
+        })
+    }
+
     /// Returns the failed members whose requests fail at once instead of hanging.
     pub(crate) fn get_refusing_members(&self) -> MemberSet {
         self.lock_observations().find_members(Condition::Refusing, Instant::now())
@@ -168,7 +207,7 @@ impl SetClient {
     }
 
     pub(crate) fn record_disk_report(&self, member: MemberIndex, report: &DiskReport) {
-        self.record_condition(member, Condition::from_report(report), Some(report.writes));
+        self.record_condition(member, Condition::from_report(report), Some(report));
     }
 
     /// Records that a call which was sent at `sent_at` has just ended.
@@ -196,11 +235,12 @@ impl SetClient {
         &self,
         member: MemberIndex,
         condition: Condition,
-        writes: Option<WriteEstimate>,
+        report: Option<&DiskReport>,
     ) {
         let observation = &mut self.lock_observations().members[member];
-        let (observed_at, writes) = (Some(Instant::now()), writes.unwrap_or_default());
-        *observation = Observation { condition, writes, observed_at, ..*observation };
+        let (writes, load) = report.map(|report| (report.writes, report.load)).unwrap_or_default();
+        let observed_at = Some(Instant::now());
+        *observation = Observation { condition, writes, load, observed_at, ..*observation };
     }
 
     fn start_polling(&self, members: MemberSet, minimum_age: Duration) {
@@ -243,5 +283,25 @@ impl SetClient {
 
     fn lock_observations(&self) -> MutexGuard<'_, SetObservations> {
         self.observations.lock()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_disk::ServiceRate;
+
+    use super::*;
+
+    #[test]
+    fn members_are_rebuild_targets_only_while_a_quorum_is_not_writing() {
+        let (mut observations, now) = (SetObservations::default(), Instant::now());
+        for (writer_count, expected_count) in [(0, 0), (1, 1), (3, 3), (4, 0), (12, 0)] {
+            for (member, observation) in observations.members.iter_mut().enumerate() {
+                let age = if member < writer_count { Duration::ZERO } else { WRITE_IDLE_TIME };
+                observation.load.write_rate = Some(ServiceRate { bytes_per_second: 1, age });
+                observation.observed_at = Some(now);
+            }
+            assert_eq!(observations.find_rebuild_targets(now), (0..expected_count).collect());
+        }
     }
 }

@@ -93,7 +93,11 @@ impl SetClient {
     fn create_plan(&self, request: &FetchRequest) -> FetchPlan {
         let health = self.get_health();
         let random_bits = self.environment.generate_u64();
-        FetchPlan::new(request.required, request.sources, request.holders, health, random_bits)
+        let holders = match request.class {
+            IoClass::Client => request.holders - self.get_rebuild_targets(),
+            _ => request.holders,
+        };
+        FetchPlan::new(request.required, request.sources, holders, health, random_bits)
     }
 
     async fn execute_plan(
@@ -160,7 +164,7 @@ impl SetClient {
         let started_at = Instant::now();
         let result = self.read_verified_shard(member, window, request.class).await;
         match &result {
-            Ok(_) if request.class == IoClass::Client => {
+            Ok(_) if request.class == IoClass::Client && !window.is_large() => {
                 let mut typical = self.resources.typical_latency.lock();
                 *typical = (*typical * 31 + started_at.elapsed().min(MAX_TYPICAL_LATENCY)) / 32;
             }

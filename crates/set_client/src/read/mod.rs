@@ -1,6 +1,6 @@
 //! Reads objects from any 8 holders.
 //!
-//! A byte range is cut into windows of about 8 MiB (`window`). Each window is fetched by its own
+//! A byte range is cut into windows of 8 to 64 MiB (`window`). Each window is fetched by its own
 //! task (`fetch`), from the members that a `plan` selects, and every block is verified before use.
 //! A `reader` keeps a bounded number of windows in flight, so memory does not depend on the size
 //! of the object. They draw from the node's `ReadBudget`, and shrink when it is short.

@@ -13,12 +13,17 @@ use futures::future::RemoteHandle;
 use tokio::time::Instant;
 
 use super::fetch::FetchRequest;
-use super::window::Window;
+use super::window::{MAX_WINDOW_BYTES, STANDARD_WINDOW_BYTES, Window};
 use crate::client::SetClient;
 use crate::resources::read_budget::{Headroom, Reservation};
 
-/// One reader starts no further window once this many bytes are in flight.
-const READ_AHEAD_BYTES: usize = 16 << 20;
+/// A reader starts no further window once this many bytes are in flight, at first and on disks that
+/// do not seek.
+const READ_AHEAD_BYTES: usize = 2 * STANDARD_WINDOW_BYTES;
+/// The same for a fast consumer of disks that seek.
+const MAX_READ_AHEAD_BYTES: usize = 2 * MAX_WINDOW_BYTES;
+/// Read-ahead is halved after a window that took longer, so that no read times out on a slow set.
+const MAX_WINDOW_LATENCY: Duration = Duration::from_secs(8);
 /// A reader fetches no more than its consumer takes in this time, so a slow one needs little memory.
 const READ_AHEAD_TIME: Duration = Duration::from_secs(2);
 /// Bounds the streams of one reader when the parts are small.
@@ -31,11 +36,14 @@ const LATER_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct ObjectReader {
     set: SetClient,
     holders: MemberSet,
-    next_window: Option<Window>,
-    later_windows: Box<dyn Iterator<Item = Window> + Send>,
+    /// What has not been requested of the current part.
+    remainder: Option<Window>,
+    later_parts: Box<dyn Iterator<Item = Window> + Send>,
     in_flight: VecDeque<WindowTask>,
-    /// Up to [`READ_AHEAD_BYTES`], depending on the consumer's speed.
+    /// Up to [`MAX_READ_AHEAD_BYTES`], depending on the consumer's speed.
     allowed_bytes: usize,
+    /// What the disks justify as `allowed_bytes`.
+    limit_bytes: usize,
     /// When the consumer got the previous window, and its size.
     last_delivery: Option<(Instant, usize)>,
     retry_timeout: Duration,
@@ -45,6 +53,7 @@ pub struct ObjectReader {
 struct WindowTask {
     chunks: RemoteHandle<Result<Vec<Bytes>, StoreError>>,
     reservation: Reservation,
+    started_at: Instant,
 }
 
 /// A slice keeps its whole shard alive, so the window counts until its last chunk is dropped.
@@ -67,13 +76,14 @@ impl ObjectReader {
         manifest: Arc<Manifest>,
         range: Range<u64>,
     ) -> Self {
-        let mut windows = list_windows(upload, manifest, range);
+        let mut parts = list_part_ranges(upload, manifest, range);
         let mut reader = Self {
             set,
             holders,
-            next_window: windows.next(),
-            later_windows: windows,
+            remainder: parts.next(),
+            later_parts: parts,
             allowed_bytes: READ_AHEAD_BYTES,
+            limit_bytes: READ_AHEAD_BYTES,
             last_delivery: None,
             in_flight: VecDeque::new(),
             retry_timeout: FIRST_RETRY_TIMEOUT,
@@ -81,7 +91,7 @@ impl ObjectReader {
         };
         reader.start_windows(true);
         // The grace period of deletion protects a read whose windows have all started.
-        if reader.next_window.is_some() {
+        if reader.remainder.is_some() {
             reader.lease_task = Some(reader.set.hold_lease(upload));
         }
         reader
@@ -90,13 +100,22 @@ impl ObjectReader {
     /// Returns the bytes of the next window, or `None` after the last.
     pub(crate) async fn read_window(&mut self) -> Result<Option<Vec<Bytes>>, StoreError> {
         if let Some((time, size)) = self.last_delivery {
-            self.allowed_bytes = adapt_allowance(self.allowed_bytes, size, time.elapsed());
+            self.allowed_bytes =
+                adapt_allowance(self.allowed_bytes, size, time.elapsed(), self.limit_bytes);
         }
         self.start_windows(true);
-        let Some(WindowTask { chunks, reservation }) = self.in_flight.pop_front() else {
+        let Some(WindowTask { chunks, reservation, started_at }) = self.in_flight.pop_front()
+        else {
             return Ok(None);
         };
         let chunks = chunks.await?;
+        self.limit_bytes = if !self.set.has_seeking_disks() {
+            READ_AHEAD_BYTES
+        } else if started_at.elapsed() > MAX_WINDOW_LATENCY {
+            (self.allowed_bytes / 2).max(READ_AHEAD_BYTES)
+        } else {
+            MAX_READ_AHEAD_BYTES
+        };
         self.start_windows(false);
         self.last_delivery = Some((Instant::now(), reservation.byte_count));
         let reservation = Arc::new(reservation);
@@ -105,29 +124,29 @@ impl ObjectReader {
         Ok(Some(chunks.into_iter().map(attach_reservation).collect()))
     }
 
-    /// A window that the consumer waits for shrinks to fit the node's budget, down to one stripe,
-    /// so that idle consumers cannot stop the others. Read-ahead takes whole windows or none.
     fn start_windows(&mut self, is_consumer_waiting: bool) {
         while self.in_flight.len() < MAX_WINDOWS_IN_FLIGHT
-            && let Some(mut window) = self.next_window.clone()
+            && let Some(mut window) = self.remainder.clone()
         {
-            let bytes_in_flight: usize =
+            let bytes_in_flight =
                 self.in_flight.iter().map(|task| task.reservation.byte_count).sum();
+            let is_demand = is_consumer_waiting && self.in_flight.is_empty();
             let mut remainder = None;
-            let choose_size = |Headroom { demand_bytes, read_ahead_bytes }| {
-                if is_consumer_waiting && self.in_flight.is_empty() {
-                    remainder = window.split_off(self.allowed_bytes.min(demand_bytes));
-                    return Some(window.get_memory_size());
-                }
-                let max_size = self.allowed_bytes.min(read_ahead_bytes);
+            let choose_size = |headroom| {
+                let size =
+                    choose_window_size(self.allowed_bytes, bytes_in_flight, is_demand, headroom)?;
+                remainder = window.split_off(size);
                 Some(window.get_memory_size())
-                    .filter(|&size| size <= max_size && bytes_in_flight < self.allowed_bytes)
             };
             let budget = &self.set.resources.read_budget;
             let Some(reservation) = budget.reserve_bytes(self.set.id, choose_size) else { return };
-            self.next_window = remainder.or_else(|| self.later_windows.next());
+            self.remainder = remainder.or_else(|| self.later_parts.next());
             let chunks = self.spawn_fetch(window);
-            self.in_flight.push_back(WindowTask { chunks, reservation });
+            self.in_flight.push_back(WindowTask {
+                chunks,
+                reservation,
+                started_at: Instant::now(),
+            });
         }
     }
 
@@ -147,14 +166,38 @@ impl ObjectReader {
     }
 }
 
-/// Returns the allowance after the consumer took `duration` for `size` bytes. It grows gradually,
-/// because a socket's buffer takes bursts even from a slow consumer.
-fn adapt_allowance(allowed_bytes: usize, size: usize, duration: Duration) -> usize {
-    let consumable_bytes = (size as f64 * READ_AHEAD_TIME.div_duration_f64(duration)) as usize;
-    consumable_bytes.min(2 * allowed_bytes.max(size)).min(READ_AHEAD_BYTES)
+/// Returns the size of the next window, or `None` if it must wait.
+///
+/// A window that the consumer waits for (`is_demand`) shrinks to fit the node's budget, so that idle
+/// consumers cannot stop the others. Read-ahead takes at least a standard window, or none.
+fn choose_window_size(
+    allowed_bytes: usize,
+    bytes_in_flight: usize,
+    is_demand: bool,
+    headroom: Headroom,
+) -> Option<usize> {
+    let large_size = (allowed_bytes / 2).min(headroom.large_window_bytes);
+    if large_size > STANDARD_WINDOW_BYTES {
+        // Powers of two divide a part without a short last window.
+        return (bytes_in_flight < allowed_bytes).then_some(1 << large_size.ilog2());
+    }
+    let size = allowed_bytes.min(STANDARD_WINDOW_BYTES);
+    if is_demand {
+        return Some(size.min(headroom.demand_bytes));
+    }
+    let has_room = size.min(headroom.read_ahead_bytes) == STANDARD_WINDOW_BYTES;
+    (has_room && bytes_in_flight < allowed_bytes.min(READ_AHEAD_BYTES)).then_some(size)
 }
 
-fn list_windows(
+/// Returns the allowance after the consumer took `duration` for `size` bytes. It grows gradually,
+/// because a socket's buffer takes bursts even from a slow consumer.
+fn adapt_allowance(allowed_bytes: usize, size: usize, duration: Duration, limit: usize) -> usize {
+    let consumable_bytes = (size as f64 * READ_AHEAD_TIME.div_duration_f64(duration)) as usize;
+    consumable_bytes.min(2 * allowed_bytes.max(size)).min(limit)
+}
+
+/// Returns the overlap of `range` with each part, as one window of any size.
+fn list_part_ranges(
     upload: UploadRef,
     manifest: Arc<Manifest>,
     range: Range<u64>,
@@ -162,21 +205,48 @@ fn list_windows(
     let parts = (0..manifest.parts.len()).scan(0, move |next_offset, index| {
         let part = &manifest.parts[index];
         let offset = std::mem::replace(next_offset, *next_offset + part.size);
-        let overlap =
+        let range =
             range.start.saturating_sub(offset)..range.end.checked_sub(offset)?.min(part.size);
-        Some((!overlap.is_empty()).then(|| Window::split_range(upload, part.clone(), overlap)))
+        Some((!range.is_empty()).then(|| Window { upload, part: part.clone(), range }))
     });
-    Box::new(parts.flatten().flatten())
+    Box::new(parts.flatten())
 }
 
 #[cfg(test)]
 mod tests {
+    use barrow_types::SetId;
+
     use super::*;
+    use crate::resources::read_budget::ReadBudget;
+
+    const MIB: usize = 1 << 20;
 
     #[test]
     fn the_allowance_falls_at_once_and_grows_by_doubling() {
-        assert_eq!(adapt_allowance(16 << 20, 8 << 20, Duration::from_secs(32)), 512 << 10);
-        assert_eq!(adapt_allowance(0, 512 << 10, Duration::ZERO), 1 << 20);
-        assert_eq!(adapt_allowance(12 << 20, 8 << 20, Duration::ZERO), READ_AHEAD_BYTES);
+        let adapt = |allowed_bytes, size, duration| {
+            adapt_allowance(allowed_bytes, size, duration, READ_AHEAD_BYTES)
+        };
+        assert_eq!(adapt(16 << 20, 8 << 20, Duration::from_secs(32)), 512 << 10);
+        assert_eq!(adapt(0, 512 << 10, Duration::ZERO), 1 << 20);
+        assert_eq!(adapt(12 << 20, 8 << 20, Duration::ZERO), READ_AHEAD_BYTES);
+    }
+
+    #[test]
+    fn large_windows_leave_room_for_the_read_ahead_and_demands_of_other_readers() {
+        let (budget, mut reservations) = (ReadBudget::default(), Vec::new());
+        let mut reserve_window = |allowed_bytes, bytes_in_flight, is_demand| {
+            let reservation = budget.reserve_bytes(SetId(0), |headroom| {
+                choose_window_size(allowed_bytes, bytes_in_flight, is_demand, headroom)
+            });
+            let size = reservation.as_ref().map_or(0, |reservation| reservation.byte_count);
+            reservations.push(reservation);
+            size / MIB
+        };
+        assert_eq!(reserve_window(MAX_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES, false), 0);
+        let sizes = [(); 14].map(|()| reserve_window(MAX_READ_AHEAD_BYTES, 0, false));
+        assert_eq!(sizes, [64, 64, 64, 16, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8]);
+        assert_eq!(reserve_window(MAX_READ_AHEAD_BYTES, 0, false), 0);
+        assert_eq!(reserve_window(MAX_READ_AHEAD_BYTES, 0, true), 8);
+        assert_eq!(reserve_window(MIB, 0, true), 1);
     }
 }

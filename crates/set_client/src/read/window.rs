@@ -6,13 +6,22 @@ use std::ops::Range;
 use barrow_erasure::{
     PartIdentity, PartLayout, STORED_BLOCK_SIZE, STRIPE_SIZE, reconstruct_shards,
 };
+use barrow_rpc::MAX_PAYLOAD_SIZE;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, SET_SIZE, UploadRef};
 use bytes::Bytes;
 
-/// Stripes in a window. It makes each disk read 1 MiB, which amortizes a seek.
-const WINDOW_STRIPE_COUNT: u64 = 16;
+/// The memory size of a window that reads 1 MiB from each disk. Larger ones save no CPU time.
+pub const STANDARD_WINDOW_BYTES: usize = 8 << 20;
+/// Reads the whole shard of a 64 MiB part, on which a hard disk spends a fifth of its time seeking.
+pub const MAX_WINDOW_BYTES: usize = 64 << 20;
+const STRIPE_MEMORY_BYTES: usize = READ_QUORUM * STORED_BLOCK_SIZE;
 /// A remainder of up to this many stripes joins the previous window, to save 8 more disk reads.
 const MAX_REMAINDER_STRIPE_COUNT: u64 = 4;
+
+const _: () = assert!(
+    MAX_WINDOW_BYTES / READ_QUORUM + MAX_REMAINDER_STRIPE_COUNT as usize * STORED_BLOCK_SIZE
+        <= MAX_PAYLOAD_SIZE
+);
 
 /// The verified blocks of one window, by member.
 pub type WindowShards = [Option<Bytes>; SET_SIZE];
@@ -26,22 +35,17 @@ pub struct Window {
 }
 
 impl Window {
-    /// Cuts the bytes `range` of `part` into windows that share no stripe.
+    /// Cuts the bytes `range` of `part` into standard windows that share no stripe.
     pub(crate) fn split_range(
         upload: UploadRef,
         part: PartInfo,
-        mut range: Range<u64>,
+        range: Range<u64>,
     ) -> impl Iterator<Item = Self> {
+        let mut remainder = (!range.is_empty()).then_some(Self { upload, part, range });
         std::iter::from_fn(move || {
-            if range.is_empty() {
-                return None;
-            }
-            let stripes = PartLayout::new(part.size).get_stripe_range(range.clone());
-            let end_stripe = stripes.start + WINDOW_STRIPE_COUNT;
-            let is_last = end_stripe + MAX_REMAINDER_STRIPE_COUNT >= stripes.end;
-            let end = if is_last { range.end } else { end_stripe * STRIPE_SIZE as u64 };
-            let start = std::mem::replace(&mut range.start, end);
-            Some(Self { upload, part: part.clone(), range: start..end })
+            let mut window = remainder.take()?;
+            remainder = window.split_off(STANDARD_WINDOW_BYTES);
+            Some(window)
         })
     }
 
@@ -51,14 +55,23 @@ impl Window {
     }
 
     /// Shortens the window to `memory_size`, but not below one stripe, and returns the remainder.
+    /// From [`STANDARD_WINDOW_BYTES`], it keeps a remainder of a few stripes.
     pub(crate) fn split_off(&mut self, memory_size: usize) -> Option<Self> {
-        let stripe_count = (memory_size / (READ_QUORUM * STORED_BLOCK_SIZE)).max(1) as u64;
-        let offset = (self.get_stripes().start + stripe_count) * STRIPE_SIZE as u64;
-        if self.get_memory_size() <= memory_size || offset >= self.range.end {
+        let stripes = self.get_stripes();
+        let end_stripe = stripes.start + (memory_size / STRIPE_MEMORY_BYTES).max(1) as u64;
+        let kept_count =
+            if memory_size >= STANDARD_WINDOW_BYTES { MAX_REMAINDER_STRIPE_COUNT } else { 0 };
+        if end_stripe + kept_count >= stripes.end {
             return None;
         }
+        let offset = end_stripe * STRIPE_SIZE as u64;
         let range = offset..std::mem::replace(&mut self.range.end, offset);
         Some(Self { range, ..self.clone() })
+    }
+
+    /// Returns whether the window exceeds a standard one with the largest remainder.
+    pub(crate) fn is_large(&self) -> bool {
+        self.clone().split_off(STANDARD_WINDOW_BYTES).is_some()
     }
 
     /// Cuts the window into windows of one stripe each.

@@ -22,12 +22,25 @@ use self::recoder::PartRecoder;
 use self::shard_call::RebuiltShardWriter;
 use crate::client::SetClient;
 use crate::read::fetch::FetchRequest;
-use crate::read::window::Window;
+use crate::read::window::{STANDARD_WINDOW_BYTES, Window};
+use crate::resources::read_budget::Reservation;
 
 /// Short, because every caller retries with a newer view of the sources.
 pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Reads 4 MiB from each disk. A set's share of the budget has room for 12 such windows.
+const LARGE_WINDOW_BYTES: usize = 32 << 20;
 
 impl SetClient {
+    /// Reserves a large window for the start of `remainder` if that saves seeks and delays no client.
+    fn reserve_large_window(&self, remainder: &Window) -> Option<Reservation> {
+        if !remainder.is_large() || !self.has_seeking_disks() || self.has_active_clients() {
+            return None;
+        }
+        self.resources.read_budget.reserve_bytes(self.id, |headroom| {
+            (headroom.demand_bytes >= LARGE_WINDOW_BYTES).then_some(LARGE_WINDOW_BYTES)
+        })
+    }
+
     /// Decodes `part` from 8 of `sources`, and stages and commits its shards on `targets`.
     /// Returns the targets that committed.
     async fn rebuild_part(
@@ -65,7 +78,12 @@ impl SetClient {
             |member: MemberIndex| RebuiltShardWriter::open_stream(self, member, call.clone());
         let mut writers = join_all(targets.iter().map(open_stream)).await;
 
-        let mut fetches = Window::split_range(upload, part.clone(), 0..part.size).map(|window| {
+        let mut remainder = Some(Window { upload, part: part.clone(), range: 0..part.size });
+        let mut fetches = std::iter::from_fn(|| {
+            let mut window = remainder.take().filter(|window| !window.range.is_empty())?;
+            let reservation = self.reserve_large_window(&window);
+            let size = reservation.as_ref().map_or(STANDARD_WINDOW_BYTES, |it| it.byte_count);
+            remainder = window.split_off(size);
             let request = FetchRequest {
                 required: window.get_data_members(),
                 window,
@@ -75,9 +93,9 @@ impl SetClient {
                 retry_timeout: RETRY_TIMEOUT,
             };
             let set = self.clone();
-            self.environment.spawn_scoped(async move {
-                set.fetch_window(&request).await.map(|shards| (request.window, shards))
-            })
+            Some(self.environment.spawn_scoped(async move {
+                set.fetch_window(&request).await.map(|shards| (request.window, shards, reservation))
+            }))
         });
         let mut recoder = PartRecoder::new(&self.environment, upload, part);
         let mut next_fetch = fetches.next();
@@ -85,15 +103,18 @@ impl SetClient {
             if writers.iter().all(RebuiltShardWriter::has_failed) {
                 return Ok(Some(MemberSet::EMPTY));
             }
-            let (window, shards) = fetch.await?;
-            next_fetch = fetches.next();
+            let (window, shards, reservation) = fetch.await?;
+            // A large window returns its memory before the next one asks for it.
+            let early_fetch = reservation.is_none().then(|| fetches.next());
             let segments = recoder.recode_window(&window, &shards).await;
             drop(shards);
             let sends = targets.iter().zip(&mut writers).map(|(member, writer)| {
                 writer.send_blocks(&segments[part.version.get_shard_index(member)])
             });
-            if next_fetch.is_some() {
+            if window.range.end < part.size {
                 join_all(sends).await;
+                drop((segments, reservation));
+                next_fetch = early_fetch.unwrap_or_else(|| fetches.next());
             } else if recoder.verify_md5().await {
                 // A disk commits its shard when the last byte arrives.
                 join_all(sends).await;

@@ -22,8 +22,11 @@ struct Usage {
 pub struct Headroom {
     /// For the window that a consumer is waiting for.
     pub demand_bytes: usize,
-    /// For a later one. Read-ahead leaves half of the budget to demands.
+    /// For a later one. Read-ahead leaves a quarter of the budget to demands.
     pub read_ahead_bytes: usize,
+    /// For a window above the standard size: a power of two, or zero. Such windows leave room for
+    /// the read-ahead of other readers, and one set has room for three of the largest.
+    pub large_window_bytes: usize,
 }
 
 /// Returns its bytes to the budget when dropped.
@@ -47,7 +50,10 @@ impl ReadBudget {
         let get_headroom = |limit: usize| limit.saturating_sub(*total_bytes + *set_bytes) / 2;
         let byte_count = choose_size(Headroom {
             demand_bytes: get_headroom(BUDGET_BYTES),
-            read_ahead_bytes: get_headroom(BUDGET_BYTES / 2),
+            read_ahead_bytes: get_headroom(BUDGET_BYTES / 4 * 3),
+            large_window_bytes: get_headroom(BUDGET_BYTES / 16 * 9)
+                .checked_ilog2()
+                .map_or(0, |exponent| 1 << exponent),
         })?;
         *total_bytes += byte_count;
         *set_bytes += byte_count;
