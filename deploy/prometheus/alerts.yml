@@ -77,6 +77,13 @@ groups:
         annotations:
           summary: "A disk of set {{ $labels.set }} has {{ $value | humanizePercentage }} free"
           runbook: docs/runbook.md#full-cluster
+      - alert: BarrowScrubBehind
+        expr: barrow_scrub_lag_seconds > 86400
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The scrub of {{ $labels.disk }} is {{ $value | humanizeDuration }} behind its schedule"
+          runbook: docs/repair.md#scrub
       - alert: BarrowBackgroundWorkFailing
         expr: barrow_disk_failing_workers > 0 and barrow_disk_live == 1
         for: 30m
