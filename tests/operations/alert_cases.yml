@@ -33,7 +33,7 @@ tests:
         eval_time: 10m
         exp_samples: [{ labels: '{alertname="BarrowNotMonitored"}', value: 1 }]
 
-  - name: each of the other 13 rules fires on its fault
+  - name: each of the other 14 rules fires on its fault
     interval: 1m
     input_series:
       - { series: 'up{job="barrow"}', values: 0x90 }
@@ -48,7 +48,8 @@ tests:
       - { series: barrow_admission_refused_total, values: 0+1x90 }
       - { series: 'barrow_s3_requests_total{status="503"}', values: 0+1x90 }
       - { series: barrow_config_reload_failed, values: 1x90 }
+      - { series: barrow_audit_write_failed, values: 1x90 }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 80m
-        exp_samples: [{ labels: "{}", value: 13 }]
+        exp_samples: [{ labels: "{}", value: 14 }]

@@ -6,10 +6,12 @@ use anyhow::Result;
 use barrow_client::{Client, Content, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
+use serde_json::json;
 
 use crate::garbage::{configure_garbage, list_upload_files, wait_for_file_count, wait_for_sweeps};
 use crate::lost_objects::{delete_lost, lose_set, save_list};
 use crate::repair::wait_for_status;
+use crate::s3_api::audit_log::wait_for_line;
 use crate::{BUCKET, KIB, start_cluster_with};
 
 const KEY: &str = "master";
@@ -194,6 +196,10 @@ async fn delete_lost_removes_lost_versions_unless_compliance_retains_them() -> R
     assert!(error.to_string().contains("the object is lost"), "{error}");
     let report = delete_lost(&cluster, &list_path).await?;
     assert!(report.contains(&format!("{}): kept: object lock protects it", ids[0])), "{report}");
+    for (id, outcome) in ids.iter().zip(["refused", "succeeded"]) {
+        let line = json!({"operation": "DeleteLostObject", "version_id": id, "outcome": outcome});
+        wait_for_line(&cluster, line).await?;
+    }
     assert_eq!(list_ids(&client, 1000).await?, [marker, ids.remove(0)]);
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use anyhow::Result;
-use barrow_client::Method;
+use barrow_client::{Content, Method};
 use barrow_testkit::{Cluster, Signal, wait_until};
 use serde_json::{Value, json};
 
@@ -13,8 +13,8 @@ use super::access::add_render_key;
 use super::connections::PROXY_HEADER;
 use super::privileges::{build_copy, build_deletion};
 use super::wire::{CONTINUE, RawConnection, sign_head};
-use super::{build_request, start_small_cluster};
-use crate::BUCKET;
+use super::{build_request, get_code, start_small_cluster};
+use crate::{BUCKET, MIB};
 
 /// Returns the lines of `text` that are JSON and have all fields of `expected`.
 fn find_lines(text: &str, expected: &Value) -> Vec<Value> {
@@ -27,7 +27,7 @@ fn read_logs(cluster: &Cluster) -> Result<String> {
     cluster.nodes.iter().map(|node| node.read_log()).collect()
 }
 
-async fn wait_for_line(cluster: &Cluster, expected: Value) -> Result<Value> {
+pub async fn wait_for_line(cluster: &Cluster, expected: Value) -> Result<Value> {
     let read_lines = || anyhow::Ok(find_lines(&read_logs(cluster)?, &expected));
     wait_until(&format!("a log has {expected}"), || async { Ok(!read_lines()?.is_empty()) })
         .await?;
@@ -137,6 +137,30 @@ async fn completion_that_outlives_its_client_has_its_final_outcome() -> Result<(
     assert_eq!(line["outcome"], "succeeded", "{line}");
     assert_eq!(client.get_object(BUCKET, "master").await?, "part");
     Ok(())
+}
+
+#[tokio::test]
+async fn slow_copy_has_its_outcome_after_status_200_and_after_its_client_left() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    client.put_object(BUCKET, "source", Content::new(1, 64 * MIB)).await?;
+    cluster.set_fault("all", "--bandwidth 400KB").await?;
+    let mut connections = Vec::new();
+    for key in ["abandoned", "late"] {
+        let headers = [("x-amz-copy-source", "masters/source")];
+        let head = sign_head(&cluster, &format!("PUT /masters/{key}"), &headers)?;
+        connections.push(RawConnection::open(&cluster, &head).await?);
+    }
+    for connection in &mut connections {
+        connection.expect_response("200 OK").await?;
+    }
+    assert_eq!(find_lines(&read_logs(&cluster)?, &json!({"source": "masters/source"})).len(), 0);
+    drop(connections.remove(0));
+    cluster.clear_fault("all").await?;
+
+    wait_for_line(&cluster, json!({"key": "late", "outcome": "succeeded"})).await?;
+    wait_for_line(&cluster, json!({"key": "abandoned", "outcome": "refused"})).await?;
+    assert_eq!(get_code(client.get_object(BUCKET, "abandoned").await), "NoSuchKey");
+    Ok(client.verify_object(BUCKET, "late", Content::new(1, 64 * MIB)).await?)
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 //! `tests/clients` covers the operations themselves.
 
 mod access;
-mod audit_log;
+pub mod audit_log;
 mod bad_input;
 mod configuration;
 mod connections;
