@@ -199,6 +199,8 @@ async fn late_node_is_used_when_a_quorum_needs_it() -> Result<()> {
         })
         .await?;
         cluster.kill_nodes(9..12).await?;
+        // Only the second write is admitted by a gateway that knows of the dead nodes.
+        client.put_object(BUCKET, "master", old_content).await?;
         client.put_object(BUCKET, "master", new_content).await?;
 
         cluster.pause_node(8);

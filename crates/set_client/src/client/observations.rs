@@ -25,8 +25,6 @@ use crate::health::{SetHealth, compute_median};
 
 /// Requests may wait for a set whose delay is above this, so its members are polled.
 const POLLED_DELAY: Duration = Duration::from_secs(4);
-/// What a member whose node answers late counts as. No upload tolerates this lag.
-const LATE_NODE_DELAY: Duration = Duration::from_mins(1);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// An observation is disregarded after this long, and an unhealthy disk is polled for this long
 /// after its set was last used.
@@ -92,10 +90,7 @@ impl SetObservations {
         let late = self.latencies.find_slow_members();
         let estimates = std::array::from_fn(|member| {
             let observation = &self.members[member];
-            let delay = if late.contains(member) {
-                // Its shards wait in sockets, where its disk cannot count them.
-                observation.writes.delay.max(LATE_NODE_DELAY)
-            } else if observation.is_newer_than(RETENTION, now) {
+            let delay = if observation.is_newer_than(RETENTION, now) {
                 observation.writes.delay
             } else {
                 Duration::ZERO
@@ -104,6 +99,7 @@ impl SetObservations {
         });
         SetLoad {
             health: SetHealth { slow: slow | late, failed: refusing | unresponsive },
+            late,
             estimates,
         }
     }

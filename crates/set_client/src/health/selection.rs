@@ -20,6 +20,9 @@ const MAX_LAG_TOLERANCE: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SetLoad {
     pub health: SetHealth,
+    /// The slow members whose node answers late. Their shards wait in sockets, where no estimate
+    /// counts them, so they get only those that a quorum needs.
+    pub late: MemberSet,
     /// By member.
     pub estimates: [WriteEstimate; SET_SIZE],
 }
@@ -55,7 +58,7 @@ impl SetLoad {
             let tolerance = MIN_LAG_TOLERANCE + range.mul_f64(compute_affinity(upload, member));
             self.estimates[member].delay.saturating_sub(median.unwrap_or_default()) <= tolerance
         };
-        let slow = (candidates & self.health.slow) - self.health.failed;
+        let slow = (candidates & self.health.slow) - self.health.failed - self.late;
         self.select_required(candidates, upload) | slow.iter().filter(is_tolerated).collect()
     }
 
