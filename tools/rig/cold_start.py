@@ -80,9 +80,10 @@ def measure_restart(
 def measure_deletion(
     options: argparse.Namespace, directory: Path, disk: hdd.HardDisk, log_file: Any
 ) -> dict[str, float]:
-    """Delete CLIENT_COUNT objects, and return the device's busy time per shard."""
+    """Delete CLIENT_COUNT objects after an inventory pass, and return the device's busy time per shard."""
     with contextlib.ExitStack() as processes:
         cluster = start_barrow(processes, options, VARIANT, directory, 0, log_file)
+        run_inventory_pass(options, directory)
         client = create_client(cluster, 0, attempt_count=5)
         objects = client.list_objects_v2(Bucket="masters")["Contents"][:CLIENT_COUNT]
         uploads = disk.mount_point / "uploads"
