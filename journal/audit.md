@@ -239,3 +239,39 @@ samples, with no violation.
 The same model changed two checks itself, and nobody has reviewed that: the simulation's holder check
 (see [holders.md](holders.md#the-remaining-interval)), and the part model, which lost the weakening
 `RestartedMembersVote` to the [checks of start numbers](start-numbers.md).
+
+## Review of TLS records, group commit and flow control
+
+A model that had written none of this code read it for lost data, wrong answers, hangs and panics. It
+found two ways to refuse writes for which there was capacity, and nothing that loses data.
+
+| Finding | Cause | Test that failed |
+|---|---|---|
+| A set whose quorum needs a node that answers late admitted no write at all | To make uploads skip it, such a node counted as having a delay of 60 s. Admission read the same number, and its limit is below 10 s | `late_node_is_used_when_a_quorum_needs_it`, with a second write. Its only write had been admitted before the gateway knew of the dead nodes |
+| Waiting requests timed out although their set had room again | The oldest waiter polled for all, and its successor began a new 100 ms. While requests expired more often than that and none arrived, nobody polled | `room_is_noticed_while_requests_time_out_in_quick_succession` |
+
+**TLS.** Nonces, limits, key updates, alerts and the channel binding were read against RFC 8446 and
+5246. A node answered OpenSSL and Python correctly with 3 ciphers in each version, padded records, key
+updates with and without a request, a retried ClientHello, TLS 1.2 resumption, input sent byte by byte,
+and a request in the segment of Finished. It refuses renegotiation. Three deviations remain, none of
+which accepts unauthenticated data:
+
+- The outer type of a TLS 1.3 record is authenticated, but not required to be 23.
+- After the peer's fatal alert reads fail, but writes do not.
+- TLS 1.2 with AES-GCM cannot change keys, so a connection fails after sending 2^24 records, at most 256 GiB.
+
+**Disks.** Group commit, directory commits, the zero-grown log and the space account were only read.
+Each acknowledgement follows the fsyncs of the file and its directory. Only the log repeats a failed
+fsync, and it writes the bytes again first.
+
+| Changed test | As strict? |
+|---|---|
+| `oldest_upload_goes_first_only_if_most_requests_will_time_out` was removed | No: the rule still exists. Restored in `crates/admission/tests/waiting.rs` |
+| The tests of hedging, refused Creates, the order by permits held and by underloaded sets, and the extra permits of retries were removed | Those rules are gone |
+| The tests of outliers, backlogs and member selection were removed | The code is gone. The write meter, the monitor and the selection have their own tests |
+| `random_traffic_stays_within_every_bound` | Stricter: the same assertions, with delays and requeuing |
+| The tests of stream states | The same assertions, and one more test |
+| The simulation's admission | The same assertions. It sets no delay limit and never requeues, so only unit and cluster tests cover that |
+| `connections_past_the_limit_are_closed_until_others_end` was replaced | No: nothing reached the refusal of a connection any more. Restored with busy connections |
+| The simulation's holder check | Weaker, and [necessarily so](holders.md#the-remaining-interval). It excuses by when a round began, so also one whose prepare replies could have shown the start. A round that begins after the recovery is not excused, and the check of status covers the rest |
+| The part model without `RestartedMembersVote` | Yes. The removed variant is now the model's real protocol, and is checked to be safe. `store_record` still applies the rule, which only counts fewer replies |
