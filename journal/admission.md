@@ -1,5 +1,7 @@
 # Who waits and who is refused
 
+This describes the rules up to f598391. [flow-control.md](flow-control.md) has those that replaced them.
+
 ## The problem
 
 At peak, four times more parts arrive than there are permits. A stock client tries a part three

@@ -1,5 +1,7 @@
 # Deciding that a disk is slow
 
+This describes the rules up to f598391. [flow-control.md](flow-control.md) has those that replaced them.
+
 ## The problem
 
 A lagging disk is either saturated like its peers or much slower than they are. The first needs

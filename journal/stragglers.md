@@ -1,5 +1,7 @@
 # What to do with the last three shards
 
+This describes the rules up to f598391. [flow-control.md](flow-control.md) has those that replaced them.
+
 ## The problem
 
 A part is durable at 9 shards, but a master needs 9 disks that hold *every* part. Dropping the
