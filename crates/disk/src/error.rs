@@ -31,7 +31,7 @@ pub enum DiskError {
     /// The text names the argument and its value.
     #[error("invalid argument: {0}")]
     InvalidArgument(String),
-    /// The text is the operating system's message.
+    /// The text has the path on the disk, and the message and errno of the operating system.
     #[error("I/O error: {0}")]
     Io(String),
     #[error("the directory is locked by another process or by another disk of this node")]

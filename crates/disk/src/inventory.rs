@@ -22,16 +22,6 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    /// Returns the highest version of part `number`, uncommitted ones and markers included.
-    pub fn get_highest_version(&self, number: PartNumber) -> Option<PartVersion> {
-        let durable = self.committed.iter().chain(&self.markers).chain(&self.corrupt);
-        durable
-            .map(|part| (part.number, part.version))
-            .chain(self.in_progress.iter().copied())
-            .filter_map(|(other, version)| (other == number).then_some(version))
-            .max()
-    }
-
     /// Returns the entries of part `number`.
     pub(crate) fn select_part(&self, number: PartNumber) -> Self {
         let select = |parts: &[PartInfo]| {

@@ -6,8 +6,6 @@ use std::time::Duration;
 use barrow_types::Incarnation;
 use serde::{Deserialize, Serialize};
 
-use crate::{Space, WriteEstimate};
-
 /// A disk that completes no I/O, or a node that answers nothing, for this long is not live.
 pub const STALL_THRESHOLD: Duration = Duration::from_secs(3);
 
@@ -83,4 +81,37 @@ pub struct DiskReport {
     pub is_full: bool,
     /// Whether the disk's own node has measured it as slower than the others of its set.
     pub is_slow: bool,
+}
+
+/// Assumed until the first shard is durable. It is low because a body that has started stays.
+pub(crate) const INITIAL_BYTES_PER_SECOND: f64 = 1e6;
+
+/// How a disk keeps up with the shards of clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteEstimate {
+    /// The time for the shards that are ahead of a new one.
+    pub delay: Duration,
+    /// Durable bytes per second in which a shard waited for the disk. It is at least 1.
+    pub bytes_per_second: u64,
+}
+
+impl Default for WriteEstimate {
+    fn default() -> Self {
+        Self { delay: Duration::ZERO, bytes_per_second: INITIAL_BYTES_PER_SECOND as u64 }
+    }
+}
+
+impl WriteEstimate {
+    /// Returns the delay after `added_bytes` more have been announced.
+    pub fn predict_delay(&self, added_bytes: u64) -> Duration {
+        let seconds = added_bytes as f64 / self.bytes_per_second.max(1) as f64;
+        self.delay.saturating_add(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
+    }
+}
+
+/// The capacity of a file system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
 }

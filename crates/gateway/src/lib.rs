@@ -8,6 +8,8 @@
 //! [`Gateway::change_key`] to write, or with [`Gateway::locate_upload`] if it has an upload id. It
 //! then works on the resulting [`LocatedKey`].
 
+mod bucket_deletion;
+mod bucket_synchronization;
 mod buckets;
 mod completion;
 mod deletion;

@@ -1,14 +1,11 @@
 //! The step from a key to the set that owns it. `docs/placement.md` explains why it is safe.
 
-use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Forward, Handover, KeyRecord, Ownership, Transfer};
 use barrow_set_client::{Cluster, SetClient};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
-use lru::LruCache;
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::located_key::{LocatedKey, repeat_until_outcome_known};
@@ -18,16 +15,6 @@ use crate::state::Gateway;
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Each step after the third has lost a race against another request.
 const MAX_CHANGE_STEPS: usize = 16;
-const OWNER_CACHE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
-
-/// The sets that owned forwarded keys when this node last used them.
-pub struct OwnerCache(Mutex<LruCache<RegisterId, SetId>>);
-
-impl Default for OwnerCache {
-    fn default() -> Self {
-        Self(Mutex::new(LruCache::sparse(OWNER_CACHE_CAPACITY)))
-    }
-}
 
 /// The record that a change tries next.
 #[derive(Clone)]

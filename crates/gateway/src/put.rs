@@ -8,7 +8,7 @@ use barrow_protocol::records::{
     CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
     PublishedObject, WriteConditions, WritePolicy,
 };
-use barrow_set_client::{Body, BodyDigests};
+use barrow_set_client::{Body, VerifiedDigests};
 use barrow_types::{ChecksumType, ETag, Manifest, ObjectData, ObjectInfo, UploadId};
 use bytes::BytesMut;
 use tokio::time::Instant;
@@ -87,7 +87,7 @@ impl Put {
         };
         let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
         let part = key.set.write_only_part(key.get_upload_ref(upload_id), body).await?;
-        let digests = BodyDigests { md5: part.info.md5, checksum: part.info.checksum.clone() };
+        let digests = VerifiedDigests { md5: part.info.md5, checksum: part.info.checksum.clone() };
         let summary = self.summarize_body(digests);
 
         let manifest = Manifest { key: key.name.clone(), upload_id, parts: vec![part.info] };
@@ -105,7 +105,7 @@ impl Put {
         Ok(published)
     }
 
-    fn summarize_body(&self, digests: BodyDigests) -> PublishedObject {
+    fn summarize_body(&self, digests: VerifiedDigests) -> PublishedObject {
         PublishedObject {
             size: self.attempt.size,
             etag: ETag { md5: digests.md5, part_count: None },

@@ -1,6 +1,7 @@
 //! The handle of the gateway role, and what it remembers between requests.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use barrow_protocol::messages::GatewayLoad;
@@ -8,11 +9,10 @@ use barrow_protocol::records::RevocationRecord;
 use barrow_runtime::Environment;
 use barrow_set_client::{Cluster, SharedRead};
 use barrow_types::encoding::Versioned;
-use barrow_types::{SetId, UploadId};
+use barrow_types::{RegisterId, SetId, UploadId};
+use lru::LruCache;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
-
-use crate::locate::OwnerCache;
 
 const MAX_KNOWN_BUCKETS: usize = 4096;
 
@@ -85,5 +85,16 @@ impl KnownRevocations {
         let (record, digest) = &mut *self.list.lock();
         record.key_ids.extend(key_ids);
         *digest = Some(Sha256::digest(record.to_bytes()).into());
+    }
+}
+
+const OWNER_CACHE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
+
+/// The sets that owned forwarded keys when this node last used them.
+pub struct OwnerCache(pub Mutex<LruCache<RegisterId, SetId>>);
+
+impl Default for OwnerCache {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::sparse(OWNER_CACHE_CAPACITY)))
     }
 }

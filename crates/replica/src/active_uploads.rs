@@ -1,16 +1,12 @@
 //! The uploads that a disk is receiving, and the rate at which it writes their parts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::{DiskReport, DiskResult};
-use barrow_protocol::messages::{ReadUploadLoad, ReserveUpload, UploadCounts, UploadLoad};
+use barrow_disk::DiskReport;
+use barrow_protocol::messages::UploadCounts;
 use barrow_types::RegisterId;
 use tokio::time::Instant;
-
-use crate::handler::DiskHandler;
-use crate::replica::Replica;
 
 /// An upload without a shard for this long is idle. At peak a part waits 11 s for its permit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,7 +26,7 @@ struct ActiveUpload {
 pub struct ActiveUploads {
     uploads: BTreeMap<RegisterId, ActiveUpload>,
     /// Seconds per byte, and when they were last measured.
-    write_cost: Option<(f64, Instant)>,
+    pub write_cost: Option<(f64, Instant)>,
 }
 
 impl ActiveUploads {
@@ -60,7 +56,7 @@ impl ActiveUploads {
         self.uploads.remove(&register);
     }
 
-    fn record_activity(&mut self, register: RegisterId, has_parts: bool) {
+    pub fn record_activity(&mut self, register: RegisterId, has_parts: bool) {
         let upload = ActiveUpload { last_activity: Instant::now(), has_parts };
         if self.uploads.insert(register, upload).is_none() {
             self.remove_idle_uploads();
@@ -68,7 +64,7 @@ impl ActiveUploads {
     }
 
     /// `receiving` are the keys whose shards are arriving.
-    fn count_uploads(&mut self, mut receiving: BTreeSet<RegisterId>) -> UploadCounts {
+    pub fn count_uploads(&mut self, mut receiving: BTreeSet<RegisterId>) -> UploadCounts {
         self.remove_idle_uploads();
         receiving.retain(|register| !self.uploads.contains_key(register));
         UploadCounts {
@@ -82,36 +78,8 @@ impl ActiveUploads {
         self.uploads.retain(|_, upload| now < upload.last_activity + IDLE_TIMEOUT);
     }
 
-    fn get_recent_write_cost(&self) -> Option<f64> {
+    pub fn get_recent_write_cost(&self) -> Option<f64> {
         self.write_cost.filter(|(_, time)| time.elapsed() < RATE_LIFETIME).map(|(cost, _)| cost)
-    }
-}
-
-impl Replica {
-    fn list_receiving_keys(&self) -> BTreeSet<RegisterId> {
-        self.incoming_shards.lock().values().map(|shard| shard.upload.register).collect()
-    }
-}
-
-impl DiskHandler<ReadUploadLoad> for Replica {
-    async fn handle_call(self: &Arc<Self>, _: ReadUploadLoad) -> DiskResult<UploadLoad> {
-        let receiving = self.list_receiving_keys();
-        let mut active = self.active_uploads.lock();
-        let write_rate = active.write_cost.map(|(cost, _)| cost.recip() as u64);
-        let is_rate_recent = active.get_recent_write_cost().is_some();
-        Ok(UploadLoad { uploads: active.count_uploads(receiving), write_rate, is_rate_recent })
-    }
-}
-
-impl DiskHandler<ReserveUpload> for Replica {
-    async fn handle_call(self: &Arc<Self>, call: ReserveUpload) -> DiskResult<UploadCounts> {
-        let receiving = self.list_receiving_keys();
-        let mut active = self.active_uploads.lock();
-        let counts = active.count_uploads(receiving);
-        if counts.active_count <= call.max_active_count {
-            active.record_activity(call.register, false);
-        }
-        Ok(counts)
     }
 }
 

@@ -10,7 +10,7 @@
 //! | `write`, `rebuild`, `manifests` | Store a client's shard, a rebuilt shard and a manifest |
 //! | `registers`, `reads`, `index_scan`, `records` | Vote, and serve shards and the index |
 //! | `checks`, `monitor` | Verify files, and compare the disk's speed with its peers' |
-//! | `active_uploads`, `claims` | Report the load for placement, and restore forwards after a reset |
+//! | `upload_load`, `claims` | Report the load for placement, and restore forwards after a reset |
 //! | `deletion` | Deletes the files that a committed record has released |
 
 mod active_uploads;
@@ -30,6 +30,7 @@ mod registers;
 mod replica;
 mod slot;
 mod state;
+mod upload_load;
 mod workers;
 mod write;
 

@@ -9,11 +9,11 @@ mod tcp;
 mod tls;
 mod transport;
 
-pub use tcp::{NodeAddress, TcpOptions, TcpTransport, bind_listener};
+pub use tcp::{TcpOptions, TcpTransport, bind_listener};
 pub use tls::{TlsError, TlsIdentity};
 pub use transport::{
-    Frame, FrameReceiver, FrameSender, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, RpcError, Service,
-    Stream, Transport,
+    Frame, FrameReceiver, FrameSender, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, NodeAddress, RpcError,
+    Service, Stream, Transport,
 };
 
 /// The parsers of the wire format, exported for fuzzing.

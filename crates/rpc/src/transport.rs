@@ -7,8 +7,6 @@ use barrow_types::version::NodeVersions;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-use crate::NodeAddress;
-
 /// Limit of a call's request or reply, and of a frame's header.
 pub const MAX_MESSAGE_SIZE: usize = 32 << 20;
 /// Limit of a frame's payload.
@@ -100,4 +98,11 @@ pub(crate) fn copy_payload(payload: FileBytes) -> Result<Bytes, RpcError> {
 pub trait FrameReceiver: Send + Sync {
     /// Returns `None` after the peer has ended its direction. Cancelling this future loses nothing.
     async fn receive_frame(&mut self) -> Result<Option<Frame>, RpcError>;
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeAddress {
+    /// A name or an IP address. Under TLS, the node's certificate must be valid for it.
+    pub host: String,
+    pub port: u16,
 }

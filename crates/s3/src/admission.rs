@@ -3,62 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{
-    Admission, Download, Limits, Permit, Pool, PoolPermit, ReadCredits, Refusal, Requester,
-};
+use barrow_admission::{Admission, Download, Permit, PoolPermit, Refusal, Requester};
 use barrow_config::S3Config;
 use barrow_protocol::StoreError;
-use barrow_set_client::SetClient;
-use barrow_types::{PartNumber, SetId, UploadId, WRITE_QUORUM};
+use barrow_types::{PartNumber, UploadId, WRITE_QUORUM};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::operation::Operation;
+use crate::pools::SHORT_QUEUE_TIMEOUT;
 use crate::protocol::client::{ClientKind, get_attempt_number};
 use crate::request::Request;
-use crate::routing::Operation;
 
-/// Below the 30 s after which the Java SDK abandons a request, and the 31 s of the CRT client.
-const SHORT_QUEUE_TIMEOUT: Duration = Duration::from_secs(25);
 /// Below the 6 s after which the Rust SDK abandons a body that is not being read.
 const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(500);
-
-pub(crate) struct Pools {
-    /// Parts, objects and copies.
-    bodies: Admission,
-    /// GetObject, until the last byte is sent.
-    reads: Pool,
-    read_credits: ReadCredits,
-    /// Complete and Abort.
-    completions: Pool,
-    /// Every other S3 operation.
-    metadata: Pool,
-    pub admin: Pool,
-    /// Health checks and metrics, which need no signature.
-    pub monitoring: Pool,
-}
-
-impl Pools {
-    pub fn new(bodies: Admission) -> Self {
-        let create_pool = |class, permits, queue_limit| {
-            Pool::new(class, Limits { permits, queue_limit, queue_timeout: SHORT_QUEUE_TIMEOUT })
-        };
-        Self {
-            bodies,
-            reads: create_pool("read", 512, 2048),
-            read_credits: ReadCredits::default(),
-            completions: create_pool("completion", 128, 1024),
-            metadata: create_pool("metadata", 128, 2048),
-            admin: create_pool("admin", 64, 256),
-            monitoring: create_pool("monitoring", 64, 256),
-        }
-    }
-
-    /// Returns the number of bodies that wait for a permit.
-    pub fn get_queue_depth(&self) -> usize {
-        self.bodies.get_status().queue_depth
-    }
-}
 
 impl Request {
     /// Returns `None` for the operations that call [`Self::acquire_body_permit`] instead.
@@ -207,14 +166,6 @@ impl Request {
 
     fn is_retry(&self) -> bool {
         get_attempt_number(&self.head.headers) > 1
-    }
-
-    pub fn get_set(&self) -> SetId {
-        self.guess_set().id
-    }
-
-    fn guess_set(&self) -> SetClient {
-        self.get_gateway().guess_owner(&self.target, self.get_upload_id().ok()).set
     }
 }
 

@@ -10,13 +10,13 @@ use http::Method;
 use http::request::Parts;
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::admin_handler::AdminAccess;
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::operation::Operation;
 use crate::protocol::query::Query;
 use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER};
-use crate::request::RequestId;
+use crate::request_id::RequestId;
 use crate::response::Response;
-use crate::routing::Operation;
-use crate::service::AdminAccess;
 
 /// Longer text from a client is cut off. A valid key has at most 1,024 bytes.
 const MAX_TEXT_LENGTH: usize = 4096;

@@ -1,15 +1,7 @@
 //! S3's error codes, and the mapping of the other crates' errors to them.
 
-use barrow_admission::Refusal;
-use barrow_protocol::StoreError;
-use http::header::RETRY_AFTER;
+use ErrorCode::*;
 use http::{HeaderName, StatusCode};
-
-use crate::payload::chunked::ChunkError;
-use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER};
-use crate::protocol::xml::XmlWriter;
-use crate::request::RequestId;
-use crate::response::{Response, ResponseExt, respond_with_xml};
 
 pub type Result<T, E = S3Error> = std::result::Result<T, E>;
 
@@ -72,8 +64,6 @@ pub enum ErrorCode {
     XAmzContentSHA256Mismatch,
 }
 
-use ErrorCode::*;
-
 impl ErrorCode {
     pub fn with_message(self, message: impl Into<String>) -> S3Error {
         S3Error { code: self, message: message.into(), headers: Vec::new() }
@@ -85,7 +75,7 @@ impl ErrorCode {
 pub struct S3Error {
     pub code: ErrorCode,
     pub message: String,
-    headers: Vec<(HeaderName, String)>,
+    pub(crate) headers: Vec<(HeaderName, String)>,
 }
 
 impl S3Error {
@@ -134,99 +124,5 @@ impl S3Error {
             InsufficientStorage => StatusCode::INSUFFICIENT_STORAGE,
             _ => StatusCode::BAD_REQUEST,
         }
-    }
-
-    pub fn add_elements(&self, xml: &mut XmlWriter) {
-        xml.add_element("Code", self.code);
-        xml.add_element("Message", &self.message);
-    }
-
-    pub(crate) fn to_document(&self, request_id: RequestId) -> XmlWriter {
-        let mut xml = XmlWriter::without_namespace("Error");
-        self.add_elements(&mut xml);
-        xml.add_element("RequestId", request_id);
-        xml
-    }
-
-    pub(crate) fn into_response(self, request_id: RequestId) -> Response {
-        let mut response = respond_with_xml(self.to_document(request_id));
-        *response.status_mut() = self.get_status();
-        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-            // Some clients honour one, in seconds, and some the other, in milliseconds.
-            response.set_header(RETRY_AFTER, 1);
-            response.set_header("x-amz-retry-after", 1000);
-        }
-        self.headers.into_iter().for_each(|(name, value)| response.set_header(name, value));
-        response
-    }
-}
-
-impl From<StoreError> for S3Error {
-    fn from(error: StoreError) -> Self {
-        // Every transient failure is a 500 or 503, because stock clients do not retry a 409.
-        let code = match error {
-            StoreError::NoQuorum { .. }
-            | StoreError::SetBusy { .. }
-            | StoreError::Contended
-            | StoreError::StalePart { .. } => ServiceUnavailable,
-            StoreError::OutcomeUnknown | StoreError::UnreadableRecord { .. } => InternalError,
-            // An old disk can still recover the object, and a 404 would tell a client to forget it.
-            StoreError::ObjectLost { .. } => ServiceUnavailable,
-            StoreError::StorageFull { .. } => InsufficientStorage,
-            StoreError::Body => IncompleteBody,
-            StoreError::NoSuchBucket => NoSuchBucket,
-            StoreError::BucketNotEmpty => BucketNotEmpty,
-            StoreError::NoSuchKey => NoSuchKey,
-            StoreError::NoSuchUpload => NoSuchUpload,
-            StoreError::PreconditionFailed => PreconditionFailed,
-            StoreError::EmptyPartList => MalformedXML,
-            StoreError::InvalidPartOrder { .. } => InvalidPartOrder,
-            StoreError::InvalidPart { .. } => InvalidPart,
-            StoreError::PartTooSmall { .. } => EntityTooSmall,
-            StoreError::TooManyUploads { .. } | StoreError::SizeMismatch { .. } => InvalidRequest,
-            StoreError::ChecksumMismatch => BadDigest,
-            StoreError::InvocationReused => InvalidRequest,
-            StoreError::OtherCreator | StoreError::Locked => AccessDenied,
-            StoreError::NoSuchVersion => NoSuchVersion,
-            StoreError::DeleteMarker { is_named: false, .. } => NoSuchKey,
-            StoreError::DeleteMarker { is_named: true, .. } => MethodNotAllowed,
-            StoreError::ObjectLockDisabled => InvalidRequest,
-            StoreError::ObjectLockNeedsVersioning => InvalidBucketState,
-        };
-        let mut failure = code.with_message(format!("The request failed because {error}."));
-        if let StoreError::DeleteMarker { version, .. } = error {
-            failure =
-                failure.with_header(HeaderName::from_static(VERSION_HEADER), version.to_string());
-        }
-        if matches!(code, NoSuchKey | MethodNotAllowed) {
-            let is_marker = (error != StoreError::NoSuchKey).to_string();
-            failure = failure.with_header(HeaderName::from_static(DELETE_MARKER_HEADER), is_marker);
-        }
-        failure
-    }
-}
-
-impl From<Refusal> for S3Error {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::Isolated => {
-                ServiceUnavailable.with_message(format!("Please try another node: {refusal}."))
-            }
-            Refusal::QueueFull | Refusal::Timeout => {
-                SlowDown.with_message(format!("Please reduce your request rate: {refusal}."))
-            }
-        }
-    }
-}
-
-impl From<ChunkError> for S3Error {
-    fn from(error: ChunkError) -> Self {
-        let code = match error {
-            ChunkError::MalformedChunk | ChunkError::Truncated => IncompleteBody,
-            ChunkError::ChunkTooSmall => InvalidChunkSizeError,
-            ChunkError::MalformedTrailer => MalformedTrailerError,
-            ChunkError::SignatureMismatch => SignatureDoesNotMatch,
-        };
-        code.with_message(error.to_string())
     }
 }

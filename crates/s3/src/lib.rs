@@ -2,7 +2,8 @@
 //!
 //! [`serve`] runs a listener. Each request passes through these modules in order:
 //!
-//! 1. `server` and `connection` own the socket: TLS, limits, and closing without a reset.
+//! 1. `server` and `http_server` own the socket: TLS, limits, and closing without a reset.
+//!    `connection` holds what they share with a request.
 //! 2. `service` assigns the request id, runs the steps below, and logs the outcome.
 //! 3. `authentication` verifies the signature of the headers.
 //! 4. `routing` selects the operation and refuses what is not supported.
@@ -12,30 +13,38 @@
 //! 6. `operations` calls the store, with one file per family. `payload` decodes and verifies the
 //!    body as the store pulls it.
 //!
+//! `state` holds what all requests share.
 //! `audit` collects what a request did, and emits its line of the audit log.
 //! `withdrawal` fails the health check of a node that is far slower than its peers.
 //! `protocol` holds the text formats of headers and documents, and does no I/O.
 
+mod admin_handler;
 mod admission;
 mod audit;
 mod authentication;
+mod causes;
 mod connection;
 mod error;
+mod http_server;
 mod isolation;
+mod operation;
 mod operations;
 mod payload;
+mod pools;
 mod protocol;
 mod request;
+mod request_id;
 mod response;
 mod revocation;
 mod routing;
 mod server;
 mod service;
+mod state;
 mod withdrawal;
 
+pub use admin_handler::{AdminAccess, AdminHandler, QuorumRequirement};
 pub use error::{ErrorCode, Result, S3Error};
 pub use payload::chunked;
 pub use protocol::versions::parse_version_id;
 pub use response::{Response, ResponseExt, create_body};
 pub use server::{ServerOptions, bind_listener, serve};
-pub use service::{AdminAccess, AdminHandler, QuorumRequirement};

@@ -1,40 +1,25 @@
 //! An authenticated request, and the checks of its key's rights.
 
-use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use barrow_config::{AccessKey, Right};
 use barrow_gateway::{Gateway, OpenObject};
-use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, UploadId, VersionId};
+use barrow_set_client::SetClient;
+use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, SetId, UploadId, VersionId};
 use http::request::Parts;
 use tokio::time::Instant;
 
 use crate::audit::AuditRecord;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::isolation::IsolationWatch;
+use crate::operation::Operation;
 use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::query::Query;
 use crate::protocol::versions::parse_version_id;
-use crate::routing::Operation;
-use crate::service::Service;
-
-/// Appears in the response and in every log line of a request.
-#[derive(Clone, Copy)]
-pub(crate) struct RequestId(u64);
-
-impl RequestId {
-    pub fn generate() -> Self {
-        Self(rand::random())
-    }
-}
-
-impl fmt::Display for RequestId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016X}", self.0)
-    }
-}
+use crate::request_id::RequestId;
+use crate::state::Service;
 
 /// Everything about a request except its body.
 pub(crate) struct Request {
@@ -127,5 +112,15 @@ impl Request {
         Err(ErrorCode::AccessDenied.with_message(format!(
             "The key {id} lacks the {right} right{scope} in the bucket {bucket:?}."
         )))
+    }
+}
+
+impl Request {
+    pub fn get_set(&self) -> SetId {
+        self.guess_set().id
+    }
+
+    pub(crate) fn guess_set(&self) -> SetClient {
+        self.get_gateway().guess_owner(&self.target, self.get_upload_id().ok()).set
     }
 }

@@ -1,31 +1,19 @@
 //! Builds responses.
 
-use barrow_types::VersionId;
 use std::fmt::Display;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use http::StatusCode;
-use http::header::{CONTENT_TYPE, IntoHeaderName};
+use http::header::{CONTENT_TYPE, IntoHeaderName, RETRY_AFTER};
 use http_body::Frame;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
-use tokio::task::JoinError;
-use tokio::time::{Instant, timeout, timeout_at};
-use tracing::Instrument;
 
-use crate::audit::Effect;
-use crate::error::{ErrorCode, Result, S3Error};
-use crate::protocol::versions::VERSION_HEADER;
+use crate::error::{Result, S3Error};
+use crate::protocol::checksum::{ChecksumFields, TYPE_HEADER, get_names, get_type_name};
 use crate::protocol::xml::{XML_DECLARATION, XmlWriter};
-use crate::request::{Request, RequestId};
-
-/// The CRT client abandons a request after 31 s without a response.
-const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(25);
-/// The Rust SDK abandons a response that stalls for 6 s.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+use crate::request_id::RequestId;
 
 /// An error in a body breaks the connection.
 pub type ResponseBody = UnsyncBoxBody<Bytes, S3Error>;
@@ -80,131 +68,45 @@ pub(crate) fn respond_with_xml(document: XmlWriter) -> Response {
     create_xml_response(create_body(XML_DECLARATION.to_owned() + &document.finish()))
 }
 
-fn create_xml_response(body: ResponseBody) -> Response {
+pub fn create_xml_response(body: ResponseBody) -> Response {
     let mut response = Response::new(body);
     response.set_header(CONTENT_TYPE, "application/xml");
     response
 }
 
-/// The result of an operation. Its version ids are lost if the status has been sent already.
-pub(crate) struct Document {
-    pub xml: XmlWriter,
-    /// By the name of their header.
-    pub versions: Vec<(&'static str, Option<VersionId>)>,
-}
+impl S3Error {
+    pub fn add_elements(&self, xml: &mut XmlWriter) {
+        xml.add_element("Code", self.code);
+        xml.add_element("Message", &self.message);
+    }
 
-impl From<XmlWriter> for Document {
-    fn from(xml: XmlWriter) -> Self {
-        Self { xml, versions: Vec::new() }
+    pub(crate) fn to_document(&self, request_id: RequestId) -> XmlWriter {
+        let mut xml = XmlWriter::without_namespace("Error");
+        self.add_elements(&mut xml);
+        xml.add_element("RequestId", request_id);
+        xml
+    }
+
+    pub(crate) fn into_response(self, request_id: RequestId) -> Response {
+        let mut response = respond_with_xml(self.to_document(request_id));
+        *response.status_mut() = self.get_status();
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            // Some clients honour one, in seconds, and some the other, in milliseconds.
+            response.set_header(RETRY_AFTER, 1);
+            response.set_header("x-amz-retry-after", 1000);
+        }
+        self.headers.into_iter().for_each(|(name, value)| response.set_header(name, value));
+        response
     }
 }
 
-/// Responds with the document of an operation that can outlast a client's timeout.
-///
-/// An outcome within [`KEEP_ALIVE_DELAY`] gets its real status. After that the response is 200
-/// with whitespace until the result or an `<Error>` follows, as on S3.
-pub(crate) async fn respond_with_keep_alive<F>(
-    request: Request,
-    operation: impl FnOnce(Request) -> F + 'static,
-) -> Result<Response>
-where
-    F: Future<Output = Result<Document>> + Send + 'static,
-{
-    let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
-    wait_for_document(audit_operation(request, operation).boxed(), request_id, deadline).await
-}
-
-/// Like [`respond_with_keep_alive`], but `operation` also ends, and is audited, if the client leaves.
-pub(crate) async fn respond_detached<F>(
-    request: Request,
-    operation: impl FnOnce(Request) -> F + 'static,
-) -> Result<Response>
-where
-    F: Future<Output = Result<Document>> + Send + 'static,
-{
-    let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
-    let task = request.service.tasks.clone().spawn(audit_operation(request, operation));
-    let convert_error = |error: JoinError| ErrorCode::InternalError.with_message(error.to_string());
-    let outcome = task.map(move |result| result.map_err(convert_error)?);
-    wait_for_document(outcome.boxed(), request_id, deadline).await
-}
-
-/// Records the result of `operation`, which the status of the response may not show.
-fn audit_operation<F, O>(
-    request: Request,
-    operation: O,
-) -> impl Future<Output = Result<Document>> + use<F, O>
-where
-    F: Future<Output = Result<Document>>,
-    O: FnOnce(Request) -> F,
-{
-    let audit = request.audit.clone();
-    audit.lock_fields().ignores_response = true;
-    operation(request).in_current_span().inspect(move |result| {
-        audit.record_outcome(result.as_ref().map(|Document { versions, .. }| {
-            let version = versions.iter().find(|(name, _)| *name == VERSION_HEADER);
-            let version_id = version.and_then(|(_, id)| Some(id.as_ref()?.to_string()));
-            Effect { version_id, is_delete_marker: false }
-        }));
-    })
-}
-
-async fn wait_for_document(
-    mut outcome: BoxFuture<'static, Result<Document>>,
-    request_id: RequestId,
-    deadline: Instant,
-) -> Result<Response> {
-    if let Ok(result) = timeout_at(deadline, &mut outcome).await {
-        let Document { xml, versions } = result?;
-        let mut response = respond_with_xml(xml);
-        versions.into_iter().for_each(|(name, id)| response.set_optional_header(name, id));
-        return Ok(response);
-    }
-    let remainder = stream::unfold(Some(outcome), move |outcome| async move {
-        let mut outcome = outcome?;
-        let Ok(result) = timeout(KEEP_ALIVE_INTERVAL, &mut outcome).await else {
-            return Some((" ".to_owned(), Some(outcome)));
-        };
-        let document = result.map(|document| document.xml).unwrap_or_else(|error| {
-            tracing::warn!(%request_id, %error, "failed after status 200 was sent");
-            error.to_document(request_id)
-        });
-        Some((document.finish(), None))
-    });
-    // XML parsers refuse whitespace before the declaration.
-    let chunks = stream::iter([XML_DECLARATION.to_owned()]).chain(remainder);
-    Ok(create_xml_response(create_streaming_body(chunks.map(|text| Ok(text.into())))))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns the response body of an operation that ends `delay_ms` after its request arrived.
-    async fn run_operation(delay_ms: u64, result: Result<XmlWriter>) -> Result<String> {
-        let outcome = tokio::time::sleep(Duration::from_millis(delay_ms))
-            .map(|()| result.map(Into::into))
-            .boxed();
-        let deadline = Instant::now() + KEEP_ALIVE_DELAY;
-        let response = wait_for_document(outcome, RequestId::generate(), deadline).await?;
-        Ok(String::from_utf8(response.collect().await?.to_bytes().into()).unwrap())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn late_result_follows_the_declaration_and_a_space_per_second() {
-        let body = run_operation(28_500, Ok(XmlWriter::without_namespace("Result"))).await;
-        assert_eq!(body.unwrap(), format!("{XML_DECLARATION}   <Result></Result>"));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn early_error_keeps_its_status_and_late_error_is_in_the_body() {
-        let create_error = || Err(ErrorCode::InvalidPart.with_message(""));
-        let error = run_operation(24_000, create_error()).await.unwrap_err();
-        assert_eq!(error.code, ErrorCode::InvalidPart);
-        let body = run_operation(26_500, create_error()).await.unwrap();
-        assert!(
-            body.starts_with(&format!("{XML_DECLARATION} <Error><Code>InvalidPart<")),
-            "{body}"
-        );
+impl ChecksumFields {
+    pub fn add_headers(self, response: &mut Response) {
+        if let Some((algorithm, text)) = self.value {
+            response.set_header(get_names(algorithm).header, text);
+        }
+        if let Some(checksum_type) = self.checksum_type {
+            response.set_header(TYPE_HEADER, get_type_name(checksum_type));
+        }
     }
 }

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_gateway::Gateway;
-use barrow_gateway::RevocationError;
+use barrow_gateway::{Gateway, RevocationError};
 use tokio::time::timeout;
 
+use crate::admin_handler::QuorumRequirement;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::request::Request;
-use crate::service::QuorumRequirement;
 
 /// How long a diagnostic call waits for the revocations.
 const DIAGNOSTIC_REFRESH_TIMEOUT: Duration = Duration::from_millis(500);

@@ -1,127 +1,13 @@
 //! Selects the operation of a request, and refuses what would otherwise be silently ignored.
 
-use barrow_config::Right;
+use Operation::*;
 use http::Method;
 
 use crate::error::{ErrorCode, Result, S3Error};
-use crate::operations::LOCK_HEADERS;
+use crate::operation::Operation;
+use crate::protocol::versions::LOCK_HEADERS;
 use crate::protocol::versions::omit_null_version;
 use crate::request::Request;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
-pub(crate) enum Operation {
-    ListBuckets,
-    CreateBucket,
-    HeadBucket,
-    DeleteBucket,
-    GetBucketLocation,
-    GetBucketVersioning,
-    PutBucketVersioning,
-    GetObjectLockConfiguration,
-    PutObjectLockConfiguration,
-    GetBucketLifecycle,
-    PutBucketLifecycle,
-    DeleteBucketLifecycle,
-    GetBucketAcl,
-    /// Reads a setting that no bucket has. The value is S3's error for its absence.
-    GetBucketSetting(ErrorCode),
-    ListObjects,
-    ListObjectsV2,
-    ListObjectVersions,
-    ListMultipartUploads,
-    PutObject,
-    CopyObject,
-    GetObject,
-    HeadObject,
-    GetObjectAttributes,
-    GetObjectAcl,
-    DeleteObject,
-    DeleteObjects,
-    GetObjectTagging,
-    PutObjectTagging,
-    DeleteObjectTagging,
-    GetObjectRetention,
-    PutObjectRetention,
-    GetObjectLegalHold,
-    PutObjectLegalHold,
-    CreateMultipartUpload,
-    UploadPart,
-    UploadPartCopy,
-    ListParts,
-    CompleteMultipartUpload,
-    AbortMultipartUpload,
-}
-
-use Operation::*;
-
-impl Operation {
-    /// Returns `None` if any right in the bucket suffices.
-    pub fn get_required_right(self) -> Option<Right> {
-        match self {
-            ListBuckets
-            | HeadBucket
-            | GetBucketLocation
-            | GetBucketVersioning
-            | GetBucketAcl
-            | GetObjectLockConfiguration
-            | GetBucketLifecycle
-            | GetBucketSetting(_) => None,
-            PutBucketVersioning
-            | PutObjectLockConfiguration
-            | PutBucketLifecycle
-            | DeleteBucketLifecycle => Some(Right::Configure),
-            GetObjectRetention | GetObjectLegalHold => Some(Right::Read),
-            PutObjectRetention | PutObjectLegalHold => Some(Right::Lock),
-            // rclone creates the bucket before each upload, so only a new bucket needs `Manage`.
-            CreateBucket => None,
-            DeleteBucket => Some(Right::Manage),
-            ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads => {
-                Some(Right::List)
-            }
-            GetObject | HeadObject | GetObjectAttributes | GetObjectAcl | GetObjectTagging => {
-                Some(Right::Read)
-            }
-            PutObject | CopyObject | UploadPart | UploadPartCopy | ListParts => Some(Right::Write),
-            CreateMultipartUpload | CompleteMultipartUpload | AbortMultipartUpload => {
-                Some(Right::Write)
-            }
-            PutObjectTagging | DeleteObjectTagging => Some(Right::Overwrite),
-            // Each key needs `Delete` or, with a version id, `DeleteVersion`.
-            DeleteObject | DeleteObjects => None,
-        }
-    }
-
-    /// Returns the headers that restrict a related operation, and that this one would ignore.
-    fn list_unsupported_headers(self) -> &'static [&'static str] {
-        match self {
-            CreateMultipartUpload
-            | PutObjectTagging
-            | DeleteObjectTagging
-            | PutObjectRetention
-            | PutObjectLegalHold => &["if-match", "if-none-match"],
-            CopyObject => &["x-amz-copy-source-range"],
-            _ => &[],
-        }
-    }
-
-    fn accepts_version_id(self) -> bool {
-        matches!(
-            self,
-            GetObject
-                | HeadObject
-                | GetObjectAttributes
-                | GetObjectAcl
-                | DeleteObject
-                | GetObjectTagging
-                | PutObjectTagging
-                | DeleteObjectTagging
-                | GetObjectRetention
-                | PutObjectRetention
-                | GetObjectLegalHold
-                | PutObjectLegalHold
-        )
-    }
-}
 
 /// Query parameters that never select an operation by themselves.
 const ARGUMENT_NAMES: &[&str] = &[

@@ -14,10 +14,12 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::admission::Pools;
-use crate::connection::{ConnectionSlots, ReceiveBuffer, serve_client};
+use crate::admin_handler::AdminHandler;
+use crate::connection::{ConnectionSlots, ReceiveBuffer};
+use crate::http_server::serve_client;
 use crate::isolation::IsolationMonitor;
-use crate::service::{AdminHandler, Service};
+use crate::pools::Pools;
+use crate::state::Service;
 use crate::withdrawal::monitor_load;
 
 /// Clients open their connections in bursts, and a dropped SYN costs a second.

@@ -4,81 +4,37 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
-use async_trait::async_trait;
 use barrow_admission::Requester;
-use barrow_config::{AccessKey, S3Config};
-use barrow_gateway::Gateway;
+use barrow_config::AccessKey;
 use http::header::{CONNECTION, SERVER};
 use http::request::Parts;
 use http::{Method, StatusCode};
 use hyper::body::Incoming;
 use metrics::{counter, histogram};
-use tokio::sync::watch;
 use tokio::time::Instant;
-use tokio_util::task::TaskTracker;
 use tracing::field::Empty;
 use tracing::{Instrument, Span, debug, info, info_span, warn};
 
-use crate::admission::Pools;
+use crate::admin_handler::AdminAccess;
 use crate::audit::AuditRecord;
 use crate::authentication::{Authentication, authenticate_request};
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error};
-use crate::isolation::IsolationMonitor;
 use crate::operations::run_operation;
 use crate::payload::Payload;
 use crate::protocol::query::Query;
 use crate::protocol::target::parse_target;
-use crate::request::{Request, RequestId};
+use crate::request::Request;
+use crate::request_id::RequestId;
 use crate::response::{Response, ResponseExt};
 use crate::revocation::check_known_revocations;
 use crate::routing::select_operation;
+use crate::state::Service;
 
 /// Bucket names cannot contain an underscore, so this never hides a path-style request.
 const ADMIN_PATH_PREFIX: &str = "/_barrow/";
 const HEALTH_PATH: &str = "/_barrow/health";
 const UNSIGNED_PATHS: [&str; 2] = [HEALTH_PATH, "/_barrow/metrics"];
-
-/// Whether an admin call needs a set with a quorum to learn the revoked keys from.
-pub enum QuorumRequirement {
-    Required,
-    /// The call restores a quorum, so it is checked against the disks that answer.
-    Recovery,
-    /// Like `Recovery`, and the call must not wait for the disks that do not answer.
-    Diagnostic,
-}
-
-/// What an admin call does, which decides who may make it and whether it is audited.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum AdminAccess {
-    /// Serves status and the dashboard. A monitoring key suffices.
-    Monitor,
-    Read,
-    Change,
-}
-
-/// Answers the paths under `/_barrow/`.
-#[async_trait]
-pub trait AdminHandler: Send + Sync {
-    fn get_access(&self, path: &str) -> AdminAccess;
-
-    fn get_quorum_requirement(&self, path: &str) -> QuorumRequirement;
-
-    /// The caller has authorized the key `signer_id`, except for the health and metrics paths.
-    async fn handle_request(&self, head: &Parts, body: &[u8], signer_id: &str) -> Result<Response>;
-}
-
-/// What all requests of a node share.
-pub(crate) struct Service {
-    pub gateway: Arc<Gateway>,
-    pub config: S3Config,
-    pub access_keys: watch::Receiver<Vec<AccessKey>>,
-    pub pools: Pools,
-    pub isolation: Arc<IsolationMonitor>,
-    pub admin: Arc<dyn AdminHandler>,
-    /// Connections, and operations that outlive theirs. A drain waits for them.
-    pub tasks: TaskTracker,
-}
 
 /// What is recorded about a request, however far it got.
 struct Exchange {

@@ -33,6 +33,6 @@ pub use error::CallError;
 pub use health::{SetHealth, compute_median};
 pub use read::ObjectStream;
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
-pub use write::body::{Body, BodyDigests, BodyError};
+pub use write::body::{Body, BodyError, VerifiedDigests};
 pub use write::request::PartRequest;
 pub use write::resolve::ResolvedParts;

@@ -5,7 +5,6 @@
 //! the cluster must converge. The seed decides everything, so a failure repeats exactly.
 
 mod addressing;
-mod admission;
 #[cfg(test)]
 mod clock_tests;
 mod convergence;

@@ -8,9 +8,8 @@ use barrow_types::{
 };
 use hex::FromHex;
 
-use crate::registers::DATABASE_PATH;
-
 pub const LABEL_FILE: &str = "label";
+pub const DATABASE_PATH: &str = "registers.redb";
 /// Starts the name of an empty file that identifies the current opening of the disk.
 pub const TOKEN_PREFIX: &str = "opened-";
 pub const ACTIVITY_FILE: &str = "activity";

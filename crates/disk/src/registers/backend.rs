@@ -14,7 +14,8 @@ use redb::{BackendError, StorageBackend};
 use tokio::sync::{RwLock, SetOnce};
 
 use super::create_corruption_error;
-use super::format::{DATABASE_PATH, LOG_PATH};
+use super::format::LOG_PATH;
+use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, DiskState, File, FileSystem, OpenMode};
 
 /// redb reads and writes whole pages, except for its header in page 0.

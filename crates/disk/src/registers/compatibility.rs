@@ -2,9 +2,10 @@
 
 use std::io::ErrorKind;
 
-use super::format::{DATABASE_PATH, LOG_PATH};
+use super::format::LOG_PATH;
 use super::log::LogFrame;
 use crate::files::{ignore_error, read_record_file};
+use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, FileSystem, OpenMode};
 
 const REDB_MAGIC: &[u8] = b"redb\x1a\x0a\xa9\x0d\x0a";

@@ -14,12 +14,12 @@ use super::backend::{CheckedFile, preload_file, rewrite_file};
 use super::batch::Batch;
 use super::digests::{DigestTree, RegisterVersion};
 use super::format::{
-    CORRUPT_DATABASE_PATH, DATABASE_PATH, INDEX_TABLE, IndexRow, LOG_PATH, MEMBER_TABLE,
-    MemberState, REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key,
-    encode_key,
+    CORRUPT_DATABASE_PATH, INDEX_TABLE, IndexRow, LOG_PATH, MEMBER_TABLE, MemberState,
+    REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key, encode_key,
 };
 use super::log::{LogFrame, MemoryTable, RegisterMap};
 use super::{check_register_formats, create_corruption_error};
+use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
 
 /// Enough for the branch pages. Leaves come from the kernel's page cache, which all disks share.

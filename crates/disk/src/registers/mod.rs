@@ -32,7 +32,6 @@ pub(crate) use compatibility::check_register_formats;
 use database::Database;
 pub use database::ScanStep;
 pub use digests::{DigestGroup, Digests, RegisterVersion};
-pub(crate) use format::DATABASE_PATH;
 pub use format::IndexRow;
 use writer::Writer;
 

@@ -4,9 +4,10 @@ use std::os::unix::fs::FileExt;
 use barrow_consensus::{Ballot, IndexEntry, Payload, Proposal};
 use tempfile::TempDir;
 
-use super::format::{CORRUPT_DATABASE_PATH, DATABASE_PATH, LOG_PATH};
+use super::format::{CORRUPT_DATABASE_PATH, LOG_PATH};
 use super::*;
 use crate::Volume;
+use crate::format::DATABASE_PATH;
 
 async fn open_registers(directory: &TempDir) -> Registers {
     let io = DiskIo::new(Volume::from_directory(directory.path()));

@@ -43,12 +43,13 @@ async fn uncommitted_shard_counts_for_versions_until_it_is_dropped() {
     let committed = fixture.commit_part(1, 1, 100).await.unwrap();
     let (part, shard) = encode_part(1, 2, 100);
     let staged = fixture.stage_shard(&part, &shard).await.unwrap();
-    assert_eq!(fixture.disk.get_highest_version(UPLOAD, 1).await, Ok(Some(part.version)));
+    assert_eq!(fixture.get_inventory().await.in_progress, [(1, part.version)]);
     assert_eq!(fixture.get_inventory().await.committed, std::slice::from_ref(&committed));
 
     drop(staged);
     wait_until(|| fixture.count_temporary_files() == 0).await;
-    assert_eq!(fixture.disk.get_highest_version(UPLOAD, 1).await, Ok(Some(committed.version)));
+    let inventory = fixture.get_inventory().await;
+    assert_eq!((inventory.in_progress, inventory.committed), (vec![], vec![committed]));
 }
 
 #[tokio::test]
@@ -84,7 +85,7 @@ async fn two_writers_of_one_shard_both_commit() {
 #[tokio::test]
 async fn concurrent_commits_share_directory_syncs() {
     let fixture = Fixture::new().await;
-    fixture.disk.get_highest_version(UPLOAD, 1).await.unwrap();
+    fixture.disk.get_part_inventory(UPLOAD, 1).await.unwrap();
     fixture.commit_part(1, 1, 100).await.unwrap();
     let mut commits = Vec::new();
     for number in 2..=17 {
@@ -122,7 +123,7 @@ async fn markers_survive_reopening_and_are_not_shards() {
     let (part, _) = encode_part(4, 9, 100);
     fixture.disk.store_markers(UPLOAD, vec![part.clone()]).await.unwrap();
     fixture.reopen_disk().await;
-    assert_eq!(fixture.disk.get_highest_version(UPLOAD, 4).await, Ok(Some(part.version)));
+    assert_eq!(fixture.get_inventory().await.markers, std::slice::from_ref(&part));
     assert_eq!(
         fixture.get_inventory().await,
         Inventory { markers: vec![part], ..Inventory::default() }

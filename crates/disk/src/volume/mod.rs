@@ -14,14 +14,14 @@ use std::sync::Arc;
 
 use barrow_buffer::FileBytes;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-
-pub use faults::{FaultChange, Faults};
-
 use faults::{FaultInjector, FaultyFileSystem};
 use local::LocalFileSystem;
 use retrying::Retrying;
 use thread_pool::ThreadPool;
+
+use crate::report::Space;
+
+pub use faults::{FaultChange, Faults};
 
 /// What a file of [`OpenMode::ReadWrite`] keeps allocated beyond its end.
 const PREALLOCATED_BYTES: u64 = 512 << 10;
@@ -34,13 +34,6 @@ pub enum OpenMode {
     Create,
     /// Reads and writes a file, which is created if it is missing.
     ReadWrite,
-}
-
-/// The capacity of a file system.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Space {
-    pub total_bytes: u64,
-    pub available_bytes: u64,
 }
 
 /// The files of one disk. Paths are relative to its root, which is `""`, and use `/`.

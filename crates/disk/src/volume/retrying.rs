@@ -1,4 +1,5 @@
-//! Repeats the idempotent operations of a file system that fail with `EIO`.
+//! Repeats the idempotent operations of a file system that fail with `EIO`, and adds the path to
+//! the errors that remain.
 //!
 //! Storing a manifest or catching up takes thousands of operations, so on a disk that fails one in
 //! a hundred they would never finish. An fsync is not repeated: after its failure the kernel marks
@@ -15,7 +16,20 @@ use crate::{File, FileSystem, OpenMode, RootLock, Space};
 
 const ATTEMPT_COUNT: usize = 3;
 
-pub struct Retrying<T>(pub T);
+pub struct Retrying(pub Arc<dyn FileSystem>);
+
+struct RetryingFile {
+    file: Box<dyn File>,
+    path: String,
+}
+
+/// Errors that callers recognize by their errno, or expect in normal operation, stay as they are.
+fn add_path<T>(path: &str, result: io::Result<T>) -> io::Result<T> {
+    result.map_err(|error| match Errno::from_io_error(&error) {
+        None | Some(Errno::NOENT | Errno::EXIST | Errno::MFILE | Errno::NFILE) => error,
+        Some(_) => io::Error::new(error.kind(), format!("{path}: {error}")),
+    })
+}
 
 fn retry_operation<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     (1..ATTEMPT_COUNT).fold(operation(), |result, _| match result {
@@ -24,37 +38,38 @@ fn retry_operation<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::Resul
     })
 }
 
-impl FileSystem for Retrying<Arc<dyn FileSystem>> {
+impl FileSystem for Retrying {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(Retrying(retry_operation(|| self.0.open_file(path, mode))?)))
+        let file = add_path(path, retry_operation(|| self.0.open_file(path, mode)))?;
+        Ok(Box::new(RetryingFile { file, path: path.to_owned() }))
     }
 
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
-        retry_operation(|| self.0.get_file_size(path))
+        add_path(path, retry_operation(|| self.0.get_file_size(path)))
     }
 
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
-        self.0.rename_file(source, destination)
+        add_path(destination, self.0.rename_file(source, destination))
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        self.0.remove_file(path)
+        add_path(path, self.0.remove_file(path))
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        self.0.create_directory(path)
+        add_path(path, self.0.create_directory(path))
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
-        retry_operation(|| self.0.list_directory(path))
+        add_path(path, retry_operation(|| self.0.list_directory(path)))
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        self.0.sync_directory(path)
+        add_path(path, self.0.sync_directory(path))
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
-        self.0.remove_directory(path)
+        add_path(path, self.0.remove_directory(path))
     }
 
     fn get_space(&self) -> io::Result<Space> {
@@ -70,36 +85,54 @@ impl FileSystem for Retrying<Arc<dyn FileSystem>> {
     }
 }
 
-impl File for Retrying<Box<dyn File>> {
+impl File for RetryingFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        retry_operation(|| self.0.read_exact_at(buffer, offset))
+        add_path(&self.path, retry_operation(|| self.file.read_exact_at(buffer, offset)))
     }
 
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
-        retry_operation(|| self.0.read_for_sending(offset, length))
+        add_path(&self.path, retry_operation(|| self.file.read_for_sending(offset, length)))
     }
 
     fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        retry_operation(|| self.0.read_from_device(offset, length))
+        add_path(&self.path, retry_operation(|| self.file.read_from_device(offset, length)))
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        retry_operation(|| self.0.write_all_at(data, offset))
+        add_path(&self.path, retry_operation(|| self.file.write_all_at(data, offset)))
     }
 
     fn write_extent_at(&self, chunks: &[&[u8]], offset: u64) -> io::Result<()> {
-        retry_operation(|| self.0.write_extent_at(chunks, offset))
+        add_path(&self.path, retry_operation(|| self.file.write_extent_at(chunks, offset)))
     }
 
     fn get_size(&self) -> io::Result<u64> {
-        retry_operation(|| self.0.get_size())
+        add_path(&self.path, retry_operation(|| self.file.get_size()))
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        retry_operation(|| self.0.set_size(size))
+        add_path(&self.path, retry_operation(|| self.file.set_size(size)))
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        add_path(&self.path, self.file.sync_data())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DiskError;
+
+    #[test]
+    fn errors_name_the_path_and_the_errno_and_keep_their_meaning() {
+        let convert = |errno: Errno| {
+            DiskError::from(add_path::<()>("uploads/a", Err(errno.into())).unwrap_err())
+        };
+        let message = convert(Errno::IO).to_string();
+        assert!(message.contains("uploads/a") && message.contains("os error 5"), "{message}");
+        assert_eq!(convert(Errno::NOSPC), DiskError::Full);
+        assert_eq!(convert(Errno::MFILE), DiskError::Overloaded);
+        assert_eq!(convert(Errno::NOENT), DiskError::NotFound);
     }
 }

@@ -20,7 +20,7 @@ const UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Gateway {
     /// Returns the current record of the bucket `name`. It asks only `set` if that has a live copy.
-    pub(super) async fn read_bucket_through(
+    pub(crate) async fn read_bucket_through(
         &self,
         set: &SetClient,
         name: &str,
@@ -32,7 +32,7 @@ impl Gateway {
     }
 
     /// Like [`Self::read_bucket_through`], with whichever set answers first.
-    pub(super) async fn read_bucket_through_any_set(
+    pub(crate) async fn read_bucket_through_any_set(
         &self,
         name: &str,
     ) -> Result<BucketRecord, StoreError> {
@@ -40,7 +40,7 @@ impl Gateway {
     }
 
     /// Like [`Self::read_bucket_through_any_set`], but 9 disks have accepted the record.
-    pub(super) async fn read_durable_bucket_through_any_set(
+    pub(crate) async fn read_durable_bucket_through_any_set(
         &self,
         name: &str,
     ) -> Result<BucketRecord, StoreError> {
@@ -64,7 +64,7 @@ impl Gateway {
 
     /// Freezes the bucket on every set, and replaces it by the result of `decide`, where `None`
     /// deletes it. Returns false if another request has ended the change first.
-    pub(super) async fn attempt_bucket_change<E: From<StoreError>, F>(
+    pub(crate) async fn attempt_bucket_change<E: From<StoreError>, F>(
         &self,
         name: &str,
         change: BucketChange,
@@ -96,7 +96,7 @@ impl Gateway {
     }
 
     /// Commits `change`, and sends the record to the sets that take it in time.
-    pub(super) async fn change_bucket_and_copies<T: Send>(
+    pub(crate) async fn change_bucket_and_copies<T: Send>(
         &self,
         name: &str,
         change: impl Fn(&mut BucketRecord) -> T + Send + Sync,
@@ -119,23 +119,23 @@ impl Gateway {
         Ok(try_join_all(freezes).await?.into_iter().all(|is_frozen| is_frozen))
     }
 
-    pub(super) fn exclude_home(&self, name: &str, mut sets: Vec<SetClient>) -> Vec<SetClient> {
+    pub(crate) fn exclude_home(&self, name: &str, mut sets: Vec<SetClient>) -> Vec<SetClient> {
         let home = self.get_bucket_home(name);
         sets.retain(|set| set.id != home);
         sets
     }
 
-    pub(super) fn get_bucket_home(&self, name: &str) -> SetId {
+    pub(crate) fn get_bucket_home(&self, name: &str) -> SetId {
         self.cluster.map.get_set(RegisterId::for_bucket(name))
     }
 }
 
-pub(super) async fn read_copy(set: &SetClient, name: &str) -> Result<BucketCopy, StoreError> {
+pub(crate) async fn read_copy(set: &SetClient, name: &str) -> Result<BucketCopy, StoreError> {
     set.read_register(BucketCopy::get_register_id(name)).await
 }
 
 /// Returns false if the set has a later record.
-pub(super) async fn store_copy(
+pub(crate) async fn store_copy(
     set: &SetClient,
     name: &str,
     record: &BucketRecord,

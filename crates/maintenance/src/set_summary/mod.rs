@@ -164,7 +164,7 @@ mod tests {
     }
 
     #[test]
-    fn health_follows_the_current_survey_when_the_object_count_is_cached() {
+    fn health_follows_the_current_disks_when_the_object_count_is_cached() {
         for (live_count, lacking_count, expected_health, expected_intact_count) in [
             (12, 0, Health::Healthy, CACHED_COUNT),
             (11, 0, Health::Degraded, 0),

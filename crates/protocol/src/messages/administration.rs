@@ -62,7 +62,7 @@ pub struct DiskFormatState {
 }
 
 impl DiskCall for ReadFormatState {
-    const METHOD: &str = "disks.survey";
+    const METHOD: &str = "disks.read_format_state";
     const ALLOWS_CATCHING_UP: bool = true;
     type Reply = DiskFormatState;
 }

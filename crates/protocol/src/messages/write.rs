@@ -8,7 +8,7 @@ use barrow_types::{PartInfo, PartNumber, PartVersion, Timestamp, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, StreamCall};
-use crate::versions::PartSurvey;
+use crate::versions::PartState;
 
 /// The shard that a stream carries.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ pub enum Command {
 pub enum Progress {
     /// `delay` is the time that the disk needs for the shards that were opened earlier.
     Opened {
-        survey: Box<PartSurvey>,
+        part_state: Box<PartState>,
         delay: Duration,
     },
     Staged,

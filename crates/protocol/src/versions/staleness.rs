@@ -8,26 +8,27 @@ use super::{Attempts, Evidence, collect_evidence, find_silent, has_same_content}
 
 /// What a member knows about a part when a stream opens.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartSurvey {
+pub struct PartState {
     pub inventory: Inventory,
     /// The signing times of the other attempts in progress.
     pub signing_times: Vec<(PartVersion, Timestamp)>,
 }
 
 /// Returns whether `part`, whose `modified` is its signing time, would undo a request that was
-/// signed later. `surveys` come from the 9 or more members that opened its streams.
+/// signed later. `part_states` come from the 9 or more members that opened its streams.
 ///
 /// A request that follows the refusal of the same content, and was signed after that one, is not
 /// stale: its client is still sending, and has a wrong clock.
-pub fn is_stale(part: &PartInfo, surveys: &[(MemberIndex, PartSurvey)]) -> bool {
-    let inventories: Vec<_> = surveys.iter().map(|(member, it)| (*member, &it.inventory)).collect();
+pub fn is_stale(part: &PartInfo, part_states: &[(MemberIndex, PartState)]) -> bool {
+    let inventories: Vec<_> =
+        part_states.iter().map(|(member, it)| (*member, &it.inventory)).collect();
     let evidence = collect_evidence(&inventories);
     let attempts = Attempts { all: &evidence, silent: find_silent(&inventories) };
     let committed = attempts.iterate_current().filter(|other| !has_same_content(other, part));
 
     // The content of an attempt that has not committed is unknown, so it counts as other content.
     let winner = attempts.find_winner().map(|winner| winner.info.version);
-    let in_progress = surveys.iter().flat_map(|(_, it)| it.signing_times.iter().copied());
+    let in_progress = part_states.iter().flat_map(|(_, it)| it.signing_times.iter().copied());
     let in_progress = in_progress.filter(|&(version, _)| {
         Some(version) > winner && evidence.iter().all(|it| it.info.version != version)
     });

@@ -3,7 +3,7 @@ use std::ops::Range;
 use barrow_disk::Inventory;
 use barrow_types::{MemberIndex, PartInfo, PartVersion, SET_SIZE, Timestamp};
 
-use super::staleness::{PartSurvey, is_stale};
+use super::staleness::{PartState, is_stale};
 use super::{
     FIRST_COUNTER, MIN_REPLACEMENT_COUNTER, Resolution, find_highest_other, get_next_counter,
     is_overtaken, may_commit, resolve_versions, select_markers,
@@ -29,13 +29,13 @@ impl Set {
         self.0[markers].iter_mut().for_each(|inventory| inventory.markers.push(part.clone()));
     }
 
-    fn list_surveys(&self) -> Vec<(MemberIndex, PartSurvey)> {
-        let create_survey = |inventory| PartSurvey { inventory, signing_times: Vec::new() };
-        self.0.iter().cloned().map(create_survey).enumerate().take(9).collect()
+    fn list_part_states(&self) -> Vec<(MemberIndex, PartState)> {
+        let create_part_state = |inventory| PartState { inventory, signing_times: Vec::new() };
+        self.0.iter().cloned().map(create_part_state).enumerate().take(9).collect()
     }
 
     fn is_stale(&self, content: u8, second: u64) -> bool {
-        is_stale(&create_replacement(99, content, second), &self.list_surveys())
+        is_stale(&create_replacement(99, content, second), &self.list_part_states())
     }
 
     fn list_inventories(&self, members: Range<usize>) -> Vec<(MemberIndex, &Inventory)> {
@@ -141,11 +141,11 @@ fn refusal_admits_only_its_own_later_retry_and_only_until_the_next_winner() {
 
 #[test]
 fn request_signed_before_one_in_progress_is_stale() {
-    let mut surveys = Set::default().list_surveys();
+    let mut part_states = Set::default().list_part_states();
     let running = create_replacement(0, b'a', 10);
-    surveys[0].1.signing_times.push((running.version, running.modified));
-    assert!(is_stale(&create_replacement(1, b'b', 9), &surveys));
-    assert!(!is_stale(&create_replacement(1, b'b', 11), &surveys));
+    part_states[0].1.signing_times.push((running.version, running.modified));
+    assert!(is_stale(&create_replacement(1, b'b', 9), &part_states));
+    assert!(!is_stale(&create_replacement(1, b'b', 11), &part_states));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use barrow_protocol::messages::{
     CancelShard, Command, Progress, ReadInventory, Record, ShardReply, ShardTarget, StoreRecord,
     WriteShard,
 };
-use barrow_protocol::versions::{PartSurvey, find_highest_other, may_commit};
+use barrow_protocol::versions::{PartState, find_highest_other, may_commit};
 use barrow_rpc::{RpcError, Stream};
 use barrow_set_client::CallError;
 use barrow_types::encoding::{decode_value, encode_value};
@@ -83,9 +83,10 @@ impl ShardReceiver<'_> {
         let mut writer =
             self.replica.create_received_shard(upload, number, version, length, IoClass::Client)?;
         if let Command::Open = command {
-            let survey = meter.measure_wait(self.survey_part()).await?;
-            let highest_other = find_highest_other(&survey.inventory, number, version);
-            self.send_reply(Ok(Progress::Opened { survey: Box::new(survey), delay })).await?;
+            let part_state = meter.measure_wait(self.read_part_state()).await?;
+            let highest_other = find_highest_other(&part_state.inventory, number, version);
+            self.send_reply(Ok(Progress::Opened { part_state: Box::new(part_state), delay }))
+                .await?;
             (command, payload) = self.receive_command().await?;
             // The gateway drops this stream too, but may have sent all of its frames already.
             if !may_commit(version, highest_other) {
@@ -122,13 +123,13 @@ impl ShardReceiver<'_> {
         self.report_commit(part).await
     }
 
-    async fn survey_part(&self) -> DiskResult<PartSurvey> {
+    async fn read_part_state(&self) -> DiskResult<PartState> {
         let ShardTarget { upload, number, version, .. } = self.target;
         self.replica.copy_deferred_markers(upload).await?;
         let mut inventory = self.replica.disk.get_part_inventory(upload, number).await?;
         inventory.in_progress.retain(|(_, other)| other.attempt_id != version.attempt_id);
         if inventory.in_progress.is_empty() {
-            return Ok(PartSurvey { inventory, signing_times: Vec::new() });
+            return Ok(PartState { inventory, signing_times: Vec::new() });
         }
         let find_signing_time = |&(_, other): &(_, PartVersion)| {
             let incoming = self.replica.incoming_shards.lock();
@@ -141,7 +142,7 @@ impl ShardReceiver<'_> {
             in_progress,
             ..self.replica.disk.get_part_inventory(upload, number).await?
         };
-        Ok(PartSurvey { inventory, signing_times })
+        Ok(PartState { inventory, signing_times })
     }
 
     async fn report_commit(&mut self, part: &PartInfo) -> Result<(), CallError> {

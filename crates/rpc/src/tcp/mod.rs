@@ -44,19 +44,14 @@ use futures::future::{self, BoxFuture};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep};
 
-pub use self::connection::bind_listener;
 use self::directory::Directory;
 use self::handshake::Authenticator;
+use crate::transport::NodeAddress;
 use crate::{MAX_MESSAGE_SIZE, RpcError, Service, Stream, TlsIdentity, Transport};
 
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+pub use self::connection::bind_listener;
 
-#[derive(Clone, Debug)]
-pub struct NodeAddress {
-    /// A name or an IP address. Under TLS, the node's certificate must be valid for it.
-    pub host: String,
-    pub port: u16,
-}
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub struct TcpOptions {

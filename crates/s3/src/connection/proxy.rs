@@ -14,7 +14,7 @@ const FIXED_HEADER_SIZE: usize = 16;
 ///
 /// The header is optional, because operators' tools may run on a load balancer's machine. Neither
 /// TLS nor a request line starts with its first byte.
-pub(super) async fn read_client_address(socket: &mut TcpStream) -> io::Result<Option<SocketAddr>> {
+pub(crate) async fn read_client_address(socket: &mut TcpStream) -> io::Result<Option<SocketAddr>> {
     let mut bytes = vec![0; FIXED_HEADER_SIZE];
     socket.peek(&mut bytes[..1]).await?;
     if bytes[0] != PROTOCOL_PREFIX[0] {

@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use super::ConnectionState;
 
 /// Sends a requested `100 Continue` ahead of the next read or write, and reports each flush.
-pub(super) struct ClientStream<'a, S> {
+pub(crate) struct ClientStream<'a, S> {
     stream: S,
     state: &'a ConnectionState,
     /// The rest of a `100 Continue`.

@@ -8,6 +8,7 @@ use http::HeaderMap;
 
 use super::put::WriteGuard;
 use crate::error::Result;
+use crate::operations::keep_alive::{Document, respond_detached};
 use crate::payload::Payload;
 use crate::protocol::checksum::{
     ChecksumFields, find_checksum_header, get_names, parse_checksum, parse_type_header,
@@ -17,7 +18,7 @@ use crate::protocol::part_list::parse_part_list;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
-use crate::response::{Document, Response, respond_detached};
+use crate::response::Response;
 
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;

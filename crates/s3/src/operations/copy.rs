@@ -14,6 +14,7 @@ use super::multipart::create_part_request;
 use super::object_lock::parse_lock_headers;
 use super::put::{WriteGuard, store_object};
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::operations::keep_alive::{Document, respond_detached, respond_with_keep_alive};
 use crate::payload::VerifiedBody;
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::{ALGORITHM_HEADER, ChecksumFields, parse_algorithm_header};
@@ -27,7 +28,7 @@ use crate::protocol::time::format_iso_date;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version, parse_version_id};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
-use crate::response::{Document, Response, ResponseExt, respond_detached, respond_with_keep_alive};
+use crate::response::{Response, ResponseExt};
 
 const SOURCE_VERSION_HEADER: &str = "x-amz-copy-source-version-id";
 

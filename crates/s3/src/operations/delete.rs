@@ -13,6 +13,7 @@ use super::object_lock::parse_bypass;
 use super::put::authorize_conditions;
 use crate::audit::Effect;
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::operations::keep_alive::respond_with_keep_alive;
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
 use crate::protocol::invocation::compute_invocation_id;
@@ -20,7 +21,7 @@ use crate::protocol::target::check_key_length;
 use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER, parse_version_id};
 use crate::protocol::xml::{XmlWriter, parse_document};
 use crate::request::Request;
-use crate::response::{Response, ResponseExt, respond_with_keep_alive, respond_with_status};
+use crate::response::{Response, ResponseExt, respond_with_status};
 
 const MAX_KEY_COUNT: usize = 1000;
 /// Deletions that run at once share the disks' database commits.

@@ -5,6 +5,7 @@ mod complete;
 mod copy;
 mod delete;
 mod get;
+mod keep_alive;
 mod lifecycle;
 mod list;
 mod multipart;
@@ -13,12 +14,11 @@ mod put;
 mod tagging;
 mod versioning;
 
-pub(crate) use self::object_lock::LOCK_HEADERS;
 use crate::error::Result;
+use crate::operation::Operation;
 use crate::payload::Payload;
 use crate::request::Request;
 use crate::response::Response;
-use crate::routing::Operation;
 
 /// Runs an operation that the request's key has the right to call.
 pub(crate) async fn run_operation(

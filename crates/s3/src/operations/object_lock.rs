@@ -12,14 +12,11 @@ use super::tagging::change_attributes;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::time::{format_precise_date, parse_iso_date};
+use crate::protocol::versions::{DATE_HEADER, LEGAL_HOLD_HEADER, MODE_HEADER};
 use crate::protocol::xml::{XmlWriter, parse_choice, parse_document};
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_xml};
 
-const MODE_HEADER: &str = "x-amz-object-lock-mode";
-const DATE_HEADER: &str = "x-amz-object-lock-retain-until-date";
-const LEGAL_HOLD_HEADER: &str = "x-amz-object-lock-legal-hold";
-pub const LOCK_HEADERS: [&str; 3] = [MODE_HEADER, DATE_HEADER, LEGAL_HOLD_HEADER];
 const MODES: [(&str, RetentionMode); 2] =
     [("GOVERNANCE", RetentionMode::Governance), ("COMPLIANCE", RetentionMode::Compliance)];
 const HOLD_STATES: [(&str, bool); 2] = [("ON", true), ("OFF", false)];

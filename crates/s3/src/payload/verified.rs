@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use barrow_hashing::{BodyHasher, HashOptions, Sha256Digest};
 use barrow_protocol::StoreError;
 use barrow_set_client::ObjectStream;
-use barrow_set_client::{Body, BodyDigests, BodyError};
+use barrow_set_client::{Body, BodyError, VerifiedDigests};
 use barrow_types::{ChecksumAlgorithm, Md5Digest};
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -123,7 +123,7 @@ impl VerifiedBody {
         Ok(chunk)
     }
 
-    async fn verify_digests(&mut self) -> Result<BodyDigests> {
+    async fn verify_digests(&mut self) -> Result<VerifiedDigests> {
         let actual = self.received_length;
         if let Some(length) = self.declared_length.filter(|&length| length != actual) {
             let message = format!("The body has {actual} bytes, but {length} were declared.");
@@ -152,7 +152,7 @@ impl VerifiedBody {
                 format!("{} does not match the body.", get_names(expected.algorithm).header);
             return Err(ErrorCode::BadDigest.with_message(message));
         }
-        Ok(BodyDigests { md5: digests.md5, checksum: digests.checksum })
+        Ok(VerifiedDigests { md5: digests.md5, checksum: digests.checksum })
     }
 
     fn retain_failure(&mut self, failure: S3Error) -> BodyError {
@@ -191,7 +191,7 @@ impl Body for VerifiedBody {
         self.read_and_hash_chunk().await.map_err(|failure| self.retain_failure(failure))
     }
 
-    async fn finish(&mut self) -> Result<BodyDigests, BodyError> {
+    async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
         self.verify_digests().await.map_err(|failure| self.retain_failure(failure))
     }
 }

@@ -1,15 +1,15 @@
 //! `Content-MD5` and the `x-amz-checksum-*` family.
 
 use barrow_hashing::get_digest_length;
-use barrow_types::ChecksumAlgorithm::{Crc32, Crc32c, Crc64Nvme, Sha1, Sha256};
-use barrow_types::{Checksum, ChecksumAlgorithm, ChecksumType, ETag, Md5Digest};
-use base64::prelude::{BASE64_STANDARD, Engine};
+use barrow_types::ChecksumAlgorithm::{self, Crc32, Crc32c, Crc64Nvme, Sha1, Sha256};
+use barrow_types::{Checksum, ChecksumType, ETag, Md5Digest};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
 use super::xml::XmlWriter;
 use crate::error::{ErrorCode, Result, S3Error};
-use crate::response::{Response, ResponseExt};
 
 pub const ALGORITHM_HEADER: &str = "x-amz-checksum-algorithm";
 pub const TYPE_HEADER: &str = "x-amz-checksum-type";
@@ -162,7 +162,7 @@ pub fn parse_upload_checksum(
 /// The checksum of an object or part as a response shows it. It adds nothing if there is none.
 #[derive(Default)]
 pub struct ChecksumFields {
-    value: Option<(ChecksumAlgorithm, String)>,
+    pub value: Option<(ChecksumAlgorithm, String)>,
     pub checksum_type: Option<ChecksumType>,
 }
 
@@ -180,15 +180,6 @@ impl ChecksumFields {
             text += &format!("-{count}");
         }
         Self { value: Some((checksum.algorithm, text)), checksum_type: Some(*checksum_type) }
-    }
-
-    pub fn add_headers(self, response: &mut Response) {
-        if let Some((algorithm, text)) = self.value {
-            response.set_header(get_names(algorithm).header, text);
-        }
-        if let Some(checksum_type) = self.checksum_type {
-            response.set_header(TYPE_HEADER, get_type_name(checksum_type));
-        }
     }
 
     pub fn add_elements(self, xml: &mut XmlWriter) {

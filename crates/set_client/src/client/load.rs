@@ -5,11 +5,10 @@ use std::cmp::Reverse;
 use barrow_disk::DiskReport;
 use barrow_protocol::load::SetLoad;
 use barrow_protocol::messages::{ReadUploadLoad, ReserveUpload, UploadLoad};
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 
 use crate::client::SetClient;
 use crate::health::compute_median;
-use crate::register::space::MAX_FULL_DISKS;
 
 fn combine_replies(
     mut members: Vec<(MemberIndex, UploadLoad, DiskReport)>,
@@ -72,3 +71,8 @@ impl SetClient {
         }
     }
 }
+
+/// Full disks never leave a new object with fewer holders than this.
+pub(crate) const MIN_NEW_HOLDERS: usize = 11;
+
+pub(crate) const MAX_FULL_DISKS: usize = SET_SIZE - MIN_NEW_HOLDERS;

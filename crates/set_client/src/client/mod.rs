@@ -1,6 +1,6 @@
 //! The handle to one set, and calls to its members.
 
-mod load;
+pub(crate) mod load;
 pub(crate) mod observations;
 
 use std::ops::Deref;

@@ -11,15 +11,13 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Ping;
 use barrow_protocol::records::{RegisterRecord, SpaceDemand};
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
+use crate::client::load::{MAX_FULL_DISKS, MIN_NEW_HOLDERS};
 use crate::client::{DiskReply, SetClient};
 
-/// Full disks never leave a new object with fewer holders than this.
-const MIN_NEW_HOLDERS: usize = 11;
-pub(crate) const MAX_FULL_DISKS: usize = SET_SIZE - MIN_NEW_HOLDERS;
 /// How many parts of equal size a set is assumed to receive at a time.
 const CONCURRENT_PART_COUNT: u64 = 16;
 /// How long a set whose disks had ample space is not asked again.

@@ -11,7 +11,7 @@ use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
 use metrics::counter;
 use tokio::time::sleep;
 
-use super::body::{Body, BodyDigests};
+use super::body::{Body, VerifiedDigests};
 use super::fanout::Fanout;
 use super::request::PartRequest;
 use crate::client::SetClient;
@@ -135,7 +135,7 @@ impl SetClient {
                 fanout.wait_for_capacity().await?;
             }
         }
-        let BodyDigests { md5, checksum } = fanout.run_alongside(body.finish()).await??;
+        let VerifiedDigests { md5, checksum } = fanout.run_alongside(body.finish()).await??;
         let modified = signed_at.unwrap_or_else(|| self.environment.get_timestamp());
         Ok((PartInfo { number, version, size, md5, checksum, modified }, encoder.finish()))
     }

@@ -15,10 +15,10 @@ pub trait Body: Send {
     async fn read_chunk(&mut self) -> Result<Option<Bytes>, BodyError>;
 
     /// After the last chunk, verifies the length, signature and checksums.
-    async fn finish(&mut self) -> Result<BodyDigests, BodyError>;
+    async fn finish(&mut self) -> Result<VerifiedDigests, BodyError>;
 }
 
-pub struct BodyDigests {
+pub struct VerifiedDigests {
     pub md5: Md5Digest,
     pub checksum: Option<Checksum>,
 }

@@ -8,13 +8,13 @@ use barrow_gateway::PutRequest;
 use barrow_node::Node;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
-use barrow_set_client::{Body, BodyDigests, BodyError, PartRequest};
+use barrow_set_client::{Body, BodyError, PartRequest, VerifiedDigests};
 use barrow_types::{Md5Digest, NodeId, ObjectKey, PartInfo, PartNumber, UploadId};
 use bytes::Bytes;
 use md5::{Digest, Md5};
 use tokio::time::{sleep, timeout};
 
-use crate::admission::CheckedAdmission;
+use crate::world::admission::CheckedAdmission;
 use crate::world::{Endpoint, Random, World};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -113,9 +113,9 @@ impl Body for ClientBody {
         Ok((length > 0).then(|| self.payload.bytes.split_to(length)))
     }
 
-    async fn finish(&mut self) -> Result<BodyDigests, BodyError> {
+    async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
         self.client.upgrade().filter(|_| self.is_valid).ok_or(BodyError)?;
-        Ok(BodyDigests { md5: self.payload.md5, checksum: None })
+        Ok(VerifiedDigests { md5: self.payload.md5, checksum: None })
     }
 }
 

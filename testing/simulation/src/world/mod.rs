@@ -1,5 +1,6 @@
 //! The simulated cluster: real nodes on modelled processes, drives and network.
 
+pub mod admission;
 mod drive;
 mod drive_set;
 mod file_tree;
@@ -23,7 +24,7 @@ use barrow_set_client::ClusterOptions;
 use barrow_types::{ClusterId, DiskId, NodeId, ObjectKey, RegisterId, SetId, UploadId};
 use tokio::time::Instant;
 
-use crate::admission::{CheckedAdmission, choose_limits};
+use crate::world::admission::{CheckedAdmission, choose_limits};
 pub use drive::{Drive, DriveFaults, Snapshot};
 pub use drive_set::{DriveSet, StateLoss};
 pub use network::{Endpoint, Network, NetworkFaults};

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use super::publications::Publications;
 use super::{Process, Random};
-use crate::admission::CheckedAdmission;
+use crate::world::admission::CheckedAdmission;
 
 const MAX_HEALTHY_DELAY: Duration = Duration::from_millis(4);
 const MAX_LONG_DELAY: Duration = Duration::from_secs(20);

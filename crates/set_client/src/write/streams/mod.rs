@@ -8,7 +8,7 @@ use std::time::Duration;
 use barrow_consensus::{StartVector, Tally};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Progress, ShardTarget};
-use barrow_protocol::versions::{PartSurvey, find_highest_other, is_stale};
+use barrow_protocol::versions::{PartState, find_highest_other, is_stale};
 use barrow_types::{MemberIndex, MemberSet, PartInfo, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
 
 use crate::health::selection::SetLoad;
@@ -47,7 +47,7 @@ pub struct StreamStates {
     pub highest_other: Option<PartVersion>,
     pub is_overtaken: bool,
     commit_replies: Tally<()>,
-    surveys: Vec<(MemberIndex, PartSurvey)>,
+    part_states: Vec<(MemberIndex, PartState)>,
     /// By member, the delay that its shard had ahead of it at the opening.
     delays: [Duration; SET_SIZE],
     is_version_final: bool,
@@ -71,7 +71,7 @@ impl StreamStates {
             highest_other: None,
             is_overtaken: false,
             commit_replies: Tally::default(),
-            surveys: Vec::new(),
+            part_states: Vec::new(),
             delays: Default::default(),
             is_version_final: false,
             has_full_disk: false,
@@ -80,7 +80,7 @@ impl StreamStates {
         }
     }
 
-    /// Records that the version was chosen from the surveys so far.
+    /// Records that the version was chosen from the states so far.
     pub fn finalize_version(&mut self) {
         self.is_version_final = true;
     }
@@ -105,7 +105,7 @@ impl StreamStates {
 
     /// Returns whether `part` would undo a request that was signed later.
     pub fn is_stale(&self, part: &PartInfo) -> bool {
-        is_stale(part, &self.surveys)
+        is_stale(part, &self.part_states)
     }
 
     pub fn restart_timeout(&mut self) {
@@ -115,9 +115,9 @@ impl StreamStates {
     pub fn record_progress(&mut self, member: MemberIndex, progress: Progress) {
         self.restart_timeout();
         match progress {
-            Progress::Opened { survey, delay } => {
+            Progress::Opened { part_state, delay } => {
                 self.delays[member] = delay;
-                self.record_opening(member, *survey);
+                self.record_opening(member, *part_state);
             }
             Progress::Staged => self.staged.insert(member),
             Progress::Committed { is_overtaken, starts } => {
@@ -136,9 +136,9 @@ impl StreamStates {
         }
     }
 
-    fn record_opening(&mut self, member: MemberIndex, survey: PartSurvey) {
+    fn record_opening(&mut self, member: MemberIndex, part_state: PartState) {
         let ShardTarget { number, version, .. } = self.target;
-        let other = find_highest_other(&survey.inventory, number, version);
+        let other = find_highest_other(&part_state.inventory, number, version);
         // A stream that opens late can meet an attempt that began after this one's version was
         // chosen. Committing there could help this attempt to outrank its own retry.
         if self.is_version_final && other.is_some() && other != self.highest_other {
@@ -146,7 +146,7 @@ impl StreamStates {
         }
         self.opened.insert(member);
         self.highest_other = self.highest_other.max(other);
-        self.surveys.push((member, survey));
+        self.part_states.push((member, part_state));
     }
 
     pub fn record_failure(&mut self, member: MemberIndex, is_disk_full: bool) {

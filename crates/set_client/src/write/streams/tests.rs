@@ -21,8 +21,8 @@ fn commit_shards(states: &mut StreamStates, members: Range<MemberIndex>, starts:
     }
 }
 
-fn create_opening(survey: PartSurvey, delay_seconds: u64) -> Progress {
-    Progress::Opened { survey: Box::new(survey), delay: Duration::from_secs(delay_seconds) }
+fn create_opening(part_state: PartState, delay_seconds: u64) -> Progress {
+    Progress::Opened { part_state: Box::new(part_state), delay: Duration::from_secs(delay_seconds) }
 }
 
 fn create_review(failed: Range<MemberIndex>) -> Review {
@@ -63,14 +63,13 @@ fn commit_from_before_a_reported_start_does_not_count() {
 #[test]
 fn late_stream_that_meets_an_unknown_version_is_dropped() {
     let mut states = create_states();
-    (0..9).for_each(|member| {
-        states.record_progress(member, create_opening(PartSurvey::default(), 0))
-    });
+    (0..9)
+        .for_each(|member| states.record_progress(member, create_opening(PartState::default(), 0)));
     states.finalize_version();
-    let mut survey = PartSurvey::default();
-    survey.inventory.in_progress.push((1, PartVersion { counter: 1, attempt_id: 2 }));
-    states.record_progress(9, create_opening(survey, 0));
-    states.record_progress(10, create_opening(PartSurvey::default(), 0));
+    let mut part_state = PartState::default();
+    part_state.inventory.in_progress.push((1, PartVersion { counter: 1, attempt_id: 2 }));
+    states.record_progress(9, create_opening(part_state, 0));
+    states.record_progress(10, create_opening(PartState::default(), 0));
     assert_eq!(states.take_dropped(), MemberSet::from_iter([9]));
     assert_eq!((states.opened.len(), states.highest_other), (10, None));
 }
@@ -110,7 +109,7 @@ fn long_delay_postpones_the_attempt_unless_its_disk_is_slow_and_spare() {
         let (mut states, mut load) = (create_states(), SetLoad::default());
         for member in 0..SET_SIZE {
             let delay_seconds = if member == 0 { 9 } else { 1 };
-            states.record_progress(member, create_opening(PartSurvey::default(), delay_seconds));
+            states.record_progress(member, create_opening(PartState::default(), delay_seconds));
             load.estimates[member].delay = Duration::from_secs(delay_seconds);
         }
         load.health.slow = is_slow.then_some(0).into_iter().collect();

@@ -31,7 +31,7 @@ pub use writer::ShardWriter;
 
 use crate::{Disk, DiskResult, FileSystem, IoClass};
 use changes::ChangeLog;
-use deletion::Retention;
+use deletion::DeletionDelays;
 use directory::{Directory, DirectoryAccess};
 use extent::BufferedBytes;
 use group_commit::GroupCommit;
@@ -39,7 +39,7 @@ use group_commit::GroupCommit;
 /// What a disk keeps in memory about its uploads.
 pub(crate) struct Uploads {
     directories: Mutex<BTreeMap<UploadRef, Arc<Directory>>>,
-    retentions: Mutex<BTreeMap<UploadRef, Retention>>,
+    retentions: Mutex<BTreeMap<UploadRef, DeletionDelays>>,
     changes: Mutex<ChangeLog>,
     /// Which prefix directories are known to be durable.
     durable_prefixes: [AtomicBool; 256],

@@ -2,9 +2,9 @@
 
 use barrow_types::{ManifestHash, UploadRef};
 
+use crate::disk::uploads::records::read_manifest;
 use crate::files::MAX_RECORD_FILE_SIZE;
 use crate::format::{UploadFile, get_upload_path};
-use crate::uploads::records::read_manifest;
 use crate::{Disk, DiskResult, IoClass, OpenMode};
 
 impl Disk {

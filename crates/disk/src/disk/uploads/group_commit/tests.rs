@@ -7,8 +7,8 @@ use futures::future::try_join_all;
 
 use super::*;
 use crate::Faults;
+use crate::disk::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
 use crate::tests::fixture::{Fixture, UPLOAD, encode_part, wait_until};
-use crate::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
 
 /// A part of this size has shards that are fsynced in groups.
 const PART_SIZE: u64 = 1 << 20;

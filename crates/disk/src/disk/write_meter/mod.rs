@@ -8,15 +8,14 @@ mod tests;
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Disk;
+use crate::report::{INITIAL_BYTES_PER_SECOND, WriteEstimate};
 
 /// The weight of a sample falls by a factor of e in this many commit gaps.
 const DECAY_GAP_COUNT: u32 = 4;
-/// Assumed until the first shard is durable. It is low because a body that has started stays.
-const INITIAL_BYTES_PER_SECOND: f64 = 1e6;
+
 /// A faster disk counts as this fast, so that a limit on the delay also limits the memory.
 const MAX_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
 /// More than a writer keeps in memory. The earlier bytes of a larger shard are on the device.
@@ -26,29 +25,6 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(1);
 /// Bounds of the commit gap. A disk that finishes nothing for longer is slower than measured.
 const MIN_COMMIT_GAP: Duration = Duration::from_secs(1);
 const MAX_COMMIT_GAP: Duration = Duration::from_secs(4);
-
-/// How a disk keeps up with the shards of clients.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteEstimate {
-    /// The time for the shards that are ahead of a new one.
-    pub delay: Duration,
-    /// Durable bytes per second in which a shard waited for the disk. It is at least 1.
-    pub bytes_per_second: u64,
-}
-
-impl Default for WriteEstimate {
-    fn default() -> Self {
-        Self { delay: Duration::ZERO, bytes_per_second: INITIAL_BYTES_PER_SECOND as u64 }
-    }
-}
-
-impl WriteEstimate {
-    /// Returns the delay after `added_bytes` more have been announced.
-    pub fn predict_delay(&self, added_bytes: u64) -> Duration {
-        let seconds = added_bytes as f64 / self.bytes_per_second.max(1) as f64;
-        self.delay.saturating_add(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
-    }
-}
 
 struct Shard {
     id: u64,

@@ -7,8 +7,8 @@ use barrow_types::UploadRef;
 use barrow_types::encoding::Versioned;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::opening::read_root_record;
 use crate::format::{ACTIVITY_FILE, encode_sealed};
-use crate::opening::read_root_record;
 use crate::{Disk, DiskResult, FileSystem, IoClass};
 
 /// No field depends on a wall clock. A lost or outdated record only makes uploads look less idle.

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use barrow_types::encoding::Versioned;
 use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
 
+use crate::disk::uploads::directory::DirectoryAccess;
+use crate::disk::uploads::records::read_manifest;
 use crate::format::UploadFile;
-use crate::uploads::directory::DirectoryAccess;
-use crate::uploads::records::read_manifest;
 use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
 /// Footers that are read before a disk becomes a holder: about 0.3 s of a hard disk.
@@ -85,26 +85,26 @@ impl Disk {
         upload: UploadRef,
         part: &PartInfo,
         reads_footer: bool,
-    ) -> DiskResult<Verdict> {
+    ) -> DiskResult<ShardCondition> {
         let footer = self.build_footer(upload, part);
         let path = UploadFile::Shard(part.clone()).get_path(upload);
         let check_file = || {
             let size = file_system.get_file_size(&path)?;
             if !footer.is_valid_file_size(size) {
-                return Ok(Verdict::WrongSize);
+                return Ok(ShardCondition::WrongSize);
             }
             if !reads_footer {
-                return Ok(Verdict::Intact);
+                return Ok(ShardCondition::Intact);
             }
             let mut tail = vec![0; (size - footer.get_offset()) as usize];
             let file = file_system.open_file(&path, OpenMode::Read)?;
             file.read_exact_at(&mut tail, footer.get_offset())?;
             let is_match = footer.matches_file_tail(&tail)?;
-            Ok(if is_match { Verdict::Intact } else { Verdict::WrongFooter })
+            Ok(if is_match { ShardCondition::Intact } else { ShardCondition::WrongFooter })
         };
         match check_file() {
-            Err(DiskError::NotFound) => Ok(Verdict::Missing),
-            Err(DiskError::Io(_)) => Ok(Verdict::Unreadable),
+            Err(DiskError::NotFound) => Ok(ShardCondition::Missing),
+            Err(DiskError::Io(_)) => Ok(ShardCondition::Unreadable),
             result => result,
         }
     }
@@ -131,8 +131,8 @@ impl DirectoryAccess<'_> {
         let mut foreign = Vec::new();
         for part in committed {
             match disk.check_shard(file_system, directory.upload, &part, true)? {
-                Verdict::Intact if foreign.is_empty() => break,
-                Verdict::WrongFooter => foreign.push(part),
+                ShardCondition::Intact if foreign.is_empty() => break,
+                ShardCondition::WrongFooter => foreign.push(part),
                 _ => {}
             }
         }
@@ -141,7 +141,7 @@ impl DirectoryAccess<'_> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Verdict {
+enum ShardCondition {
     Intact,
     Missing,
     WrongSize,
@@ -183,16 +183,18 @@ impl Audit {
             let Some(part) = self.parts.get(self.next_index) else { break };
             let is_trusted = self.has_only_own_shards && part.size >= MIN_TRUSTED_PART_SIZE;
             let reads_footer = !is_trusted && self.next_index.is_multiple_of(self.footer_stride);
-            let verdict = disk.check_shard(file_system, self.upload, part, reads_footer)?;
+            let condition = disk.check_shard(file_system, self.upload, part, reads_footer)?;
             self.next_index += 1;
-            self.is_intact &= verdict == Verdict::Intact;
-            match verdict {
-                Verdict::Intact | Verdict::Missing => {}
-                Verdict::WrongFooter if self.footer_stride > 1 => {
+            self.is_intact &= condition == ShardCondition::Intact;
+            match condition {
+                ShardCondition::Intact | ShardCondition::Missing => {}
+                ShardCondition::WrongFooter if self.footer_stride > 1 => {
                     return Ok(Self::new(self.upload, self.parts, usize::MAX));
                 }
-                Verdict::WrongSize | Verdict::WrongFooter => _ = self.corrupt.insert(part.clone()),
-                Verdict::Unreadable => _ = self.unreadable.insert(part.clone()),
+                ShardCondition::WrongSize | ShardCondition::WrongFooter => {
+                    _ = self.corrupt.insert(part.clone())
+                }
+                ShardCondition::Unreadable => _ = self.unreadable.insert(part.clone()),
             }
         }
         Ok(self)

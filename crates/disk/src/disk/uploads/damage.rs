@@ -6,8 +6,8 @@ use barrow_types::RegisterId;
 use barrow_types::encoding::Versioned;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::opening::read_root_record;
 use crate::format::{DAMAGE_FILE, encode_sealed};
-use crate::opening::read_root_record;
 use crate::{Disk, DiskResult, IoClass};
 
 /// The registers that name the disk as a holder of an object whose files failed their last check.

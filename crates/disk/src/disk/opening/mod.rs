@@ -10,13 +10,14 @@ use std::io::ErrorKind;
 
 use barrow_types::encoding::{DecodeError, Versioned};
 
+use crate::disk::uploads::DamageRecord;
 use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
+use crate::format::DATABASE_PATH;
 use crate::format::{
     ACTIVITY_FILE, DAMAGE_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY,
     TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
 };
-use crate::registers::{DATABASE_PATH, check_register_formats};
-use crate::uploads::DamageRecord;
+use crate::registers::check_register_formats;
 use crate::{
     ActivityRecord, DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock,
 };

@@ -2,22 +2,13 @@
 
 use std::io::ErrorKind;
 
-use barrow_types::{PartNumber, PartVersion, UploadRef};
+use barrow_types::{PartNumber, UploadRef};
 
 use crate::files::ignore_error;
 use crate::format::{UPLOADS_DIRECTORY, get_prefix_path, parse_upload_name};
 use crate::{Disk, DiskResult, Inventory, IoClass};
 
 impl Disk {
-    /// Returns the highest version of a part, uncommitted ones and markers included.
-    pub async fn get_highest_version(
-        &self,
-        upload: UploadRef,
-        number: PartNumber,
-    ) -> DiskResult<Option<PartVersion>> {
-        Ok(self.get_part_inventory(upload, number).await?.get_highest_version(number))
-    }
-
     /// Returns the entries of one part number. It needs no I/O while the upload is active.
     pub async fn get_part_inventory(
         &self,

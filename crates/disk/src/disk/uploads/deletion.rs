@@ -24,13 +24,13 @@ pub enum Deletion {
 
 /// Why the files of an upload cannot be deleted yet.
 #[derive(Default)]
-pub struct Retention {
+pub struct DeletionDelays {
     leased_until: Option<Instant>,
     /// The end of the grace period that the first request for deletion started.
     grace_until: Option<Instant>,
 }
 
-impl Retention {
+impl DeletionDelays {
     pub fn is_expired(&self, now: Instant) -> bool {
         self.leased_until.max(self.grace_until.map(|time| time + REQUEST_LIFETIME)) <= Some(now)
     }

@@ -1,6 +1,11 @@
 //! One opening of a disk.
 
+pub(crate) mod activity;
+pub(crate) mod opening;
 mod probe;
+pub(crate) mod temporary;
+pub(crate) mod uploads;
+pub(crate) mod write_meter;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -16,19 +21,20 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::probe::{Probes, probe_reads};
+use crate::disk::opening::label::update_label;
+use crate::disk::opening::{lock_volume, prepare_volume, read_root_record};
+use crate::disk::temporary::TemporaryFiles;
+use crate::disk::uploads::Uploads;
+use crate::disk::write_meter::WriteMeter;
 use crate::files::ignore_error;
+use crate::format::DATABASE_PATH;
 use crate::format::{
     LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
     UPLOADS_DIRECTORY, encode_sealed,
 };
 use crate::io::{Request, Transfer};
-use crate::opening::label::update_label;
-use crate::opening::{lock_volume, prepare_volume, read_root_record};
-use crate::registers::{DATABASE_PATH, Registers};
+use crate::registers::Registers;
 use crate::space::SpaceAccount;
-use crate::temporary::TemporaryFiles;
-use crate::uploads::Uploads;
-use crate::write_meter::WriteMeter;
 use crate::{
     DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, RootLock,
     VolumeContents,

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::copies::{read_copy, store_copy};
+use crate::buckets::copies::{read_copy, store_copy};
 use crate::state::Gateway;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(3);

@@ -1,0 +1,36 @@
+//! What the S3 server needs from the admin API.
+
+use async_trait::async_trait;
+use http::request::Parts;
+
+use crate::error::Result;
+use crate::response::Response;
+
+/// Whether an admin call needs a set with a quorum to learn the revoked keys from.
+pub enum QuorumRequirement {
+    Required,
+    /// The call restores a quorum, so it is checked against the disks that answer.
+    Recovery,
+    /// Like `Recovery`, and the call must not wait for the disks that do not answer.
+    Diagnostic,
+}
+
+/// What an admin call does, which decides who may make it and whether it is audited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AdminAccess {
+    /// Serves status and the dashboard. A monitoring key suffices.
+    Monitor,
+    Read,
+    Change,
+}
+
+/// Answers the paths under `/_barrow/`.
+#[async_trait]
+pub trait AdminHandler: Send + Sync {
+    fn get_access(&self, path: &str) -> AdminAccess;
+
+    fn get_quorum_requirement(&self, path: &str) -> QuorumRequirement;
+
+    /// The caller has authorized the key `signer_id`, except for the health and metrics paths.
+    async fn handle_request(&self, head: &Parts, body: &[u8], signer_id: &str) -> Result<Response>;
+}

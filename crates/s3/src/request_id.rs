@@ -1,0 +1,19 @@
+//! The id of one request.
+
+use std::fmt;
+
+/// Appears in the response and in every log line of a request.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestId(u64);
+
+impl RequestId {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016X}", self.0)
+    }
+}

@@ -1,0 +1,24 @@
+//! What all requests of a node share.
+
+use std::sync::Arc;
+
+use barrow_config::{AccessKey, S3Config};
+use barrow_gateway::Gateway;
+use tokio::sync::watch;
+use tokio_util::task::TaskTracker;
+
+use crate::admin_handler::AdminHandler;
+use crate::isolation::IsolationMonitor;
+use crate::pools::Pools;
+
+/// What all requests of a node share.
+pub(crate) struct Service {
+    pub gateway: Arc<Gateway>,
+    pub config: S3Config,
+    pub access_keys: watch::Receiver<Vec<AccessKey>>,
+    pub pools: Pools,
+    pub isolation: Arc<IsolationMonitor>,
+    pub admin: Arc<dyn AdminHandler>,
+    /// Connections, and operations that outlive theirs. A drain waits for them.
+    pub tasks: TaskTracker,
+}
