@@ -65,7 +65,8 @@ impl ClusterMap {
     /// Returns the first epoch of this map.
     pub fn get_initial_map(&self) -> Self {
         let set_count = self.slot_ranges.len();
-        let node_count = self.locations.partition_point(|it| (it[0].0.0 as usize) < set_count);
+        let is_initial = |(set, _): &(SetId, MemberIndex)| (set.0 as usize) < set_count;
+        let node_count = self.locations.partition_point(|disks| disks.iter().all(is_initial));
         let mut map = Self { epoch: 1, ..self.clone() };
         map.nodes.truncate(node_count);
         map.locations.truncate(node_count);
@@ -179,7 +180,7 @@ impl ClusterMap {
 
     fn describe_epochs(&self) -> String {
         let initial_count = self.get_initial_map().nodes.len();
-        match (self.nodes.len() - initial_count, self.epoch - 1) {
+        match (self.nodes.len() - initial_count, self.epoch.saturating_sub(1)) {
             (0, _) => format!("{initial_count} nodes"),
             (added_count, last) => {
                 format!("{initial_count} nodes and {added_count} more up to expansion {last}")

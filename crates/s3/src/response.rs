@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use futures::{Stream, TryStreamExt};
 use http::StatusCode;
 use http::header::{CONTENT_TYPE, IntoHeaderName, RETRY_AFTER};
 use http_body::Frame;

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Part, Request, StatusCode, Upload};
-use barrow_testkit::Disk;
+use barrow_testkit::{Disk, wait_until};
 use futures::future::{join_all, try_join_all};
 
 use crate::garbage::list_upload_files;
@@ -91,6 +91,11 @@ async fn failed_second_body_leaves_the_acknowledged_one() -> Result<()> {
     let error = client.upload_part(&upload, 1, second).await.unwrap_err();
     assert!(error.get_status().is_some_and(|status| status.is_server_error()), "{error}");
     cluster.clear_fault("all").await?;
+    wait_until("no disk is full", || async {
+        let status = cluster.get_status().await?;
+        Ok((0..4).all(|index| status["nodes"][index]["disks"][0]["is_full"] == false))
+    })
+    .await?;
 
     client.complete_upload(&upload, &[part]).await?;
     Ok(client.verify_object(BUCKET, "master", first).await?)

@@ -12,7 +12,6 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketChange, BucketInfo, BucketRecord, BucketSettings};
 use barrow_set_client::SetClient;
 use barrow_types::RegisterId;
-use futures::StreamExt;
 
 use crate::located_key::LocatedKey;
 use crate::state::Gateway;

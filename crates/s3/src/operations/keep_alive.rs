@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use barrow_types::VersionId;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use http_body_util::BodyExt;
+use futures::{FutureExt, StreamExt, stream};
 use tokio::task::JoinError;
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::Instrument;
@@ -96,8 +95,30 @@ pub(crate) async fn wait_for_document(
     Ok(create_xml_response(create_streaming_body(chunks.map(|text| Ok(text.into())))))
 }
 
+/// Records the result of `operation`, which the status of the response may not show.
+fn audit_operation<F, O>(
+    request: Request,
+    operation: O,
+) -> impl Future<Output = Result<Document>> + use<F, O>
+where
+    F: Future<Output = Result<Document>>,
+    O: FnOnce(Request) -> F,
+{
+    let audit = request.audit.clone();
+    audit.lock_fields().ignores_response = true;
+    operation(request).in_current_span().inspect(move |result| {
+        audit.record_outcome(result.as_ref().map(|Document { versions, .. }| {
+            let version = versions.iter().find(|(name, _)| *name == VERSION_HEADER);
+            let version_id = version.and_then(|(_, id)| Some(id.as_ref()?.to_string()));
+            Effect { version_id, is_delete_marker: false }
+        }));
+    })
+}
+
 #[cfg(test)]
 mod tests {
+    use http_body_util::BodyExt;
+
     use super::*;
 
     /// Returns the response body of an operation that ends `delay_ms` after its request arrived.
@@ -127,24 +148,4 @@ mod tests {
             "{body}"
         );
     }
-}
-
-/// Records the result of `operation`, which the status of the response may not show.
-fn audit_operation<F, O>(
-    request: Request,
-    operation: O,
-) -> impl Future<Output = Result<Document>> + use<F, O>
-where
-    F: Future<Output = Result<Document>>,
-    O: FnOnce(Request) -> F,
-{
-    let audit = request.audit.clone();
-    audit.lock_fields().ignores_response = true;
-    operation(request).in_current_span().inspect(move |result| {
-        audit.record_outcome(result.as_ref().map(|Document { versions, .. }| {
-            let version = versions.iter().find(|(name, _)| *name == VERSION_HEADER);
-            let version_id = version.and_then(|(_, id)| Some(id.as_ref()?.to_string()));
-            Effect { version_id, is_delete_marker: false }
-        }));
-    })
 }
