@@ -1,10 +1,13 @@
 //! What works while one of two sets is lost, and after its reset.
 
+use std::cell::Cell;
+
 use anyhow::Result;
 use barrow_client::{Content, Method, Request};
 use barrow_config::Config;
 use barrow_testkit::{Cluster, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId};
+use futures::future::join_all;
 
 use crate::{KIB, configure_cluster};
 
@@ -26,6 +29,21 @@ impl Site {
         let bucket = (0..).map(|number| format!("bucket{number}")).find(is_on_lost_set).unwrap();
         cluster.create_node_client(0).create_bucket(&bucket).await?;
         Ok(Self { cluster, config, bucket })
+    }
+
+    async fn wipe_lost_set(&self) -> Result<()> {
+        let nodes = self.list_nodes(LOST_SET);
+        self.cluster.kill_nodes(nodes).await?;
+        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disks[0].wipe_files())?;
+        self.cluster.start_nodes(nodes).await
+    }
+
+    async fn reset_lost_set(&self) -> Result<()> {
+        let command = ["admin", "reset-set", "1", "--accept-data-loss"];
+        wait_until("the set is reset", || async {
+            self.cluster.run_command(&command).await.map(|_| true)
+        })
+        .await
     }
 
     fn list_nodes(&self, set: SetId) -> [usize; 12] {
@@ -87,16 +105,11 @@ async fn lost_home_of_a_bucket_stops_only_listings_changes_and_its_own_keys() ->
 async fn bucket_survives_the_reset_of_its_home_and_can_be_deleted() -> Result<()> {
     let site = Site::start().await?;
     let Site { cluster, bucket, .. } = &site;
-    let (key, nodes) = (site.list_keys(SetId(0)).next().unwrap(), site.list_nodes(LOST_SET));
+    let key = site.list_keys(SetId(0)).next().unwrap();
     let client = cluster.create_node_client(site.list_nodes(SetId(0))[0]);
     client.put_object(bucket, &key, "content").await?;
-    cluster.kill_nodes(nodes).await?;
-    nodes.iter().try_for_each(|&node| cluster.nodes[node].disks[0].wipe_files())?;
-    cluster.start_nodes(nodes).await?;
-    wait_until("the set is reset", || async {
-        cluster.run_command(&["admin", "reset-set", "1", "--accept-data-loss"]).await.map(|_| true)
-    })
-    .await?;
+    site.wipe_lost_set().await?;
+    site.reset_lost_set().await?;
 
     let buckets = client.send(&Request::new(Method::GET, "/")).await?.get_text();
     assert!(buckets.contains(bucket.as_str()), "{buckets}");
@@ -104,5 +117,37 @@ async fn bucket_survives_the_reset_of_its_home_and_can_be_deleted() -> Result<()
     client.delete_bucket(bucket).await?;
     let error = client.put_object(bucket, &key, "content").await.unwrap_err();
     assert_eq!(error.get_code(), "NoSuchBucket");
+    Ok(())
+}
+
+/// rclone sends CreateBucket before each upload.
+#[tokio::test]
+async fn create_bucket_during_the_reset_of_its_home_keeps_the_settings() -> Result<()> {
+    let site = Site::start().await?;
+    let Site { cluster, bucket, .. } = &site;
+    let client = cluster.create_node_client(site.list_nodes(SetId(0))[0]);
+    client.set_versioning(bucket, "Enabled").await?;
+    site.wipe_lost_set().await?;
+
+    let is_reset = &Cell::new(false);
+    let creations = site.list_nodes(LOST_SET).map(|node| async move {
+        let client = cluster.create_node_client(node);
+        while !is_reset.get() {
+            _ = client.create_bucket(bucket).await;
+        }
+    });
+    let reset = async {
+        let result = site.reset_lost_set().await;
+        is_reset.set(true);
+        result
+    };
+    futures::join!(reset, join_all(creations)).0?;
+
+    let request = Request::new(Method::GET, format!("/{bucket}")).with_query("versioning", "");
+    for set in [SetId(0), LOST_SET] {
+        let client = cluster.create_node_client(site.list_nodes(set)[0]);
+        let document = client.send(&request).await?.get_text();
+        assert!(document.contains("<Status>Enabled</Status>"), "{document}");
+    }
     Ok(())
 }

@@ -54,7 +54,7 @@ impl Gateway {
     }
 
     /// Returns the buckets that have their register on `homes` or a copy on `copy_sets`.
-    pub(crate) async fn list_bucket_names(
+    pub async fn list_bucket_names(
         &self,
         homes: &[SetId],
         copy_sets: &[SetId],

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::Administration;
-use super::forwards::LostSet;
+use super::lost_set::LostSet;
 
 /// How long a set may take to serve again after its reset.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -138,11 +138,15 @@ impl Administration {
         }
         let previous_status = self.get_set_status(set, state.formatted).await;
         let target = LostSet { set: set.clone(), survivors: state.formatted };
-        let restored = self.restore_ownership(&target, &self.list_lost_sets().await).await;
-        restored.map_err(|source| FormatError::OwnersUnknown { set: id.0, source })?;
+        let lost = self.list_lost_sets().await;
+        let restoration = async {
+            self.restore_ownership(&target, &lost).await?;
+            self.restore_shared_records(&target, &lost).await
+        };
+        restoration.await.map_err(|source| FormatError::OwnersUnknown { set: id.0, source })?;
         self.format_members(set, state.blank).await?;
-        if let Err(error) = self.restore_copies(set).await {
-            tracing::warn!(set = set.id.0, %error, "the buckets are restored in the background");
+        if let Err(error) = self.synchronize_reset_set(set).await {
+            tracing::warn!(set = set.id.0, %error, "the buckets are synchronized in the background");
         }
         tracing::warn!(
             set = set.id.0,
@@ -164,15 +168,12 @@ impl Administration {
             .collect()
     }
 
-    /// Gives a `set` that was reset the map and the buckets, which the other sets have too.
-    async fn restore_copies(&self, set: &SetClient) -> Result<(), StoreError> {
+    /// Waits until a `set` that was reset serves, and exchanges the buckets with the other sets,
+    /// whose copies may be older than its survivors' records.
+    async fn synchronize_reset_set(&self, set: &SetClient) -> Result<(), StoreError> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         loop {
-            let restoration = async {
-                self.cluster.store_expansions(set).await?;
-                self.gateway.synchronize_buckets(&self.cluster.list_active_sets()).await
-            };
-            match restoration.await {
+            match self.gateway.synchronize_buckets(&self.cluster.list_active_sets()).await {
                 Err(error @ StoreError::NoQuorum { set: id, .. }) if id != set.id => {
                     return Err(error);
                 }

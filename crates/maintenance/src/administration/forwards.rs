@@ -1,35 +1,21 @@
 //! Makes a lost set agree with the others about who owns which key, before it serves again.
 //!
 //! The set has forgotten where it forwarded its keys, and its survivors may still claim keys that
-//! it has released. The corrected records go to its blank disks before they are formatted, with a
-//! higher ballot than any survivor has. Every later quorum includes one of those disks.
+//! it has released.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use barrow_consensus::{AcceptorState, Ballot};
-use barrow_disk::DiskState;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{DiskScan, ReadCopies, RestoreRegisters, ScanClaims};
-use barrow_protocol::records::{
-    Forward, Generation, KeyRecord, Ownership, decode_record, encode_record, format_claim_scope,
-};
-use barrow_protocol::selection::Position;
-use barrow_set_client::{CallError, SetClient};
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SetId};
-use bytes::Bytes;
+use barrow_protocol::records::{Forward, Generation, KeyRecord, Ownership, format_claim_scope};
+use barrow_set_client::SetClient;
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, SetId};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Administration;
+use super::lost_set::{LostSet, RESTORE_BATCH_LENGTH, scan_member};
 
 const KEY_CONCURRENCY: usize = 64;
-const RESTORE_BATCH_LENGTH: usize = 64;
-
-/// A set with too few disks with state to serve, all of whose disks are open.
-pub(super) struct LostSet {
-    pub set: SetClient,
-    pub survivors: MemberSet,
-}
 
 /// The owners of keys whose home is lost.
 type Owners = BTreeMap<RegisterId, Forward>;
@@ -70,7 +56,7 @@ impl Administration {
         let corrections: Vec<_> = claims.chain(forwards).collect();
         for batch in corrections.chunks(RESTORE_BATCH_LENGTH) {
             let correct_register = async |&(id, correction): &(RegisterId, Correction)| {
-                let (state, mut record) = target.read_surviving_record(id).await?;
+                let (state, mut record) = target.read_surviving_record::<KeyRecord>(id).await?;
                 match (correction, record.get_ownership()) {
                     (Correction::Forward(forward), _) => record.restore_forward(forward),
                     (Correction::Claim, Ownership::Owned(generation))
@@ -85,9 +71,7 @@ impl Administration {
                 }
                 Ok::<_, StoreError>((id, self.replace_record(state, &record)))
             };
-            let call = RestoreRegisters(try_join_all(batch.iter().map(correct_register)).await?);
-            let replies: Vec<_> = target.set.call_members(!target.survivors, &call).collect().await;
-            target.require_all(replies.into_iter().map(|(_, reply)| reply))?;
+            target.store_states(try_join_all(batch.iter().map(correct_register)).await?).await?;
         }
         Ok(())
     }
@@ -104,15 +88,6 @@ impl Administration {
         Ok(home.change_key_record(id, renew).await?.then_some(generation))
     }
 
-    fn replace_record(&self, mut state: AcceptorState, record: &KeyRecord) -> AcceptorState {
-        let environment = &self.cluster.environment;
-        let counter = state.promised.counter.max(environment.get_unix_time_ms()) + 1;
-        state.promised = Ballot::new(counter, environment.generate_u64());
-        state.accepted.ballot = state.promised;
-        state.accepted.value.payload = encode_record(record);
-        state
-    }
-
     fn get_home(&self, id: RegisterId) -> SetId {
         self.gateway.get_home_set(id).id
     }
@@ -121,53 +96,23 @@ impl Administration {
 impl LostSet {
     /// Returns the keys of `home`, or of any home, that some survivor claims.
     async fn list_claims(&self, home: Option<SetId>) -> Result<BTreeSet<RegisterId>, StoreError> {
-        let scans = self.survivors.iter().map(|member| scan_claims(&self.set, member, home));
-        let scans = self.require_all(join_all(scans).await)?;
-        Ok(scans.into_iter().flat_map(|(ids, _)| ids).collect())
+        let rows = self.scan_survivors(format_claim_scope(home).into()).await?;
+        Ok(rows.into_iter().map(|row| row.register).collect())
     }
 
     async fn list_surviving_owners(&self, home: SetId) -> Result<Owners, StoreError> {
         let find_owner = async |id| {
-            let (_, mut record) = self.read_surviving_record(id).await?;
+            let (_, mut record) = self.read_surviving_record::<KeyRecord>(id).await?;
             Ok(record.cancel_invitation())
         };
         collect_owners(self.set.id, self.list_claims(Some(home)).await?, find_owner).await
-    }
-
-    /// Returns the survivors' highest promise and newest record.
-    async fn read_surviving_record(
-        &self,
-        id: RegisterId,
-    ) -> Result<(AcceptorState, KeyRecord), StoreError> {
-        let replies = self.set.call_members(self.survivors, &ReadCopies(vec![id]));
-        let replies: Vec<_> = replies.map(|(_, reply)| reply).collect().await;
-        let mut state = AcceptorState::default();
-        for (_, copy) in self.require_all(replies)?.into_iter().flat_map(|reply| reply.value) {
-            state.merge(copy);
-        }
-        let record = decode_record(&state.accepted.value.payload)?;
-        Ok((state, record))
-    }
-
-    fn require_all<T>(
-        &self,
-        replies: impl IntoIterator<Item = Result<T, CallError>>,
-    ) -> Result<Vec<T>, StoreError> {
-        let replies: Vec<_> = replies.into_iter().collect();
-        let required_count = replies.len();
-        let values: Vec<_> = replies.into_iter().flatten().collect();
-        match values.len() {
-            count if count == required_count => Ok(values),
-            available_count => {
-                Err(StoreError::NoQuorum { set: self.set.id, available_count, required_count })
-            }
-        }
     }
 }
 
 /// Returns the keys of `home` that `set` owns, and keeps it from adopting any other.
 async fn list_live_owners(set: &SetClient, home: SetId) -> Result<Owners, StoreError> {
-    let scans = join_all(MemberSet::ALL.iter().map(|member| scan_claims(set, member, Some(home))));
+    let prefix = format_claim_scope(Some(home)).into();
+    let scans = join_all(MemberSet::ALL.iter().map(|member| scan_member(set, member, &prefix)));
     let scans: Vec<_> = scans.await.into_iter().flatten().filter(|scan| scan.1).collect();
     if scans.len() < READ_QUORUM {
         let (available_count, required_count) = (scans.len(), READ_QUORUM);
@@ -177,7 +122,8 @@ async fn list_live_owners(set: &SetClient, home: SetId) -> Result<Owners, StoreE
         mut record if record.is_owner(false) => Ok(record.cancel_invitation()),
         _ => set.change_key_record(id, KeyRecord::cancel_invitation).await,
     };
-    collect_owners(set.id, scans.into_iter().flat_map(|(ids, _)| ids).collect(), find_owner).await
+    let ids = scans.into_iter().flat_map(|(rows, _)| rows).map(|row| row.register);
+    collect_owners(set.id, ids.collect(), find_owner).await
 }
 
 /// `find_owner` returns the generation in which `set` owns a key, if it does.
@@ -190,23 +136,4 @@ async fn collect_owners<F: Future<Output = Result<Option<Generation>, StoreError
     let generations: Vec<_> = generations.try_collect().await?;
     let owners = ids.into_iter().zip(generations);
     Ok(owners.filter_map(|(id, it)| Some((id, Forward { set, generation: it? }))).collect())
-}
-
-/// Returns the claims in the index of `member`, and whether it was serving throughout.
-async fn scan_claims(
-    set: &SetClient,
-    member: MemberIndex,
-    home: Option<SetId>,
-) -> Result<(Vec<RegisterId>, bool), CallError> {
-    let prefix = Bytes::from(format_claim_scope(home));
-    let (mut ids, mut is_serving) = (Vec::new(), true);
-    let mut position = Position::At(prefix.clone());
-    while let Position::At(start) = position {
-        let reply = set.call_member(member, &ScanClaims { prefix: prefix.clone(), start }).await?;
-        let DiskScan { rows, end } = reply.value;
-        ids.extend(rows.into_iter().map(|row| row.register));
-        is_serving &= reply.report.state == DiskState::Serving;
-        position = end;
-    }
-    Ok((ids, is_serving))
 }

@@ -5,7 +5,9 @@ pub(crate) mod faults;
 pub(crate) mod formatting;
 mod forwards;
 pub(crate) mod inspection;
+mod lost_set;
 pub(crate) mod risks;
+mod shared_records;
 pub(crate) mod status;
 
 use std::sync::Arc;
