@@ -33,8 +33,12 @@ impl Administration {
         for RevocationRecord { key_ids: stored_ids } in try_join_all(reads).await? {
             key_ids.extend(stored_ids);
         }
-        let add_keys = |record: &mut RevocationRecord| record.key_ids.extend(key_ids);
-        let mut states = vec![self.correct_record(target, REVOCATIONS_REGISTER, add_keys).await?];
+        let mut states = Vec::new();
+        // An empty list would replace that of an old disk which returns later.
+        if !key_ids.is_empty() {
+            let add_keys = |record: &mut RevocationRecord| record.key_ids.extend(key_ids);
+            states.push(self.correct_record(target, REVOCATIONS_REGISTER, add_keys).await?);
+        }
         for (number, expansion) in (1..).zip(self.cluster.list_expansions()) {
             let id = ExpansionRecord::get_register_id(number);
             let merge = |record: &mut ExpansionRecord| record.merge_record(&expansion);
