@@ -5,6 +5,8 @@
 A GET of 200 GB must use constant memory, read megabytes per seek, survive disks that stall halfway, and never
 send an unverified byte. Hedging must not waste bandwidth when every disk is slow, which is the normal state at peak.
 
+Hard disks later got [larger windows](whole-shard-reads.md).
+
 ## Windows instead of long streams
 
 One stream per shard and part needs the fewest requests. But replacing a slow disk then means opening another

@@ -26,6 +26,16 @@ tests:
         eval_time: 80m
         exp_samples: [{ labels: '{alertname="BarrowObjectsDegraded"}', value: 1 }]
 
+  - name: only a scrub that is more than a day behind raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'barrow_scrub_lag_seconds{disk="a"}', values: 80000x90 }
+      - { series: 'barrow_scrub_lag_seconds{disk="b"}', values: 86000+60x90 }
+    promql_expr_test:
+      - expr: count by (disk) (ALERTS{alertname="BarrowScrubBehind", alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{disk="b"}', value: 1 }]
+
   - name: missing metrics raise an alert
     interval: 1m
     promql_expr_test:
