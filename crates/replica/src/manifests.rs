@@ -12,6 +12,7 @@ use crate::replica::Replica;
 
 impl DiskHandler<StoreManifest> for Replica {
     async fn handle_call(self: &Arc<Self>, call: StoreManifest) -> DiskResult<StartVector> {
+        self.expedite_shards(call.upload);
         self.disk.store_manifest(call.upload, call.encoded_manifest).await?;
         self.extend_catch_up(WRITE_QUORUM).await
     }

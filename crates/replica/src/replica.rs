@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::active_uploads::ActiveUploads;
 use crate::read_limits::ReadLimits;
-use crate::state::{Activity, Backlog, Claims, IncomingShard};
+use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
 use crate::workers::Workers;
 
 /// How a replica tells repair what has happened to its files.
@@ -36,6 +36,7 @@ pub struct Replica {
     pub backlog: Mutex<Backlog>,
     pub active_uploads: Mutex<ActiveUploads>,
     pub activity: Activity,
+    pub hedging: DiskHedging,
     /// The client shards that the disk is receiving.
     pub incoming_shards: Mutex<BTreeMap<PartVersion, IncomingShard>>,
     pub claims: Claims,
@@ -58,6 +59,7 @@ impl Replica {
             backlog: Mutex::default(),
             active_uploads: Mutex::default(),
             activity: Activity::default(),
+            hedging: DiskHedging::default(),
             incoming_shards: Mutex::default(),
             claims: Claims::default(),
             read_limits: ReadLimits::default(),

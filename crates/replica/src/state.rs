@@ -1,6 +1,8 @@
 //! The parts of a replica's state that several of its modules use.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
@@ -8,7 +10,7 @@ use barrow_disk::registers::DigestGroup;
 use barrow_types::{PartNumber, Timestamp, UploadRef};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
 /// What a disk knows that it still has to do.
@@ -51,10 +53,37 @@ impl Activity {
     }
 }
 
+/// A stalled disk looks idle too, so its hedges need a bound.
+pub(crate) const MAX_HEDGES_PER_DISK: usize = 8;
+
+/// What the writers of one disk share.
+pub struct DiskHedging {
+    /// Each running hedge holds one.
+    pub permits: Semaphore,
+    pub last_staged: Mutex<Option<WriteTimes>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct WriteTimes {
+    /// When the shard's writer was created.
+    pub created_at: Instant,
+    /// When its last write was submitted.
+    pub started_at: Instant,
+    pub latency: Duration,
+}
+
+impl Default for DiskHedging {
+    fn default() -> Self {
+        Self { permits: Semaphore::new(MAX_HEDGES_PER_DISK), last_staged: Mutex::new(None) }
+    }
+}
+
 pub struct IncomingShard {
     pub upload: UploadRef,
     pub signed_at: Option<Timestamp>,
     pub handle: AbortHandle,
+    /// Set when a publication waits for the shard.
+    pub is_awaited: Arc<AtomicBool>,
 }
 
 /// A claim need only last until the claimant opens its stream, which marks the shard as in progress.

@@ -128,6 +128,21 @@ async fn paused_attempt_cannot_outrank_its_retry() -> Result<()> {
 }
 
 #[tokio::test]
+async fn idle_disks_hedge_writes_that_straggle() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    cluster.set_fault("all", "--straggle-rate 0.05 --straggle-delay 2s").await?;
+    let content = Content::new(1, 40 * PART_SIZE);
+    wait_until("a disk has hedged a write", || async {
+        client.upload_object(BUCKET, "master", content, PART_SIZE).await?;
+        Ok(get_total(&cluster, "barrow_write_hedged_shards_total").await? > 0.0)
+    })
+    .await?;
+    wait_for_twelve_holders(&cluster, "master").await?;
+    cluster.run_command(&["admin", "verify", &format!("{BUCKET}/master")]).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
 async fn four_slow_disks_leave_a_quorum() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     for disk in &cluster.list_disks()[..4] {

@@ -1,4 +1,5 @@
 //! Receives the shards of clients' parts.
 
+mod hedge;
 pub(crate) mod receiver;
 pub(crate) mod space;

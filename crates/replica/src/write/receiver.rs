@@ -1,10 +1,11 @@
 //! The disk's end of a shard stream.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
-use barrow_disk::{DiskError, DiskResult, Inventory, IoClass, MeteredShard, ShardWriter};
+use barrow_disk::{DiskError, DiskResult, Inventory, MeteredShard};
 use barrow_protocol::messages::{
     CancelShard, Command, Progress, ReadInventory, Record, ShardReply, ShardTarget, StoreRecord,
     WriteShard,
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable};
 use tokio::time::timeout;
 
+use super::hedge::HedgedWriter;
 use crate::handler::{DiskHandler, StreamHandler};
 use crate::replica::Replica;
 use crate::state::IncomingShard;
@@ -40,13 +42,15 @@ impl StreamHandler<WriteShard> for Replica {
         let key = call.target.version;
         let (handle, registration) = AbortHandle::new_pair();
         let ShardTarget { upload, signed_at, .. } = call.target;
-        let shard = IncomingShard { upload, signed_at, handle };
+        let is_awaited = Arc::<AtomicBool>::default();
+        let shard = IncomingShard { upload, signed_at, handle, is_awaited: is_awaited.clone() };
         self.incoming_shards.lock().insert(key, shard);
         self.activity.record_shard_start();
         let is_part = matches!(call.command, Command::Open);
         self.active_uploads.lock().record_shard_start(upload.register, is_part);
 
-        let mut receiver = ShardReceiver { replica: self, target: call.target, stream };
+        let mut receiver =
+            ShardReceiver { replica: self, target: call.target, stream, is_awaited: &is_awaited };
         let result =
             Abortable::new(receiver.write_shard(call.command, payload), registration).await;
         self.incoming_shards.lock().remove(&key);
@@ -65,6 +69,7 @@ struct ShardReceiver<'a> {
     replica: &'a Replica,
     target: ShardTarget,
     stream: Stream,
+    is_awaited: &'a AtomicBool,
 }
 
 impl ShardReceiver<'_> {
@@ -80,8 +85,7 @@ impl ShardReceiver<'_> {
         }
         // The shard is registered before the versions are read, so that of two concurrent attempts
         // at least one sees the other.
-        let mut writer =
-            self.replica.create_received_shard(upload, number, version, length, IoClass::Client)?;
+        let mut writer = HedgedWriter::new(self.replica, self.target, self.is_awaited)?;
         if let Command::Open = command {
             let part_state = meter.measure_wait(self.read_part_state()).await?;
             let highest_other = find_highest_other(&part_state.inventory, number, version);
@@ -101,7 +105,7 @@ impl ShardReceiver<'_> {
             return Err(describe_unexpected(&command));
         };
         append_chunk(&mut writer, &meter, payload).await?;
-        let staging = meter.measure_wait(writer.stage(part.clone()));
+        let staging = meter.measure_wait(writer.stage_shard(part));
         let staged = if let Command::Stage(_) = command {
             let staged = staging.await?;
             self.send_reply(Ok(Progress::Staged)).await?;
@@ -166,12 +170,12 @@ impl ShardReceiver<'_> {
 }
 
 async fn append_chunk(
-    writer: &mut ShardWriter,
+    writer: &mut HedgedWriter<'_>,
     meter: &MeteredShard,
     chunk: Bytes,
 ) -> DiskResult<()> {
     let size = chunk.len() as u64;
-    meter.measure_wait(writer.append(chunk)).await.inspect(|()| meter.record_append(size))
+    meter.measure_wait(writer.append_chunk(chunk)).await.inspect(|()| meter.record_append(size))
 }
 
 fn describe_unexpected(command: &Command) -> CallError {
