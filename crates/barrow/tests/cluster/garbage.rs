@@ -233,6 +233,8 @@ async fn slow_get_survives_an_overwrite_and_a_delete() -> Result<()> {
     // Larger than the gateway's read-ahead and the socket buffers together.
     let content = Content::new(1, 96 * MIB);
     client.upload_object(BUCKET, "master", content, 8 * MIB).await?;
+    // A disk that was slow has missed shards, and repair ends with the deletion.
+    wait_for_file_count(&cluster, 13).await?;
     let response = client.send_once(&Request::for_object(Method::GET, BUCKET, "master")).await?;
 
     client.put_object(BUCKET, "master", Content::new(2, PART_SIZE)).await?;
