@@ -30,11 +30,13 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
     loop {
         replica.activity.shard_started.notified().await;
         let (mut classifier, mut peers) = (Classifier::default(), None::<(WriteEstimate, Instant)>);
+        let mut group_interval = Duration::ZERO;
         while replica.activity.has_recent_shard(IDLE_TIMEOUT)
             || replica.disk.count_announced_bytes() > 0
         {
             sleep(CHECK_INTERVAL).await;
             let own = replica.disk.get_report().writes;
+            group_interval = group_interval.max(replica.disk.get_group_interval());
             let recent = peers.filter(|(_, time)| time.elapsed() < PEER_RATE_RETENTION);
             let is_plainly_normal =
                 own.delay < MIN_LAG || recent.is_some_and(|(median, _)| !is_slower(own, median));
@@ -42,7 +44,8 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
                 classifier = Classifier::default();
             } else if let Some(median) = read_peer_median(&replica).await {
                 peers = Some((median, Instant::now()));
-                classifier.record_comparison(replica.disk.get_report().writes, median);
+                let own = replica.disk.get_report().writes;
+                classifier.record_comparison(own, median, group_interval);
                 publish_state(&replica, classifier.is_slow);
             }
         }
@@ -84,18 +87,32 @@ struct Classifier {
     is_slow: bool,
     /// The latest comparisons that all contradict `is_slow`.
     contradiction_count: usize,
+    /// How much less than a disk at [`SLOW_RATE_RATIO`] it wrote during those, in its peers' time.
+    lost_time: Duration,
 }
 
 impl Classifier {
-    fn record_comparison(&mut self, own: WriteEstimate, median: WriteEstimate) {
+    /// The estimates of a disk that commits in groups swing within each `group_interval`, and every
+    /// disk that is wrongly skipped costs rebuilds. So it is slow only once it has lost half of one.
+    fn record_comparison(
+        &mut self,
+        own: WriteEstimate,
+        median: WriteEstimate,
+        group_interval: Duration,
+    ) {
         // Uploads skip a slow disk until its lag is small, so only its rate shows a recovery.
         let is_lagging = self.is_slow || own.delay.saturating_sub(median.delay) >= MIN_LAG;
         let is_slow = is_lagging && is_slower(own, median);
-        self.contradiction_count =
-            if is_slow == self.is_slow { 0 } else { self.contradiction_count + 1 };
-        if self.contradiction_count == CONFIRMATION_COUNT {
-            *self = Self { is_slow, contradiction_count: 0 };
+        if is_slow != self.is_slow {
+            let ratio = own.bytes_per_second as f64 / median.bytes_per_second.max(1) as f64;
+            self.contradiction_count += 1;
+            self.lost_time += CHECK_INTERVAL.mul_f64((SLOW_RATE_RATIO - ratio).max(0.0));
+            let is_explained_by_groups = is_slow && self.lost_time < group_interval / 2;
+            if self.contradiction_count < CONFIRMATION_COUNT || is_explained_by_groups {
+                return;
+            }
         }
+        *self = Self { is_slow, ..Self::default() };
     }
 }
 
@@ -105,11 +122,19 @@ mod tests {
 
     /// Each of `loads` is a rate in percent of the peers', and a lag behind them in seconds.
     fn classify_loads(loads: &[(u64, u64)]) -> bool {
+        classify_grouped_loads(loads, Duration::ZERO)
+    }
+
+    fn classify_grouped_loads(loads: &[(u64, u64)], group_interval: Duration) -> bool {
         let median = WriteEstimate { delay: Duration::from_secs(30), bytes_per_second: 100 };
         let mut classifier = Classifier::default();
         for &(bytes_per_second, lag_seconds) in loads {
             let delay = median.delay + Duration::from_secs(lag_seconds);
-            classifier.record_comparison(WriteEstimate { delay, bytes_per_second }, median);
+            classifier.record_comparison(
+                WriteEstimate { delay, bytes_per_second },
+                median,
+                group_interval,
+            );
         }
         classifier.is_slow
     }
@@ -120,6 +145,14 @@ mod tests {
         assert!(!classify_loads(&[(90, 100); 10]));
         assert!(!classify_loads(&[(10, 0); 10]));
         assert!(!classify_loads(&[(10, 5), (100, 5), (10, 5)]));
+    }
+
+    #[test]
+    fn disk_that_commits_in_groups_is_slow_sooner_the_slower_it_is() {
+        let interval = Duration::from_secs(2);
+        assert!(!classify_grouped_loads(&[(60, 2); 8], interval));
+        assert!(classify_grouped_loads(&[(60, 2); 16], interval));
+        assert!(classify_grouped_loads(&[(1, 2); 5], interval));
     }
 
     #[test]

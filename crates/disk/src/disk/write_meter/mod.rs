@@ -213,6 +213,12 @@ impl Disk {
         (MeteredShard { disk: self.clone(), id, is_durable: false }, delay)
     }
 
+    /// Returns the time between two groups of commits, or zero if shards commit one by one.
+    pub fn get_group_interval(&self) -> Duration {
+        let meter = self.0.write_meter.lock();
+        if meter.group_bytes == 0 { Duration::ZERO } else { meter.compute_commit_gap() }
+    }
+
     /// Returns the bytes that the announced shards have yet to write.
     pub fn count_announced_bytes(&self) -> u64 {
         let meter = self.0.write_meter.lock();
