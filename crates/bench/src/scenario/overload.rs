@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_client::Client;
+use barrow_client::{Client, StatusCode};
 
 use super::ScenarioArguments;
 use super::findings::{Findings, Limit};
@@ -63,7 +63,14 @@ pub(super) async fn run_skew(arguments: &ScenarioArguments) -> Result<Findings> 
 /// Times health checks and Aborts. The recording counts their failures.
 async fn probe_node(state: Arc<LoadState>, client: Client) {
     for index in 0..u64::MAX {
-        let _ = state.time_request(Operation::Health, client.send(&build_health_request())).await;
+        let check_health = async {
+            match client.send_once(&build_health_request()).await {
+                // The busiest node withdraws from the load balancer, which is an answer too.
+                Err(error) if error.get_status() == Some(StatusCode::SERVICE_UNAVAILABLE) => Ok(()),
+                result => result.map(drop),
+            }
+        };
+        let _ = state.time_request(Operation::Health, check_health).await;
         let key = format!("probe-{index}");
         let create = client.create_upload(&state.workload.bucket, &key);
         if let Ok(upload) = state.time_request(Operation::Create, create).await {
