@@ -38,3 +38,20 @@ The types that a disk puts into replies (`DiskReport`, `DiskError`, `Inventory`)
 `disk`, next to the code that fills them, so `protocol` depends on `disk` for types. `bench` uses
 `testing/testkit` for its local clusters, because `barrow bench scenario` and `barrow demo` are
 documented commands of the one binary.
+
+## Cycles between modules
+
+Shared state moved to a `state` module, and the items that two modules both needed moved down. In
+`disk`, opening, uploads, temporary files, activity and the write meter all implement `Disk` and use its
+fields. They became its submodules, so their cycle with it remains inside one top-level module. The
+compiler does not check the direction between modules, only between crates.
+
+## Speed
+
+1806e60 against 8b28ef5, in 3 alternating runs on a noisy machine. No master failed.
+
+| Profile, MB/s | Before | After |
+|---|---|---|
+| `cpu` ingest | 1,466, 3,265, 3,450 | 3,589, 3,396, 1,915 |
+| `cpu` read, median | 9,512 | 9,395 |
+| `degraded-peak` | 385, 386, 374 | 385, 383, 382 |

@@ -74,9 +74,9 @@ small receive buffers and the I/O queue's window are unchanged.
 
 ## Hedging
 
-Write hedging is removed. It covered shards of up to 2 MiB, and the hard-disk profiles have shards of
-8 MiB, so it never ran there. On the rig's short runs with small parts it had gained 10 to 12 points.
-Those were not run again.
+Write hedging was removed with the other rules, because it covers only shards of up to 2 MiB and so
+never runs with parts of 64 MiB. It was restored without its switch: it has a measured gain of 10 to 12
+points on `straggle` and `degraded-peak`, which are at 96% and 95% with it.
 
 ## What remains
 
@@ -84,7 +84,8 @@ Those were not run again.
 and 16 masters failed, in two seeds. 23 new seeds at a load of about 700 gave a median of 69%, and
 no failed master. Three of them, at 65%, 74% and 75%, gave 87%, 90% and 98% on the final build at a
 lower load. Seeds 2001 to 2006 gave 81 to 96% on that build, and 6 masters failed at 87 s in flight.
-`slow-set` fell from 99.7% to 88%; whether CPU time or the new rules caused that is not known.
+On idle machines, [102 new seeds](../docs/performance/sweep.md) gave a median of 91%, `slow-set` 99%
+instead of 88%, and `drift-slow-disk` 15 s at 53%.
 
 - **Moving faults** give 32 to 74%. After the fourth disk, each missed shard costs 9 transfers, and
   Complete takes 30 to 90 s. The roofline also lets a disk with high latency have 384 writes in
