@@ -9,6 +9,8 @@ use crate::repair::{upload_master, verify_master, wait_for_status};
 use crate::{BUCKET, KIB, MIB, start_cluster};
 
 const CAPACITY: u64 = 32 * MIB;
+/// Of a disk of up to [`CAPACITY`].
+const RESERVE_BYTES: u64 = 2 * MIB;
 const INSUFFICIENT_STORAGE: Option<u16> = Some(507);
 
 fn get_error_status<T>(result: barrow_client::Result<T>) -> Option<u16> {
@@ -25,30 +27,31 @@ async fn limit_capacity(cluster: &Cluster, disk_count: usize, capacity: u64) -> 
     .await
 }
 
-/// Stores objects until `disk_count` disks are full, and returns their keys.
+/// Stores objects, shrinks `disk_count` disks until they are just full, and returns the keys.
 async fn fill_disks(cluster: &Cluster, client: &Client, disk_count: usize) -> Result<Vec<String>> {
-    limit_capacity(cluster, disk_count, CAPACITY).await?;
-    let mut keys = Vec::new();
-    loop {
-        let status = cluster.get_status().await?;
-        if (0..disk_count).all(|index| status["nodes"][index]["disks"][0]["is_full"] == true) {
-            return Ok(keys);
-        }
-        // Large objects first; small ones then leave no gap above the reserve.
-        let size = if keys.len() < 3 { 72 * MIB } else { MIB };
-        let key = format!("filler{}", keys.len());
-        let status = get_error_status(client.put_object(BUCKET, &key, Content::new(1, size)).await);
-        assert!([None, INSUFFICIENT_STORAGE].contains(&status), "{status:?}");
-        keys.push(key);
+    let keys = ["filler0", "filler1"].map(String::from);
+    for key in &keys {
+        client.put_object(BUCKET, key, Content::new(1, 72 * MIB)).await?;
     }
+    cluster.wait_until_healthy().await?;
+    limit_capacity(cluster, disk_count, CAPACITY).await?;
+    let status = cluster.get_status().await?;
+    for (index, disk) in cluster.list_disks()[..disk_count].iter().enumerate() {
+        let available_bytes = status["nodes"][index]["disks"][0]["available_bytes"].as_u64();
+        let used_bytes = CAPACITY - available_bytes.expect("a serving disk reports its space");
+        let capacity = used_bytes + RESERVE_BYTES - 64 * KIB;
+        cluster.set_fault(&disk.id, &format!("--capacity {capacity}")).await?;
+    }
+    wait_for_status(cluster, "the disks are full", |status| {
+        (0..disk_count).all(|index| status["nodes"][index]["disks"][0]["is_full"] == true)
+    })
+    .await?;
+    Ok(keys.into())
 }
 
 async fn delete_objects(client: &Client, keys: &[String]) -> Result<()> {
     for key in keys {
-        // A key whose PutObject was refused has no register.
-        if client.head_object(BUCKET, key).await.is_ok() {
-            client.delete_object(BUCKET, key).await?;
-        }
+        client.delete_object(BUCKET, key).await?;
     }
     Ok(())
 }
@@ -76,7 +79,8 @@ async fn full_set_refuses_growth_but_reads_completes_aborts_and_deletes() -> Res
     let deletions = stream::iter(0..50_000)
         .map(|index| async move { client.delete_object(BUCKET, &format!("absent{index}")).await });
     let flood = deletions.buffer_unordered(32).try_collect::<()>().await;
-    assert_eq!(get_error_status(flood), INSUFFICIENT_STORAGE);
+    let error = flood.expect_err("the reserve must become low");
+    assert_eq!(error.get_status().map(u16::from), INSUFFICIENT_STORAGE, "{error}");
 
     verify_master(client, 0).await?;
     client.complete_upload(&completed, &[part]).await?;
