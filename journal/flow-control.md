@@ -94,3 +94,19 @@ instead of 88%, and `drift-slow-disk` 15 s at 53%.
 - **Under overload, surviving parts use their third attempt**, so one failed stream ends a master. Two
   cases in which parts failed with 500 gave 13% and 16%; the other overload cases gave 75% and 88%.
   A spare stream for a last attempt, or a second write after a failed fsync, was not tried.
+
+## Hard disks
+
+The rules were developed on disks that commit shard by shard. On `hdd-degraded`, group commit and
+readers made the rates of healthy disks swing by more than 13%. One run called them slow 16 times, and
+Complete spent 17 s on rebuilds. A disk that commits in groups must now also have lost time, in
+proportion to the group interval. Single runs:
+
+| Lost time that makes a disk slow | Healthy disks called slow | Complete p50 | Ingest |
+|---|---|---|---|
+| None | 16 | 17 s | 48% |
+| **Half an interval** | 1 | 2.4 s | 59% |
+| A whole interval | 1 | 3.5 s | 61% |
+
+The last two do not differ by more than the noise, and half an interval finds a slow disk sooner. Ingest
+was 77% before admission used the write delay, but readers then got 2% instead of 9%.
