@@ -76,7 +76,9 @@ small receive buffers and the I/O queue's window are unchanged.
 
 Write hedging was removed with the other rules, because it covers only shards of up to 2 MiB and so
 never runs with parts of 64 MiB. It was restored without its switch: it has a measured gain of 10 to 12
-points on `straggle` and `degraded-peak`, which are at 96% and 95% with it.
+points on `straggle` and `degraded-peak`, which are at 96% and 95% with it. On `hdd` with parts of 8 MiB it
+gains nothing (68.5% with it and 68.7% without, one run each), because that model has no stragglers. Remove
+it if only those figures count.
 
 ## What remains
 
