@@ -43,6 +43,8 @@ def test_sync_transfers_a_tree_once(sync_tool_name, cluster, s3, bucket, tmp_pat
     for name, content in TREE.items():
         (source_directory / name).parent.mkdir(parents=True, exist_ok=True)
         (source_directory / name).write_bytes(content)
+        # LastModified has whole seconds, as in S3, so a file of the upload's second looks newer.
+        os.utime(source_directory / name, (1e9, 1e9))
 
     tool.sync_directory(source_directory, bucket)
     objects = s3.list_objects_v2(Bucket=bucket)["Contents"]

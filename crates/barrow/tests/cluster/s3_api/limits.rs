@@ -63,6 +63,8 @@ async fn connections_are_replaced_when_the_queue_depth_needs_another_buffer() ->
     large_buffer.expect_response(CONTINUE).await?;
     let mut waiters = try_join_all((0..300).map(|_| start_put(&cluster, 1))).await?;
     wait_for_queue_depth(&cluster, 300).await?;
+    // The listener follows the queue depth when it accepts a connection, such as this request's.
+    cluster.create_node_client(0).head_object(BUCKET, "absent").await.unwrap_err();
     let mut small_buffer = start_put(&cluster, 1).await?;
     assert!(is_closed_after_put(large_buffer).await?);
 
@@ -70,10 +72,13 @@ async fn connections_are_replaced_when_the_queue_depth_needs_another_buffer() ->
     small_buffer.expect_response(CONTINUE).await?;
     wait_for_queue_depth(&cluster, 0).await?;
     assert!(is_closed_after_put(small_buffer).await?);
-    let mut replacement = start_put(&cluster, 1).await?;
-    replacement.expect_response(CONTINUE).await?;
-    assert!(!is_closed_after_put(replacement).await?);
-    Ok(())
+    // The first connection may still get the small buffer.
+    wait_until("a new connection stays open", || async {
+        let mut replacement = start_put(&cluster, 1).await?;
+        replacement.expect_response(CONTINUE).await?;
+        Ok(!is_closed_after_put(replacement).await?)
+    })
+    .await
 }
 
 #[tokio::test]
