@@ -72,12 +72,11 @@ async fn slow_quorum_disk_limits_the_bodies_in_flight() -> Result<()> {
     let upload = client.create_upload(BUCKET, "master").await?;
     cluster.set_fault(&cluster.nodes[8].disks[0].id, "--bandwidth 1MB").await?;
     cluster.kill_nodes(9..12).await?;
-    // Each shard takes the slow disk 1 s, so at most 5 are ahead of a first attempt. Others
-    // hold a permit until the disks have told them to wait.
-    let content = Content::new(1, 20 * 8 * MIB);
-    let parts = client.upload_parts(&upload, content, 8 * MIB, 20).await?;
+    // Each shard takes the slow disk 1 s, so at most 5 are ahead of a first attempt.
+    let content = Content::new(1, 12 * 8 * MIB);
+    let parts = client.upload_parts(&upload, content, 8 * MIB, 12).await?;
     let peak = get_gateway_metric(&cluster, "barrow_admission_permits_in_use_peak").await?;
-    assert!(peak <= 14.0, "{peak} bodies were in flight");
+    assert!(peak <= 8.0, "{peak} bodies were in flight");
     client.complete_upload(&upload, &parts).await?;
     Ok(())
 }
