@@ -26,7 +26,7 @@ pub struct OpenUpload<'a> {
     key: LocatedKey,
     id: UploadId,
     /// The checksum that Complete requires of every part.
-    pub checksum_algorithm: Option<ChecksumAlgorithm>,
+    pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
 }
 
 impl OpenUpload<'_> {
@@ -143,8 +143,7 @@ impl Gateway {
             // An upload that outlives an epoch has been reopened.
             self.read_upload(key, id).await?;
         }
-        let checksum_algorithm = settings.checksum.map(|(_, algorithm)| algorithm);
-        Ok(OpenUpload { gateway: self, key: key.clone(), id, checksum_algorithm })
+        Ok(OpenUpload { gateway: self, key: key.clone(), id, checksum: settings.checksum })
     }
 
     /// Returns the settings and the running epoch of a multipart upload.

@@ -115,8 +115,8 @@ async fn run_part_copy(request: Request) -> Result<Document> {
         Some(header) => resolve_copy_range(header, source.info.size)?,
         None => 0..source.info.size,
     };
-    let mut body =
-        open_source(&source, range, upload.checksum_algorithm, Default::default()).await?;
+    let algorithm = upload.checksum.map(|(_, algorithm)| algorithm);
+    let mut body = open_source(&source, range, algorithm, Default::default()).await?;
     let part = upload.upload_part(&create_part_request(&request, number), &mut body).await;
     let part = part.map_err(|error| body.explain_error(error))?;
 

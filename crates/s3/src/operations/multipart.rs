@@ -86,7 +86,7 @@ async fn write_part(
 ) -> Result<PartInfo> {
     let write = async {
         let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
-        if let Some(algorithm) = upload.checksum_algorithm {
+        if let Some((_, algorithm)) = upload.checksum {
             require_checksum(request, algorithm)?;
         }
         upload.upload_part(part_request, body).await.map_err(|error| body.explain_error(error))

@@ -1,6 +1,7 @@
 //! The value of a bucket's register, as a state machine without I/O.
 
 mod copy;
+mod cors;
 mod lifecycle;
 mod settings;
 mod v1;
@@ -11,6 +12,7 @@ use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use serde::{Deserialize, Serialize};
 
 pub use self::copy::BucketCopy;
+pub use self::cors::CorsRule;
 pub use self::lifecycle::*;
 pub use self::settings::*;
 pub use self::versioning::*;
