@@ -3,6 +3,7 @@
 pub mod calls;
 mod listing;
 mod revoke_key;
+mod stop_check;
 mod uploads;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 
 use crate::calls::*;
 pub use crate::revoke_key::RevokeKey;
+pub use crate::stop_check::CheckStop;
 use barrow_s3::{
     AdminAccess, AdminHandler, ErrorCode, QuorumRequirement, Result, S3Error, parse_version_id,
 };
@@ -40,7 +42,11 @@ impl AdminHandler for AdminApi {
         match path.strip_prefix(PATH_PREFIX) {
             None
             | Some(
-                GetNodeReport::NAME | GetLayout::NAME | GetClusterStatus::NAME | ListUploads::NAME,
+                GetNodeReport::NAME
+                | GetLayout::NAME
+                | GetClusterStatus::NAME
+                | CheckStop::NAME
+                | ListUploads::NAME,
             ) => AdminAccess::Monitor,
             Some(
                 InspectKey::NAME | VerifyObject::NAME | ListKeysAtRisk::NAME | ListAvailable::NAME,
@@ -52,7 +58,11 @@ impl AdminHandler for AdminApi {
     fn get_quorum_requirement(&self, path: &str) -> QuorumRequirement {
         match path.strip_prefix(PATH_PREFIX) {
             Some(
-                GetNodeReport::NAME | GetLayout::NAME | GetClusterStatus::NAME | ChangeFaults::NAME,
+                GetNodeReport::NAME
+                | GetLayout::NAME
+                | GetClusterStatus::NAME
+                | CheckStop::NAME
+                | ChangeFaults::NAME,
             ) => QuorumRequirement::Diagnostic,
             Some(FormatCluster::NAME | ResetSet::NAME) => QuorumRequirement::Recovery,
             _ => QuorumRequirement::Required,
@@ -89,6 +99,9 @@ impl AdminApi {
             GetClusterStatus::NAME => {
                 encode_reply::<GetClusterStatus>(administration.get_cluster_status().await)
             }
+            CheckStop::NAME => encode_reply::<CheckStop>(
+                decode_call::<CheckStop>(body)?.execute(&self.node).await?,
+            ),
             GetLayout::NAME => encode_reply::<GetLayout>(self.get_layout().await),
             ListAvailable::NAME => encode_reply::<ListAvailable>(
                 listing::list_available(&self.node.gateway, decode_call(body)?).await?,

@@ -22,6 +22,7 @@ mod upload_tracker;
 pub use administration::Administration;
 pub use administration::formatting::{FormatError, FormatReport, ResetReport};
 pub use administration::risks::LostObjectDeletion;
+pub use administration::stop_check::StopCheck;
 pub use gauges::export_gauges;
 pub use maintained::MaintainedReplica;
 pub use opening::get_disk_status;

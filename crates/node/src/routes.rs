@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use barrow_maintenance::MaintainedReplica;
 use barrow_protocol::messages::{
-    AnnounceExpansions, CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard, ExchangeStarts,
-    FormatDisk, GetConfigSummary, GetGatewayLoad, IsPutRunning, IsUploadIdle, ListChangedUploads,
-    ListDiskStatuses, ListFiles, ListKeysAtRisk, ListMissingHolders, ListOpenUploads, ListVersions,
-    Ping, Propose, ReadClock, ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp,
-    ReadManifest, ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease,
-    ReportVersion, ReserveUpload, RestoreRegisters, ScanClaims, ScanIndexes, StartRepair,
-    StartScrub, StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister,
-    VerifyShard, WriteRebuiltShard, WriteShard,
+    AnnounceExpansions, AssessStop, CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard,
+    ExchangeStarts, FormatDisk, GetConfigSummary, GetGatewayLoad, IsPutRunning, IsUploadIdle,
+    ListChangedUploads, ListDiskStatuses, ListFiles, ListKeysAtRisk, ListMissingHolders,
+    ListOpenUploads, ListVersions, Ping, Propose, ReadClock, ReadCopies, ReadFormatState,
+    ReadInventory, ReadInventoryForCatchUp, ReadManifest, ReadRevocations, ReadShard,
+    ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion, ReserveUpload,
+    RestoreRegisters, ScanClaims, ScanIndexes, StartRepair, StartScrub, StoreManifest, StoreRecord,
+    SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard, WriteRebuiltShard, WriteShard,
 };
 use barrow_replica::Replica;
 use barrow_rpc::Service;
@@ -35,6 +35,7 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_node_call::<ListDiskStatuses>();
     router.add_disk_call::<MaintainedReplica, ListKeysAtRisk>();
     router.add_disk_call::<MaintainedReplica, SummarizeSet>();
+    router.add_disk_call::<MaintainedReplica, AssessStop>();
 
     router.add_disk_call::<Replica, ExchangeStarts>();
     router.add_disk_call::<Replica, ListVersions>();

@@ -10,6 +10,7 @@ mod output;
 mod probe;
 mod risks;
 mod status;
+mod stop_check;
 
 use std::process::ExitCode;
 
@@ -28,6 +29,8 @@ use crate::ConfigArgument;
 pub enum AdminCommand {
     /// Show nodes, disks, queues, redundancy and repair. Exits 0 if healthy, 1 if degraded, 2 if at risk or unknown
     Status(ReportArguments),
+    /// Tell whether all reads, writes and open uploads keep working without these nodes. Exits 0 if so, 1 if not
+    CanStop(stop_check::CanStopArguments),
     /// Serve a live view of the cluster to a browser on this machine
     Dashboard(dashboard::DashboardArguments),
     /// Show which disks hold an object or an upload
@@ -105,6 +108,7 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
         AdminCommand::Status(report) => {
             return status::print_status(&report.config.create_admin_client()?, report.json).await;
         }
+        AdminCommand::CanStop(arguments) => return stop_check::print_stop_check(arguments).await,
         AdminCommand::Dashboard(arguments) => dashboard::serve_dashboard(arguments).await?,
         AdminCommand::Inspect { key, version_id, upload_id, report } => {
             let client = report.config.create_admin_client()?;

@@ -26,6 +26,7 @@ mod replaced_parts;
 mod s3_api;
 mod setup;
 mod slow_readers;
+mod stop_check;
 mod stored_formats;
 mod stragglers;
 mod versions;

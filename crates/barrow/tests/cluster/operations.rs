@@ -17,13 +17,13 @@ fn configure_small_cluster() -> ClusterBuilder {
 }
 
 /// Returns the exit status and both outputs of `barrow COMMAND`.
-async fn run_command(cluster: &Cluster, command: &str) -> Result<(i32, String)> {
+pub async fn run_command(cluster: &Cluster, command: &str) -> Result<(i32, String)> {
     let output = cluster.try_command(&Vec::from_iter(command.split(' '))).await?;
     let text = String::from_utf8([output.stdout, output.stderr].concat())?;
     Ok((output.status.code().unwrap_or(-1), text))
 }
 
-async fn wait_for_output(
+pub async fn wait_for_output(
     cluster: &Cluster,
     command: &str,
     exit_code: i32,

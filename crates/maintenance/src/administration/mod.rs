@@ -9,6 +9,7 @@ mod lost_set;
 pub(crate) mod risks;
 mod shared_records;
 pub(crate) mod status;
+pub(crate) mod stop_check;
 
 use std::sync::Arc;
 

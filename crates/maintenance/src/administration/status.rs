@@ -67,7 +67,7 @@ impl Administration {
         }
     }
 
-    async fn get_node_status(&self, node: NodeId) -> NodeStatus {
+    pub(super) async fn get_node_status(&self, node: NodeId) -> NodeStatus {
         let reply = self.cluster.call_node(node, &ListDiskStatuses).await;
         let error = reply.as_ref().err().map(CallError::to_string);
         let disks = reply.unwrap_or_else(|_| {
@@ -103,13 +103,7 @@ fn combine_repair_statuses<'a>(disks: impl Iterator<Item = &'a DiskStatus>) -> R
 impl Administration {
     /// Asks `candidates` in turn to summarize `set`.
     pub(crate) async fn get_set_status(&self, set: &SetClient, candidates: MemberSet) -> SetStatus {
-        let health = set.get_health();
-        let preferred = candidates - health.slow - health.failed;
-        for member in preferred.iter().chain((candidates - preferred).iter()) {
-            if let Ok(reply) = set.call_member(member, &SummarizeSet).await {
-                return reply.value;
-            }
-        }
-        create_set_status(set)
+        let status = set.call_first_member(candidates, &SummarizeSet).await;
+        status.unwrap_or_else(|| create_set_status(set))
     }
 }

@@ -1,6 +1,7 @@
 //! Counts the objects of one set by their live holders. One member does it for the set.
 
 pub(crate) mod risks;
+mod stop_impact;
 pub(crate) mod uploads;
 
 use std::sync::Arc;

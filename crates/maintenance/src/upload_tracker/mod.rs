@@ -3,6 +3,7 @@
 //! An examination stays valid for a member until that member restarts, and is repeated when a
 //! member reports a change. All times are monotonic, so a wrong clock hides no part.
 
+mod dependence;
 #[cfg(test)]
 mod tests;
 
@@ -94,6 +95,14 @@ struct Entry {
 }
 
 impl Entry {
+    /// Returns the members for which `parts` is valid, apart from changes in their grace period.
+    fn select_examined(&self, members: &Members, now: Instant) -> MemberSet {
+        match self.changed_since {
+            Some(time) if time + GRACE_PERIOD <= now => MemberSet::EMPTY,
+            _ => self.respondents & select_continuous(members, self.examined_poll),
+        }
+    }
+
     fn schedule_examination(&mut self, due_at: Instant) {
         self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
     }
@@ -317,10 +326,7 @@ impl Tracker {
     pub(crate) fn list_redundancies(&self, live: MemberSet) -> Vec<UploadRedundancy> {
         let now = Instant::now();
         let describe_upload = |(upload, entry): (&UploadRef, &Entry)| {
-            let examined = match entry.changed_since {
-                Some(time) if time + GRACE_PERIOD <= now => MemberSet::EMPTY,
-                _ => entry.respondents & select_continuous(&self.members, entry.examined_poll),
-            };
+            let examined = entry.select_examined(&self.members, now);
             let is_restarted =
                 !(live - select_continuous(&self.members, entry.examined_poll)).is_empty();
             let parts = entry.parts.iter().filter(|part| is_restarted || part.counted_from <= now);

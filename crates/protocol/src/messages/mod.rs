@@ -12,6 +12,7 @@ mod placement;
 mod read;
 mod registers;
 mod repair;
+mod stop_check;
 mod write;
 
 pub use administration::*;
@@ -25,4 +26,5 @@ pub use placement::*;
 pub use read::*;
 pub use registers::*;
 pub use repair::*;
+pub use stop_check::*;
 pub use write::*;

@@ -140,6 +140,22 @@ impl SetClient {
         }
     }
 
+    /// Calls `candidates` in turn, the healthy ones first, until one replies.
+    pub async fn call_first_member<C: DiskCall>(
+        &self,
+        candidates: MemberSet,
+        call: &C,
+    ) -> Option<C::Reply> {
+        let health = self.get_health();
+        let preferred = candidates - health.slow - health.failed;
+        for member in preferred.iter().chain((candidates - preferred).iter()) {
+            if let Ok(reply) = self.call_member(member, call).await {
+                return Some(reply.value);
+            }
+        }
+        None
+    }
+
     /// Sends the same call to `members`.
     pub fn call_members<C: DiskCall>(
         &self,

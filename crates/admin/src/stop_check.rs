@@ -1,0 +1,33 @@
+//! The admin call behind `barrow admin can-stop`.
+
+use barrow_maintenance::StopCheck;
+use barrow_node::Node;
+use barrow_s3::{Result, S3Error};
+use http::Method;
+use serde::{Deserialize, Serialize};
+
+use crate::calls::AdminCall;
+
+/// Tells whether every set keeps its quorums while all of `nodes` are down.
+#[derive(Serialize, Deserialize)]
+pub struct CheckStop {
+    pub nodes: Vec<String>,
+}
+
+impl AdminCall for CheckStop {
+    const NAME: &str = "can-stop";
+    const METHOD: Method = Method::GET;
+    type Reply = StopCheck;
+}
+
+impl CheckStop {
+    pub(crate) async fn execute(&self, node: &Node) -> Result<StopCheck> {
+        node.cluster.attempt_map_refresh().await;
+        let map = node.cluster.get_map();
+        let find_node = |name: &String| {
+            map.find_node(name).ok_or_else(|| S3Error::from_invalid_value("node", name))
+        };
+        let nodes: Vec<_> = self.nodes.iter().map(find_node).collect::<Result<_>>()?;
+        Ok(node.administration.check_stop(&nodes).await)
+    }
+}

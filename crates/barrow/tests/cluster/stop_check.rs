@@ -1,0 +1,84 @@
+//! `barrow admin can-stop`.
+
+use anyhow::Result;
+use barrow_client::Content;
+
+use crate::operations::{run_command, wait_for_output};
+use crate::repair::wait_for_status;
+use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
+
+#[tokio::test]
+async fn rolling_restart_passes_a_dead_disk_and_keeps_the_write_quorum() -> Result<()> {
+    let builder = configure_cluster().with_nodes(6).with_disks_per_node(2);
+    let (cluster, client) = start_cluster_with(builder).await?;
+    client.put_object(BUCKET, "old", Content::new(0, MIB)).await?;
+    cluster.set_fault("node5/disk0", "--error-rate 1").await?;
+    wait_for_output(&cluster, "admin status", 1, "11 of 12 serving").await?;
+    wait_for_output(&cluster, "admin can-stop node0 node5", 1, "8 disks would remain").await?;
+    wait_for_output(&cluster, "admin can-stop node0 node1", 1, "not serving: node5/disk0").await?;
+    wait_for_output(&cluster, "admin can-stop node6", 2, r#"no node named "node6""#).await?;
+
+    let client = cluster.create_node_client(5);
+    for index in 0..5 {
+        let previous_index = (index + 5) % 6;
+        let command = format!("admin can-stop node{index} --after node{previous_index} --wait 2m");
+        let (exit_code, output) = run_command(&cluster, &command).await?;
+        assert!(exit_code == 0 && output.contains("at least 9 of 12"), "{output}");
+        cluster.kill_node(index).await?;
+        client.put_object(BUCKET, &index.to_string(), Content::new(1, MIB)).await?;
+        client.verify_object(BUCKET, "old", Content::new(0, MIB)).await?;
+        if index > 0 {
+            client.verify_object(BUCKET, &previous_index.to_string(), Content::new(1, MIB)).await?;
+        }
+        let command = format!("admin can-stop node{}", (index + 1) % 5);
+        assert_eq!(run_command(&cluster, &command).await?.0, 1);
+        cluster.start_node(index).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_cannot_stop_while_an_object_or_a_part_needs_its_shard() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let client = cluster.create_node_client(0);
+    let upload = client.create_upload(BUCKET, "open").await?;
+    let disk_ids = ["node9/disk0", "node10/disk0", "node11/disk0"];
+    for disk_id in disk_ids {
+        cluster.set_fault(disk_id, "--error-rate 1").await?;
+    }
+    client.upload_part(&upload, 1, Content::new(1, 64 * MIB)).await?;
+    client.put_object(BUCKET, "object", Content::new(2, 64 * MIB)).await?;
+    // The three disks serve again, but have no room for the shards that they missed.
+    for disk_id in disk_ids {
+        cluster.set_fault(disk_id, "--error-rate 0 --capacity 8MB").await?;
+    }
+    cluster.kill_node(8).await?;
+    wait_for_status(&cluster, "11 disks are live", |it| it["sets"][0]["live_disk_count"] == 11)
+        .await?;
+    wait_for_output(&cluster, "admin can-stop node1", 1, "1 objects and 1 open uploads").await?;
+    wait_for_output(&cluster, "admin can-stop node9 --json", 0, r#""can_stop": true"#).await?;
+    wait_for_output(&cluster, "admin can-stop node9 --after node8", 1, "node8: ").await?;
+
+    cluster.clear_fault("all").await?;
+    wait_for_output(&cluster, "admin can-stop node1", 0, "at least 10 of 12").await
+}
+
+#[tokio::test]
+async fn lost_object_and_lost_part_do_not_prevent_a_stop() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "open").await?;
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    client.put_object(BUCKET, "object", Content::new(2, MIB)).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..12).await?;
+    let files = cluster.list_disks()[..5].iter().flat_map(|it| it.list_files()).collect::<Vec<_>>();
+    for (path, _) in files.iter().filter(|(path, _)| path.extension() == Some("shard".as_ref())) {
+        std::fs::remove_file(path)?;
+    }
+    cluster.start_nodes(0..12).await?;
+    wait_for_status(&cluster, "both are at risk", |status| {
+        status["sets"][0]["failing_repair_count"] == 5 && status["at_risk_uploads"] == 1
+    })
+    .await?;
+    wait_for_output(&cluster, "admin can-stop node11", 0, "Yes").await
+}

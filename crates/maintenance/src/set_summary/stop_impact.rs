@@ -1,0 +1,30 @@
+//! Counts the objects and open uploads of one set that depend on some of its members.
+
+use std::sync::Arc;
+
+use barrow_disk::DiskResult;
+use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
+use barrow_replica::DiskHandler;
+use barrow_types::{MemberSet, READ_QUORUM};
+
+use crate::maintained::MaintainedReplica;
+
+/// It reads only the repair queues and the upload tracker, so it is fast for any number of objects.
+impl DiskHandler<AssessStop> for MaintainedReplica {
+    async fn handle_call(self: &Arc<Self>, call: AssessStop) -> DiskResult<StopImpact> {
+        let scan = self.scan_set(MemberSet::ALL);
+        let (scan, polled) = tokio::join!(biased; scan, self.refresh_uploads());
+        let (live, remaining) = (scan.live & polled?, scan.audited - call.stopping);
+        let is_affected = |missing: &&MissingHolders| {
+            // A stop changes nothing for an object that repair cannot read either.
+            let is_unreadable =
+                (scan.live - missing.lacking).len() < READ_QUORUM && missing.repair_error.is_some();
+            (remaining - missing.lacking).len() < READ_QUORUM && !is_unreadable
+        };
+        Ok(StopImpact {
+            audited_count: remaining.len(),
+            object_count: scan.missing_holders.values().filter(is_affected).count(),
+            upload_count: self.backfill.tracker.lock().count_dependent_uploads(live, call.stopping),
+        })
+    }
+}

@@ -1,0 +1,27 @@
+//! What `barrow admin can-stop` asks each set.
+
+use barrow_types::MemberSet;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::DiskCall;
+
+/// Counts what would have too few shards without the members `stopping`.
+#[derive(Serialize, Deserialize)]
+pub struct AssessStop {
+    pub stopping: MemberSet,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StopImpact {
+    /// The other members that complete I/O and know which objects they lack.
+    pub audited_count: usize,
+    /// The objects that are known to lack holders, and would have fewer than 8.
+    pub object_count: usize,
+    /// The open uploads with a part that is not known to keep 8 shards.
+    pub upload_count: usize,
+}
+
+impl DiskCall for AssessStop {
+    const METHOD: &str = "status.assess_stop";
+    type Reply = StopImpact;
+}
