@@ -11,8 +11,8 @@ use barrow_admission::Admission;
 use barrow_gateway::Gateway;
 use barrow_protocol::messages::{GatewayLoad, GetGatewayLoad};
 use barrow_types::SET_SIZE;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -76,22 +76,30 @@ async fn compare_load(gateway: &Gateway) {
 }
 
 /// Returns whether most of a random sample of the peers answer that they could take over.
+///
+/// One of those must be as old as this node. A load balancer may not know the nodes of a later
+/// expansion yet, and their idleness must not withdraw all the nodes that it does know.
 async fn is_slower_than_most(gateway: &Gateway, load: GatewayLoad) -> bool {
     let cluster = &gateway.cluster;
-    let mut peers: Vec<_> = cluster.map.list_nodes().filter(|&peer| peer != cluster.node).collect();
+    let mut peers: Vec<_> =
+        cluster.get_map().list_nodes().filter(|&peer| peer != cluster.node).collect();
     peers.sort_by_cached_key(|_| cluster.environment.generate_u64());
     peers.truncate(SET_SIZE - 1);
-    let mut replies: FuturesUnordered<_> =
-        peers.iter().map(|&peer| cluster.call_node(peer, &GetGatewayLoad)).collect();
-    let mut missing_count = peers.len() / 2 + 1;
-    while (1..=replies.len()).contains(&missing_count) {
-        if let Some(Ok(peer_load)) = replies.next().await
-            && is_far_slower(load, peer_load)
-        {
-            missing_count -= 1;
+    let ask_peer = |&peer| cluster.call_node(peer, &GetGatewayLoad).map(move |reply| (peer, reply));
+    let mut replies: FuturesUnordered<_> = peers.iter().map(ask_peer).collect();
+    let (mut missing_count, mut has_old_peer) = (peers.len() / 2 + 1, false);
+    while replies.len() >= missing_count
+        && let Some((peer, reply)) = replies.next().await
+    {
+        if reply.is_ok_and(|peer_load| is_far_slower(load, peer_load)) {
+            missing_count = missing_count.saturating_sub(1);
+            has_old_peer |= (peer.0 as usize) < cluster.map.list_nodes().len();
+            if missing_count == 0 && has_old_peer {
+                return true;
+            }
         }
     }
-    missing_count == 0
+    false
 }
 
 /// The relation has no cycle, so at least one node is slower than no other.

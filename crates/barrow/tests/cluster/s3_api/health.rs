@@ -1,5 +1,6 @@
 //! The health check of a node that is far slower than its peers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,6 +10,7 @@ use tokio::time::sleep;
 
 use super::start_small_cluster;
 use super::wire::{RawConnection, sign_head};
+use crate::configure_cluster;
 
 async fn wait_for_withdrawal(cluster: &Cluster, index: usize, expected: bool) -> Result<()> {
     let client = cluster.create_node_client(index);
@@ -21,19 +23,37 @@ async fn wait_for_withdrawal(cluster: &Cluster, index: usize, expected: bool) ->
     .await
 }
 
+/// Lets `nodes` run only 4% of the time. It never returns.
+async fn starve_nodes(cluster: &Cluster, nodes: Range<usize>) {
+    loop {
+        nodes.clone().for_each(|index| cluster.pause_node(index));
+        sleep(Duration::from_millis(500)).await;
+        nodes.clone().for_each(|index| cluster.resume_node(index));
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// A load balancer that was configured before the expansion knows only the first nodes.
+#[tokio::test]
+async fn added_nodes_count_as_peers_but_never_withdraw_all_earlier_nodes() -> Result<()> {
+    let mut cluster = configure_cluster().with_nodes(4).with_disks_per_node(3).start().await?;
+    cluster.expand_cluster(8).await?;
+    let check_withdrawals = async {
+        wait_for_withdrawal(&cluster, 0, true).await?;
+        cluster.kill_node(3).await?;
+        wait_for_withdrawal(&cluster, 0, false).await
+    };
+    tokio::select! {
+        () = starve_nodes(&cluster, 0..3) => Ok(()),
+        result = check_withdrawals => result,
+    }
+}
+
 #[tokio::test]
 async fn a_node_short_of_cpu_fails_its_health_check_until_it_recovers() -> Result<()> {
     let (cluster, _) = start_small_cluster(&[]).await?;
-    let starve_node = async {
-        loop {
-            cluster.pause_node(0);
-            sleep(Duration::from_millis(500)).await;
-            cluster.resume_node(0);
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
     tokio::select! {
-        () = starve_node => {}
+        () = starve_nodes(&cluster, 0..1) => {}
         result = wait_for_withdrawal(&cluster, 0, true) => result?,
     }
     cluster.resume_node(0);
