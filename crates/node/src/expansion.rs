@@ -69,8 +69,7 @@ impl Node {
         } else if next_number < number {
             return Err(JoinError::EarlierExpansion(next_number));
         }
-        let sets: Vec<_> =
-            cluster.map.list_sets().map(|id| cluster.get_configured_set(id)).collect();
+        let sets: Vec<_> = cluster.map.list_sets().map(|id| cluster.get_set(id)).collect();
         let first_node = self.get_first_node(expansion);
         let added_sets = &sets[sets.partition_point(|set| set.disks[0].node < first_node)..];
         // Until the decision, the added nodes can be removed or configured differently.

@@ -73,7 +73,7 @@ impl<O: Opening> DiskSlot<O> {
         let (set, member) = cluster.map.locate_disk(id);
         Self {
             id,
-            set: cluster.get_configured_set(set),
+            set: cluster.get_set(set),
             member,
             io: DiskIo::new(volume),
             cluster,

@@ -176,16 +176,19 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         (0..self.nodes.len()).for_each(|index| self.send_signal(index, Signal::KILL));
-        // A panic in a node otherwise shows only as a failed request.
+        // A panic ends only one task of a debug build, but the whole process of a release build.
+        let mut has_panicked = false;
         for node in &self.nodes {
             let log = node.read_log().unwrap_or_default();
             for line in log.lines().skip_while(|line| !line.contains("panicked at")).take(4) {
                 eprintln!("{}: {line}", node.name);
+                has_panicked = true;
             }
         }
         if std::env::var_os(KEEP_DIRECTORY_VARIABLE).is_some() {
             self.directory.disable_cleanup(true);
             eprintln!("kept the cluster's directory {:?}", self.directory.path());
         }
+        assert!(!has_panicked || std::thread::panicking(), "a node has panicked");
     }
 }

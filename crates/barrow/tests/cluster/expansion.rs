@@ -1,12 +1,15 @@
 //! `barrow cluster expand`, and the layouts that `barrow cluster check` refuses.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::process::Output;
 
 use anyhow::Result;
 use barrow_client::{Client, Content};
-use barrow_testkit::{Cluster, ClusterBuilder, wait_until};
+use barrow_config::Config;
+use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+use barrow_types::SetId;
 use tokio::process::Command;
 
 use crate::{BUCKET, KIB, configure_cluster, start_cluster_with};
@@ -44,6 +47,14 @@ async fn upload_master_to_set(cluster: &Cluster, client: &Client, set: u64) -> R
         }
     }
     anyhow::bail!("set {set} took none of 200 masters")
+}
+
+/// Restarts `nodes` with empty disks.
+async fn wipe_nodes(cluster: &Cluster, nodes: Range<usize>) -> Result<()> {
+    cluster.kill_nodes(nodes.clone()).await?;
+    let mut disks = cluster.nodes[nodes.clone()].iter().flat_map(|node| &node.disks);
+    disks.try_for_each(Disk::wipe_files)?;
+    cluster.start_nodes(nodes).await
 }
 
 async fn list_keys(client: &Client) -> Result<Vec<String>> {
@@ -116,6 +127,24 @@ async fn interrupted_expansion_resumes() -> Result<()> {
     Ok(())
 }
 
+/// The background tasks of an added node work on its own sets before those are in the map.
+#[tokio::test]
+async fn added_nodes_keep_running_while_a_cluster_of_two_sets_cannot_decide() -> Result<()> {
+    let (mut cluster, _) = start_cluster_with(configure_one_set().with_disks_per_node(6)).await?;
+    let map = Config::load_file(&cluster.config_path)?.map;
+    for disk in &map.get_members(SetId(0))[..4] {
+        cluster.set_fault(&map.get_disk_name(*disk), "--error-rate 1").await?;
+    }
+    let arguments = cluster.start_expansion(4).await?;
+    wait_until("the last added node has tried to join", || async {
+        Ok(cluster.nodes[7].read_log()?.contains("waiting to join the cluster"))
+    })
+    .await?;
+    cluster.clear_fault("all").await?;
+    cluster.run_command(&arguments.iter().map(String::as_str).collect::<Vec<_>>()).await?;
+    cluster.wait_until_healthy().await
+}
+
 #[tokio::test]
 async fn node_of_a_competing_expansion_exits() -> Result<()> {
     let (mut cluster, _) = start_cluster_with(configure_one_set()).await?;
@@ -167,9 +196,7 @@ async fn masters_on_an_added_set_survive_the_loss_of_the_first_set() -> Result<(
     let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
     cluster.expand_cluster(4).await?;
     let key = upload_master_to_set(&cluster, &client, 1).await?;
-    cluster.kill_nodes(0..4).await?;
-    cluster.list_disks()[..12].iter().try_for_each(|disk| disk.wipe_files())?;
-    cluster.start_nodes(0..4).await?;
+    wipe_nodes(&cluster, 0..4).await?;
 
     let error = cluster.run_command(&["cluster", "format"]).await.unwrap_err();
     assert!(error.to_string().contains("the cluster holds data"), "{error}");

@@ -94,9 +94,10 @@ impl Cluster {
         self.view.read().sets.get(id.0 as usize).cloned()
     }
 
-    /// Panics if the map has no such set, so `id` must come from the map.
+    /// Panics unless `id` comes from the latest map or from the configured one. The latest lacks an
+    /// added node's own sets until their expansion is listed, and again after each start.
     pub fn get_set(&self, id: SetId) -> SetClient {
-        self.view.read().sets[id.0 as usize].clone()
+        self.find_set(id).unwrap_or_else(|| self.configured_sets[id.0 as usize].clone())
     }
 
     pub fn list_sets(&self) -> Vec<SetClient> {
@@ -125,14 +126,9 @@ impl Cluster {
         self.view.read().active_set_count
     }
 
-    /// Returns a set of the configured map, also before its expansion is listed.
-    pub fn get_configured_set(&self, id: SetId) -> SetClient {
-        self.configured_sets[id.0 as usize].clone()
-    }
-
     /// Returns the set of this node's first disk.
     pub fn get_local_set(&self) -> SetClient {
-        self.get_configured_set(self.map.locate_disk(DiskId { node: self.node, index: 0 }).0)
+        self.get_set(self.map.locate_disk(DiskId { node: self.node, index: 0 }).0)
     }
 
     pub fn call_node<C: NodeCall>(
