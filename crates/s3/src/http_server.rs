@@ -82,6 +82,7 @@ pub(crate) async fn serve_client(
         is_upload_answered: false.into(),
         is_flushed: false.into(),
         is_response_buffered: false.into(),
+        needs_new_keys: false.into(),
     };
     Connection { service, state: Arc::new(state), shutdown }.serve_socket(socket, tls).await;
 }
@@ -96,12 +97,12 @@ impl Connection {
     async fn serve_socket(self, mut socket: TcpStream, tls: Option<Arc<rustls::ServerConfig>>) {
         let client = self.state.client;
         let result = match tls {
-            None => self.serve_requests(&mut socket).await,
+            None => self.serve_requests(&mut socket, |_| false).await,
             Some(config) => {
                 let handshake = TlsStream::accept(config, &mut socket);
                 let handshake = timeout(self.service.config.idle_timeout, handshake);
                 match self.shutdown.run_until_cancelled(async { handshake.await? }).await {
-                    Some(Ok(stream)) => self.serve_requests(stream).await,
+                    Some(Ok(stream)) => self.serve_requests(stream, TlsStream::needs_replacement).await,
                     Some(Err(error)) => {
                         return tracing::debug!(%client, %error, "TLS handshake failed");
                     }
@@ -117,11 +118,12 @@ impl Connection {
         }
     }
 
-    async fn serve_requests(
+    async fn serve_requests<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: S,
+        needs_new_keys: fn(&S) -> bool,
     ) -> hyper::Result<()> {
-        let mut stream = ClientStream::new(stream, &self.state);
+        let mut stream = ClientStream::new(stream, &self.state, needs_new_keys);
         let mut builder = http1::Builder::new();
         builder
             .timer(TokioTimer::new())

@@ -79,6 +79,7 @@ impl Service {
     fn should_close_connection(&self, connection: &ConnectionState) -> bool {
         // On a connection that stayed open, boto3's retry would be consumed as the unread body.
         connection.has_unread_body.load(Relaxed)
+            || connection.needs_new_keys.load(Relaxed)
             // A load balancer can move a client to another node only on a new connection.
             || self.isolation.is_isolated()
             || self.gateway.load.lock().is_withdrawn

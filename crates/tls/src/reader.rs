@@ -32,6 +32,8 @@ pub(crate) struct RecordReader {
     pub is_key_update_requested: bool,
     /// The alert that describes an invalid record of the peer.
     pub fatal_alert: Option<AlertDescription>,
+    /// Set by the peer's fatal alert, after which nothing may be sent to it.
+    pub is_aborted_by_peer: bool,
 }
 
 impl RecordReader {
@@ -44,6 +46,7 @@ impl RecordReader {
             end: None,
             is_key_update_requested: false,
             fatal_alert: None,
+            is_aborted_by_peer: false,
         }
     }
 
@@ -112,6 +115,7 @@ impl RecordReader {
             }
             let result = self.process_records(session, input, &mut data_size);
             self.fatal_alert = result.as_ref().err().and_then(select_alert);
+            self.is_aborted_by_peer = matches!(result, Err(Error::AlertReceived(_)));
             result.map_err(convert_error)
         });
         buffer.set_filled(start + data_size);

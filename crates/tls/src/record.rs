@@ -5,7 +5,7 @@
 //! ```
 
 use ring::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use rustls::{ConnectionTrafficSecrets, ContentType, Error};
+use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage};
 
 /// The content type, the version and the length of the rest.
 pub(crate) const HEADER_SIZE: usize = 5;
@@ -118,6 +118,9 @@ impl RecordCipher {
         let (header, explicit_nonce) =
             buffer[record_offset..ciphertext_offset].split_at(HEADER_SIZE);
         let outer_type = header[0].into();
+        if self.is_tls13 && outer_type != ContentType::ApplicationData {
+            return Err(InvalidMessage::UnexpectedMessage("outer record type").into());
+        }
         let mut nonce = self.compute_nonce();
         nonce[NONCE_LEN - self.explicit_nonce_size..].copy_from_slice(explicit_nonce);
         let (aad, aad_size) = self.build_aad(header, plaintext_size);

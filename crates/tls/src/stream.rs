@@ -52,6 +52,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
         &self.socket
     }
 
+    /// Whether the caller should end this connection after its current message. TLS 1.2 cannot
+    /// change keys, so only a new connection keeps a key within its cipher's record limit.
+    pub fn needs_replacement(&self) -> bool {
+        self.writer.needs_new_session(&self.session)
+    }
+
     /// Returns a value that, in TLS 1.3, only the two ends of this session have.
     pub fn get_channel_binding(&self) -> [u8; 32] {
         self.channel_binding
@@ -84,7 +90,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let Self { socket, session, reader, writer, .. } = self.get_mut();
-        if writer.is_closed || reader.fatal_alert.is_some() {
+        if writer.is_closed || reader.fatal_alert.is_some() || reader.is_aborted_by_peer {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
         ready!(writer.poll_send(context, socket))?;
@@ -109,7 +115,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Self { socket, reader, writer, .. } = self.get_mut();
-        if !writer.is_closed {
+        if reader.is_aborted_by_peer {
+            return Pin::new(socket).poll_shutdown(context);
+        } else if !writer.is_closed {
             ready!(writer.poll_send(context, socket))?;
             writer.queue_last_alert(reader.fatal_alert).map_err(convert_error)?;
         }

@@ -18,6 +18,12 @@ use crate::record::{KEY_UPDATE, MAX_CONTENT_SIZE, MAX_RECORD_SIZE, RecordCipher}
 const BATCH_SIZE: usize = 256 << 10;
 /// A key update that asks for none in return.
 const KEY_UPDATE_MESSAGE: [u8; 5] = [KEY_UPDATE, 0, 0, 1, 0];
+/// A TLS 1.2 session asks for its replacement at this fraction of the record limit, which leaves the
+/// rest to its last message. With AES-GCM that is after at most 1 GiB.
+const TLS12_REPLACEMENT_DIVISOR: u64 = 256;
+/// A last message may exceed the limit, which RFC 9325 recommends but does not require, by this
+/// factor. With AES-GCM that is 128 TiB, more than any object, at an attacker's advantage of 2^-43.
+const TLS12_OVERRUN_FACTOR: u64 = 512;
 const WARNING_LEVEL: u8 = 1;
 const FATAL_LEVEL: u8 = 2;
 
@@ -44,13 +50,19 @@ impl RecordWriter {
         Self { cipher, batch: None, is_closed: false }
     }
 
+    pub fn needs_new_session(&self, session: &Session) -> bool {
+        !self.cipher.is_tls13
+            && self.cipher.sequence_number >= session.get_record_limit() / TLS12_REPLACEMENT_DIVISOR
+    }
+
     /// Queues as much of `slices` as fits in the batch, and returns that size.
     pub fn queue_data(
         &mut self,
         session: &mut Session,
         slices: &[IoSlice],
     ) -> Result<usize, Error> {
-        let record_limit = session.get_record_limit();
+        let factor = if self.cipher.is_tls13 { 1 } else { TLS12_OVERRUN_FACTOR };
+        let record_limit = session.get_record_limit().saturating_mul(factor);
         let mut slices =
             slices.iter().map(|slice| &**slice).filter(|slice| !slice.is_empty()).peekable();
         let mut queued_size = 0;

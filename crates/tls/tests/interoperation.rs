@@ -76,6 +76,13 @@ async fn connect_pair(
     }
 }
 
+async fn connect_tls12_pair(confidentiality_limit: u64) -> (Stream, ReferenceStream) {
+    let SupportedCipherSuite::Tls12(suite) = TLS12_SUITE else { unreachable!() };
+    let common = CipherSuiteCommon { confidentiality_limit, ..suite.common };
+    let suite = Box::leak(Box::new(Tls12CipherSuite { common, ..*suite }));
+    connect_pair((&*suite).into(), true, LARGE_PIPE_SIZE).await
+}
+
 /// Returns a size from 0 to 512 KiB, with each order of magnitude equally likely.
 fn generate_size(random: &mut fastrand::Rng) -> usize {
     let exponent = random.u32(..20);
@@ -215,13 +222,51 @@ async fn a_requested_key_update_precedes_the_next_data() {
 }
 
 #[tokio::test]
-async fn tls12_stops_writing_at_the_record_limit() {
-    let SupportedCipherSuite::Tls12(suite) = TLS12_SUITE else { unreachable!() };
-    let common = CipherSuiteCommon { confidentiality_limit: 10, ..suite.common };
-    let suite = Box::leak(Box::new(Tls12CipherSuite { common, ..*suite }));
-    let (mut stream, _peer) = connect_pair((&*suite).into(), true, LARGE_PIPE_SIZE).await;
-    stream.write_all(&generate_content(8 << 14)).await.unwrap();
+async fn tls12_asks_for_replacement_early_and_finishes_a_message_past_the_record_limit() {
+    let (mut stream, mut peer) = connect_tls12_pair(1024).await;
+    for record_count in 1..2048 {
+        assert_eq!(stream.needs_replacement(), record_count >= 1024 / 256);
+        stream.write_u8(7).await.unwrap();
+        assert_eq!(peer.read_u8().await.unwrap(), 7);
+    }
+}
+
+#[tokio::test]
+async fn tls12_stops_writing_at_512_times_the_record_limit() {
+    let (mut stream, _peer) = connect_tls12_pair(10).await;
+    // The handshake has used one record, and the last is kept for an alert.
+    for _ in 0..10 * 512 - 2 {
+        stream.write_u8(1).await.unwrap();
+    }
     assert_eq!(stream.write_u8(1).await.unwrap_err().kind(), ErrorKind::InvalidData);
+}
+
+#[tokio::test]
+async fn a_tls13_record_of_another_outer_type_is_an_unexpected_message() {
+    for outer_type in [20, 21, 22, 24] {
+        let (mut stream, mut peer, mut records) = capture_records(TLS13_SUITE, &[b"first"]).await;
+        records[0][0] = outer_type;
+        assert_eq!(read_until_error(&mut stream, &mut peer, &records[0]).await.0, b"");
+        stream.shutdown().await.unwrap();
+        let expected = Error::AlertReceived(AlertDescription::UnexpectedMessage);
+        assert_eq!(get_tls_error(&peer.read_u8().await.unwrap_err()), &expected);
+    }
+}
+
+#[tokio::test]
+async fn a_fatal_alert_of_the_peer_ends_writing() {
+    let (mut stream, peer) = connect_pair(TLS13_SUITE, true, LARGE_PIPE_SIZE).await;
+    let ReferenceStream::Client(mut peer) = peer else { unreachable!() };
+    let (socket, connection) = peer.get_mut();
+    let (mut invalid_record, mut alert) = (vec![23, 3, 3, 0, 32], Vec::new());
+    invalid_record.extend([0; 32]);
+    connection.read_tls(&mut &invalid_record[..]).unwrap();
+    connection.process_new_packets().unwrap_err();
+    connection.write_tls(&mut alert).unwrap();
+    socket.write_all(&alert).await.unwrap();
+
+    assert!(stream.read_u8().await.unwrap_err().to_string().contains("BadRecordMac"));
+    assert_eq!(stream.write_u8(1).await.unwrap_err().kind(), ErrorKind::BrokenPipe);
 }
 
 #[tokio::test]

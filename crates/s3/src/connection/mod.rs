@@ -30,6 +30,8 @@ pub(crate) struct ConnectionState {
     pub is_flushed: AtomicBool,
     /// Set from when hyper has taken the last byte of a response until its next flush.
     pub is_response_buffered: AtomicBool,
+    /// Set once the TLS session needs new keys, which only a new connection can give it.
+    pub needs_new_keys: AtomicBool,
 }
 
 impl ConnectionState {

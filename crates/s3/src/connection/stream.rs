@@ -17,11 +17,12 @@ pub(crate) struct ClientStream<'a, S> {
     /// The rest of a `100 Continue`.
     unsent: &'static [u8],
     restored_input: Bytes,
+    needs_new_keys: fn(&S) -> bool,
 }
 
 impl<'a, S: AsyncWrite + Unpin> ClientStream<'a, S> {
-    pub fn new(stream: S, state: &'a ConnectionState) -> Self {
-        Self { stream, state, unsent: b"", restored_input: Bytes::new() }
+    pub fn new(stream: S, state: &'a ConnectionState, needs_new_keys: fn(&S) -> bool) -> Self {
+        Self { stream, state, unsent: b"", restored_input: Bytes::new(), needs_new_keys }
     }
 
     /// Makes the next reads return `input` again.
@@ -82,6 +83,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let result = ready!(self.poll_stream(context))?.poll_flush(context);
+        self.state.needs_new_keys.store((self.needs_new_keys)(&self.stream), Relaxed);
         result.map_ok(|()| self.state.record_flush())
     }
 
