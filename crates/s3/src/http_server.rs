@@ -102,7 +102,9 @@ impl Connection {
                 let handshake = TlsStream::accept(config, &mut socket);
                 let handshake = timeout(self.service.config.idle_timeout, handshake);
                 match self.shutdown.run_until_cancelled(async { handshake.await? }).await {
-                    Some(Ok(stream)) => self.serve_requests(stream, TlsStream::needs_replacement).await,
+                    Some(Ok(stream)) => {
+                        self.serve_requests(stream, TlsStream::needs_replacement).await
+                    }
                     Some(Err(error)) => {
                         return tracing::debug!(%client, %error, "TLS handshake failed");
                     }

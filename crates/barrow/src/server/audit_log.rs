@@ -1,11 +1,12 @@
 //! Writes the audit log through a thread of its own, so that its destination never blocks a request.
 //!
-//! Lines wait in memory while the destination is slow or fails. Past a limit they are counted, and
+//! Each batch of lines is fsynced. Lines wait in memory while the destination is slow or fails. Past a limit they are counted, and
 //! a line with that count takes their position.
 
 use std::fmt::Write as _;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -15,13 +16,15 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use metrics::{counter, gauge};
+use rustix::fs::fdatasync;
+use rustix::io::Errno;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// About 200,000 lines.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Lets lines accumulate, so that a busy node does not wake the thread for each.
-const BATCH_DELAY: Duration = Duration::from_millis(5);
+/// Lets lines accumulate, so that a busy node fsyncs at most 10 times a second.
+const BATCH_DELAY: Duration = Duration::from_millis(100);
 const POISON_MESSAGE: &str = "no thread panics with the queue's lock";
 
 #[derive(Clone, Default)]
@@ -95,7 +98,7 @@ impl AuditLog {
         Ok(log)
     }
 
-    /// Waits up to `timeout` until all lines have been written, and logs a failure to do so.
+    /// Waits up to `timeout` until all lines are durable, and logs a failure to do so.
     pub fn flush_lines(&self, timeout: Duration) {
         let is_pending = |queue: &mut LineQueue| queue.is_writing || !queue.text.is_empty();
         let result = self.0.changed.wait_timeout_while(self.lock_queue(), timeout, is_pending);
@@ -110,10 +113,7 @@ impl AuditLog {
 
     fn run_writer(self, mut destination: Destination) {
         loop {
-            let text = self.wait_for_text();
-            for line in text.split_inclusive('\n') {
-                self.write_line(&mut destination, line.as_bytes());
-            }
+            self.write_batch(&mut destination, self.wait_for_text().as_bytes());
             std::thread::sleep(BATCH_DELAY);
         }
     }
@@ -128,19 +128,15 @@ impl AuditLog {
         queue.take_text()
     }
 
-    /// Retries until all of `line` has been written.
-    fn write_line(&self, destination: &mut Destination, line: &[u8]) {
-        let (mut remainder, mut has_failed) = (line, false);
-        while let Err(error) = self.write_remainder(destination, &mut remainder) {
+    /// Retries until all of `batch` is durable.
+    fn write_batch(&self, destination: &mut Destination, batch: &[u8]) {
+        let (mut offset, mut has_failed) = (0, false);
+        while let Err(error) = self.write_remainder(destination, batch, &mut offset) {
             if !std::mem::replace(&mut has_failed, true) {
                 tracing::error!(%error, "cannot write the audit log; its lines wait in memory");
                 gauge!("barrow_audit_write_failed").set(1);
             }
             std::thread::sleep(RETRY_DELAY);
-            // The next file must start with a whole line.
-            if self.0.needs_reopen.load(Relaxed) {
-                remainder = line;
-            }
         }
         if has_failed {
             tracing::info!("the audit log is written again");
@@ -148,14 +144,21 @@ impl AuditLog {
         }
     }
 
-    fn write_remainder(&self, destination: &mut Destination, bytes: &mut &[u8]) -> io::Result<()> {
+    fn write_remainder(
+        &self,
+        destination: &mut Destination,
+        batch: &[u8],
+        offset: &mut usize,
+    ) -> io::Result<()> {
         let Destination::File(path, file) = destination else {
-            return write_bytes(&mut io::stderr().lock(), bytes);
+            return write_durably(&mut io::stderr(), batch, offset);
         };
         if self.0.needs_reopen.swap(false, Relaxed) {
             *file = open_file(path).inspect_err(|_| self.0.needs_reopen.store(true, Relaxed))?;
+            // What the previous file has of this batch is not durable.
+            *offset = 0;
         }
-        write_bytes(file, bytes)
+        write_durably(file, batch, offset)
     }
 }
 
@@ -180,14 +183,33 @@ enum Destination {
     File(PathBuf, File),
 }
 
+/// Also makes the file's directory entry durable.
 fn open_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().append(true).create(true).mode(0o600).open(path)
+    let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+    sync_descriptor(File::open(path.with_file_name("").join("."))?)?;
+    Ok(file)
 }
 
-/// Unlike `write_all`, leaves what has not been written in `bytes`.
-fn write_bytes(writer: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
-        *bytes = &bytes[writer.write(bytes)?..];
+/// Writes and fsyncs `batch` from `offset`, which after an error is where a retry must continue.
+fn write_durably(
+    writer: &mut (impl Write + AsFd),
+    batch: &[u8],
+    offset: &mut usize,
+) -> io::Result<()> {
+    // With one line per call, the node's log cannot interrupt a line in a shared pipe.
+    while let Some(line) = batch[*offset..].split_inclusive(|&byte| byte == b'\n').next() {
+        *offset += writer.write(line)?;
+    }
+    // After a failed fsync, the kernel may have discarded the pages.
+    sync_descriptor(writer).inspect_err(|_| *offset = 0)
+}
+
+fn sync_descriptor(descriptor: impl AsFd) -> io::Result<()> {
+    match fdatasync(descriptor) {
+        Ok(()) => counter!("barrow_audit_syncs_total").increment(1),
+        // A pipe, socket or terminal leaves durability to its reader.
+        Err(Errno::INVAL) => {}
+        Err(error) => return Err(error.into()),
     }
     Ok(())
 }

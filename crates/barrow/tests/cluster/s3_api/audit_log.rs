@@ -205,3 +205,21 @@ async fn full_file_stops_no_request_and_its_lines_reach_the_next_file() -> Resul
     cluster.send_signal(0, Signal::HUP);
     wait_for_key_in_file(&path, "second").await
 }
+
+#[tokio::test]
+async fn line_is_fsynced_without_a_later_request() -> Result<()> {
+    // Without the setting, standard error is the file `server.log`.
+    for settings in [&[("s3.audit_file", "'audit.jsonl'")][..], &[]] {
+        let (cluster, _) = start_small_cluster(settings).await?;
+        let count_syncs = || async {
+            anyhow::Ok(cluster.get_node_metrics(2).await?.sum_values("barrow_audit_syncs_total"))
+        };
+        for key in ["first", "second"] {
+            let previous_count = count_syncs().await?;
+            cluster.create_node_client(2).put_object(BUCKET, key, "content").await?;
+            let is_synced = || async { Ok(count_syncs().await? > previous_count) };
+            wait_until("the node has fsynced the line", is_synced).await?;
+        }
+    }
+    Ok(())
+}
