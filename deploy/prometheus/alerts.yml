@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $value }} objects cannot survive the loss of another disk"
           runbook: docs/runbook.md#objects-at-risk
+      - alert: BarrowUploadsAtRisk
+        expr: sum(barrow_uploads{live_holders=~"[0-8]"}) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} open uploads cannot survive the loss of another disk"
+          runbook: docs/runbook.md#objects-at-risk
       - alert: BarrowObjectsDegraded
         expr: sum(barrow_objects{live_holders!="12"}) > 0
         for: 1h
@@ -56,6 +63,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/runbook.md#replace-a-node
+      - alert: BarrowNodeUnhealthy
+        expr: barrow_node_isolated == 1 or barrow_node_withdrawn == 1
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is cut off from its peers or far slower than them"
+          runbook: docs/monitoring.md#health-check
       - alert: BarrowDiskOutOfService
         expr: barrow_disk_live == 0
         for: 3m
@@ -103,7 +117,9 @@ groups:
   - name: barrow-service
     rules:
       - alert: BarrowOverloaded
-        expr: sum(rate(barrow_admission_refused_total[5m])) > 0
+        expr: >
+          sum(rate(barrow_admission_refused_total{reason!="isolated"}[5m])) > 0
+          or sum(rate(barrow_pool_refused_total{class!="monitoring"}[5m])) > 0
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -111,7 +127,7 @@ groups:
           runbook: docs/runbook.md#overload
       - alert: BarrowServerErrors
         expr: >
-          sum(rate(barrow_s3_requests_total{status=~"50[03]"}[5m]))
+          sum(rate(barrow_s3_requests_total{operation!="Monitor", status=~"50[03]"}[5m]))
           / sum(rate(barrow_s3_requests_total{operation!="Monitor"}[5m])) > 0.01
         for: 10m
         labels: { severity: warning }
@@ -119,7 +135,9 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the requests get status 500 or 503"
           runbook: docs/runbook.md#failed-requests
       - alert: BarrowAuditLogFailing
-        expr: barrow_audit_write_failed == 1 or increase(barrow_audit_lost_lines_total[10m]) > 0
+        expr: >
+          barrow_audit_write_failed == 1 or increase(barrow_audit_lost_lines_total[10m]) > 0
+          or (barrow_audit_lost_lines_total > 0 unless barrow_audit_lost_lines_total offset 10m)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log"
@@ -129,4 +147,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} still uses its previous access keys"
-          runbook: docs/security.md#add-change-or-revoke-a-key
+          runbook: docs/security.md#add-or-change-a-key

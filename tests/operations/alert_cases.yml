@@ -36,6 +36,35 @@ tests:
         eval_time: 80m
         exp_samples: [{ labels: '{disk="b"}', value: 1 }]
 
+  - name: a node that fails its health checks is neither an overload nor an error rate
+    interval: 1m
+    input_series:
+      - { series: 'barrow_objects{live_holders="12"}', values: 1x30 }
+      - { series: barrow_node_isolated, values: 1x30 }
+      - { series: 'barrow_s3_requests_total{operation="Monitor", status="503"}', values: 0+99x30 }
+      - { series: 'barrow_s3_requests_total{operation="GetObject", status="200"}', values: 0+99x30 }
+      - { series: 'barrow_admission_refused_total{reason="isolated"}', values: 0+1x30 }
+      - { series: 'barrow_pool_refused_total{class="monitoring"}', values: 0+1x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="BarrowNodeUnhealthy"}', value: 1 }]
+
+  - name: refused downloads, uploads at risk and the first lost audit lines raise alerts
+    interval: 1m
+    input_series:
+      - { series: 'barrow_objects{live_holders="12"}', values: 1x30 }
+      - { series: 'barrow_uploads{live_holders="8"}', values: 1x30 }
+      - { series: 'barrow_pool_refused_total{class="read"}', values: 0+1x30 }
+      - { series: barrow_audit_lost_lines_total, values: _x18 7x12 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="BarrowOverloaded"}', value: 1 }
+          - { labels: '{alertname="BarrowUploadsAtRisk"}', value: 1 }
+          - { labels: '{alertname="BarrowAuditLogFailing"}', value: 1 }
+
   - name: missing metrics raise an alert
     interval: 1m
     promql_expr_test:
