@@ -59,8 +59,8 @@ async fn store_in_labels(node: &Node) {
     let version = node.cluster.versions.get_cluster_version();
     for replica in node.list_openings().filter(|replica| replica.is_serving()) {
         if let Err(error) = replica.disk.store_cluster_version(version).await {
-            let disk = replica.get_name();
-            tracing::warn!(disk, %error, "cannot store the cluster version in the label");
+            let (disk, directory) = (replica.get_name(), replica.get_directory());
+            tracing::warn!(disk, directory, %error, "cannot store the cluster version in the label");
         }
     }
 }

@@ -68,13 +68,13 @@ async fn read_peer_median(replica: &Replica) -> Option<WriteEstimate> {
 
 fn publish_state(replica: &Replica, is_slow: bool) {
     let (disk, report) = (replica.get_name(), replica.disk.get_report());
-    let bytes_per_second = report.writes.bytes_per_second;
+    let (directory, bytes_per_second) = (replica.get_directory(), report.writes.bytes_per_second);
     replica.disk.set_slow(is_slow);
     if is_slow && !report.is_slow {
         metrics::counter!("barrow_disk_exclusions_total").increment(1);
-        tracing::warn!(disk, bytes_per_second, "some uploads now skip a slow disk");
+        tracing::warn!(disk, directory, bytes_per_second, "some uploads now skip a slow disk");
     } else if report.is_slow && !is_slow {
-        tracing::info!(disk, bytes_per_second, "a disk is no longer slow");
+        tracing::info!(disk, directory, bytes_per_second, "a disk is no longer slow");
     }
 }
 

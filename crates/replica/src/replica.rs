@@ -55,7 +55,7 @@ impl Replica {
         Self {
             environment: set.environment.clone(),
             config: set.config.clone(),
-            workers: Workers::new(set.get_member_name(member)),
+            workers: Workers::new(set.get_member_name(member), set.get_member_directory(member)),
             backlog: Mutex::default(),
             active_uploads: Mutex::default(),
             activity: Activity::default(),
@@ -74,6 +74,10 @@ impl Replica {
     /// Returns the disk id that operators see, such as `store7/disk3`.
     pub fn get_name(&self) -> &str {
         self.set.get_member_name(self.member)
+    }
+
+    pub fn get_directory(&self) -> Option<&str> {
+        self.set.get_member_directory(self.member)
     }
 
     /// Returns whether the disk has caught up.

@@ -123,7 +123,8 @@ impl<O: Opening> DiskSlot<O> {
             && let Some(ClosedDisk { state, reason: Some(reason) }) = closed
         {
             let disk = self.set.get_member_name(self.member);
-            tracing::error!(disk, %state, reason, "a disk is out of service");
+            let directory = self.set.get_member_directory(self.member);
+            tracing::error!(disk, directory, %state, reason, "a disk is out of service");
         }
     }
 
@@ -176,7 +177,10 @@ impl<O: Opening> DiskSlot<O> {
             return Some(conflict);
         }
         (label.disk != self.id).then(|| {
-            format!("the disk is labelled as {}", self.cluster.map.get_disk_name(label.disk))
+            let name = self.cluster.map.get_disk_name(label.disk);
+            let directory = self.cluster.config.disk_directories.get(&label.disk);
+            let advice = directory.map(|directory| format!(", which belongs at {directory}"));
+            format!("the disk is labelled as {name}{}", advice.unwrap_or_default())
         })
     }
 }
@@ -205,10 +209,10 @@ async fn run_probes(replica: &Replica) -> Infallible {
         replica.disk.start_probes();
         let fault = replica.disk.describe_fault();
         if fault != logged_fault {
-            let name = replica.get_name();
+            let (disk, directory) = (replica.get_name(), replica.get_directory());
             match &fault {
-                Some(reason) => tracing::error!(disk = name, reason, "a disk fails its probes"),
-                None => tracing::info!(disk = name, "a disk passes its probes again"),
+                Some(reason) => tracing::error!(disk, directory, reason, "a disk fails its probes"),
+                None => tracing::info!(disk, directory, "a disk passes its probes again"),
             }
             logged_fault = fault;
         }
@@ -217,17 +221,23 @@ async fn run_probes(replica: &Replica) -> Infallible {
 }
 
 async fn keep_caught_up(replica: Arc<Replica>) {
-    let (name, worker) = (replica.get_name(), replica.workers.register_worker(CATCH_UP_WORKER));
+    let (disk, directory) = (replica.get_name(), replica.get_directory());
+    let worker = replica.workers.register_worker(CATCH_UP_WORKER);
 
     loop {
-        tracing::info!(disk = name, is_blank = replica.disk.is_blank(), "a disk is catching up");
+        tracing::info!(
+            disk,
+            directory,
+            is_blank = replica.disk.is_blank(),
+            "a disk is catching up"
+        );
         let mut delay = MIN_RETRY_DELAY;
         while worker.record_run(catch_up(&replica).await).is_none() {
             sleep(delay / 2 + replica.environment.generate_jitter(delay / 2)).await;
             delay = MAX_RETRY_DELAY.min(delay * 2);
         }
 
-        tracing::info!(disk = name, "a disk is serving");
+        tracing::info!(disk, directory, "a disk is serving");
         replica.disk.get_registers().wait_until_not_voting().await;
         sleep(MIN_RETRY_DELAY).await;
     }

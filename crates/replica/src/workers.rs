@@ -14,6 +14,7 @@ const REPORTED_FAILURE_COUNT: u32 = 3;
 /// The named workers of one disk.
 pub struct Workers {
     disk_name: String,
+    directory: Option<String>,
     histories: Mutex<BTreeMap<&'static str, History>>,
 }
 
@@ -26,8 +27,9 @@ struct History {
 }
 
 impl Workers {
-    pub fn new(disk_name: &str) -> Self {
-        Self { disk_name: disk_name.to_owned(), histories: Mutex::default() }
+    pub fn new(disk_name: &str, directory: Option<&str>) -> Self {
+        let (disk_name, directory) = (disk_name.to_owned(), directory.map(str::to_owned));
+        Self { disk_name, directory, histories: Mutex::default() }
     }
 
     /// Returns the handle through which the worker `name` reports its runs.
@@ -64,7 +66,7 @@ pub struct Worker<'a> {
 impl Worker<'_> {
     /// Records that one run has ended with `result`, and returns its value.
     pub fn record_run<T>(self, result: Result<T, impl Display>) -> Option<T> {
-        let (disk, worker) = (&self.workers.disk_name, self.name);
+        let (Workers { disk_name: disk, directory, .. }, worker) = (self.workers, self.name);
         let mut histories = self.workers.histories.lock();
         let history = histories.entry(worker).or_default();
         history.finished_at = Some(Instant::now());
@@ -75,7 +77,7 @@ impl Worker<'_> {
                 history.consecutive_failures += 1;
                 history.last_error = Some(error.to_string());
                 if history.consecutive_failures == REPORTED_FAILURE_COUNT {
-                    tracing::warn!(disk, worker, %error, "background work keeps failing");
+                    tracing::warn!(disk, directory, worker, %error, "background work keeps failing");
                 } else {
                     tracing::debug!(disk, worker, %error, "background work failed");
                 }
@@ -91,7 +93,7 @@ mod tests {
 
     #[tokio::test]
     async fn worker_is_failing_from_the_third_failure_until_a_success() {
-        let workers = Workers::new("node0/disk0");
+        let workers = Workers::new("node0/disk0", None);
         let worker = workers.register_worker("scrub");
         assert_eq!(workers.list_statuses()[0].seconds_since_last_run, None);
         let runs = [(Err("a"), false), (Err("b"), false), (Err("c"), true), (Ok(()), false)];

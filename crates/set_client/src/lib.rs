@@ -17,6 +17,7 @@
 mod client;
 mod clock;
 mod cluster;
+mod directories;
 mod error;
 mod health;
 mod nodes;

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use barrow_types::NodeId;
+use barrow_types::{DiskId, NodeId};
 use serde::Deserialize;
 
 use crate::error::{ErrorKind, InvalidValue};
@@ -113,6 +113,8 @@ pub struct StoreConfig {
     pub scrub: ScrubConfig,
     pub garbage: GarbageConfig,
     pub storage: StorageConfig,
+    /// The directories of all nodes' disks, for messages.
+    pub disk_directories: BTreeMap<DiskId, String>,
 }
 
 /// A validated configuration. Relative paths are resolved against the directory of `path`.
@@ -149,10 +151,14 @@ impl Config {
         let section_digests = file.compute_section_digests(&document);
         file.resolve_paths(path.parent().unwrap_or(path));
         let epochs = file.build_epochs().map_err(|kind| ConfigError::new(path, kind))?;
+        let map = epochs[epochs.len() - 1].clone();
+        let disks = map.list_nodes().flat_map(|node| map.list_disks(node));
+        let directories = file.nodes.iter().flat_map(|node| &node.disks);
+        let disk_directories = disks.zip(directories.map(|it| it.display().to_string())).collect();
         let ConfigFile { placement, write, read, repair, scrub, garbage, storage, .. } = file;
         Ok(Self {
             path: path.to_owned(),
-            map: epochs[epochs.len() - 1].clone(),
+            map,
             epochs,
             cluster: file.cluster,
             nodes: file.nodes,
@@ -160,7 +166,16 @@ impl Config {
             admission: file.admission,
             s3: file.s3,
             faults: file.faults,
-            store: StoreConfig { placement, write, read, repair, scrub, garbage, storage },
+            store: StoreConfig {
+                placement,
+                write,
+                read,
+                repair,
+                scrub,
+                garbage,
+                storage,
+                disk_directories,
+            },
             access_keys: file.access_keys,
             section_digests,
         })

@@ -99,7 +99,11 @@ impl FileSystem for LocalFileSystem {
 
     fn is_mount_point(&self) -> io::Result<bool> {
         let status = rustix::fs::statx(CWD, &self.root, AtFlags::empty(), StatxFlags::empty())?;
-        Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        if status.stx_attributes_mask.contains(StatxAttributes::MOUNT_ROOT) {
+            return Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+        }
+        // Linux reports the attribute since 5.8. This comparison misses only bind mounts.
+        Ok(fs::metadata(&self.root)?.dev() != fs::metadata(self.root.join(".."))?.dev())
     }
 
     /// The `flock` is on the directory, because wiping the disk would unlink a lock file.

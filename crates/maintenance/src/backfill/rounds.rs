@@ -148,7 +148,7 @@ impl<'a> BackfillRound<'a> {
             .await
             .map_err(|error| format!("part {number} cannot be rebuilt: {error}"))?;
         if outcome.failed == targets {
-            let disks = self.replica.set.list_member_names(targets).join(", ");
+            let disks = self.replica.set.describe_members(targets).join(", ");
             return Err(format!(
                 "{disks}: the rebuilt shard of part {number} could not be written"
             ));

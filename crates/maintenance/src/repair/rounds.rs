@@ -136,7 +136,8 @@ impl Round<'_> {
             Ok(Outcome::Finished) => self.replica.repair_queue.record_attempt(register, None),
             Err(error) => {
                 metrics::counter!("barrow_repair_failures_total").increment(1);
-                let error = format!("{}: {error}", self.replica.get_name());
+                let error =
+                    format!("{}: {error}", self.replica.set.describe_member(self.replica.member));
                 tracing::debug!(?register, error, "a repair failed");
                 self.replica.repair_queue.record_attempt(register, Some(error));
             }

@@ -55,6 +55,23 @@ impl ConnectionKind {
     }
 }
 
+/// Logs a warning if the kernel grants smaller buffers than a stream requests.
+pub(super) fn check_buffer_limits() -> io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    let required_size = REPLY_BUFFER_SIZE as u32;
+    socket.set_send_buffer_size(required_size)?;
+    socket.set_recv_buffer_size(required_size)?;
+    let granted_size = socket.send_buffer_size()?.min(socket.recv_buffer_size()?) / 2;
+    if granted_size < required_size {
+        tracing::warn!(
+            granted_size,
+            required_size,
+            "net.core.rmem_max or net.core.wmem_max is too low, which slows transfers between nodes"
+        );
+    }
+    Ok(())
+}
+
 pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {
     /// Returns the TCP socket unless the connection is encrypted.
     fn as_plain(&self) -> Option<&TcpStream> {

@@ -88,6 +88,7 @@ impl TcpTransport {
     /// the service itself needs the transport.
     pub fn start_server(self: &Arc<Self>, listener: TcpListener, service: Arc<dyn Service>) {
         assert!(self.service.set(service.clone()).is_ok(), "the server was already started");
+        _ = connection::check_buffer_limits();
         tokio::spawn(server::accept_connections(self.clone(), listener, service));
         // An outage may begin before the first connection to a peer.
         let peers = self.directory.list_peers();

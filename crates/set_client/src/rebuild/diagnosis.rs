@@ -59,6 +59,7 @@ impl SetClient {
             metrics::counter!("barrow_wrong_shards_total").increment(1);
             tracing::warn!(
                 disk = self.get_member_name(member),
+                directory = self.get_member_directory(member),
                 upload_id = %upload.id,
                 part_number = part.number,
                 "a shard matches its block checksums but not its part's MD5"
