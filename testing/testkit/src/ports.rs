@@ -1,11 +1,12 @@
 //! Reservation of consecutive loopback ports across processes.
 //!
 //! A probe alone is not enough, because the ports of a killed node look free until it restarts. So
-//! each block of ports has a lock file, which stays locked for the life of the cluster.
+//! each block of ports has an abstract Unix socket, which stays bound for the life of the cluster.
 
-use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 
 use anyhow::{Context, Result, ensure};
 
@@ -17,26 +18,21 @@ const MAX_ATTEMPTS: usize = 1000;
 
 pub(crate) struct PortReservation {
     pub base_port: u16,
-    _lock_files: Vec<File>,
+    _locks: Vec<UnixListener>,
 }
 
 pub(crate) fn reserve_ports(port_count: usize) -> Result<PortReservation> {
     ensure!(port_count <= PORTS.len(), "{port_count} ports do not fit in {PORTS:?}");
-    let user_id = rustix::process::getuid().as_raw();
-    let directory = std::env::temp_dir().join(format!("barrow-ports-{user_id}"));
-    fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
     let lock_block = |port: usize| {
-        File::create(directory.join(port.to_string())).ok().filter(|file| file.try_lock().is_ok())
+        let address = SocketAddr::from_abstract_name(format!("barrow-ports-{port}")).ok()?;
+        UnixListener::bind_addr(&address).ok()
     };
     let is_free = |port: usize| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok();
     let try_random_range = |_| {
         let start = fastrand::usize(PORTS.start..=PORTS.end - port_count) / BLOCK_SIZE * BLOCK_SIZE;
         let mut ports = start..start + port_count;
-        let lock_files =
-            ports.clone().step_by(BLOCK_SIZE).map(lock_block).collect::<Option<_>>()?;
-        ports
-            .all(is_free)
-            .then_some(PortReservation { base_port: start as u16, _lock_files: lock_files })
+        let locks = ports.clone().step_by(BLOCK_SIZE).map(lock_block).collect::<Option<_>>()?;
+        ports.all(is_free).then_some(PortReservation { base_port: start as u16, _locks: locks })
     };
     (0..MAX_ATTEMPTS)
         .find_map(try_random_range)
