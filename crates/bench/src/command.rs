@@ -36,6 +36,9 @@ pub struct BenchArguments {
     /// UTC time at which to start, such as 2027-01-08T14:30:00Z; the same on every client machine
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
     start_at: Option<SystemTime>,
+    /// UTC time before which not to verify, so that the reads disturb no other machine's uploads
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    verify_at: Option<SystemTime>,
     /// Write the full recording to this file, for `barrow bench merge`
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -124,6 +127,9 @@ async fn run_load(arguments: BenchArguments) -> Result<ExitCode> {
     }
     run_until_interrupt(async {
         wait_for_uploads().await;
+        if let Some(time) = arguments.verify_at {
+            tokio::time::sleep(time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+        }
         let recording =
             show_progress("Verifying", || state.get_verified_bytes(), load.verify_masters())
                 .await?;

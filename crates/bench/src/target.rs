@@ -28,6 +28,9 @@ pub(crate) struct TargetArguments {
     /// Comma-separated S3 URLs, which requests use in turn
     #[arg(long, value_name = "URLS", value_delimiter = ',', required_unless_present = "config")]
     endpoints: Vec<Endpoint>,
+    /// Key of the cluster file with which to upload. The admin key still reads and deletes
+    #[arg(long, value_name = "ID", requires = "config")]
+    upload_key: Option<String>,
     /// Access key, without --config
     #[arg(long, value_name = "KEY", env = "AWS_ACCESS_KEY_ID", hide_env_values = true)]
     access_key: Option<String>,
@@ -56,8 +59,16 @@ pub(crate) struct TargetArguments {
 
 pub(crate) struct Target {
     pub client: Client,
+    /// Uploads the masters. Its key may lack all other rights.
+    pub upload_client: Client,
     /// The placement of keys, if the store is a Barrow cluster whose configuration is known.
     pub map: Option<Arc<ClusterMap>>,
+}
+
+impl Target {
+    pub fn new(client: Client, map: Option<Arc<ClusterMap>>) -> Self {
+        Self { upload_client: client.clone(), client, map }
+    }
 }
 
 impl TargetArguments {
@@ -79,7 +90,15 @@ impl TargetArguments {
             send_buffer_size: Some(SEND_BUFFER_SIZE),
             ..options
         })?;
-        Ok(Target { client, map: config.map(|config| config.map) })
+        let mut target = Target::new(client, config.as_ref().map(|config| config.map.clone()));
+        if let Some((config, id)) = config.zip(self.upload_key) {
+            let key = config.load_access_keys()?.into_iter().find(|key| key.id == id);
+            let key =
+                key.with_context(|| format!("--upload-key {id:?} is not in {:?}", config.path))?;
+            let credentials = ClientOptions::from_config_with_key(&config, key)?.credentials;
+            target.upload_client = target.client.with_options(|it| it.credentials = credentials)?;
+        }
+        Ok(target)
     }
 
     fn get_credentials(&self) -> Result<Credentials> {

@@ -1,5 +1,6 @@
 //! `barrow bench` and `barrow demo`.
 
+use std::fs;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -99,5 +100,27 @@ async fn demo_verifies_every_master_and_removes_its_files() -> Result<()> {
     assert!(output.status.success(), "{output:?}");
     assert_eq!(String::from_utf8(output.stdout)?.matches(" byte-exact\n").count(), 6);
     assert_eq!(directory.path().read_dir()?.count(), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn masters_are_uploaded_with_one_key_and_verified_with_another() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let entry = "[[access_keys]]\nid = 'render'\nsecret.file = 'secrets/admin.key'\n\
+                 buckets.masters = ['write']";
+    let config = fs::read_to_string(&cluster.config_path)? + entry;
+    fs::write(&cluster.config_path, config)?;
+    let options = "--clients 1 --parts 2 --part-size 4kB --upload-key render";
+    let report = read_report(&mut build_bench_command(&cluster, options), 1).await?;
+    assert_eq!(report["failed_attempts"]["InvalidAccessKeyId"], 1, "no node has the key yet");
+
+    cluster.kill_nodes(0..cluster.nodes.len()).await?;
+    cluster.start_nodes(0..cluster.nodes.len()).await?;
+    cluster.wait_until_healthy().await?;
+    let verification_time = SystemTime::now() + Duration::from_secs(3);
+    let options = format!("{options} --verify-at {}", humantime::format_rfc3339(verification_time));
+    let report = read_report(&mut build_bench_command(&cluster, &options), 0).await?;
+    assert_eq!(report["masters_verified"], 1);
+    assert!(SystemTime::now() >= verification_time);
     Ok(())
 }

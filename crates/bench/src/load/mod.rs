@@ -38,6 +38,7 @@ pub(crate) struct Load {
 /// What the tasks of a load share.
 pub(crate) struct LoadState {
     pub client: Client,
+    upload_client: Client,
     pub workload: Workload,
     /// Random, so that a run never touches the objects of another run or machine.
     pub key_prefix: String,
@@ -53,7 +54,7 @@ pub(crate) struct LoadState {
 impl Load {
     /// Prepares the bucket, waits until `start_time` if there is one, and starts the clients.
     pub async fn start(
-        Target { client, map }: Target,
+        Target { client, upload_client, map }: Target,
         workload: Workload,
         start_time: Option<SystemTime>,
     ) -> Result<Self> {
@@ -69,6 +70,7 @@ impl Load {
 
         let state = Arc::new(LoadState {
             client: client.with_new_statistics(),
+            upload_client: upload_client.with_new_statistics(),
             workload,
             key_prefix,
             map,
@@ -159,10 +161,9 @@ impl Load {
             })
             .await?;
         recording.verify_seconds = start.elapsed().as_secs_f64();
-        add_counts(
-            &mut recording.failed_attempts,
-            &self.state.client.get_statistics().error_counts,
-        );
+        for client in [&self.state.client, &self.state.upload_client] {
+            add_counts(&mut recording.failed_attempts, &client.get_statistics().error_counts);
+        }
         Ok(recording)
     }
 

@@ -60,7 +60,7 @@ impl LoadState {
     }
 
     async fn upload_master(self: &Arc<Self>, master: &mut Master) -> Result<()> {
-        let Self { client, workload, .. } = &**self;
+        let Self { upload_client: client, workload, .. } = &**self;
         let part_count = fastrand::u64(workload.parts.clone());
         let content = Content::new(master.seed, part_count * workload.part_size);
         if part_count == 1 {
@@ -84,7 +84,7 @@ impl LoadState {
     }
 
     async fn put_master(&self, master: &mut Master, content: Content) -> Result<()> {
-        let client = self.client.with_new_statistics();
+        let client = self.upload_client.with_new_statistics();
         let put = client.put_object(&self.workload.bucket, &master.key, content);
         let result = self.time_request(Operation::Put, put).await;
         self.record_attempts(&client);
@@ -124,7 +124,7 @@ impl LoadState {
         number: u32,
         content: Content,
     ) -> Result<Part> {
-        let client = self.client.with_new_statistics();
+        let client = self.upload_client.with_new_statistics();
         let request = client.upload_part(&upload, number, content);
         let result = self.time_request(Operation::Part, request).await;
         self.record_attempts(&client);

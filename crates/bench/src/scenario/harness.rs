@@ -114,7 +114,7 @@ impl Harness {
             send_buffer_size: Some(SEND_BUFFER_SIZE),
             ..options
         })?;
-        Ok(Target { client, map: Some(self.config.map.clone()) })
+        Ok(Target::new(client, Some(self.config.map.clone())))
     }
 
     pub async fn start_load(&self, nodes: Range<usize>, workload: Workload) -> Result<Load> {

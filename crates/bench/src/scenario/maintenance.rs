@@ -148,8 +148,7 @@ pub(super) async fn run_many_shards(
         masters: Some(100_000 / part_count as usize / clients),
         ..Workload::default()
     };
-    let load =
-        Load::start(Target { client: cluster.create_client(), map: None }, workload, None).await?;
+    let load = Load::start(Target::new(cluster.create_client(), None), workload, None).await?;
     load.wait_for_uploads().await;
     wait_for_repair(cluster).await?;
 

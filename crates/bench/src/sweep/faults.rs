@@ -4,12 +4,13 @@ use std::fmt;
 use std::ops::Range;
 
 use barrow_types::SET_SIZE;
+use serde::Serialize;
 
 /// A disk within this share of its set's median bandwidth counts as normal.
 pub(super) const NORMAL_SPEED_SHARE: f64 = 0.9;
 
 /// What is wrong with one disk. The default is a healthy disk.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub(super) struct Condition {
     /// The disk's bandwidth as a share of that of a healthy one.
     pub speed_share: f64,
@@ -75,7 +76,8 @@ impl fmt::Display for Condition {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(tag = "kind", content = "period_seconds", rename_all = "snake_case")]
 pub(super) enum Pattern {
     Constant,
     /// Present and absent in turn, each for this many seconds.
@@ -85,7 +87,7 @@ pub(super) enum Pattern {
 }
 
 /// A condition that affects at most one disk of a set at a time, and never ends.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub(super) struct Fault {
     pub set: usize,
     pub first_node: usize,

@@ -36,8 +36,8 @@ pub(crate) struct SweepArguments {
     /// Which cases to draw
     #[arg(long, default_value = "standard")]
     mode: Mode,
-    /// Print the cases, and run none
-    #[arg(long, conflicts_with = "json")]
+    /// Print the cases, and run none. With --json, print a line per disk fault
+    #[arg(long)]
     dry_run: bool,
     /// Print one line of JSON per case, and one for the summary of several
     #[arg(long)]
@@ -53,8 +53,14 @@ pub(crate) async fn run_sweep(arguments: SweepArguments) -> Result<ExitCode> {
     if arguments.dry_run {
         for seed in seeds {
             let case = Case::draw(seed, arguments.mode);
-            let seconds = case.compute_in_flight_seconds();
-            writeln!(std::io::stdout(), "Seed {seed}: {seconds:.0} s in flight\n{case}\n")?;
+            if arguments.json {
+                for fault in &case.schedule.faults {
+                    writeln!(std::io::stdout(), "{}", serde_json::to_string(fault)?)?;
+                }
+            } else {
+                let seconds = case.compute_in_flight_seconds();
+                writeln!(std::io::stdout(), "Seed {seed}: {seconds:.0} s in flight\n{case}\n")?;
+            }
         }
         return Ok(ExitCode::SUCCESS);
     }

@@ -57,7 +57,7 @@ pub(super) async fn run_case(case: &Case, arguments: &LocalClusterArguments) -> 
         send_buffer_size: Some(SEND_BUFFER_SIZE),
         ..options
     })?;
-    let load = Load::start(Target { client, map: Some(map) }, build_workload(case), None).await?;
+    let load = Load::start(Target::new(client, Some(map)), build_workload(case), None).await?;
     tokio::select! {
         result = timeout(UPLOAD_TIMEOUT, load.wait_for_uploads()) => {
             result.with_context(|| format!("the uploads did not end in {UPLOAD_TIMEOUT:?}"))?;

@@ -1,0 +1,119 @@
+"""The loads and faults of a scaled-down site, and the options that every host shares."""
+
+import argparse
+import dataclasses
+import subprocess
+import tomllib
+from pathlib import Path
+from typing import Any
+
+BUCKET = "masters"
+UPLOAD_KEY = "render"
+# The full-size site. The counts of clients and readers scale with the cluster's disks.
+SITE_DISK_COUNT = 48 * 12
+SITE_CLIENT_COUNT = 400
+SITE_READER_COUNT = 96
+DATA_SHARD_FRACTION = 8 / 12
+KIB = 1 << 10
+
+
+@dataclasses.dataclass(frozen=True)
+class Faults:
+    """What is wrong during the load. The default is a healthy site."""
+
+    # The fraction of all shard writes that are 3 s late.
+    straggle_rate: float = 0
+    slow_disk_count: int = 0
+    dead_disk_count: int = 0
+    # Disks with a fault that `barrow bench sweep` draws.
+    random_disk_count: int = 0
+    # Sets at a tenth of their speed.
+    slow_set_count: int = 0
+    has_lost_node: bool = False
+    has_starved_node: bool = False
+    # When a node restarts with empty disks.
+    replacement_second: int | None = None
+
+
+@dataclasses.dataclass(frozen=True)
+class Experiment:
+    parts_per_master: str
+    # When the caps are lifted and the verification starts. All uploads must have ended by then.
+    release_second: int
+    # None lets each client upload one master.
+    duration_seconds: int | None = None
+    warmup_seconds: int = 0
+    part_size: int = 4096 * KIB
+    # The parts in flight then take 14 s to write, as at full size.
+    disk_bytes_per_s: int = 5_000_000
+    has_readers: bool = True
+    faults: Faults = Faults()
+
+    def compute_roofline(self, disk_count: int) -> float:
+        """Return the bytes per second that healthy disks allow."""
+        return disk_count * self.disk_bytes_per_s * DATA_SHARD_FRACTION
+
+
+DEGRADED = Faults(straggle_rate=0.03, slow_disk_count=12, dead_disk_count=6, has_lost_node=True)
+RANDOM = Faults(random_disk_count=30, slow_set_count=2, has_lost_node=True, has_starved_node=True)
+EXPERIMENTS = {
+    "healthy": Experiment("24-72", 135, duration_seconds=105, warmup_seconds=45),
+    # A generation of masters takes 42 s.
+    "steady": Experiment(
+        "24-72",
+        315,
+        duration_seconds=280,
+        warmup_seconds=210,
+        faults=dataclasses.replace(DEGRADED, replacement_second=190),
+    ),
+    "wave": Experiment("16-160", 185, faults=dataclasses.replace(DEGRADED, replacement_second=20)),
+    "random": Experiment("24-72", 210, duration_seconds=160, warmup_seconds=60, faults=RANDOM),
+    # The operator adds nodes, restarts them or cuts their power meanwhile.
+    "operations": Experiment("16-48", 420, duration_seconds=330, disk_bytes_per_s=1_500_000),
+    # Light enough for four nodes on one machine.
+    "scaling": Experiment(
+        "16-96",
+        135,
+        duration_seconds=100,
+        warmup_seconds=40,
+        part_size=128 * KIB,
+        disk_bytes_per_s=100_000,
+        has_readers=False,
+    ),
+}
+
+
+class Site:
+    """A cluster file, and the build that runs it."""
+
+    def __init__(self, config_path: Path, binary: str) -> None:
+        self.config_path = config_path
+        self.binary = binary
+        config = tomllib.loads(config_path.read_text())
+        self.nodes: list[dict[str, Any]] = config["nodes"]
+        self.admin_key_id: str = config["access_keys"][0]["id"]
+        self.disk_count = sum(len(node["disks"]) for node in self.nodes)
+        self.ca_path = config_path.parent / "tls/ca.crt"
+
+    def build_command(self, *arguments: str) -> list[str]:
+        return [self.binary, *arguments, f"--config={self.config_path}"]
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            self.build_command(*arguments), check=False, capture_output=True, text=True
+        )
+
+
+def list_disks(node: dict[str, Any]) -> list[str]:
+    return [f"{node['name']}/disk{index}" for index in range(len(node["disks"]))]
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
+    parser.add_argument("experiment", choices=EXPERIMENTS)
+    parser.add_argument("--config", type=Path, required=True, help="the file from prepare.py")
+    parser.add_argument("--start", type=int, required=True, help="Unix time of the load's start")
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--binary", default="barrow", help="runs the load and draws the faults")
+    parser.add_argument("--server-binary", help="another build for the nodes, to compare with")
+    return parser

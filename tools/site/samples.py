@@ -1,0 +1,84 @@
+"""Samples of a node's metrics, memory and CPU time."""
+
+import itertools
+import json
+import os
+import ssl
+import statistics
+import time
+import urllib.request
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+DEFAULT_S3_PORT = 9000
+SCRAPE_TIMEOUT_S = 2
+# Indexes into /proc/PID/stat, counted from the field after the command name.
+USER_TIME, SYSTEM_TIME, THREAD_COUNT, RESIDENT_PAGES = 11, 12, 17, 21
+
+Sample = dict[str, float]
+
+
+def read_process_usage(pid: int) -> Sample:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    cpu_ticks = int(fields[USER_TIME]) + int(fields[SYSTEM_TIME])
+    return {
+        "process_cpu_seconds_total": cpu_ticks / os.sysconf("SC_CLK_TCK"),
+        "process_resident_mb": int(fields[RESIDENT_PAGES]) * os.sysconf("SC_PAGE_SIZE") / 1e6,
+        "process_threads": int(fields[THREAD_COUNT]),
+        "process_descriptors": len(os.listdir(f"/proc/{pid}/fd")),
+    }
+
+
+def scrape_metrics(node: dict[str, Any], ca_path: Path) -> Sample:
+    """Return each counter and gauge of `node`, summed over its labels."""
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}),
+        urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_path)),
+    )
+    url = f"https://{node['host']}:{node.get('s3_port', DEFAULT_S3_PORT)}/_barrow/metrics"
+    with opener.open(url, timeout=SCRAPE_TIMEOUT_S) as reply:
+        lines = reply.read().decode().splitlines()
+    totals: Sample = defaultdict(float)
+    for line in lines:
+        series, _, value = line.rpartition(" ")
+        name = series.partition("{")[0]
+        if name.startswith("barrow_") and not name.endswith("_bucket"):
+            totals[name] += float(value)
+    return totals
+
+
+def append_sample(path: Path, node: dict[str, Any], pid: int, ca_path: Path) -> None:
+    sample = {"time": time.time()} | read_process_usage(pid) | scrape_metrics(node, ca_path)
+    with path.open("a") as file:
+        print(json.dumps(sample), file=file)
+
+
+def summarize_node(samples: list[Sample]) -> Sample:
+    """Return the rate per second of each counter and the maximum of each gauge."""
+    first, last = samples[0], samples[-1]
+    summary = {}
+    for name in last.keys() - {"time"}:
+        if name.endswith(("_total", "_sum", "_count")):
+            # A counter that falls was reset by a restart.
+            steps = itertools.pairwise(sample.get(name, 0) for sample in samples)
+            increase = sum(new - old if new >= old else new for old, new in steps)
+            summary[f"{name}/s"] = increase / (last["time"] - first["time"])
+        else:
+            summary[name] = max(sample.get(name, 0) for sample in samples)
+    return summary
+
+
+def print_samples(paths: list[Path], start_time: float, end_time: float) -> None:
+    summaries = []
+    for path in paths:
+        samples = [json.loads(line) for line in path.read_text().splitlines()]
+        samples = [sample for sample in samples if start_time <= sample["time"] <= end_time]
+        if len(samples) > 1:
+            summaries.append(summarize_node(samples))
+    print(f"{f'Over {len(summaries)} nodes':<48}{'min':>14}{'mean':>14}{'max':>14}")
+    for name in sorted(set().union(*summaries)):
+        values = [summary.get(name, 0) for summary in summaries]
+        if any(values):
+            columns = (min(values), statistics.mean(values), max(values))
+            print(f"{name:<48}" + "".join(f"{value:>14.5g}" for value in columns))

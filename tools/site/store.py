@@ -1,0 +1,149 @@
+#!/usr/bin/env python3
+"""Run, impair and sample the nodes of one storage host until interrupted."""
+
+import argparse
+import contextlib
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from experiments import EXPERIMENTS, Site, create_parser, list_disks
+from faults import FaultPlan
+from samples import append_sample
+
+SAMPLE_INTERVAL_S = 10
+POLL_INTERVAL_S = 0.25
+# Seconds before the load at which the hosts read the layout, and at which the faults begin.
+PLAN_LEAD_S, FAULT_LEAD_S = 9, 4
+# A starved node runs and pauses in turn for these times.
+STARVED_RUN_S, STARVED_PAUSE_S = 0.01, 0.09
+
+
+class Node:
+    """A process that is restarted when it exits, as systemd does."""
+
+    def __init__(self, site: Site, config: dict[str, Any], options: argparse.Namespace) -> None:
+        self.site, self.config, self.options = site, config, options
+        self.name: str = config["name"]
+        if not options.keep_data:
+            self.empty_disks()
+        self.start_process()
+
+    def empty_disks(self) -> None:
+        for disk in self.config["disks"]:
+            path = Path(self.site.config_path.parent, disk)
+            path.mkdir(parents=True, exist_ok=True)
+            for entry in path.iterdir():
+                shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+    def start_process(self) -> None:
+        with self.get_output_path("log").open("a") as log:
+            command = self.site.build_command("server", f"--node={self.name}")
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        self.get_output_path("pid").write_text(str(self.process.pid))
+        self.applied_options: dict[str, list[str]] = {}
+
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def get_output_path(self, extension: str) -> Path:
+        return Path(self.options.output_directory, f"{self.name}.{extension}")
+
+    def get_second(self) -> float:
+        return float(time.time() - self.options.start)
+
+    def apply_fault(self, plan: FaultPlan, disk: str) -> None:
+        """Bring `disk` to its planned state. After a failure, the next call tries again."""
+        expected = plan.list_options(disk, self.get_second())
+        if self.applied_options.get(disk) != expected:
+            result = self.site.run_command("fault", "set", f"--disk={disk}", *expected)
+            print(f"{self.get_second():.1f} s", disk, *expected, result.stderr.strip(), flush=True)
+            if result.returncode == 0:
+                self.applied_options[disk] = expected
+
+    def starve_process(self, end_second: int) -> None:
+        while self.get_second() < end_second:
+            self.process.send_signal(signal.SIGSTOP)
+            time.sleep(STARVED_PAUSE_S)
+            self.process.send_signal(signal.SIGCONT)
+            time.sleep(STARVED_RUN_S)
+
+    def record_samples(self) -> None:
+        while True:
+            time.sleep(SAMPLE_INTERVAL_S)
+            # A node that is down has no sample.
+            with contextlib.suppress(OSError):
+                path = self.get_output_path("jsonl")
+                append_sample(path, self.config, self.process.pid, self.site.ca_path)
+
+    def follow_plan(self, plan: FaultPlan) -> None:
+        if self.name == plan.lost_node:
+            return self.kill_process()
+        if self.name == plan.starved_node:
+            start_thread(self.starve_process, plan.experiment.release_second)
+        start_thread(self.record_samples)
+        is_replaced = self.name == plan.replaced_node
+        replacement_second = plan.experiment.faults.replacement_second if is_replaced else None
+        with ThreadPoolExecutor() as executor:
+            while not self.options.is_stopping:
+                if replacement_second is not None and self.get_second() >= replacement_second:
+                    replacement_second = None
+                    self.kill_process()
+                    self.empty_disks()
+                if self.process.poll() is not None:
+                    self.start_process()
+                disks = list_disks(self.config)
+                list(executor.map(lambda disk: self.apply_fault(plan, disk), disks))
+                time.sleep(POLL_INTERVAL_S)
+
+
+def start_thread(function: Any, *arguments: Any) -> threading.Thread:
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--host", required=True, help="this host's name in the cluster file")
+    parser.add_argument("--seed", type=int, default=1, help="selects the faults")
+    parser.add_argument("--keep-data", action="store_true", help="do not erase the disks first")
+    parser.set_defaults(is_stopping=False)
+    options = parser.parse_args()
+    site = Site(options.config, options.server_binary or options.binary)
+    configs = [node for node in site.nodes if node["host"] == options.host]
+    if not configs:
+        sys.exit(f"{options.config} has no node with host = {options.host!r}")
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    nodes = [Node(site, config, options) for config in configs]
+    threads = []
+    try:
+        sleep_until(options.start - PLAN_LEAD_S)
+        plan = FaultPlan(EXPERIMENTS[options.experiment], site, options.seed, options.binary)
+        sleep_until(options.start - FAULT_LEAD_S)
+        threads = [start_thread(node.follow_plan, plan) for node in nodes]
+        signal.pause()
+    except KeyboardInterrupt:
+        pass
+    finally:
+        options.is_stopping = True
+        for thread in threads:
+            thread.join()
+        for node in nodes:
+            node.kill_process()
+
+
+if __name__ == "__main__":
+    main()
