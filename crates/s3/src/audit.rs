@@ -131,7 +131,7 @@ impl AuditFields {
 
     pub fn set_operation(&mut self, operation: Operation, config: &S3Config) {
         use Operation::*;
-        self.operation = Some(operation.into());
+        self.operation = Some(operation.get_name());
         self.fails_atomically = matches!(
             operation,
             PutObject | CopyObject | CompleteMultipartUpload | DeleteObject | DeleteObjects

@@ -10,9 +10,11 @@ pub type Result<T, E = S3Error> = std::result::Result<T, E>;
 pub enum ErrorCode {
     AccessControlListNotSupported,
     AccessDenied,
+    AccessForbidden,
     AuthorizationHeaderMalformed,
     AuthorizationQueryParametersError,
     BadDigest,
+    BadRequest,
     BucketAlreadyOwnedByYou,
     BucketNotEmpty,
     EntityTooLarge,
@@ -48,11 +50,14 @@ pub enum ErrorCode {
     NoSuchKey,
     NoSuchLifecycleConfiguration,
     NoSuchObjectLockConfiguration,
+    NoSuchPublicAccessBlockConfiguration,
     NoSuchTagSet,
     NoSuchUpload,
     NoSuchVersion,
+    NoSuchWebsiteConfiguration,
     NotImplemented,
     ObjectLockConfigurationNotFoundError,
+    OwnershipControlsNotFoundError,
     PreconditionFailed,
     ReplicationConfigurationNotFoundError,
     RequestTimeTooSkewed,
@@ -66,7 +71,7 @@ pub enum ErrorCode {
 
 impl ErrorCode {
     pub fn with_message(self, message: impl Into<String>) -> S3Error {
-        S3Error { code: self, message: message.into(), headers: Vec::new() }
+        S3Error { code: self, message: message.into(), headers: Vec::new(), details: Vec::new() }
     }
 }
 
@@ -76,6 +81,8 @@ pub struct S3Error {
     pub code: ErrorCode,
     pub message: String,
     pub(crate) headers: Vec<(HeaderName, String)>,
+    /// The name and text of further elements of the error document.
+    pub(crate) details: Vec<(&'static str, String)>,
 }
 
 impl S3Error {
@@ -97,6 +104,7 @@ impl S3Error {
     pub fn get_status(&self) -> StatusCode {
         match self.code {
             AccessDenied
+            | AccessForbidden
             | InvalidAccessKeyId
             | InvalidChunkSizeError
             | RequestTimeTooSkewed
@@ -107,10 +115,13 @@ impl S3Error {
             | NoSuchKey
             | NoSuchLifecycleConfiguration
             | NoSuchObjectLockConfiguration
+            | NoSuchPublicAccessBlockConfiguration
             | NoSuchTagSet
             | NoSuchUpload
             | NoSuchVersion
+            | NoSuchWebsiteConfiguration
             | ObjectLockConfigurationNotFoundError
+            | OwnershipControlsNotFoundError
             | ReplicationConfigurationNotFoundError
             | ServerSideEncryptionConfigurationNotFoundError => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,

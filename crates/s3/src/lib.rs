@@ -13,6 +13,7 @@
 //! 6. `operations` calls the store, with one file per family. `payload` decodes and verifies the
 //!    body as the store pulls it.
 //!
+//! `cors` answers preflights, and adds its headers to the responses that a browser receives.
 //! `state` holds what all requests share.
 //! `audit` collects what a request did, and emits its line of the audit log.
 //! `withdrawal` fails the health check of a node that is far slower than its peers.
@@ -24,6 +25,7 @@ mod audit;
 mod authentication;
 mod causes;
 mod connection;
+mod cors;
 mod error;
 mod http_server;
 mod isolation;

@@ -20,8 +20,13 @@ pub(crate) enum Operation {
     PutBucketLifecycle,
     DeleteBucketLifecycle,
     GetBucketAcl,
-    /// Reads a setting that no bucket has. The value is S3's error for its absence.
-    GetBucketSetting(ErrorCode),
+    PutBucketAcl,
+    GetStoredSetting(StoredSetting),
+    PutStoredSetting(StoredSetting),
+    DeleteStoredSetting(StoredSetting),
+    GetBucketSetting(&'static FixedSetting),
+    PutBucketSetting(&'static FixedSetting),
+    DeleteBucketSetting,
     ListObjects,
     ListObjectsV2,
     ListObjectVersions,
@@ -32,6 +37,7 @@ pub(crate) enum Operation {
     HeadObject,
     GetObjectAttributes,
     GetObjectAcl,
+    PutObjectAcl,
     DeleteObject,
     DeleteObjects,
     GetObjectTagging,
@@ -49,7 +55,47 @@ pub(crate) enum Operation {
     AbortMultipartUpload,
 }
 
+/// A setting in the bucket's record that a request reads, replaces or deletes as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StoredSetting {
+    Cors,
+    Tags,
+    AccessBlock,
+    Ownership,
+}
+
+/// A setting that has the same value in every bucket.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum FixedSetting {
+    /// The value is S3's error for its absence.
+    Absent(ErrorCode),
+    /// A document with the name and text of at most one element.
+    Default { root: &'static str, element: Option<(&'static str, &'static str)> },
+}
+
 impl Operation {
+    /// Returns the name for messages, logs and metrics.
+    pub fn get_name(self) -> &'static str {
+        let list_names = |setting| match setting {
+            StoredSetting::Cors => ["GetBucketCors", "PutBucketCors", "DeleteBucketCors"],
+            StoredSetting::Tags => ["GetBucketTagging", "PutBucketTagging", "DeleteBucketTagging"],
+            StoredSetting::AccessBlock => {
+                ["GetPublicAccessBlock", "PutPublicAccessBlock", "DeletePublicAccessBlock"]
+            }
+            StoredSetting::Ownership => [
+                "GetBucketOwnershipControls",
+                "PutBucketOwnershipControls",
+                "DeleteBucketOwnershipControls",
+            ],
+        };
+        match self {
+            GetStoredSetting(setting) => list_names(setting)[0],
+            PutStoredSetting(setting) => list_names(setting)[1],
+            DeleteStoredSetting(setting) => list_names(setting)[2],
+            _ => self.into(),
+        }
+    }
+
     /// Returns `None` if any right in the bucket suffices.
     pub fn get_required_right(self) -> Option<Right> {
         match self {
@@ -60,11 +106,17 @@ impl Operation {
             | GetBucketAcl
             | GetObjectLockConfiguration
             | GetBucketLifecycle
+            | GetStoredSetting(_)
             | GetBucketSetting(_) => None,
             PutBucketVersioning
             | PutObjectLockConfiguration
             | PutBucketLifecycle
-            | DeleteBucketLifecycle => Some(Right::Configure),
+            | DeleteBucketLifecycle
+            | PutBucketAcl
+            | PutStoredSetting(_)
+            | DeleteStoredSetting(_)
+            | PutBucketSetting(_)
+            | DeleteBucketSetting => Some(Right::Configure),
             GetObjectRetention | GetObjectLegalHold => Some(Right::Read),
             PutObjectRetention | PutObjectLegalHold => Some(Right::Lock),
             // rclone creates the bucket before each upload, so only a new bucket needs `Manage`.
@@ -80,6 +132,8 @@ impl Operation {
             CreateMultipartUpload | CompleteMultipartUpload | AbortMultipartUpload => {
                 Some(Right::Write)
             }
+            // It changes nothing, and tools send it after an upload or a copy.
+            PutObjectAcl => Some(Right::Write),
             PutObjectTagging | DeleteObjectTagging => Some(Right::Overwrite),
             // Each key needs `Delete` or, with a version id, `DeleteVersion`.
             DeleteObject | DeleteObjects => None,
@@ -90,6 +144,7 @@ impl Operation {
     pub fn list_unsupported_headers(self) -> &'static [&'static str] {
         match self {
             CreateMultipartUpload
+            | PutObjectAcl
             | PutObjectTagging
             | DeleteObjectTagging
             | PutObjectRetention
@@ -106,6 +161,7 @@ impl Operation {
                 | HeadObject
                 | GetObjectAttributes
                 | GetObjectAcl
+                | PutObjectAcl
                 | DeleteObject
                 | GetObjectTagging
                 | PutObjectTagging

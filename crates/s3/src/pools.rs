@@ -20,6 +20,8 @@ pub(crate) struct Pools {
     pub admin: Pool,
     /// Health checks and metrics, which need no signature.
     pub monitoring: Pool,
+    /// Reads of CORS rules, which need no signature either.
+    pub cors: Pool,
 }
 
 impl Pools {
@@ -35,6 +37,7 @@ impl Pools {
             metadata: create_pool("metadata", 128, 2048),
             admin: create_pool("admin", 64, 256),
             monitoring: create_pool("monitoring", 64, 256),
+            cors: create_pool("cors", 64, 1024),
         }
     }
 

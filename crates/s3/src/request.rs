@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use barrow_config::{AccessKey, Right};
 use barrow_gateway::{Gateway, OpenObject};
+use barrow_protocol::records::BucketInfo;
 use barrow_set_client::SetClient;
 use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, SetId, UploadId, VersionId};
 use http::request::Parts;
@@ -17,6 +18,7 @@ use crate::isolation::IsolationWatch;
 use crate::operation::Operation;
 use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::query::Query;
+use crate::protocol::values::{parse_flag, parse_keyword};
 use crate::protocol::versions::parse_version_id;
 use crate::request_id::RequestId;
 use crate::state::Service;
@@ -50,12 +52,16 @@ impl Request {
         self.get_header(name)?.map(parse).transpose()
     }
 
-    /// Returns whether the header `name` is `true`, in any case.
     pub fn parse_flag(&self, name: &str) -> Result<bool> {
-        let Some(text) = self.get_header(name)?.filter(|text| !text.is_empty()) else {
-            return Ok(false);
-        };
-        text.to_lowercase().parse().map_err(|_| S3Error::from_invalid_value(name, text))
+        parse_flag(name, self.get_header(name)?)
+    }
+
+    pub fn parse_keyword<T: Copy>(&self, name: &str, keywords: &[(&str, T)]) -> Result<Option<T>> {
+        parse_keyword(name, self.get_header(name)?, keywords)
+    }
+
+    pub async fn get_bucket(&self) -> Result<BucketInfo> {
+        Ok(self.get_gateway().get_bucket(&self.target.bucket).await?)
     }
 
     pub fn get_version_id(&self) -> Result<Option<VersionId>> {

@@ -78,6 +78,7 @@ impl S3Error {
     pub fn add_elements(&self, xml: &mut XmlWriter) {
         xml.add_element("Code", self.code);
         xml.add_element("Message", &self.message);
+        self.details.iter().for_each(|(name, text)| xml.add_element(name, text));
     }
 
     pub(crate) fn to_document(&self, request_id: RequestId) -> XmlWriter {

@@ -4,9 +4,13 @@ use Operation::*;
 use http::Method;
 
 use crate::error::{ErrorCode, Result, S3Error};
-use crate::operation::Operation;
+use crate::operation::{FixedSetting, Operation, StoredSetting};
+use crate::protocol::normalization::is_query_header;
+use crate::protocol::query::SUBRESOURCES;
+use crate::protocol::values::{parse_keyword, split_list};
 use crate::protocol::versions::LOCK_HEADERS;
 use crate::protocol::versions::omit_null_version;
+use crate::protocol::xml::ACCOUNT_NAME;
 use crate::request::Request;
 
 /// Query parameters that never select an operation by themselves.
@@ -15,8 +19,6 @@ const ARGUMENT_NAMES: &[&str] = &[
     "Expires",
     "Signature",
     "bucket-region",
-    "content-md5",
-    "content-type",
     "continuation-token",
     "delimiter",
     "encoding-type",
@@ -41,13 +43,11 @@ const ARGUMENT_NAMES: &[&str] = &[
 const UNSUPPORTED_HEADER_PREFIXES: &[&str] = &[
     "content-range",
     "x-amz-copy-source-server-side-encryption",
-    "x-amz-expected-bucket-owner",
     "x-amz-grant-",
     "x-amz-if-match-",
     "x-amz-mfa",
     "x-amz-rename-source",
     "x-amz-server-side-encryption",
-    "x-amz-source-expected-bucket-owner",
     "x-amz-website-redirect-location",
     "x-amz-write-offset-bytes",
 ];
@@ -59,12 +59,44 @@ const RESTRICTED_HEADERS: &[(&str, &[&str], ErrorCode)] = &[
         &["private", "bucket-owner-read", "bucket-owner-full-control"],
         ErrorCode::AccessControlListNotSupported,
     ),
-    ("x-amz-object-ownership", &["BucketOwnerEnforced"], ErrorCode::NotImplemented),
+    ("transfer-encoding", &["chunked", "identity"], ErrorCode::NotImplemented),
+    ("x-amz-bucket-namespace", &["global"], ErrorCode::NotImplemented),
+    ("x-amz-expected-bucket-owner", &[ACCOUNT_NAME], ErrorCode::AccessDenied),
+    ("x-amz-grant-full-control", &["id=barrow", "id=\"barrow\""], ErrorCode::NotImplemented),
+    ("x-amz-server-side-encryption-bucket-key-enabled", &["false"], ErrorCode::NotImplemented),
+    ("x-amz-source-expected-bucket-owner", &[ACCOUNT_NAME], ErrorCode::AccessDenied),
     ("x-amz-storage-class", &["STANDARD"], ErrorCode::InvalidStorageClass),
 ];
 
+/// By sub-resource.
+const FIXED_SETTINGS: &[(&str, FixedSetting)] = {
+    use ErrorCode::*;
+    use FixedSetting::{Absent, Default};
+    &[
+        (
+            "accelerate",
+            Default { root: "AccelerateConfiguration", element: Some(("Status", "Suspended")) },
+        ),
+        ("encryption", Absent(ServerSideEncryptionConfigurationNotFoundError)),
+        ("logging", Default { root: "BucketLoggingStatus", element: None }),
+        ("notification", Default { root: "NotificationConfiguration", element: None }),
+        ("policy", Absent(NoSuchBucketPolicy)),
+        ("policyStatus", Default { root: "PolicyStatus", element: Some(("IsPublic", "false")) }),
+        ("replication", Absent(ReplicationConfigurationNotFoundError)),
+        (
+            "requestPayment",
+            Default {
+                root: "RequestPaymentConfiguration",
+                element: Some(("Payer", "BucketOwner")),
+            },
+        ),
+        ("website", Absent(NoSuchWebsiteConfiguration)),
+    ]
+};
+
 pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
     check_headers(request)?;
+    check_arguments(request)?;
     let (method, subresource) = (&request.head.method, find_subresource(request)?);
     let operation = if request.target.bucket.is_empty() {
         (method == Method::GET && subresource.is_none()).then_some(ListBuckets)
@@ -80,13 +112,13 @@ pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
             .with_message(format!("{method} is not allowed with this path and these parameters.")),
     })?;
     if omit_null_version(request.get_version_id()?).is_some() && !operation.accepts_version_id() {
-        let message = format!("{operation:?} does not accept a versionId.");
+        let message = format!("{} does not accept a versionId.", operation.get_name());
         return Err(ErrorCode::InvalidArgument.with_message(message));
     }
     check_lock_headers(request, operation)?;
     let headers = &request.head.headers;
     match operation.list_unsupported_headers().iter().find(|&&name| headers.contains_key(name)) {
-        Some(name) => Err(S3Error::from_unsupported(format!("The header {name} on {operation:?}"))),
+        Some(name) => Err(create_header_error(name, operation)),
         None => Ok(operation),
     }
 }
@@ -110,16 +142,34 @@ fn select_bucket_operation(request: &Request, subresource: Option<&str>) -> Opti
         ("PUT", Some("lifecycle")) => PutBucketLifecycle,
         ("DELETE", Some("lifecycle")) => DeleteBucketLifecycle,
         ("GET", Some("acl")) => GetBucketAcl,
-        ("GET", Some(setting)) => GetBucketSetting(match setting {
-            "cors" => ErrorCode::NoSuchCORSConfiguration,
-            "encryption" => ErrorCode::ServerSideEncryptionConfigurationNotFoundError,
-            "policy" => ErrorCode::NoSuchBucketPolicy,
-            "replication" => ErrorCode::ReplicationConfigurationNotFoundError,
-            "tagging" => ErrorCode::NoSuchTagSet,
-            _ => return None,
-        }),
+        ("PUT", Some("acl")) => PutBucketAcl,
+        (method, Some(name)) => return select_setting_operation(method, name),
         _ => return None,
     })
+}
+
+fn select_setting_operation(method: &str, subresource: &str) -> Option<Operation> {
+    let setting = match subresource {
+        "cors" => StoredSetting::Cors,
+        "ownershipControls" => StoredSetting::Ownership,
+        "publicAccessBlock" => StoredSetting::AccessBlock,
+        "tagging" => StoredSetting::Tags,
+        _ => {
+            let (_, setting) = FIXED_SETTINGS.iter().find(|(name, _)| *name == subresource)?;
+            return match (method, setting) {
+                ("GET", _) => Some(GetBucketSetting(setting)),
+                ("PUT", FixedSetting::Default { .. }) => Some(PutBucketSetting(setting)),
+                ("DELETE", FixedSetting::Absent(_)) => Some(DeleteBucketSetting),
+                _ => None,
+            };
+        }
+    };
+    match method {
+        "GET" => Some(GetStoredSetting(setting)),
+        "PUT" => Some(PutStoredSetting(setting)),
+        "DELETE" => Some(DeleteStoredSetting(setting)),
+        _ => None,
+    }
 }
 
 fn select_object_operation(request: &Request, subresource: Option<&str>) -> Option<Operation> {
@@ -134,6 +184,7 @@ fn select_object_operation(request: &Request, subresource: Option<&str>) -> Opti
         ("DELETE", None) => DeleteObject,
         ("GET", Some("attributes")) => GetObjectAttributes,
         ("GET", Some("acl")) => GetObjectAcl,
+        ("PUT", Some("acl")) => PutObjectAcl,
         ("GET", Some("tagging")) => GetObjectTagging,
         ("PUT", Some("tagging")) => PutObjectTagging,
         ("DELETE", Some("tagging")) => DeleteObjectTagging,
@@ -159,7 +210,9 @@ fn find_subresource(request: &Request) -> Result<Option<&str>> {
         let is_argument = ARGUMENT_NAMES.contains(&name)
             || name.starts_with("x-")
             || name.starts_with("X-")
-            || (is_read && !value.is_empty() && name != "uploadId");
+            || is_query_header(name)
+            || name.starts_with("response-")
+            || (is_read && !value.is_empty() && !SUBRESOURCES.contains(&name));
         (!is_argument).then_some(name)
     });
     match (names.next(), names.next()) {
@@ -170,16 +223,30 @@ fn find_subresource(request: &Request) -> Result<Option<&str>> {
     }
 }
 
+fn check_arguments(request: &Request) -> Result<()> {
+    let query = &request.query;
+    parse_keyword("list-type", query.get_value("list-type"), &[("1", ()), ("2", ())])?;
+    for (name, value) in query.iter().filter(|(name, _)| ARGUMENT_NAMES.contains(name)) {
+        if query.get_value(name) != Some(value) {
+            let message = format!("The parameter {name} is repeated with different values.");
+            return Err(ErrorCode::InvalidArgument.with_message(message));
+        }
+    }
+    Ok(())
+}
+
 fn check_headers(request: &Request) -> Result<()> {
-    for name in request.head.headers.keys() {
-        if UNSUPPORTED_HEADER_PREFIXES.iter().any(|prefix| name.as_str().starts_with(prefix)) {
+    for name in request.head.headers.keys().map(|name| name.as_str()) {
+        if UNSUPPORTED_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+            && !RESTRICTED_HEADERS.iter().any(|(restricted, ..)| *restricted == name)
+        {
             return Err(S3Error::from_unsupported(format!("The header {name}")));
         }
     }
     for (name, supported_values, code) in RESTRICTED_HEADERS {
-        if let Some(value) = request.get_header(name)?.filter(|value| !value.is_empty())
-            && !supported_values.iter().any(|supported| supported.eq_ignore_ascii_case(value))
-        {
+        let mut values = split_list(request.get_header(name)?.unwrap_or_default());
+        let is_supported = |value| supported_values.iter().any(|it| it.eq_ignore_ascii_case(value));
+        if let Some(value) = values.find(|&value| !is_supported(value)) {
             let supported = supported_values.join(" or ");
             return Err(code.with_message(format!("{name} is {value:?}, but must be {supported}.")));
         }
@@ -194,7 +261,9 @@ fn check_lock_headers(request: &Request, operation: Operation) -> Result<()> {
     let is_ignored = |name: &&str| {
         name.starts_with("x-amz-object-lock-") && !(sets_lock && LOCK_HEADERS.contains(name))
     };
-    names.find(is_ignored).map_or(Ok(()), |name| {
-        Err(S3Error::from_unsupported(format!("The header {name} on {operation:?}")))
-    })
+    names.find(is_ignored).map_or(Ok(()), |name| Err(create_header_error(name, operation)))
+}
+
+fn create_header_error(name: &str, operation: Operation) -> S3Error {
+    S3Error::from_unsupported(format!("The header {name} on {}", operation.get_name()))
 }

@@ -63,8 +63,17 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
     let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
     let slots = ConnectionSlots::new(config.max_connections);
     let tasks = TaskTracker::new();
-    let service =
-        Arc::new(Service { gateway, config, access_keys, pools, isolation, admin, tasks });
+    let service = Arc::new(Service {
+        gateway,
+        config,
+        has_tls: tls.is_some(),
+        cors_rules: Default::default(),
+        access_keys,
+        pools,
+        isolation,
+        admin,
+        tasks,
+    });
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         let next_buffer = ReceiveBuffer::for_queue_depth(service.pools.get_queue_depth());
         if let Err(error) = next_buffer.configure_listener(&listener, &service.config) {

@@ -62,12 +62,15 @@ impl Service {
         let mut exchange =
             Exchange { id, arrival, method, operation: "Unknown", connection, audit };
 
-        let result = self.route_request(head, payload, &mut exchange);
-        let result = result.instrument(span.clone()).await;
+        let requester = Requester { set: None, client: exchange.connection.client.ip() };
+        let cors_headers = self.find_cors_headers(&head, requester);
+        let result = self.route_request(head, payload, requester, &mut exchange);
+        let (result, cors_headers) = tokio::join!(result.instrument(span.clone()), cors_headers);
         span.in_scope(|| exchange.record_outcome(&result));
         exchange.audit.record_response(&result);
 
         let mut response = result.unwrap_or_else(|error| error.into_response(id));
+        response.headers_mut().extend(cors_headers);
         response.set_header("x-amz-request-id", id);
         response.set_header(SERVER, "Barrow");
         if self.should_close_connection(&exchange.connection) {
@@ -90,10 +93,9 @@ impl Service {
         self: &Arc<Self>,
         mut head: Parts,
         mut payload: Payload,
+        requester: Requester,
         exchange: &mut Exchange,
     ) -> Result<Response> {
-        let client = exchange.connection.client.ip();
-        let requester = Requester { set: None, client };
         let target = parse_target(&head, &self.config.domains)?;
         let is_admin_call =
             target.bucket.starts_with('_') && head.uri.path().starts_with(ADMIN_PATH_PREFIX);
@@ -107,6 +109,11 @@ impl Service {
             }
             let _permit = self.pools.monitoring.acquire_permit(requester, exchange.arrival).await?;
             return self.admin.handle_request(&head, &[], "").await;
+        }
+
+        if head.method == Method::OPTIONS {
+            exchange.operation = "Preflight";
+            return self.answer_preflight(&head, &target.bucket, requester).await;
         }
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
@@ -126,7 +133,7 @@ impl Service {
         let request = Request {
             id,
             arrival,
-            client,
+            client: requester.client,
             head,
             query,
             target,
@@ -152,7 +159,7 @@ impl Service {
             exchange.audit.lock_fields().set_operation(operation, &self.config);
         }
         let operation = revocation.and(operation)?;
-        exchange.operation = operation.into();
+        exchange.operation = operation.get_name();
         request.authorize_operation(operation)?;
         if exchange.connection.slot.is_reserve_in_use() {
             return Err(ErrorCode::SlowDown.with_message("The node has too many connections."));

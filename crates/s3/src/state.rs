@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 
 use crate::admin_handler::AdminHandler;
+use crate::cors::KnownCorsRules;
 use crate::isolation::IsolationMonitor;
 use crate::pools::Pools;
 
@@ -15,6 +16,8 @@ use crate::pools::Pools;
 pub(crate) struct Service {
     pub gateway: Arc<Gateway>,
     pub config: S3Config,
+    pub has_tls: bool,
+    pub cors_rules: KnownCorsRules,
     pub access_keys: watch::Receiver<Vec<AccessKey>>,
     pub pools: Pools,
     pub isolation: Arc<IsolationMonitor>,

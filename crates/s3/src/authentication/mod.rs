@@ -8,12 +8,11 @@ use std::time::SystemTime;
 use barrow_config::AccessKey;
 use barrow_signature::ALGORITHM;
 use barrow_types::ObjectKey;
-use http::HeaderMap;
 use http::request::Parts;
 
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::PayloadSigning;
-use crate::protocol::headers::create_header;
+use crate::protocol::normalization::{copy_query_to_headers, normalize_headers};
 use crate::protocol::query::Query;
 pub(crate) use v4::find_signing_time;
 
@@ -22,7 +21,7 @@ pub(crate) struct Authentication {
     pub signing: PayloadSigning,
 }
 
-/// Verifies everything but the body, and adds the `x-amz-*` query parameters to the headers.
+/// Verifies everything but the body, adds the headers in the query to `head`, and normalizes them.
 pub(crate) fn authenticate_request(
     head: &mut Parts,
     query: &Query,
@@ -31,12 +30,15 @@ pub(crate) fn authenticate_request(
     now: SystemTime,
 ) -> Result<Authentication> {
     // Version 2 signs those parameters as headers, and version 4 as part of the query.
-    if query.contains("AWSAccessKeyId") {
-        copy_query_to_headers(query, &mut head.headers)?;
-        return v2::verify_presigned_url(head, query, target, access_keys, now);
-    }
-    let authentication = v4::verify_request(head, query, access_keys, now)?;
-    copy_query_to_headers(query, &mut head.headers)?;
+    let authentication = if query.contains("AWSAccessKeyId") {
+        copy_query_to_headers(query, false, &mut head.headers)?;
+        v2::verify_presigned_url(head, query, target, access_keys, now)?
+    } else {
+        let authentication = v4::verify_request(head, query, access_keys, now)?;
+        copy_query_to_headers(query, true, &mut head.headers)?;
+        authentication
+    };
+    normalize_headers(&mut head.headers);
     Ok(authentication)
 }
 
@@ -50,17 +52,4 @@ fn find_access_key<'a>(access_keys: &'a [AccessKey], id: &str) -> Result<&'a Acc
 fn create_algorithm_error() -> S3Error {
     let message = format!("The signature version is not supported. Please use {ALGORITHM}.");
     ErrorCode::InvalidRequest.with_message(message)
-}
-
-/// SDKs move headers into the query when they presign a request.
-fn copy_query_to_headers(query: &Query, headers: &mut HeaderMap) -> Result<()> {
-    // The JavaScript SDK adds the checksum of an empty body to every URL that it presigns.
-    let placeholder = ("x-amz-checksum-crc32", "AAAAAA==");
-    for (name, value) in query.iter().filter(|&parameter| parameter != placeholder) {
-        if name.to_ascii_lowercase().starts_with("x-amz-") {
-            let (name, value) = create_header(name, value.as_bytes())?;
-            headers.entry(name).or_insert(value);
-        }
-    }
-    Ok(())
 }

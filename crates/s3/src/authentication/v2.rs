@@ -16,12 +16,10 @@ use super::{Authentication, create_algorithm_error, find_access_key};
 use crate::error::{ErrorCode, Result};
 use crate::payload::PayloadSigning;
 use crate::protocol::headers::HeaderMapExt;
-use crate::protocol::query::Query;
+use crate::protocol::query::{Query, SUBRESOURCES};
 
-/// The signed query parameters besides `response-*`. Every sub-resource of an object that `routing`
-/// accepts must be here, or the holder of a URL could change its operation.
-const SIGNED_PARAMETERS: [&str; 7] =
-    ["acl", "attributes", "partNumber", "tagging", "uploadId", "uploads", "versionId"];
+/// The signed query parameters besides `response-*` and the sub-resources.
+const SIGNED_ARGUMENTS: [&str; 2] = ["partNumber", "versionId"];
 
 pub(super) fn verify_presigned_url(
     head: &Parts,
@@ -74,7 +72,12 @@ fn canonicalize_headers(Parts { method, headers, .. }: &Parts, expiry: &str) -> 
 }
 
 fn canonicalize_resource(target: &ObjectKey, query: &Query) -> String {
-    let is_signed = |name: &str| SIGNED_PARAMETERS.contains(&name) || name.starts_with("response-");
+    // With an unsigned sub-resource, the holder of a URL could change its operation.
+    let is_signed = |name: &str| {
+        SUBRESOURCES.contains(&name)
+            || SIGNED_ARGUMENTS.contains(&name)
+            || name.starts_with("response-")
+    };
     let mut parameters: Vec<_> = query.iter().filter(|(name, _)| is_signed(name)).collect();
     parameters.sort_unstable();
     let mut resource = encode_path(format!("/{target}"));

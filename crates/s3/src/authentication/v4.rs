@@ -1,5 +1,6 @@
 //! Verifies Signature Version 4 in the `Authorization` header or in a presigned URL.
 
+use std::borrow::Cow;
 use std::time::{Duration, SystemTime};
 
 use barrow_config::AccessKey;
@@ -14,8 +15,9 @@ use super::{Authentication, create_algorithm_error, find_access_key};
 use crate::error::{ErrorCode, Result};
 use crate::payload::PayloadSigning;
 use crate::protocol::headers::HeaderMapExt;
+use crate::protocol::normalization::copy_query_to_headers;
 use crate::protocol::query::Query;
-use crate::protocol::time::parse_http_date;
+use crate::protocol::time::parse_date;
 
 pub(super) const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
 pub(super) const MAX_PRESIGNED_LIFETIME: Duration = Duration::from_hours(7 * 24);
@@ -56,11 +58,12 @@ pub(super) fn verify_request(
         return Err(create_scope_error());
     }
     check_signed_headers(&head.headers, claim.signed_headers)?;
+    let headers = complete_signed_headers(&head.headers, query, claim.signed_headers)?;
     let signature = signer.sign_request(&CanonicalRequest {
         method: &head.method,
         path: head.uri.path(),
         query: head.uri.query().unwrap_or_default(),
-        headers: &head.headers,
+        headers: &headers,
         signed_headers: claim.signed_headers,
         payload_hash: claim.payload_hash,
     });
@@ -86,15 +89,18 @@ fn parse_claim<'a>(headers: &'a HeaderMap, query: &'a Query, now: SystemTime) ->
 /// Returns the client's time when it sent a verified request. A presigned URL does not tell: it can
 /// be signed days earlier, and be used for several bodies.
 pub(crate) fn find_signing_time(headers: &HeaderMap) -> Option<SystemTime> {
-    headers.get_text("authorization").ok()?.filter(|text| text.starts_with(ALGORITHM))?;
+    headers.get_text("authorization").ok()?.and_then(strip_algorithm)?;
     parse_header_time(headers).ok()
 }
 
+/// Returns the parameters of `authorization`. RFC 9110 allows any case for them and the scheme.
+fn strip_algorithm(authorization: &str) -> Option<&str> {
+    let (scheme, fields) = authorization.split_once(' ')?;
+    scheme.eq_ignore_ascii_case(ALGORITHM).then_some(fields)
+}
+
 fn parse_header_time(headers: &HeaderMap) -> Result<SystemTime> {
-    let time = match headers.get_text("x-amz-date")? {
-        Some(text) => parse_timestamp(text),
-        None => headers.get_text("date")?.and_then(parse_http_date),
-    };
+    let time = headers.get_text("x-amz-date")?.or(headers.get_text("date")?).and_then(parse_date);
     time.ok_or_else(|| {
         ErrorCode::AccessDenied.with_message("A valid x-amz-date or Date header is required.")
     })
@@ -106,11 +112,12 @@ fn parse_header_claim<'a>(
     now: SystemTime,
 ) -> Result<Claim<'a>> {
     let malformed_code = ErrorCode::AuthorizationHeaderMalformed;
-    let Some((ALGORITHM, fields)) = authorization.split_once(' ') else {
-        return Err(create_algorithm_error());
-    };
+    let fields = strip_algorithm(authorization).ok_or_else(create_algorithm_error)?;
     let get_field = |name: &str| {
-        let get_value = |field: &'a str| field.trim().strip_prefix(name)?.strip_prefix('=');
+        let get_value = |field: &'a str| {
+            let (field_name, value) = field.split_once('=')?;
+            field_name.trim().eq_ignore_ascii_case(name).then(|| value.trim().trim_matches('"'))
+        };
         let value = fields.split(',').find_map(get_value);
         value.ok_or_else(|| malformed_code.with_message(format!("Authorization has no {name}.")))
     };
@@ -184,4 +191,17 @@ fn check_signed_headers(headers: &HeaderMap, signed_headers: &str) -> Result<()>
         }
         None => Ok(()),
     }
+}
+
+/// The JavaScript SDK v2 signs a header and also puts it in the URL, whose user then omits it.
+fn complete_signed_headers<'a>(
+    headers: &'a HeaderMap,
+    query: &Query,
+    signed_headers: &str,
+) -> Result<Cow<'a, HeaderMap>> {
+    let mut headers = Cow::Borrowed(headers);
+    if !signed_headers.split(';').all(|name| headers.contains_key(name)) {
+        copy_query_to_headers(query, false, headers.to_mut())?;
+    }
+    Ok(headers)
 }

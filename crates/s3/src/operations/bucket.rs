@@ -1,29 +1,22 @@
-//! Buckets, and the fixed answers about their settings that clients ask for.
+//! Creates, lists, finds and deletes buckets.
 
 use barrow_config::Right;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::BucketSettings;
 use http::StatusCode;
 use http::header::LOCATION;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 
+use super::settings::OWNERSHIPS;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
+use crate::protocol::document::parse_document;
 use crate::protocol::query::parse_count;
+use crate::protocol::tags::{MAX_BUCKET_TAG_COUNT, Tags, parse_tag_set};
 use crate::protocol::target::check_bucket_name;
 use crate::protocol::time::format_iso_date;
-use crate::protocol::xml::{XmlWriter, parse_document};
+use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
-
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct CreateBucketConfiguration {
-    #[serde(default)]
-    location_constraint: String,
-    tags: Option<IgnoredAny>,
-}
 
 /// Lists the buckets in which the request's key has any right.
 pub async fn list_buckets(request: &Request) -> Result<Response> {
@@ -31,12 +24,15 @@ pub async fn list_buckets(request: &Request) -> Result<Response> {
     let prefix = query.get_value("prefix");
     let start_after = query.get_value("continuation-token").unwrap_or_default();
     let limit = parse_count("max-buckets", query.get_value("max-buckets"))?.unwrap_or(usize::MAX);
+    if limit == 0 {
+        return Err(S3Error::from_invalid_value("max-buckets", "0"));
+    }
     let mut buckets = request.get_gateway().list_buckets().await?;
     buckets.retain(|bucket| {
         request.access_key.has_any_right(&bucket.name)
             && bucket.name.starts_with(prefix.unwrap_or_default())
             && bucket.name.as_str() > start_after
-            && query.get_value("bucket-region").is_none_or(|requested| requested == region)
+            && query.get_value("bucket-region").is_none_or(|it| it.is_empty() || it == region)
     });
     let is_truncated = buckets.len() > limit;
     buckets.truncate(limit);
@@ -63,18 +59,14 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
     let (gateway, name) = (request.get_gateway(), &request.target.bucket);
     check_bucket_name(name)?;
     let document = payload.read_document(request).await?;
-    if !document.is_empty() {
-        let CreateBucketConfiguration { location_constraint, tags } = parse_document(&document)?;
-        if tags.is_some() {
-            return Err(S3Error::from_unsupported("Bucket tagging"));
-        }
-        let region = &request.service.config.region;
-        if !location_constraint.is_empty() && location_constraint != *region {
-            let message = format!("The region is {region:?}, not {location_constraint:?}.");
-            return Err(ErrorCode::InvalidLocationConstraint.with_message(message));
-        }
+    let mut settings = BucketSettings {
+        tags: parse_configuration(&document, &request.service.config.region)?,
+        object_ownership: request.parse_keyword("x-amz-object-ownership", &OWNERSHIPS)?,
+        ..Default::default()
+    };
+    if !settings.tags.is_empty() {
+        request.require_right(&request.target, Right::Configure)?;
     }
-    let mut settings = BucketSettings::default();
     if request.parse_flag("x-amz-bucket-object-lock-enabled")? {
         request.require_right(&request.target, Right::Configure)?;
         settings.set_versioning(true)?;
@@ -97,13 +89,31 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
             "The bucket exists without object lock. Enable versioning and object lock on it.";
         return Err(ErrorCode::BucketAlreadyOwnedByYou.with_message(message));
     }
+    if settings.tags.iter().any(|(key, value)| bucket.settings.tags.get(key) != Some(value)) {
+        let message = "The bucket exists without these tags. Set them with PutBucketTagging.";
+        return Err(ErrorCode::BucketAlreadyOwnedByYou.with_message(message));
+    }
     let mut response = Response::default();
     response.set_header(LOCATION, format!("/{name}"));
     Ok(response)
 }
 
+/// Checks that the optional CreateBucketConfiguration names no other region, and returns its tags.
+fn parse_configuration(document: &[u8], region: &str) -> Result<Tags> {
+    if document.trim_ascii().is_empty() {
+        return Ok(Tags::new());
+    }
+    let root = parse_document(document)?;
+    let [location, tags] = root.split_fields(["LocationConstraint", "Tags"])?;
+    if let Some(location) = location.find_token()?.filter(|&location| location != region) {
+        let message = format!("The region is {region:?}, not {location:.100?}.");
+        return Err(ErrorCode::InvalidLocationConstraint.with_message(message));
+    }
+    tags.find_element()?.map_or(Ok(Tags::new()), |tags| parse_tag_set(tags, MAX_BUCKET_TAG_COUNT))
+}
+
 pub async fn head_bucket(request: &Request) -> Result<Response> {
-    require_bucket(request).await?;
+    request.get_bucket().await?;
     let mut response = Response::default();
     response.set_header("x-amz-bucket-region", &request.service.config.region);
     Ok(response)
@@ -115,7 +125,7 @@ pub async fn delete_bucket(request: &Request) -> Result<Response> {
 }
 
 pub async fn get_location(request: &Request) -> Result<Response> {
-    require_bucket(request).await?;
+    request.get_bucket().await?;
     let mut xml = XmlWriter::new("LocationConstraint");
     let region = &request.service.config.region;
     // S3 reports its first region as an empty element.
@@ -123,34 +133,4 @@ pub async fn get_location(request: &Request) -> Result<Response> {
         xml.add_text(region);
     }
     Ok(respond_with_xml(xml))
-}
-
-/// Returns the access control list of a bucket or an object, which is always `private`.
-pub async fn get_acl(request: &Request) -> Result<Response> {
-    const GRANTEE_TAG: &str =
-        r#"Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser""#;
-    if request.target.key.is_empty() {
-        require_bucket(request).await?;
-    } else {
-        request.open_target().await?;
-    }
-    let mut xml = XmlWriter::new("AccessControlPolicy");
-    xml.add_account("Owner");
-    xml.add_parent("AccessControlList", |xml| {
-        xml.add_parent("Grant", |xml| {
-            xml.add_account(GRANTEE_TAG);
-            xml.add_element("Permission", "FULL_CONTROL");
-        });
-    });
-    Ok(respond_with_xml(xml))
-}
-
-pub async fn get_absent_setting(request: &Request, code: ErrorCode) -> Result<Response> {
-    require_bucket(request).await?;
-    Err(code.with_message("The bucket does not have this configuration."))
-}
-
-async fn require_bucket(request: &Request) -> Result<()> {
-    request.get_gateway().get_bucket(&request.target.bucket).await?;
-    Ok(())
 }

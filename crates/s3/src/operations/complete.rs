@@ -2,7 +2,6 @@
 
 use barrow_config::Right;
 use barrow_gateway::CompleteRequest;
-use barrow_signature::encode_path;
 use barrow_types::ChecksumAlgorithm;
 use http::HeaderMap;
 
@@ -15,6 +14,7 @@ use crate::protocol::checksum::{
 };
 use crate::protocol::conditions::format_etag;
 use crate::protocol::part_list::parse_part_list;
+use crate::protocol::target::format_request_url;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
@@ -23,6 +23,7 @@ use crate::response::Response;
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;
     let guard = WriteGuard::from_request(&request)?;
+    let location = format_request_url(&request.head, request.service.has_tls)?;
     let object_checksum = take_checksum_header(&mut request.head.headers)?;
     let parts = parse_part_list(&payload.read_document(&request).await?)?;
     let parse_object_checksum = |(algorithm, text): (_, String)| {
@@ -45,7 +46,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         let object = request.get_gateway().complete_upload(completion).await;
         let object = object.map_err(|error| guard.explain_error(error.into()))?;
         let mut xml = XmlWriter::new("CompleteMultipartUploadResult");
-        xml.add_element("Location", encode_path(format!("/{}", request.target)));
+        xml.add_element("Location", location);
         xml.add_object_key(&request.target);
         xml.add_element("ETag", format_etag(object.etag));
         ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);

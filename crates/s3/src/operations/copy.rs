@@ -6,7 +6,7 @@ use barrow_config::Right;
 use barrow_gateway::OpenObject;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ETagPattern, PublishedObject};
-use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey, VersionId};
+use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey, ObjectLock, VersionId};
 use futures::StreamExt;
 use tokio_util::sync::CancellationToken;
 
@@ -81,8 +81,12 @@ async fn copy_source(
     let source = find_source(request, &source_key, source_id).await?;
     // The copy of a named version to its own key restores that version.
     let is_in_place = source_key == request.target && source_id.and(source.version).is_none();
-    if is_in_place && !replaces_headers && !replaces_tags && algorithm.is_none() {
-        let message = "A copy of an object to itself must change its metadata, tags or checksum.";
+    let sets_property = algorithm.is_some()
+        || headers.contains_key("x-amz-storage-class")
+        || attributes.lock != ObjectLock::default();
+    if is_in_place && !replaces_headers && !replaces_tags && !sets_property {
+        let message = "A copy of an object to itself must set its metadata, tags, checksum, \
+                       storage class or lock.";
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
     if !replaces_headers {
@@ -144,11 +148,7 @@ fn parse_source(request: &Request) -> Result<(ObjectKey, Option<VersionId>)> {
 
 /// Returns whether the header `name` is `REPLACE`.
 fn parse_directive(request: &Request, name: &str) -> Result<bool> {
-    match request.get_header(name)? {
-        None | Some("COPY") => Ok(false),
-        Some("REPLACE") => Ok(true),
-        Some(value) => Err(S3Error::from_invalid_value(name, value)),
-    }
+    Ok(request.parse_keyword(name, &[("COPY", false), ("REPLACE", true)])?.unwrap_or(false))
 }
 
 async fn find_source(

@@ -7,19 +7,19 @@ use barrow_protocol::records::{DeleteRequest, Deletion, VersioningStatus, WriteC
 use barrow_types::{ObjectKey, VersionId};
 use futures::{StreamExt, stream};
 use http::StatusCode;
-use serde::Deserialize;
 
 use super::object_lock::parse_bypass;
 use super::put::authorize_conditions;
 use crate::audit::Effect;
-use crate::error::{ErrorCode, Result, S3Error};
+use crate::error::{Result, S3Error};
 use crate::operations::keep_alive::respond_with_keep_alive;
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
+use crate::protocol::document::{Element, parse_document};
 use crate::protocol::invocation::compute_invocation_id;
 use crate::protocol::target::check_key_length;
 use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER, parse_version_id};
-use crate::protocol::xml::{XmlWriter, parse_document};
+use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status};
 
@@ -27,23 +27,24 @@ const MAX_KEY_COUNT: usize = 1000;
 /// Deletions that run at once share the disks' database commits.
 const CONCURRENT_DELETIONS: usize = 32;
 
-#[derive(Deserialize)]
-struct Delete {
-    #[serde(default, rename = "Object")]
-    objects: Vec<ObjectElement>,
-    #[serde(default, rename = "Quiet")]
-    is_quiet: bool,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
 struct ObjectElement {
     key: String,
     version_id: Option<String>,
-    #[serde(rename = "ETag")]
     etag: Option<String>,
-    size: Option<String>,
-    last_modified_time: Option<String>,
+    has_unsupported_condition: bool,
+}
+
+impl ObjectElement {
+    fn parse(element: &Element) -> Result<Self> {
+        let [key, version_id, etag, size, modified] =
+            element.split_fields(["Key", "VersionId", "ETag", "Size", "LastModifiedTime"])?;
+        Ok(Self {
+            key: key.get_text()?.to_owned(),
+            version_id: version_id.find_token()?.map(str::to_owned),
+            etag: etag.find_text()?.map(str::to_owned),
+            has_unsupported_condition: size.find_token()?.or(modified.find_token()?).is_some(),
+        })
+    }
 }
 
 pub async fn delete_object(request: &Request) -> Result<Response> {
@@ -61,14 +62,10 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
     if !request.access_key.has_right_for_some_keys(bucket, &[Right::Delete, Right::DeleteVersion]) {
         request.require_right(&request.target, Right::Delete)?;
     }
-    let Delete { objects, is_quiet } = parse_document(&payload.read_document(&request).await?)?;
-    if !(1..=MAX_KEY_COUNT).contains(&objects.len()) {
-        let message = format!("{} keys are listed, not 1 to {MAX_KEY_COUNT}.", objects.len());
-        return Err(ErrorCode::MalformedXML.with_message(message));
-    }
+    let (objects, is_quiet) = parse_deletions(&payload.read_document(&request).await?)?;
     respond_with_keep_alive(request, move |request| async move {
         let request = &request;
-        request.get_gateway().get_bucket(&request.target.bucket).await?;
+        request.get_bucket().await?;
         // The versions of one key are deleted in turn, since they would invalidate each other's reads.
         let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
         for (index, object) in objects.into_iter().enumerate() {
@@ -101,6 +98,14 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
     .await
 }
 
+/// Returns the listed objects, and whether the answer omits those that were deleted.
+fn parse_deletions(document: &[u8]) -> Result<(Vec<ObjectElement>, bool)> {
+    let root = parse_document(document)?;
+    let [objects, quiet] = root.split_fields(["Object", "Quiet"])?;
+    let objects = objects.check_count(MAX_KEY_COUNT)?.iter().map(ObjectElement::parse);
+    Ok((objects.collect::<Result<_>>()?, quiet.find_flag()?.unwrap_or(false)))
+}
+
 /// Takes and returns each of `versions` with its index in the request.
 async fn delete_listed_versions(
     request: &Request,
@@ -121,9 +126,8 @@ async fn delete_listed_versions(
 
 async fn delete_listed_object(request: &Request, object: &ObjectElement) -> Result<Deletion> {
     check_key_length(&object.key)?;
-    let version =
-        parse_version_id("VersionId", object.version_id.as_deref().filter(|id| !id.is_empty()))?;
-    if object.size.is_some() || object.last_modified_time.is_some() {
+    let version = parse_version_id("VersionId", object.version_id.as_deref())?;
+    if object.has_unsupported_condition {
         return Err(S3Error::from_unsupported("A condition on Size or LastModifiedTime"));
     }
     let key = ObjectKey::new(&request.target.bucket, &object.key);

@@ -17,17 +17,22 @@ use super::object_lock::add_lock_headers;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::attributes::add_stored_headers;
 use crate::protocol::checksum::ChecksumFields;
+use crate::protocol::client::ClientKind;
 use crate::protocol::conditions::{
     ReadDecision, evaluate_read_conditions, format_etag, is_range_current,
 };
 use crate::protocol::range::resolve_range;
 use crate::protocol::time::format_http_date;
+use crate::protocol::values::split_list;
 use crate::protocol::versions::VERSION_HEADER;
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{
-    Response, ResponseBody, ResponseExt, create_streaming_body, respond_with_xml,
+    Response, ResponseBody, ResponseExt, create_streaming_body, respond_with_status,
+    respond_with_xml,
 };
+
+const CHECKSUM_MODES: [(&str, bool); 2] = [("ENABLED", true), ("DISABLED", false)];
 
 /// The bytes of an object that a request asks for.
 #[derive(Default)]
@@ -59,10 +64,13 @@ pub async fn get_object(request: &Request) -> Result<Response> {
         *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         response.set_header(CONTENT_RANGE, format!("bytes {start}-{}/{}", end - 1, object.size));
     }
+    if object.size == 0 && is_crt_range_probe(request) {
+        response.set_header(CONTENT_RANGE, "bytes 0-0/0");
+    }
     if let Some(part_count) = part_count {
         response.set_header("x-amz-mp-parts-count", part_count);
     }
-    if request.get_header("x-amz-checksum-mode")? == Some("ENABLED") {
+    if request.parse_keyword("x-amz-checksum-mode", &CHECKSUM_MODES)? == Some(true) {
         checksum.add_headers(&mut response);
     }
     if !object.attributes.tags.is_empty() {
@@ -76,6 +84,14 @@ pub async fn get_object(request: &Request) -> Result<Response> {
         *response.body_mut() = open_body(request, &opened, range).await?;
     }
     Ok(response)
+}
+
+/// The CRT client resolves a suffix range with HEAD, and fails without `Content-Range`, which has no
+/// valid value for an empty object. RFC 9110 gives that header no meaning in a 200.
+fn is_crt_range_probe(Request { head, .. }: &Request) -> bool {
+    head.method == Method::HEAD
+        && head.headers.contains_key("range")
+        && ClientKind::from_headers(&head.headers) == ClientKind::Crt
 }
 
 async fn open_body(
@@ -148,20 +164,26 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
     let page = PartPage::parse(|name| request.get_header(&format!("x-amz-{name}")))?;
     let opened = request.open_target().await?;
     let object = &opened.info;
-    let values = request.head.headers.get_all(NAMES_HEADER).iter();
-    let values: Vec<_> = values.map(|value| String::from_utf8_lossy(value.as_bytes())).collect();
+    if evaluate_read_conditions(&request.head.headers, "", object)? == ReadDecision::NotModified {
+        return Ok(respond_with_status(StatusCode::NOT_MODIFIED));
+    }
+    let names = request.get_header(NAMES_HEADER)?.unwrap_or_default().to_ascii_lowercase();
+    let names: BTreeSet<_> = split_list(&names).collect();
+    if names.is_empty() {
+        return Err(ErrorCode::InvalidArgument.with_message(format!("{NAMES_HEADER} is required.")));
+    }
 
     let mut xml = XmlWriter::new("GetObjectAttributesResponse");
-    for name in values.join(",").split(',').map(str::trim).collect::<BTreeSet<_>>() {
+    for name in names {
         match name {
-            "ETag" => xml.add_element("ETag", object.etag),
-            "ObjectSize" => xml.add_element("ObjectSize", object.size),
-            "StorageClass" => xml.add_storage_class(),
-            "Checksum" if object.checksum.is_none() => {}
-            "Checksum" => xml.add_parent("Checksum", |xml| {
+            "etag" => xml.add_element("ETag", object.etag),
+            "objectsize" => xml.add_element("ObjectSize", object.size),
+            "storageclass" => xml.add_storage_class(),
+            "checksum" if object.checksum.is_none() => {}
+            "checksum" => xml.add_parent("Checksum", |xml| {
                 ChecksumFields::from_object(&object.checksum, object.etag).add_elements(xml);
             }),
-            "ObjectParts" => {
+            "objectparts" => {
                 if let Some(manifest) = load_multipart_manifest(&opened).await? {
                     xml.add_parent("ObjectParts", |xml| {
                         xml.add_element("PartsCount", manifest.parts.len());

@@ -1,18 +1,17 @@
 //! The lifecycle rules of a bucket. A rule with anything that would be ignored is refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketSettings, Expiration, LifecycleRule};
 use http::StatusCode;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 
-use crate::error::{ErrorCode, Result, S3Error};
+use crate::error::{ErrorCode, Result};
 use crate::payload::Payload;
+use crate::protocol::document::{Element, Field, parse_document};
 use crate::protocol::target::check_key_length;
-use crate::protocol::time::{format_iso_date, parse_iso_date};
-use crate::protocol::xml::{XmlWriter, parse_choice, parse_document};
+use crate::protocol::time::{format_iso_date, parse_deadline};
+use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, respond_with_status, respond_with_xml};
 
@@ -21,68 +20,8 @@ const MAX_RULE_COUNT: usize = 100;
 const MAX_ID_LENGTH: usize = 255;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct LifecycleConfiguration {
-    #[serde(rename = "@xmlns")]
-    _namespace: Option<IgnoredAny>,
-    #[serde(default, rename = "Rule")]
-    rules: Vec<RuleElement>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct RuleElement {
-    #[serde(rename = "ID")]
-    id: Option<String>,
-    status: String,
-    prefix: Option<String>,
-    filter: Option<Fields>,
-    expiration: Option<Fields>,
-    noncurrent_version_expiration: Option<Fields>,
-    abort_incomplete_multipart_upload: Option<Fields>,
-    #[serde(flatten)]
-    others: BTreeMap<String, IgnoredAny>,
-}
-
-/// The children of any element of a rule. Each parent takes its own, and refuses the rest.
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct Fields {
-    prefix: Option<String>,
-    days: Option<String>,
-    date: Option<String>,
-    expired_object_delete_marker: Option<String>,
-    noncurrent_days: Option<String>,
-    days_after_initiation: Option<String>,
-    #[serde(flatten)]
-    others: BTreeMap<String, IgnoredAny>,
-}
-
-impl Fields {
-    /// Returns the name and text of the only child, which must be one of `expected`.
-    fn into_child(self, parent: &str, expected: &[&str]) -> Result<Option<(&'static str, String)>> {
-        refuse_elements(&self.others)?;
-        let children = [
-            ("Prefix", self.prefix),
-            ("Days", self.days),
-            ("Date", self.date),
-            ("ExpiredObjectDeleteMarker", self.expired_object_delete_marker),
-            ("NoncurrentDays", self.noncurrent_days),
-            ("DaysAfterInitiation", self.days_after_initiation),
-        ];
-        let mut children = children.into_iter().filter_map(|(name, text)| Some((name, text?)));
-        match (children.next(), children.next()) {
-            (None, _) if parent == "Filter" => Ok(None),
-            (Some(child), None) if expected.contains(&child.0) => Ok(Some(child)),
-            _ => Err(ErrorCode::MalformedXML
-                .with_message(format!("{parent} must have only {}.", expected.join(" or ")))),
-        }
-    }
-}
-
 pub async fn get_lifecycle(request: &Request) -> Result<Response> {
-    let rules = request.get_gateway().get_bucket(&request.target.bucket).await?.settings.lifecycle;
+    let rules = request.get_bucket().await?.settings.lifecycle;
     if rules.is_empty() {
         let message = "The bucket has no lifecycle rules.";
         return Err(ErrorCode::NoSuchLifecycleConfiguration.with_message(message));
@@ -111,12 +50,10 @@ async fn store_rules(request: &Request, rules: Vec<LifecycleRule>) -> Result<(),
 }
 
 fn parse_rules(document: &[u8]) -> Result<Vec<LifecycleRule>> {
-    let LifecycleConfiguration { rules, .. } = parse_document(document)?;
-    if !(1..=MAX_RULE_COUNT).contains(&rules.len()) {
-        let message = format!("{} rules are listed, not 1 to {MAX_RULE_COUNT}.", rules.len());
-        return Err(ErrorCode::MalformedXML.with_message(message));
-    }
-    let rules: Vec<_> = rules.into_iter().map(parse_rule).collect::<Result<_>>()?;
+    let root = parse_document(document)?;
+    let [rules] = root.split_fields(["Rule"])?;
+    let rules = rules.check_count(MAX_RULE_COUNT)?.iter().map(parse_rule);
+    let rules: Vec<_> = rules.collect::<Result<_>>()?;
     let mut ids = BTreeSet::new();
     match rules.iter().find(|rule| rule.id.len() > MAX_ID_LENGTH || !ids.insert(&rule.id)) {
         Some(LifecycleRule { id, .. }) => Err(ErrorCode::InvalidArgument.with_message(format!(
@@ -126,41 +63,30 @@ fn parse_rules(document: &[u8]) -> Result<Vec<LifecycleRule>> {
     }
 }
 
-fn parse_rule(element: RuleElement) -> Result<LifecycleRule> {
-    refuse_elements(&element.others)?;
-    let find_child = |fields: Option<Fields>, parent, expected: &[&str]| {
-        fields.map_or(Ok(None), |fields| fields.into_child(parent, expected))
-    };
-    let find_days = |fields, parent, name| {
-        find_child(fields, parent, &[name])?.map(|(name, text)| parse_days(name, &text)).transpose()
-    };
-    if element.filter.is_some() && element.prefix.is_some() {
+fn parse_rule(element: &Element) -> Result<LifecycleRule> {
+    let [id, status, prefix, filter, expiration, noncurrent, incomplete] =
+        element.split_fields([
+            "ID",
+            "Status",
+            "Prefix",
+            "Filter",
+            "Expiration",
+            "NoncurrentVersionExpiration",
+            "AbortIncompleteMultipartUpload",
+        ])?;
+    let (prefix, filter) = (prefix.find_text()?, filter.find_element()?);
+    if filter.is_some() && prefix.is_some() {
         return Err(ErrorCode::MalformedXML.with_message("A rule has both Filter and Prefix."));
     }
-    let has_filter = element.prefix.is_none();
-    let filter = find_child(element.filter, "Filter", &["Prefix"])?;
-    let expirations = ["Days", "Date", "ExpiredObjectDeleteMarker"];
-    let expiration = find_child(element.expiration, "Expiration", &expirations)?;
+    let id = id.find_text()?.filter(|id| !id.is_empty());
     let rule = LifecycleRule {
-        id: element.id.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>())),
-        is_enabled: parse_choice(
-            "Status",
-            &element.status,
-            [("Enabled", true), ("Disabled", false)],
-        )?,
-        prefix: filter.map(|(_, prefix)| prefix).or(element.prefix).unwrap_or_default(),
-        has_filter,
-        expiration: expiration.map(|(name, text)| parse_expiration(name, &text)).transpose()?,
-        noncurrent_days: find_days(
-            element.noncurrent_version_expiration,
-            "NoncurrentVersionExpiration",
-            "NoncurrentDays",
-        )?,
-        incomplete_upload_days: find_days(
-            element.abort_incomplete_multipart_upload,
-            "AbortIncompleteMultipartUpload",
-            "DaysAfterInitiation",
-        )?,
+        id: id.map_or_else(|| format!("{:016x}", rand::random::<u64>()), str::to_owned),
+        is_enabled: status.get_choice([("Enabled", true), ("Disabled", false)])?,
+        prefix: filter.map_or(Ok(prefix), parse_filter)?.unwrap_or_default().to_owned(),
+        has_filter: prefix.is_none(),
+        expiration: expiration.find_element()?.map(parse_expiration).transpose()?,
+        noncurrent_days: find_days(noncurrent, "NoncurrentDays")?,
+        incomplete_upload_days: find_days(incomplete, "DaysAfterInitiation")?,
     };
     if !rule.prefix.is_empty() {
         check_key_length(&rule.prefix)?;
@@ -172,31 +98,44 @@ fn parse_rule(element: RuleElement) -> Result<LifecycleRule> {
     Ok(rule)
 }
 
-fn parse_expiration(name: &str, text: &str) -> Result<Expiration> {
-    match name {
-        "Days" => parse_days(name, text).map(Expiration::Days),
-        "Date" => {
-            let date = parse_iso_date(text).filter(|date| date.0 % DAY_MS == 0);
+/// Returns the prefix, which may be the only operand of an `And`.
+fn parse_filter(filter: &Element) -> Result<Option<&str>> {
+    let [prefix, conjunction] = filter.split_fields(["Prefix", "And"])?;
+    match (prefix.find_text()?, conjunction.find_element()?) {
+        (prefix, None) => Ok(prefix),
+        (None, Some(operands)) => parse_filter(operands),
+        (Some(_), Some(_)) => Err(conjunction.create_error("cannot be combined with Prefix")),
+    }
+}
+
+fn parse_expiration(element: &Element) -> Result<Expiration> {
+    let [days, date, marker] =
+        element.split_fields(["Days", "Date", "ExpiredObjectDeleteMarker"])?;
+    match (days.find_token()?, date.find_token()?, marker.find_flag()?) {
+        (Some(text), None, None | Some(false)) => parse_days(days.name, text).map(Expiration::Days),
+        (None, Some(text), None | Some(false)) => {
+            let date = parse_deadline(text).filter(|date| date.0 % DAY_MS == 0);
             let message = || format!("Date is {text:.100?}, but must be a midnight in UTC.");
             date.map(Expiration::Date)
                 .ok_or_else(|| ErrorCode::InvalidArgument.with_message(message()))
         }
-        _ => parse_choice(name, text, [("true", true), ("false", false)])
-            .map(Expiration::ExpiredObjectDeleteMarker),
+        (None, None, Some(is_enabled)) => Ok(Expiration::ExpiredObjectDeleteMarker(is_enabled)),
+        _ => Err(ErrorCode::MalformedXML
+            .with_message("Expiration must have one of Days, Date and ExpiredObjectDeleteMarker.")),
     }
+}
+
+/// Parses an optional `action` whose only child is called `name`.
+fn find_days(action: Field, name: &'static str) -> Result<Option<u32>> {
+    let Some(action) = action.find_element()? else { return Ok(None) };
+    let [days] = action.split_fields([name])?;
+    parse_days(name, days.get_text()?).map(Some)
 }
 
 fn parse_days(name: &str, text: &str) -> Result<u32> {
     let message = || format!("{name} is {text:.100?}, but must be a positive integer.");
     let days = text.trim().parse().ok().filter(|&days| days > 0);
     days.ok_or_else(|| ErrorCode::InvalidArgument.with_message(message()))
-}
-
-fn refuse_elements(elements: &BTreeMap<String, IgnoredAny>) -> Result<()> {
-    match elements.keys().next() {
-        Some(name) => Err(S3Error::from_unsupported(format!("{name:.100?} in a lifecycle rule"))),
-        None => Ok(()),
-    }
 }
 
 fn add_rule_elements(xml: &mut XmlWriter, rule: &LifecycleRule) {
@@ -258,7 +197,7 @@ mod tests {
                 format!("<Filter><ObjectSizeLessThan>1</ObjectSizeLessThan></Filter>{expiration}"),
                 NotImplemented,
             ),
-            (format!("<Filter>tmp/</Filter>{expiration}"), NotImplemented),
+            (format!("<Filter>tmp/</Filter>{expiration}"), MalformedXML),
             (format!("<Filter><Days>3</Days></Filter>{expiration}"), MalformedXML),
             (format!("<Transition><Days>1</Days></Transition>{expiration}"), NotImplemented),
             (format!("{expiration}{expiration}"), MalformedXML),

@@ -11,6 +11,7 @@ use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::conditions::format_etag;
 use crate::protocol::query::parse_page_size;
 use crate::protocol::time::{format_iso_date, format_precise_date};
+use crate::protocol::values::{parse_flag, parse_keyword};
 use crate::protocol::versions::parse_version_id;
 use crate::protocol::xml::{XmlWriter, is_representable};
 use crate::request::Request;
@@ -48,6 +49,7 @@ pub async fn list_objects(request: &Request) -> Result<Response> {
 
 pub async fn list_objects_v2(request: &Request) -> Result<Response> {
     let mut listing = Listing::parse(request, "start-after", "max-keys")?;
+    let includes_owner = parse_flag("fetch-owner", request.query.get_value("fetch-owner"))?;
     let token = request.query.get_value("continuation-token");
     if let Some(token) = token.filter(|token| !token.is_empty()) {
         let name = BASE64_URL_SAFE_NO_PAD.decode(token).ok().and_then(|name| name.try_into().ok());
@@ -68,7 +70,6 @@ pub async fn list_objects_v2(request: &Request) -> Result<Response> {
     }
     xml.add_element("KeyCount", page.entries.len());
     xml.add_element("MaxKeys", listing.request.limit);
-    let includes_owner = request.query.get_value("fetch-owner") == Some("true");
     listing.add_page(
         &mut xml,
         &page,
@@ -163,11 +164,8 @@ impl Listing {
     fn parse(request: &Request, marker_name: &str, limit_name: &str) -> Result<Self> {
         let query = &request.query;
         let get_text = |name| query.get_value(name).unwrap_or_default().to_owned();
-        let encodes_names = match query.get_value("encoding-type") {
-            None | Some("") => false,
-            Some("url") => true,
-            Some(value) => return Err(S3Error::from_invalid_value("encoding-type", value)),
-        };
+        let encoding = query.get_value("encoding-type");
+        let encodes_names = parse_keyword("encoding-type", encoding, &[("url", ())])?.is_some();
         let request = ListRequest {
             bucket: request.target.bucket.clone(),
             prefix: get_text("prefix"),

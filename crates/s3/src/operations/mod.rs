@@ -1,9 +1,11 @@
 //! The S3 operations, with one file per family.
 
+mod acl;
 mod bucket;
 mod complete;
 mod copy;
 mod delete;
+mod fixed_settings;
 mod get;
 mod keep_alive;
 mod lifecycle;
@@ -11,6 +13,7 @@ mod list;
 mod multipart;
 mod object_lock;
 mod put;
+mod settings;
 mod tagging;
 mod versioning;
 
@@ -40,8 +43,14 @@ pub(crate) async fn run_operation(
         GetBucketLifecycle => lifecycle::get_lifecycle(&request).await,
         PutBucketLifecycle => lifecycle::put_lifecycle(&request, payload).await,
         DeleteBucketLifecycle => lifecycle::delete_lifecycle(&request).await,
-        GetBucketAcl | GetObjectAcl => bucket::get_acl(&request).await,
-        GetBucketSetting(code) => bucket::get_absent_setting(&request, code).await,
+        GetBucketAcl | GetObjectAcl => acl::get_acl(&request).await,
+        PutBucketAcl | PutObjectAcl => acl::put_acl(&request, payload).await,
+        GetStoredSetting(setting) => settings::get_setting(&request, setting).await,
+        PutStoredSetting(setting) => settings::put_setting(&request, setting, payload).await,
+        DeleteStoredSetting(setting) => settings::delete_setting(&request, setting).await,
+        GetBucketSetting(setting) => fixed_settings::get_setting(&request, setting).await,
+        PutBucketSetting(setting) => fixed_settings::put_setting(&request, setting, payload).await,
+        DeleteBucketSetting => fixed_settings::delete_setting(&request).await,
         ListObjects => list::list_objects(&request).await,
         ListObjectsV2 => list::list_objects_v2(&request).await,
         ListObjectVersions => list::list_object_versions(&request).await,

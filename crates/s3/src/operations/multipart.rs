@@ -16,8 +16,8 @@ use crate::error::{ErrorCode, Result};
 use crate::payload::{Payload, VerifiedBody};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::{
-    ALGORITHM_HEADER, ChecksumFields, TYPE_HEADER, get_names, get_type_name, parse_body_checksum,
-    parse_upload_checksum,
+    ALGORITHM_HEADER, BodyChecksum, ChecksumFields, TYPE_HEADER, get_names, get_type_name,
+    parse_body_checksum, parse_upload_checksum,
 };
 use crate::protocol::conditions::format_part_etag;
 use crate::protocol::query::{parse_count, parse_page_size};
@@ -86,8 +86,8 @@ async fn write_part(
 ) -> Result<PartInfo> {
     let write = async {
         let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
-        if let Some((_, algorithm)) = upload.checksum {
-            require_checksum(request, algorithm)?;
+        if let Some(checksum) = upload.checksum {
+            require_checksum(request, checksum, body)?;
         }
         upload.upload_part(part_request, body).await.map_err(|error| body.explain_error(error))
     };
@@ -105,8 +105,19 @@ pub(super) fn create_part_request(request: &Request, number: PartNumber) -> Part
 }
 
 /// Refuses a part that Complete would refuse, so that the client does not upload the others first.
-fn require_checksum(request: &Request, expected: ChecksumAlgorithm) -> Result<()> {
-    let actual = parse_body_checksum(&request.head.headers)?.map(|it| it.get_algorithm());
+/// In a `FULL_OBJECT` upload, a part may leave its checksum to the server.
+fn require_checksum(
+    request: &Request,
+    (checksum_type, expected): (ChecksumType, ChecksumAlgorithm),
+    body: &mut VerifiedBody,
+) -> Result<()> {
+    let declared = parse_body_checksum(&request.head.headers)?;
+    let has_value = matches!(declared, Some(BodyChecksum::Header(_) | BodyChecksum::Trailing(_)));
+    if checksum_type == ChecksumType::FullObject && !has_value {
+        body.compute_checksum(expected);
+        return Ok(());
+    }
+    let actual = declared.map(|it| it.get_algorithm());
     if actual == Some(expected) {
         return Ok(());
     }

@@ -2,54 +2,23 @@
 
 use barrow_protocol::records::AttributeChange;
 use http::StatusCode;
-use serde::Deserialize;
 
 use crate::error::Result;
 use crate::payload::Payload;
-use crate::protocol::attributes::{Tags, collect_tags};
+use crate::protocol::tags::{MAX_OBJECT_TAG_COUNT, Tags, format_tagging, parse_tagging};
 use crate::protocol::versions::VERSION_HEADER;
-use crate::protocol::xml::{XmlWriter, parse_document};
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_xml};
 
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct Tagging {
-    tag_set: TagSet,
-}
-
-#[derive(Deserialize)]
-struct TagSet {
-    #[serde(default, rename = "Tag")]
-    tags: Vec<Tag>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct Tag {
-    key: String,
-    value: String,
-}
-
 pub async fn get_tags(request: &Request) -> Result<Response> {
     let object = request.open_target().await?;
-    let mut xml = XmlWriter::new("Tagging");
-    xml.add_parent("TagSet", |xml| {
-        for (key, value) in &object.info.attributes.tags {
-            xml.add_parent("Tag", |xml| {
-                xml.add_element("Key", key);
-                xml.add_element("Value", value);
-            });
-        }
-    });
-    let mut response = respond_with_xml(xml);
+    let mut response = respond_with_xml(format_tagging(&object.info.attributes.tags));
     response.set_optional_header(VERSION_HEADER, object.version);
     Ok(response)
 }
 
 pub async fn put_tags(request: &Request, payload: Payload) -> Result<Response> {
-    let Tagging { tag_set } = parse_document(&payload.read_document(request).await?)?;
-    let tags = collect_tags(tag_set.tags.iter().map(|tag| (&*tag.key, &*tag.value)))?;
+    let tags = parse_tagging(&payload.read_document(request).await?, MAX_OBJECT_TAG_COUNT)?;
     change_attributes(request, AttributeChange::Tags(tags)).await
 }
 

@@ -153,9 +153,10 @@ impl ChunkDecoder {
 
     fn parse_chunk_header(&mut self, header: &str) -> Result<State, ChunkError> {
         let (size, extension) = header.split_once(';').unwrap_or((header, ""));
-        let size = u64::from_str_radix(size, 16).map_err(|_| ChunkError::MalformedChunk)?;
+        let size = u64::from_str_radix(size.trim_ascii_end(), 16)
+            .map_err(|_| ChunkError::MalformedChunk)?;
         if let Some(verifier) = &mut self.verifier {
-            let signature = extension.strip_prefix("chunk-signature=");
+            let signature = extension.trim_ascii().strip_prefix("chunk-signature=");
             verifier.chunk_signatures.push_back(signature.and_then(Signature::from_hex));
         }
         if size == 0 {

@@ -28,6 +28,13 @@ pub(super) struct ExpectedDigests {
     pub checksum: Option<BodyChecksum>,
 }
 
+impl ExpectedDigests {
+    fn create_hasher(&self) -> BodyHasher {
+        let checksum = self.checksum.as_ref().map(BodyChecksum::get_algorithm);
+        BodyHasher::new(HashOptions { sha256: self.sha256.is_some(), checksum })
+    }
+}
+
 pub(crate) struct VerifiedBody {
     source: Source,
     declared_length: Option<u64>,
@@ -46,10 +53,7 @@ impl VerifiedBody {
         declared_length: Option<u64>,
         expected: ExpectedDigests,
     ) -> Self {
-        let hasher = Some(BodyHasher::new(HashOptions {
-            sha256: expected.sha256.is_some(),
-            checksum: expected.checksum.as_ref().map(BodyChecksum::get_algorithm),
-        }));
+        let hasher = Some(expected.create_hasher());
         Self {
             source,
             declared_length,
@@ -83,6 +87,14 @@ impl VerifiedBody {
 
     pub(super) fn get_checksum_algorithm(&self) -> Option<ChecksumAlgorithm> {
         self.expected.checksum.as_ref().map(BodyChecksum::get_algorithm)
+    }
+
+    /// Computes a checksum with `algorithm` instead of the one that the request names, if any. The
+    /// client must have sent no value to verify, and no byte may have been read.
+    pub fn compute_checksum(&mut self, algorithm: ChecksumAlgorithm) {
+        assert_eq!(self.received_length, 0, "a checksum covers the whole body");
+        self.expected.checksum = Some(BodyChecksum::Computed(algorithm));
+        self.hasher = Some(self.expected.create_hasher());
     }
 
     /// Returns this body's own failure if it caused `error`.

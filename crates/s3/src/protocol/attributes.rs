@@ -8,12 +8,12 @@ use http::{HeaderMap, HeaderName};
 
 use super::headers::{HeaderMapExt, create_header};
 use super::query::Query;
-use super::xml::is_representable;
+use super::tags::{MAX_OBJECT_TAG_COUNT, collect_tags};
 use crate::error::{ErrorCode, Result};
 
-const METADATA_PREFIX: &str = "x-amz-meta-";
+pub const METADATA_PREFIX: &str = "x-amz-meta-";
 /// The standard headers that are stored. A GET can override each with `response-NAME`.
-const CONTENT_HEADERS: [&str; 6] = [
+pub const CONTENT_HEADERS: [&str; 6] = [
     "cache-control",
     "content-disposition",
     "content-encoding",
@@ -27,16 +27,12 @@ const DEFAULT_CONTENT_TYPE: &str = "binary/octet-stream";
 const MAX_METADATA_SIZE: usize = 2048;
 /// The limit on the names and values of all stored headers.
 const MAX_STORED_SIZE: usize = 8192;
-const MAX_TAG_COUNT: usize = 10;
-const MAX_TAG_KEY_LENGTH: usize = 128;
-const MAX_TAG_VALUE_LENGTH: usize = 256;
 
 pub type StoredHeaders = BTreeMap<String, Bytes>;
-pub type Tags = BTreeMap<String, String>;
 
 pub fn parse_attributes(headers: &HeaderMap, lock: ObjectLock) -> Result<ObjectAttributes> {
     let tagging = Query::parse(headers.get_text("x-amz-tagging")?.unwrap_or_default())?;
-    let tags = collect_tags(tagging.iter())?;
+    let tags = collect_tags(tagging.iter(), MAX_OBJECT_TAG_COUNT)?;
     Ok(ObjectAttributes { headers: collect_stored_headers(headers)?, tags, lock })
 }
 
@@ -71,7 +67,8 @@ fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {
 /// `aws-chunked` describes the request, not the object.
 fn remove_transport_encoding(encodings: &[u8]) -> Vec<u8> {
     let encodings = encodings.split(|&byte| byte == b',');
-    let kept: Vec<_> = encodings.filter(|name| name.trim_ascii() != b"aws-chunked").collect();
+    let kept: Vec<_> =
+        encodings.filter(|name| !name.trim_ascii().eq_ignore_ascii_case(b"aws-chunked")).collect();
     kept.join(&b',').trim_ascii().to_vec()
 }
 
@@ -86,31 +83,10 @@ pub fn add_stored_headers(
     let overrides = query
         .iter()
         .filter_map(|(name, value)| Some((name.strip_prefix("response-")?, value.as_bytes())))
-        .filter(|(name, _)| CONTENT_HEADERS.contains(name));
+        .filter(|(name, value)| CONTENT_HEADERS.contains(name) && !value.is_empty());
     for (name, value) in default.into_iter().chain(stored).chain(overrides) {
         let (name, value) = create_header(name, value)?;
         headers.insert(name, value);
     }
     Ok(())
-}
-
-pub fn collect_tags<'a>(pairs: impl Iterator<Item = (&'a str, &'a str)>) -> Result<Tags> {
-    let mut tags = Tags::new();
-    for (key, value) in pairs {
-        let message = if !(1..=MAX_TAG_KEY_LENGTH).contains(&key.chars().count()) {
-            format!("A tag key must have 1 to {MAX_TAG_KEY_LENGTH} characters.")
-        } else if value.chars().count() > MAX_TAG_VALUE_LENGTH {
-            format!("The value of the tag {key:?} exceeds {MAX_TAG_VALUE_LENGTH} characters.")
-        } else if !is_representable(key) || !is_representable(value) {
-            format!("The tag {key:?} contains a control character.")
-        } else if tags.insert(key.to_owned(), value.to_owned()).is_some() {
-            format!("The tag {key:?} appears twice.")
-        } else if tags.len() > MAX_TAG_COUNT {
-            format!("An object can have at most {MAX_TAG_COUNT} tags.")
-        } else {
-            continue;
-        };
-        return Err(ErrorCode::InvalidTag.with_message(message));
-    }
-    Ok(tags)
 }

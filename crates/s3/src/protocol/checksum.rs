@@ -8,6 +8,7 @@ use base64::prelude::BASE64_STANDARD;
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
+use super::values::parse_keyword;
 use super::xml::XmlWriter;
 use crate::error::{ErrorCode, Result, S3Error};
 
@@ -78,7 +79,8 @@ pub fn parse_content_md5(headers: &HeaderMap) -> Result<Option<Md5Digest>> {
 }
 
 pub fn parse_body_checksum(headers: &HeaderMap) -> Result<Option<BodyChecksum>> {
-    let declared_algorithm = parse_algorithm_header(headers, "x-amz-sdk-checksum-algorithm")?;
+    let declared_algorithm = parse_algorithm_header(headers, "x-amz-sdk-checksum-algorithm")?
+        .or(parse_algorithm_header(headers, ALGORITHM_HEADER)?);
     Ok(match (find_checksum_header(headers)?, headers.get_text("x-amz-trailer")?) {
         (Some(_), Some(_)) => return Err(create_multiple_checksums_error()),
         (Some((algorithm, text)), None) => {
@@ -120,7 +122,7 @@ pub fn parse_algorithm_header(
     headers: &HeaderMap,
     name: &str,
 ) -> Result<Option<ChecksumAlgorithm>> {
-    headers.get_text(name)?.filter(|text| !text.is_empty()).map(parse_algorithm).transpose()
+    headers.get_text(name)?.map(parse_algorithm).transpose()
 }
 
 pub fn parse_algorithm(name: &str) -> Result<ChecksumAlgorithm> {
@@ -134,12 +136,9 @@ pub fn parse_algorithm(name: &str) -> Result<ChecksumAlgorithm> {
 }
 
 pub fn parse_type_header(headers: &HeaderMap) -> Result<Option<ChecksumType>> {
-    match headers.get_text(TYPE_HEADER)? {
-        None | Some("") => Ok(None),
-        Some("COMPOSITE") => Ok(Some(ChecksumType::Composite)),
-        Some("FULL_OBJECT") => Ok(Some(ChecksumType::FullObject)),
-        Some(text) => Err(S3Error::from_invalid_value(TYPE_HEADER, text)),
-    }
+    let types = [ChecksumType::Composite, ChecksumType::FullObject];
+    let keywords = types.map(|checksum_type| (get_type_name(checksum_type), checksum_type));
+    parse_keyword(TYPE_HEADER, headers.get_text(TYPE_HEADER)?, &keywords)
 }
 
 /// Parses what CreateMultipartUpload declares.

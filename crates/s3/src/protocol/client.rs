@@ -1,10 +1,10 @@
-//! What a client reveals about itself. It affects only timing, never an answer.
+//! What a client reveals about itself. It never affects the outcome of a request.
 
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
 
-/// The clients whose timeouts need special treatment; see `docs/clients.md`.
+/// The clients that need special treatment; see `docs/clients.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientKind {
     /// The transfer client of the AWS Common Runtime.

@@ -7,7 +7,8 @@ use barrow_types::{ETag, ObjectInfo, PartInfo};
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
-use super::time::parse_http_date;
+use super::time::parse_date;
+use super::values::split_list;
 use crate::error::{ErrorCode, Result, S3Error};
 
 pub fn format_etag(etag: ETag) -> String {
@@ -23,16 +24,20 @@ pub fn unquote_etag(text: &str) -> &str {
     text.trim().trim_matches('"')
 }
 
+/// A weak entity tag keeps its prefix, and so matches no object.
 pub fn parse_etag_pattern(text: &str) -> ETagPattern {
-    match text {
-        "*" => ETagPattern::Any,
-        _ => ETagPattern::OneOf(text.split(',').map(|etag| unquote_etag(etag).into()).collect()),
-    }
+    collect_etags(split_list(text))
 }
 
 /// Unlike If-Match, If-None-Match also matches weak entity tags.
 fn parse_weak_etag_pattern(text: &str) -> ETagPattern {
-    parse_etag_pattern(&text.replace("W/", ""))
+    collect_etags(split_list(text).map(|etag| etag.strip_prefix("W/").unwrap_or(etag)))
+}
+
+/// `*` also counts in quotes, which some clients put around every value.
+fn collect_etags<'a>(etags: impl Iterator<Item = &'a str>) -> ETagPattern {
+    let etags: Vec<_> = etags.map(|etag| unquote_etag(etag).to_owned()).collect();
+    if etags.iter().any(|etag| etag == "*") { ETagPattern::Any } else { ETagPattern::OneOf(etags) }
 }
 
 pub fn parse_write_conditions(headers: &HeaderMap) -> Result<WriteConditions> {
@@ -58,7 +63,7 @@ pub fn evaluate_read_conditions(
     object: &ObjectInfo,
 ) -> Result<ReadDecision> {
     let get_header = |name: &str| headers.get_text(&format!("{prefix}{name}"));
-    let is_modified_since = |text| Some(get_modified_second(object) > parse_http_date(text)?);
+    let is_modified_since = |text| Some(get_modified_second(object) > parse_date(text)?);
 
     let is_violated = match get_header("if-match")? {
         Some(pattern) => !parse_etag_pattern(pattern).matches(&object.etag),
@@ -79,7 +84,7 @@ pub fn evaluate_read_conditions(
 pub fn is_range_current(headers: &HeaderMap, object: &ObjectInfo) -> Result<bool> {
     Ok(headers.get_text("if-range")?.is_none_or(|validator| {
         unquote_etag(validator) == object.etag.to_string()
-            || parse_http_date(validator) == Some(get_modified_second(object))
+            || parse_date(validator) == Some(get_modified_second(object))
     }))
 }
 

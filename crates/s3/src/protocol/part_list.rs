@@ -1,104 +1,47 @@
 //! The part list of CompleteMultipartUpload.
 
-use std::fmt;
-
 use barrow_gateway::ListedPart;
-use barrow_types::{Checksum, MAX_PART_COUNT, PartNumber};
+use barrow_types::{MAX_PART_COUNT, PartNumber};
 use hex::FromHex;
-use serde::de::{self, IgnoredAny, MapAccess, Visitor};
-use serde::{Deserialize, Deserializer};
 
 use super::checksum::{parse_algorithm, parse_checksum};
 use super::conditions::unquote_etag;
-use super::xml::parse_document;
-use crate::error::{ErrorCode, Result, S3Error};
-
-const CHECKSUM_PREFIX: &str = "Checksum";
-
-#[derive(Deserialize)]
-struct CompleteMultipartUpload {
-    #[serde(default, rename = "Part")]
-    parts: Vec<PartElement>,
-}
-
-struct PartElement {
-    number: i64,
-    etag: String,
-    /// The algorithm name and text of every `Checksum*` element, also of unknown algorithms.
-    checksums: Vec<(String, String)>,
-}
+use super::document::{Element, parse_document};
+use crate::error::{ErrorCode, Result};
 
 pub fn parse_part_list(document: &[u8]) -> Result<Vec<ListedPart>> {
-    let CompleteMultipartUpload { parts } = parse_document(document)?;
-    parts.iter().map(PartElement::to_listed_part).collect()
+    let root = parse_document(document)?;
+    let [parts] = root.split_fields(["Part"])?;
+    parts.iter().map(parse_part).collect()
 }
 
-impl PartElement {
-    fn to_listed_part(&self) -> Result<ListedPart> {
-        if !(1..=MAX_PART_COUNT.into()).contains(&self.number) {
-            return Err(self.create_error(&format!("is not in the range 1 to {MAX_PART_COUNT}")));
+/// Skips other elements, such as the `Size` that a client has copied from ListParts.
+fn parse_part(part: &Element) -> Result<ListedPart> {
+    let number_field = part.select_field("PartNumber");
+    let number: i64 =
+        number_field.find_number()?.ok_or_else(|| number_field.create_error("is absent"))?;
+    let create_error =
+        |defect: &str| ErrorCode::InvalidPart.with_message(format!("Part {number} {defect}."));
+    if !(1..=MAX_PART_COUNT.into()).contains(&number) {
+        return Err(create_error(&format!("is not in the range 1 to {MAX_PART_COUNT}")));
+    }
+    let md5 = FromHex::from_hex(unquote_etag(part.select_field("ETag").get_text()?));
+    let md5 = md5.map_err(|_| create_error("has a malformed ETag"))?;
+    let mut checksum = None;
+    for child in &part.children {
+        let Some(name) = child.name.strip_prefix("Checksum") else { continue };
+        let text = child.get_text()?.trim_ascii();
+        if text.is_empty() {
+            continue;
         }
-        let md5 = FromHex::from_hex(unquote_etag(&self.etag));
-        Ok(ListedPart {
-            number: self.number as PartNumber,
-            md5: md5.map_err(|_| self.create_error("has a malformed ETag"))?,
-            checksum: self.parse_checksum()?,
-        })
-    }
-
-    /// A stored part has at most one checksum, so a second listed one could not be verified.
-    fn parse_checksum(&self) -> Result<Option<Checksum>> {
-        match self.checksums.as_slice() {
-            [] => Ok(None),
-            [(name, text)] => parse_checksum(parse_algorithm(name)?, text)
-                .map(Some)
-                .map_err(|_| self.create_error("has a malformed checksum")),
-            _ => Err(self.create_error("is listed with more than one checksum")),
+        let value = parse_checksum(parse_algorithm(name)?, text);
+        // A stored part has at most one checksum, so a second listed one could not be verified.
+        if checksum.replace(value.map_err(|_| create_error("has a malformed checksum"))?).is_some()
+        {
+            return Err(create_error("is listed with more than one checksum"));
         }
     }
-
-    fn create_error(&self, defect: &str) -> S3Error {
-        ErrorCode::InvalidPart.with_message(format!("Part {} {defect}.", self.number))
-    }
-}
-
-impl<'de> Deserialize<'de> for PartElement {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(PartVisitor)
-    }
-}
-
-struct PartVisitor;
-
-impl<'de> Visitor<'de> for PartVisitor {
-    type Value = PartElement;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a Part element")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut children: A) -> Result<PartElement, A::Error> {
-        let (mut number, mut etag, mut checksums) = (None, None, Vec::new());
-        while let Some(name) = children.next_key::<String>()? {
-            match (name.as_str(), name.strip_prefix(CHECKSUM_PREFIX)) {
-                ("PartNumber", _) if number.is_none() => number = Some(children.next_value()?),
-                ("ETag", _) if etag.is_none() => etag = Some(children.next_value()?),
-                ("PartNumber" | "ETag", _) => {
-                    return Err(de::Error::custom(format!("duplicate field `{name}`")));
-                }
-                (_, Some(algorithm)) => {
-                    let text: String = children.next_value()?;
-                    checksums.extend((!text.is_empty()).then(|| (algorithm.into(), text)));
-                }
-                _ => _ = children.next_value::<IgnoredAny>()?,
-            }
-        }
-        Ok(PartElement {
-            number: number.ok_or_else(|| de::Error::missing_field("PartNumber"))?,
-            etag: etag.ok_or_else(|| de::Error::missing_field("ETag"))?,
-            checksums,
-        })
-    }
+    Ok(ListedPart { number: number as PartNumber, md5, checksum })
 }
 
 #[cfg(test)]

@@ -7,6 +7,19 @@ use crate::error::{ErrorCode, Result, S3Error};
 /// The default and the maximum number of entries in one page of a listing.
 const MAX_PAGE_SIZE: usize = 1000;
 
+/// The parameters that select an operation in S3, whatever their value.
+#[rustfmt::skip]
+pub const SUBRESOURCES: &[&str] = &[
+    "abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors",
+    "default-storage-class", "delete", "encryption", "intelligent-tiering", "inventory",
+    "legal-hold", "lifecycle", "location", "logging", "metadataAnnotationTable",
+    "metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable",
+    "metrics", "notification", "object-lock", "ownershipControls", "policy", "policyStatus",
+    "publicAccessBlock", "renameObject", "replication", "requestPayment", "restore", "retention",
+    "select", "session", "tagging", "torrent", "uploadId", "uploads", "versioning", "versions",
+    "website",
+];
+
 pub struct Query(Vec<(String, String)>);
 
 impl Query {

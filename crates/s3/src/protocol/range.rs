@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use http::header::CONTENT_RANGE;
 
+use super::values::split_list;
 use crate::error::{ErrorCode, Result, S3Error};
 
 /// Resolves a `Range` header against an object of `size` bytes. Returns `None` for a header that
@@ -12,6 +13,8 @@ pub fn resolve_range(header: &str, size: u64) -> Result<Option<Range<u64>>> {
     let range = match parse_bounds(header) {
         Some((Some(first), Some(last))) if first <= last => first..last.saturating_add(1).min(size),
         Some((Some(first), None)) => first..size,
+        // RFC 9110 calls this range satisfiable, but a 206 cannot describe zero bytes.
+        Some((None, Some(1..))) if size == 0 => return Ok(None),
         Some((None, Some(suffix_length))) => size.saturating_sub(suffix_length)..size,
         _ => return Ok(None),
     };
@@ -33,13 +36,20 @@ fn parse_bounds(header: &str) -> Option<(Option<u64>, Option<u64>)> {
         let bound = (!text.is_empty()).then(|| text.parse().unwrap_or(u64::MAX));
         text.bytes().all(|byte| byte.is_ascii_digit()).then_some(bound)
     };
-    let (first, last) = header.strip_prefix("bytes=")?.split_once('-')?;
+    let (unit, ranges) = header.split_once('=')?;
+    let mut ranges = split_list(ranges);
+    let (first, last) = ranges.next()?.split_once('-')?;
+    if !unit.trim().eq_ignore_ascii_case("bytes") || ranges.next().is_some() {
+        return None;
+    }
     parse_bound(first.trim()).zip(parse_bound(last.trim()))
 }
 
 fn create_range_error(header: &str, size: u64) -> S3Error {
     let message = format!("The range {header:?} is not within the object's {size} bytes.");
-    let error = ErrorCode::InvalidRange.with_message(message);
+    let mut error = ErrorCode::InvalidRange.with_message(message);
+    // The CRT client recognizes an empty object by its size here.
+    error.details = vec![("RangeRequested", header.into()), ("ActualObjectSize", size.to_string())];
     error.with_header(CONTENT_RANGE, format!("bytes */{size}"))
 }
 
@@ -55,6 +65,7 @@ mod tests {
             ("bytes=-3", Ok(Some(7..10))),
             ("bytes=-30", Ok(Some(0..10))),
             ("bytes=9-99999999999999999999999", Ok(Some(9..10))),
+            ("Bytes=, 2-3 ,", Ok(Some(2..4))),
             ("bytes=5-4", Ok(None)),
             ("bytes=0-1,4-5", Ok(None)),
             ("bytes=-", Ok(None)),

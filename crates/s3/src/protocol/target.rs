@@ -2,11 +2,13 @@
 
 use std::net::Ipv4Addr;
 
+use barrow_signature::encode_path;
 use barrow_types::ObjectKey;
 use http::request::Parts;
 use percent_encoding::percent_decode_str;
 
 use super::headers::HeaderMapExt;
+use super::values::split_list;
 use crate::error::{ErrorCode, Result};
 
 const MAX_KEY_LENGTH: usize = 1024;
@@ -14,7 +16,8 @@ const MAX_KEY_LENGTH: usize = 1024;
 /// Accepts both `BUCKET.DOMAIN/KEY`, for one of `domains`, and `HOST/BUCKET/KEY`.
 pub fn parse_target(head: &Parts, domains: &[String]) -> Result<ObjectKey> {
     let host = head.headers.get_text("host")?.unwrap_or_default();
-    let host = host.rsplit_once(':').map_or(host, |(name, _port)| name).to_ascii_lowercase();
+    let host = host.rsplit_once(':').map_or(host, |(name, _port)| name);
+    let host = host.trim_end_matches('.').to_ascii_lowercase();
     let prefixes = domains.iter().filter_map(|domain| {
         let prefix = host.strip_suffix(&domain.to_ascii_lowercase())?;
         if prefix.is_empty() { Some(prefix) } else { prefix.strip_suffix('.') }
@@ -22,6 +25,17 @@ pub fn parse_target(head: &Parts, domains: &[String]) -> Result<ObjectKey> {
     // One domain can be a suffix of another, and the longest decides.
     let bucket = prefixes.min_by_key(|prefix| prefix.len()).unwrap_or_default();
     parse_path(&format!("{bucket}{}", head.uri.path()))
+}
+
+/// Returns the absolute URL that the client has addressed, without its query.
+pub fn format_request_url(head: &Parts, has_tls: bool) -> Result<String> {
+    // A proxy that ends TLS tells which scheme its client has used.
+    let forwarded_scheme = head.headers.get_text("x-forwarded-proto")?.unwrap_or_default();
+    let is_forwarded_tls = split_list(forwarded_scheme).next() == Some("https");
+    let scheme = if has_tls || is_forwarded_tls { "https" } else { "http" };
+    let host = head.headers.get_text("host")?.unwrap_or_default();
+    let path = encode_path(percent_decode_str(head.uri.path()).collect::<Vec<_>>());
+    Ok(format!("{scheme}://{host}{path}"))
 }
 
 /// Parses the percent-encoded `[/]BUCKET[/KEY]`.

@@ -4,7 +4,9 @@ use std::fmt::Display;
 use std::time::SystemTime;
 
 use barrow_types::Timestamp;
+use jiff::civil::DateTime;
 use jiff::fmt::rfc2822::DateTimeParser;
+use jiff::tz::TimeZone;
 
 /// Formats `time` as `Fri, 08 Jan 2027 02:13:23 GMT`.
 pub fn format_http_date(time: Timestamp) -> impl Display {
@@ -22,16 +24,45 @@ pub fn format_precise_date(time: Timestamp) -> impl Display {
 }
 
 /// Rounds up to a millisecond, so that no deadline comes early.
-pub fn parse_iso_date(text: &str) -> Option<Timestamp> {
-    let time = text.trim().parse::<jiff::Timestamp>().ok().filter(|_| text.contains('-'))?;
-    let nanoseconds = u128::try_from(time.as_nanosecond()).ok()?;
+pub fn parse_deadline(text: &str) -> Option<Timestamp> {
+    let nanoseconds = parse_date(text)?.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_nanos();
     Some(Timestamp(nanoseconds.div_ceil(1_000_000) as u64))
 }
 
-pub fn parse_http_date(text: &str) -> Option<SystemTime> {
-    DateTimeParser::new().parse_timestamp(text).ok()?.try_into().ok()
+/// Accepts the three formats of RFC 9110, RFC 2822 and ISO 8601. Without an offset, it assumes UTC.
+pub fn parse_date(text: &str) -> Option<SystemTime> {
+    httpdate::parse_http_date(text).ok().or_else(|| {
+        let time = DateTimeParser::new().relaxed_weekday(true).parse_timestamp(text);
+        let time = time.or_else(|_| text.parse()).or_else(|_| {
+            text.parse::<DateTime>().and_then(|time| TimeZone::UTC.to_timestamp(time))
+        });
+        time.ok()?.try_into().ok()
+    })
 }
 
 fn convert_timestamp(time: Timestamp) -> jiff::Timestamp {
     jiff::Timestamp::from_millisecond(time.0 as i64).unwrap_or(jiff::Timestamp::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_format_gives_the_same_time() {
+        for text in [
+            "Fri, 08 Jan 2027 02:13:23 GMT",
+            "Friday, 08-Jan-27 02:13:23 GMT",
+            "Fri Jan  8 02:13:23 2027",
+            "Fri, 8 Jan 2027 03:13:23 +0100",
+            "Fri, 08 Jan 2027 02:13:23 UTC",
+            "2027-01-08T02:13:23.000Z",
+            "2027-01-08T03:13:23+01:00",
+            "2027-01-08T02:13:23",
+            "20270108T021323Z",
+        ] {
+            assert_eq!(parse_deadline(text), Some(Timestamp(1_799_374_403_000)), "{text}");
+        }
+        assert_eq!(parse_date("yesterday"), None);
+    }
 }

@@ -1,17 +1,14 @@
-//! Writes response documents and parses request documents.
+//! Writes response documents.
 
 use std::fmt::{self, Display, Write};
 
 use barrow_signature::encode_path;
 use barrow_types::ObjectKey;
-use serde::de::DeserializeOwned;
-
-use crate::error::{ErrorCode, Result};
 
 pub const XML_DECLARATION: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
 const NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
 /// All access keys belong to one account, which owns every bucket and object.
-const ACCOUNT_NAME: &str = "barrow";
+pub const ACCOUNT_NAME: &str = "barrow";
 
 /// Builds one document, without its declaration. All text is escaped.
 pub struct XmlWriter {
@@ -100,25 +97,4 @@ impl Write for Escaper<'_> {
 pub fn is_representable(text: &str) -> bool {
     text.chars()
         .all(|character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..))
-}
-
-pub fn parse_document<T: DeserializeOwned>(document: &[u8]) -> Result<T> {
-    quick_xml::de::from_reader(document).map_err(|error| {
-        let reason = error.to_string().replace(char::is_control, " ");
-        ErrorCode::MalformedXML.with_message(format!("The XML is invalid: {reason:.200}"))
-    })
-}
-
-/// Returns the value of the one of `choices` that is called `text`. `name` is its element.
-pub fn parse_choice<T, const N: usize>(
-    name: &str,
-    text: &str,
-    choices: [(&str, T); N],
-) -> Result<T> {
-    let expected = choices.each_ref().map(|(name, _)| *name).join(" or ");
-    let choice = choices.into_iter().find(|(name, _)| *name == text);
-    choice.map(|(_, value)| value).ok_or_else(|| {
-        ErrorCode::MalformedXML
-            .with_message(format!("{name} is {text:.100?}, but must be {expected}."))
-    })
 }

@@ -125,7 +125,7 @@ async fn unsupported_feature_is_refused_and_not_ignored() -> Result<()> {
     let create_upload = || build_request(Method::POST, "object").with_query("uploads", "");
     let copy =
         build_request(Method::PUT, "copy").with_header("x-amz-copy-source", "masters/object");
-    let bucket_tags = "<CreateBucketConfiguration><Tags><Tag/></Tags></CreateBucketConfiguration>";
+    let directory_bucket = "<CreateBucketConfiguration><Bucket/></CreateBucketConfiguration>";
     for (request, expected) in [
         (put().with_header("x-amz-server-side-encryption", "AES256"), "NotImplemented"),
         (put().with_header("x-amz-server-side-encryption-customer-key", "a"), "NotImplemented"),
@@ -148,9 +148,9 @@ async fn unsupported_feature_is_refused_and_not_ignored() -> Result<()> {
         (create_upload().with_header("if-none-match", "*"), "NotImplemented"),
         (create_upload().with_header("if-match", "other"), "NotImplemented"),
         (copy.with_header("x-amz-copy-source-range", "bytes=0-1"), "NotImplemented"),
-        (build_request(Method::PUT, "").with_body(bucket_tags), "NotImplemented"),
+        (build_request(Method::PUT, "").with_body(directory_bucket), "NotImplemented"),
         (build_request(Method::PUT, "").with_query("replication", ""), "NotImplemented"),
-        (build_request(Method::DELETE, "").with_query("policy", ""), "NotImplemented"),
+        (build_request(Method::PUT, "").with_query("policy", ""), "NotImplemented"),
         (build_request(Method::POST, "").with_body("form"), "NotImplemented"),
     ] {
         assert_eq!(get_code(client.send(&request).await), expected, "{request:?}");

@@ -45,6 +45,9 @@ async fn rights_of_a_bucket_without_versioning_destroy_no_version() -> Result<()
         configure("versioning"),
         configure("object-lock"),
         configure("lifecycle"),
+        configure("cors"),
+        configure("acl"),
+        build_request(Method::DELETE, "").with_query("publicAccessBlock", ""),
         build_request(Method::DELETE, "").with_query("lifecycle", ""),
     ] {
         assert_eq!(get_code(editor.send(&request).await), "AccessDenied", "{request:?}");
