@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use barrow_audit::{RunOptions, check_history, record_history};
+use bytesize::ByteSize;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cluster_keeps_every_promise_under_faults() -> Result<()> {
@@ -16,6 +17,9 @@ async fn cluster_keeps_every_promise_under_faults() -> Result<()> {
         max_fault_duration: Duration::from_secs(4),
         client_count: 12,
         race_count: 50,
+        set_count: 3,
+        max_part_size: ByteSize::mib(12),
+        uses_tls: true,
     };
     let recording = record_history(&options).await;
     let report = check_history(&options.history)?;

@@ -55,6 +55,11 @@ pub enum Event {
     },
     /// A part of a current object has fewer than 8 shards left.
     ObjectLoss(ObjectFiles),
+    /// With all 12 disks serving, the status showed fewer than 8 shards of a part of an open upload.
+    UploadLoss {
+        time: Time,
+        upload_id: String,
+    },
     /// A Complete and its competitor overlapped in time.
     Race {
         competitor: Competitor,

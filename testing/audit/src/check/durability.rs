@@ -6,8 +6,13 @@ use std::ops::Range;
 use barrow_types::ObjectKey;
 
 use super::{Promise, Report};
-use crate::history::{Call, Event, Files, GRACE_PERIOD, Nodes, ObjectFiles, Request, Status, Time};
+use crate::history::{
+    Call, Event, Files, GRACE_PERIOD, Nodes, ObjectFiles, Request, SECOND, Status, Time,
+};
 use crate::{READ_QUORUM, TOLERATED_LOSSES, WRITE_QUORUM};
+
+/// How long the status may ignore an acknowledged part.
+const PART_GRACE_PERIOD: Time = 30 * SECOND;
 
 pub fn check_files(events: &[Event], calls: &[&Call], report: &mut Report) {
     let mut calls_by_key = BTreeMap::<_, Vec<_>>::new();
@@ -101,6 +106,31 @@ pub fn check_object_loss(
         is_explained,
         (object, writes),
     );
+}
+
+/// A part may have fewer than 8 shards only if its outcome was unknown, or if fewer than 8 of its
+/// holders survived until a healthy status counted it.
+pub fn check_upload_loss(
+    events: &[Event],
+    calls: &[&Call],
+    time: Time,
+    upload_id: &str,
+    report: &mut Report,
+) {
+    let is_part = |call: &&&Call| matches!(&call.request, Request::UploadPart { upload_id: id, .. } if id == upload_id);
+    let explains_loss = |call: &&Call| {
+        let counted_period = call.end + PART_GRACE_PERIOD..time;
+        let was_repaired = events.iter().any(|event| {
+            matches!(event, Event::Recovery { period, .. } if counted_period.contains(&period.end))
+        });
+        let lost_nodes = list_state_losses(events, &(call.start..time));
+        let mut holders = call.files.iter().flat_map(|files| &files.part_holders);
+        !was_repaired
+            && (call.is_outcome_unknown()
+                || holders.any(|holders| (holders - &lost_nodes).len() < READ_QUORUM))
+    };
+    let is_explained = calls.iter().filter(is_part).any(explains_loss);
+    report.check_rule(Promise::P1, "a part is lost only with its holders", is_explained, upload_id);
 }
 
 /// Returns whether `holders` are 9 together with the disks that lost their state during `period`.

@@ -63,6 +63,9 @@ fn check_events(events: &[Event]) -> Report {
             Event::ObjectLoss(object) => {
                 durability::check_object_loss(events, &calls, object, &mut report)
             }
+            Event::UploadLoss { time, upload_id } => {
+                durability::check_upload_loss(events, &calls, *time, upload_id, &mut report)
+            }
             Event::Status(status) => durability::check_status(status, &mut report),
             Event::Overload(overload) => admission::check_overload(overload, &mut report),
             Event::Recovery { is_healthy, .. } => {

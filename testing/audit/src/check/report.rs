@@ -6,10 +6,12 @@ use std::fmt::{self, Debug, Display};
 use anyhow::{Result, ensure};
 
 use super::Promise;
-use crate::history::{Competitor, Event};
+use crate::history::{Competitor, Event, Request};
 
 const SHARD_COMBINATION_COUNT: usize = 495;
 const HOLDER_SAMPLES: &str = "samples of recorded holders";
+/// From this size the store writes and checks shards as it does those of masters.
+const LARGE_PART_SIZE: u64 = 8 << 20;
 const MAX_PRINTED_VIOLATIONS: usize = 3;
 
 #[derive(Default)]
@@ -33,6 +35,14 @@ impl Report {
         for event in events {
             if let Event::ShardLoss { shard_indexes, .. } = event {
                 combinations.insert(shard_indexes);
+            }
+            if let Event::Call(call) = event
+                && call.is_success()
+                && matches!(&call.request, Request::UploadPart { body, .. } if body.size >= LARGE_PART_SIZE)
+            {
+                let category =
+                    format!("acknowledged parts of {} MiB or more", LARGE_PART_SIZE >> 20);
+                *report.event_counts.entry(category).or_default() += 1;
             }
             if let Some(category) = categorize_event(event) {
                 *report.event_counts.entry(category).or_default() += 1;
@@ -90,6 +100,7 @@ fn categorize_event(event: &Event) -> Option<String> {
         Event::ObjectLoss(_) => {
             "objects that lost so many holders that fewer than 8 remained".to_owned()
         }
+        Event::UploadLoss { .. } => "open uploads with fewer than 8 shards of a part".to_owned(),
         Event::SampledHolders { .. } => HOLDER_SAMPLES.to_owned(),
         Event::StateLoss { .. } => "wipes and rollbacks".to_owned(),
         _ => return None,

@@ -312,3 +312,16 @@ fn overloaded_node_keeps_its_bounds() {
 fn history_without_the_required_cases_fails() {
     assert!(check_events(&[]).require_success().is_err());
 }
+
+#[test]
+fn open_upload_may_lose_a_part_only_with_its_holders() {
+    let add_loss = |history: HistoryBuilder| {
+        history
+            .with_event(Event::UploadLoss { time: history.get_time(), upload_id: UPLOAD_ID.into() })
+    };
+    let history = HistoryBuilder::default().with_files(build_part(1), 11);
+    add_loss(history.with_state_loss(0..4)).assert_valid();
+    add_loss(history.with_state_loss(0..3)).assert_violation("a part is lost only");
+    add_loss(history.with_error(build_part(2), "InternalError")).assert_valid();
+    add_loss(history.with_error(build_part(2), "SlowDown")).assert_violation("a part is lost only");
+}

@@ -83,7 +83,7 @@ impl<'a> FaultRound<'a> {
             match self.random.u8(..3) {
                 _ if fault == EightSurvivors => {}
                 0 => self.break_links(0.05),
-                1 => self.set_disk_faults(2).await,
+                1 => self.set_disk_faults(1).await,
                 _ => {}
             }
             self.inject_fault(fault, &snapshots).await?;
@@ -144,7 +144,7 @@ impl<'a> FaultRound<'a> {
                 }));
             }
             BrokenLinks => self.break_links(0.12),
-            DiskFaults => self.set_disk_faults(2 * node_count).await,
+            DiskFaults => self.set_disk_faults(node_count).await,
         }
         sleep(duration).await;
         Ok(())
@@ -184,8 +184,9 @@ impl<'a> FaultRound<'a> {
         self.session.network.set_blocked_links(links);
     }
 
-    async fn set_disk_faults(&mut self, disk_count: usize) {
+    async fn set_disk_faults(&mut self, mean_count_per_set: usize) {
         let Session { cluster, recorder, .. } = self.session;
+        let disk_count = mean_count_per_set * cluster.nodes[0].disks.len();
         for disk in self.random.choose_multiple(cluster.list_disks(), disk_count) {
             let options = DISK_FAULTS[self.random.usize(..DISK_FAULTS.len())];
             // A broken link may keep the command from the disk's node.

@@ -12,6 +12,7 @@ use serde_json::Value;
 use tokio::time::sleep;
 
 use super::faults::choose_nodes;
+use super::lost_uploads::abort_lost_uploads;
 use super::session::Session;
 use super::workload::SHARED_PREFIX;
 use crate::history::{Event, Nodes, ObjectFiles, Request, Status};
@@ -53,6 +54,9 @@ pub async fn wait_for_repair(session: &Session) -> Result<()> {
             |it: &ObjectFiles| it.files.part_holders.iter().any(|it| it.len() < READ_QUORUM);
         status.has_lost_object = incomplete.iter().any(is_lost);
         let is_healthy = status.exit_code == 0;
+        if status.exit_code == 2 {
+            abort_lost_uploads(session).await?;
+        }
         session.recorder.record_event(&Event::Status(status));
         join_all(incomplete.into_iter().filter(is_lost).map(|it| delete_lost_object(session, it)))
             .await;

@@ -34,11 +34,9 @@ pub struct Session {
 }
 
 impl Session {
-    /// Starts two sets, so that a key and its bucket can be on different disks.
     pub async fn start(builder: ClusterBuilder, recorder: Arc<Recorder>) -> Result<Arc<Self>> {
         let builder = builder
             .with_nodes(SHARD_COUNT)
-            .with_disks_per_node(2)
             .with_setting("garbage.grace_period", format!("{GRACE_PERIOD}us"))
             .with_setting("garbage.sweep_interval", "5s");
         let mut cluster = builder.start().await?;

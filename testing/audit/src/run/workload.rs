@@ -21,6 +21,8 @@ pub const SHARED_PREFIX: &str = "shared/";
 /// to check, and leaves their last objects to be verified after all later faults.
 const OPERATIONS_PER_GENERATION: u64 = 300;
 const SHARED_KEY_COUNT: f64 = 8.0;
+/// Long enough to be unique.
+const MIN_BODY_SIZE: u64 = 16;
 const MAX_ATTEMPTS: usize = 3;
 const FAILURE_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -43,37 +45,49 @@ impl Workload {
         mut random: Rng,
         future: impl Future<Output = T>,
     ) -> Result<T> {
-        let stop = CancellationToken::new();
-        let spawn_client = |_| {
+        let run_client = |stop: CancellationToken| {
             let mut client = LoadClient::new(&self.session, random.fork(), self.client_timeout);
-            let (stop, count) = (stop.clone(), self.operation_count.clone());
-            tokio::spawn(async move {
+            let count = self.operation_count.clone();
+            async move {
                 while !stop.is_cancelled() {
                     client.run_operation(count.fetch_add(1, Ordering::Relaxed)).await;
                 }
-            })
+            }
         };
-        let clients: Vec<_> = (0..client_count).map(spawn_client).collect();
-        let output = future.await;
-        stop.cancel();
-        try_join_all(clients).await?;
-        Ok(output)
+        run_clients_during(client_count, run_client, future).await
     }
+}
+
+/// Spawns `client_count` clients, cancels their token when `future` ends, and waits for them.
+pub async fn run_clients_during<T, F: Future<Output = ()> + Send + 'static>(
+    client_count: usize,
+    run_client: impl FnMut(CancellationToken) -> F,
+    future: impl Future<Output = T>,
+) -> Result<T> {
+    let stop = CancellationToken::new();
+    let tokens = std::iter::repeat_n(stop.clone(), client_count);
+    let clients: Vec<_> = tokens.map(run_client).map(tokio::spawn).collect();
+    let output = future.await;
+    stop.cancel();
+    try_join_all(clients).await?;
+    Ok(output)
 }
 
 pub struct LoadClient {
     pub session: Arc<Session>,
     pub random: Rng,
+    /// If `Some`, the size of each body is uniformly distributed up to this.
+    pub max_body_size: Option<u64>,
     timeout: Duration,
 }
 
 impl LoadClient {
     pub fn new(session: &Arc<Session>, random: Rng, timeout: Duration) -> Self {
-        Self { session: session.clone(), random, timeout }
+        Self { session: session.clone(), random, max_body_size: None, timeout }
     }
 
     pub fn fork_client(&mut self) -> Self {
-        Self::new(&self.session, self.random.fork(), self.timeout)
+        Self { session: self.session.clone(), random: self.random.fork(), ..*self }
     }
 
     pub async fn send_call(&mut self, key: &ObjectKey, request: Request) -> Call {
@@ -98,12 +112,12 @@ impl LoadClient {
 
     /// Returns a unique body that fits in a register, in one stripe or in several stripes.
     pub fn generate_body(&mut self) -> Body {
-        let max_size = match self.random.u8(..20) {
+        let max_size = self.max_body_size.unwrap_or(match self.random.u8(..20) {
             0..6 => 12 << 10,
             6..19 => 64 << 10,
             _ => 1200 << 10,
-        };
-        Body::new(self.random.u64(..), self.random.u64(16..max_size))
+        });
+        Body::new(self.random.u64(..), self.random.u64(MIN_BODY_SIZE..=max_size.max(MIN_BODY_SIZE)))
     }
 
     /// Creates an upload, and returns its id and its acknowledged parts.
@@ -157,7 +171,7 @@ impl LoadClient {
         }
     }
 
-    async fn read_range(&mut self, key: &ObjectKey) {
+    pub async fn read_range(&mut self, key: &ObjectKey) {
         if let Some(size @ 1..) = self.send_call(key, Request::Head).await.reply.size {
             let start = self.random.u64(..size);
             let range = Some(start..self.random.u64(start + 1..=size));
@@ -165,7 +179,7 @@ impl LoadClient {
         }
     }
 
-    async fn put_object(&mut self, key: &ObjectKey) {
+    pub async fn put_object(&mut self, key: &ObjectKey) {
         let (body, condition) = (self.generate_body(), self.choose_condition(key).await);
         self.send_call(key, Request::Put { body, condition }).await;
     }
@@ -178,7 +192,7 @@ impl LoadClient {
         }
     }
 
-    async fn run_upload(&mut self, key: &ObjectKey) -> Option<()> {
+    pub async fn run_upload(&mut self, key: &ObjectKey) -> Option<()> {
         let part_count = self.random.u32(2..=4);
         let (upload_id, mut parts) = self.prepare_upload(key, part_count).await?;
         if self.random.bool() {
