@@ -1,13 +1,16 @@
 //! Parts that are uploaded again: which body wins after a failure or a delay.
 
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
-use barrow_client::{Client, Content, StatusCode, Upload};
-use barrow_testkit::{Cluster, Network, wait_until};
+use anyhow::{Context, Result};
+use barrow_client::{Client, Content, Part, StatusCode, Upload};
+use barrow_testkit::{Cluster, Disk, Network, wait_until};
+use futures::TryFutureExt;
 
+use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB, start_cluster};
 
 const PART_SIZE: u64 = 64 * KIB;
@@ -30,6 +33,91 @@ fn list_files(cluster: &Cluster, extension: &str) -> Vec<PathBuf> {
         .map(|(path, _)| path)
         .filter(|it| it.extension().is_some_and(|it| it == extension))
         .collect()
+}
+
+async fn empty_disks(cluster: &Cluster, nodes: Range<usize>) -> Result<()> {
+    cluster.kill_nodes(nodes.clone()).await?;
+    cluster.list_disks()[nodes.clone()].iter().try_for_each(|disk| disk.wipe_files())?;
+    cluster.start_nodes(nodes).await
+}
+
+/// Returns the part that ListParts shows.
+async fn get_listed_part(client: &Client, upload: &Upload) -> Result<Part> {
+    let part = client.list_parts(upload).await?.pop().context("the upload has no part")?;
+    Ok(Part { number: part.number, etag: part.etag })
+}
+
+/// Empties the disks of nodes 1 to 6, each pair only once the listed part has all its shards again.
+async fn replace_six_disks(cluster: &Cluster, upload: &Upload) -> Result<()> {
+    let client = cluster.create_node_client(11);
+    for nodes in [1..3, 3..5, 5..7] {
+        empty_disks(cluster, nodes.clone()).await?;
+        wait_until("the listed part is rebuilt", || async {
+            let md5 = get_listed_part(&client, upload).await?.etag.replace('"', "");
+            let mut shards = list_files(cluster, "shard");
+            shards.retain(|path| path.to_string_lossy().contains(&md5));
+            let has_shard = |disk: &&Disk| shards.iter().any(|path| path.starts_with(&disk.path));
+            Ok(cluster.list_disks()[nodes.clone()].iter().all(has_shard))
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+async fn complete_listed_part(cluster: &Cluster, upload: &Upload) -> Result<()> {
+    wait_for_status(cluster, "every disk serves", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
+    let client = cluster.create_client();
+    client.complete_upload(upload, &[get_listed_part(&client, upload).await?]).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn paused_gateway_does_not_replace_a_part_with_one_that_has_lost_its_shards() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    client.upload_part(&upload, 1, Content::new(1, PART_SIZE)).await?;
+    let first_shards = wait_for_new_files(&cluster, "shard", &[]).await?;
+
+    // Delays the ninth reply to Commit. The restarts clear the faults.
+    for disk in &cluster.list_disks()[1..5] {
+        cluster.set_fault(&disk.id, "--latency 300ms").await?;
+    }
+    let gateway =
+        cluster.create_node_client(0).with_options(|it| it.timeout = Duration::from_mins(10))?;
+    let lose_shards = async {
+        let has_commit = || async { Ok(list_files(&cluster, "shard").len() > first_shards.len()) };
+        wait_until("a disk has committed", has_commit).await?;
+        cluster.pause_node(0);
+        let result = replace_six_disks(&cluster, &upload).await;
+        cluster.resume_node(0);
+        result
+    };
+    let replace = gateway.upload_part(&upload, 1, Content::new(2, PART_SIZE));
+    let (_, result) = tokio::join!(replace, lose_shards);
+    result?;
+    complete_listed_part(&cluster, &upload).await
+}
+
+#[tokio::test]
+async fn replacement_with_one_marker_is_repaired_before_an_outage_lets_it_win() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    for seed in [1, 2] {
+        let known_shards = list_files(&cluster, "shard");
+        client.upload_part(&upload, 1, Content::new(seed, PART_SIZE)).await?;
+        wait_for_new_files(&cluster, "shard", &known_shards).await?;
+    }
+    // Leaves the files of a gateway that was killed after its first marker.
+    wait_for_new_files(&cluster, "marker", &[]).await?[1..].iter().try_for_each(fs::remove_file)?;
+    replace_six_disks(&cluster, &upload).await?;
+
+    cluster.kill_nodes(8..12).await?;
+    let client = cluster.create_client();
+    wait_until("8 disks list the part", || get_listed_part(&client, &upload).map_ok(|_| true))
+        .await?;
+    cluster.start_nodes(8..12).await?;
+    complete_listed_part(&cluster, &upload).await
 }
 
 async fn send_signed_at(
@@ -76,11 +164,7 @@ async fn acknowledged_replacement_survives_four_emptied_disks() -> Result<()> {
     let part = client.upload_part(&upload, 1, content).await?;
     wait_for_new_files(&cluster, "shard", &first_shards).await?;
 
-    let disks = &cluster.list_disks()[..4];
-    let nodes: Vec<_> = disks.iter().map(|disk| disk.node_index).collect();
-    cluster.kill_nodes(nodes.clone()).await?;
-    disks.iter().try_for_each(|disk| disk.wipe_files())?;
-    cluster.start_nodes(nodes).await?;
+    empty_disks(&cluster, 0..4).await?;
     wait_for_new_files(&cluster, "marker", &[]).await?;
 
     let error = client.complete_upload(&upload, &[replaced]).await.unwrap_err();

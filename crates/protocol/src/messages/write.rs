@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskReport, Inventory};
-use barrow_types::{PartInfo, PartNumber, PartVersion, Timestamp, UploadRef};
+use barrow_types::{
+    MemberSet, PartInfo, PartNumber, PartVersion, Timestamp, UploadRef, WRITE_QUORUM,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, StreamCall};
@@ -87,12 +89,36 @@ pub struct StoreRecord {
     pub upload: UploadRef,
     pub record: Record,
     pub quorum_size: usize,
+    /// For the marker with which a gateway lets its own attempt win.
+    pub commits: Option<CommitReceipts>,
+}
+
+/// The members that have committed an attempt, and the starts that they reported.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CommitReceipts {
+    pub members: MemberSet,
+    pub starts: StartVector,
+}
+
+impl CommitReceipts {
+    /// Returns whether `starts` leaves 9 members that have not started again since their commit.
+    ///
+    /// Backfill and catch-up ignore an attempt until it has a marker. While its gateway is paused,
+    /// one disk after another can therefore lose its shard, and a marker would then hide a usable
+    /// body behind an unreadable one.
+    pub fn has_quorum(&self, starts: &StartVector) -> bool {
+        let is_valid = |&member: &usize| {
+            starts.get_start_number(member) <= self.starts.get_start_number(member)
+        };
+        self.members.iter().filter(is_valid).count() >= WRITE_QUORUM
+    }
 }
 
 impl DiskCall for StoreRecord {
     const METHOD: &str = "write.store_record";
     /// Read after the record is durable, so a catch-up that it does not reveal has seen the record.
-    type Reply = StartVector;
+    /// `None` if the member stored nothing, because `commits` have no quorum any more.
+    type Reply = Option<StartVector>;
 }
 
 #[derive(Serialize, Deserialize)]

@@ -74,7 +74,11 @@ impl<'a> Evidence<'a> {
 
     fn can_win(&self, silent: MemberSet) -> bool {
         if needs_markers(self.info.version) {
-            !self.markers.is_empty() && (self.markers | silent).len() >= WINNING_VOTE_COUNT
+            // With few markers, a later reader that misses some members lets it win. So it wins at
+            // once while it is readable, and backfill keeps it so.
+            !self.markers.is_empty()
+                && ((self.markers | silent).len() >= WINNING_VOTE_COUNT
+                    || self.holders.len() >= READ_QUORUM)
         } else {
             !self.markers.is_empty() || self.committers.len() >= WINNING_VOTE_COUNT
         }

@@ -66,12 +66,19 @@ fn create_replacement(index: u32, content: u8, second: u64) -> PartInfo {
 
 #[test]
 fn replacement_wins_by_its_markers_and_is_never_undecided() {
-    for (marker_count, respondent_count, is_replaced) in
-        [(0, 12, false), (0, 8, false), (4, 12, false), (4, 11, true), (1, 8, true), (5, 12, true)]
-    {
+    for (marker_count, shard_count, respondent_count, is_replaced) in [
+        (0, 12, 12, false),
+        (0, 12, 8, false),
+        (4, 7, 12, false),
+        (1, 8, 12, true),
+        (4, 5, 11, true),
+        (1, 1, 8, true),
+        (5, 5, 12, true),
+    ] {
         let mut set = Set::default();
         set.commit_attempt(FIRST_COUNTER, b'a', 0..12);
         set.commit_replacement(0, b'b', 0, 0..marker_count);
+        set.0[shard_count..].iter_mut().for_each(|inventory| inventory.committed.truncate(1));
         let expected = if is_replaced { MIN_REPLACEMENT_COUNTER } else { FIRST_COUNTER };
         assert_eq!(set.resolve_counter(0..respondent_count), Ok(Some(expected)));
     }

@@ -183,12 +183,17 @@ fn describe_unexpected(command: &Command) -> CallError {
 }
 
 impl DiskHandler<StoreRecord> for Replica {
-    async fn handle_call(self: &Arc<Self>, call: StoreRecord) -> DiskResult<StartVector> {
+    async fn handle_call(self: &Arc<Self>, call: StoreRecord) -> DiskResult<Option<StartVector>> {
+        if let Some(commits) = call.commits
+            && !commits.has_quorum(&self.disk.get_registers().get_starts()?)
+        {
+            return Ok(None);
+        }
         match call.record {
             Record::Markers(parts) => self.disk.store_markers(call.upload, parts).await?,
             Record::Refusal(part) => self.disk.store_refusal(call.upload, part).await?,
         }
-        self.extend_catch_up(call.quorum_size).await
+        self.extend_catch_up(call.quorum_size).await.map(Some)
     }
 }
 

@@ -99,6 +99,14 @@ impl SetClient {
         self.disks[member].node == self.nodes.local_node
     }
 
+    /// Returns the members that get a request only once another has accepted it, if it `has_fence`
+    /// of start numbers. While this node is paused its own disks miss starts too, so they cannot
+    /// enforce one.
+    pub(crate) fn select_deferred_members(&self, has_fence: bool) -> MemberSet {
+        let local: MemberSet = MemberSet::ALL.iter().filter(|&it| self.is_local(it)).collect();
+        if has_fence && local != MemberSet::ALL { local } else { MemberSet::EMPTY }
+    }
+
     /// Returns whether the transport detects changes to a frame's payload.
     pub fn protects_payloads(&self) -> bool {
         self.nodes.transport.protects_payloads()

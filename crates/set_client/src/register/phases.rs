@@ -63,13 +63,7 @@ impl SetClient {
         let mut highest_ballot = request.get_ballot();
         let is_accept = matches!(request, Request::Accept(_));
         let call = Propose { id, quorum, request, fence: fence.clone().filter(|_| is_accept) };
-        // While this node is paused its own disks miss starts too, so they cannot enforce a fence.
-        // They get the request once another member has accepted it.
-        let is_deferred = |&member: &usize| call.fence.is_some() && self.is_local(member);
-        let mut deferred: MemberSet = MemberSet::ALL.iter().filter(is_deferred).collect();
-        if deferred == MemberSet::ALL {
-            deferred = MemberSet::EMPTY;
-        }
+        let mut deferred = self.select_deferred_members(call.fence.is_some());
         let mut phase = self.start_phase(quorum, !deferred, &call);
         phase.failure_count -= deferred.len();
         while let Some((member, (reply, starts))) =

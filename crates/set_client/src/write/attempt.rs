@@ -5,7 +5,7 @@ use std::time::Duration;
 use barrow_consensus::StartVector;
 use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegments};
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{Command, Record, ShardTarget};
+use barrow_protocol::messages::{Command, CommitReceipts, Record, ShardTarget};
 use barrow_protocol::versions::{ResolvedPart, get_next_counter, may_commit, needs_markers};
 use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
 use metrics::counter;
@@ -53,9 +53,10 @@ impl SetClient {
         fanout.wait_for_quorum(|fanout| fanout.states.staged).await?;
         request.record_commit();
         fanout.queue_frames(Command::Commit, ShardSegments::default());
-        let (ResolvedPart { info, .. }, starts) = finish_commit(fanout, info).await?;
+        let (ResolvedPart { info, holders, .. }, starts) = finish_commit(fanout, info).await?;
         let markers = Record::Markers(vec![info.clone()]);
-        self.store_record(upload, markers, WRITE_QUORUM, Some(&starts)).await?;
+        let commits = CommitReceipts { members: holders, starts };
+        self.store_record(upload, markers, WRITE_QUORUM, Some(commits)).await?;
         Ok(info)
     }
 

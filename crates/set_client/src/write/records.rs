@@ -1,34 +1,31 @@
 //! Stores the markers and refusals of part attempts on a quorum of members.
 
-use barrow_consensus::{StartVector, Tally};
+use barrow_consensus::Tally;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{Record, StoreRecord};
-use barrow_types::{MemberSet, UploadRef};
+use barrow_protocol::messages::{CommitReceipts, Record, StoreRecord};
+use barrow_types::UploadRef;
 use futures::StreamExt;
 
 use crate::client::SetClient;
 
 impl SetClient {
     /// Sends `record` to all members, and returns once `quorum_size` of them have stored it since
-    /// their latest start. A member that has started after `known_starts` does not count: it may
-    /// have forgotten a start that voids another member's reply.
+    /// their latest start. A member refuses it if it knows that `commits` have lost their quorum.
     pub(crate) async fn store_record(
         &self,
         upload: UploadRef,
         record: Record,
         quorum_size: usize,
-        known_starts: Option<&StartVector>,
+        commits: Option<CommitReceipts>,
     ) -> Result<(), StoreError> {
-        let call = StoreRecord { upload, record, quorum_size };
-        let mut replies = self.call_members(MemberSet::ALL, &call);
+        let mut deferred = self.select_deferred_members(commits.is_some());
+        let call = StoreRecord { upload, record, quorum_size, commits };
+        let mut replies = self.call_members(!deferred, &call);
         let mut tally = Tally::default();
         while let Some((member, result)) = replies.next().await {
-            if let Ok(reply) = result
-                && known_starts.is_none_or(|known| {
-                    reply.value.get_start_number(member) <= known.get_start_number(member)
-                })
-            {
-                tally.add_reply(member, &reply.value, ());
+            if let Some(starts) = result.ok().and_then(|reply| reply.value) {
+                replies.extend(self.call_members(std::mem::take(&mut deferred), &call));
+                tally.add_reply(member, &starts, ());
             }
             if tally.count_replies(&()) >= quorum_size {
                 return Ok(());
