@@ -29,6 +29,8 @@ pub struct SetScan {
     pub live: MemberSet,
     /// The live members that know what they lack.
     pub audited: MemberSet,
+    /// Whether `missing_holders` may omit objects that have changed recently.
+    pub has_pending_checks: bool,
     pub is_serving_clients: bool,
     pub missing_holders: BTreeMap<RegisterId, MissingHolders>,
 }
@@ -41,6 +43,19 @@ impl SetScan {
 }
 
 impl MaintainedReplica {
+    /// Returns the open uploads as `describe_uploads` sees them on the members that answer, and then
+    /// the scan. In that order, an upload that is published meanwhile is in at least one of them.
+    pub(crate) async fn scan_uploads_and_objects<T>(
+        &self,
+        describe_uploads: impl Fn(MemberSet) -> T,
+    ) -> DiskResult<(T, SetScan)> {
+        let polled = self.refresh_uploads().await?;
+        let uploads = describe_uploads(polled);
+        let scan = self.scan_set(polled).await;
+        // A member answers a poll from memory, but a scan only if its device works.
+        Ok((if scan.live == polled { uploads } else { describe_uploads(scan.live) }, scan))
+    }
+
     pub(crate) async fn scan_set(&self, members: MemberSet) -> SetScan {
         let queues =
             join_all(members.iter().map(|member| self.fetch_missing_holders(member))).await;
@@ -51,6 +66,7 @@ impl MaintainedReplica {
             if page.is_audited {
                 scan.audited.insert(member);
             }
+            scan.has_pending_checks |= page.has_pending_checks;
             scan.is_serving_clients |=
                 report.load.client_idle_time.is_some_and(|time| time < CLIENT_IDLE_THRESHOLD);
             for (register, missing) in page.missing_holders {
@@ -110,20 +126,22 @@ impl DiskHandler<ListMissingHolders> for MaintainedReplica {
         self: &Arc<Self>,
         call: ListMissingHolders,
     ) -> DiskResult<MissingHoldersPage> {
-        let mut knows_all_objects = true;
+        let (mut knows_all_objects, mut has_pending_checks) = (true, false);
         if call.after.is_none() {
             // The repair queue is in memory, and would answer for a disk that has just died.
             self.disk.check_volume().await?;
-            let (_, is_checked) = tokio::join!(
+            let (flush, is_checked) = tokio::join!(
                 biased;
                 timeout(FLUSH_TIMEOUT, self.repair_queue.flush_checks()),
                 timeout(FLUSH_TIMEOUT, self.check_interrupted_uploads()),
             );
             knows_all_objects = is_checked == Ok(true);
+            has_pending_checks = flush.is_err();
         }
         let is_audited = knows_all_objects && self.repair_queue.is_complete();
         Ok(MissingHoldersPage {
             is_audited,
+            has_pending_checks,
             missing_holders: self.repair_queue.list_missing_holders(call.after, PAGE_SIZE),
         })
     }

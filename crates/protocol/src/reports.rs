@@ -187,6 +187,8 @@ pub struct SetStatus {
     pub health: Health,
     pub disks: Vec<String>,
     pub live_disk_count: usize,
+    /// Whether a disk is behind in checking changed objects, whose holders may be fewer than counted.
+    pub has_pending_checks: bool,
     pub object_count: u64,
     pub objects_by_live_holders: HolderHistogram,
     /// Objects that have fewer than 9 live holders, or whose repair keeps failing.

@@ -42,6 +42,18 @@ impl Replica {
         self.read_local_value(register, HeldObject::from_payload).await
     }
 
+    /// Like [`Self::read_local_object`], and also returns [`HeldObject::list_unflushed`].
+    pub async fn read_local_objects(
+        &self,
+        register: RegisterId,
+    ) -> DiskResult<(Option<HeldObject>, Vec<HeldObject>)> {
+        let decode = |payload: &Payload| {
+            let held = HeldObject::from_payload(payload)?;
+            HeldObject::list_unflushed(payload).map(|unflushed| (held, unflushed))
+        };
+        self.read_local_value(register, decode).await
+    }
+
     async fn read_local_value<T, E: Display>(
         &self,
         register: RegisterId,

@@ -1,21 +1,47 @@
-//! A holder that is rolled back during the publishing round, which the random faults seldom cause.
+//! Interleavings with a publication that the random faults seldom cause.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use barrow_gateway::{CompleteRequest, ListedPart};
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::ListVersions;
+use barrow_protocol::messages::{ClaimShard, ListChangedUploads, ListVersions};
+use barrow_protocol::reports::Health;
 use barrow_types::SET_SIZE;
 use rayon::prelude::*;
 use tokio::time::sleep;
 
+use crate::convergence::{get_status, wait_until};
 use crate::faults::{Fault, inject_fault};
+use crate::workload::client::{Payload, send_request};
 use crate::workload::objects::ReadOutcome;
 use crate::workload::status::STATUS_EVENT;
+use crate::world::{DriveSet, Snapshot, World};
 use crate::{prepare_cluster, run_in_world};
 
 const FAULT_DURATION: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Below the timeout of the call.
+const POLL_DELAY: Duration = Duration::from_secs(2);
+
+/// Leaves everything on `set` with 9 shards for good, and returns when nothing else is degraded.
+pub async fn empty_disks_without_repair(world: &World, set: &DriveSet) -> Result<()> {
+    // The stragglers finish first.
+    sleep(FAULT_DURATION).await;
+    world.network.faults.lock().method_delays.insert(ClaimShard::METHOD, Duration::from_hours(1));
+    for member in 9..SET_SIZE {
+        world.kill_node(set.get_node(member));
+        set.replace_files(member, Snapshot::new_empty());
+        world.start_node(set.get_node(member));
+    }
+    sleep(FAULT_DURATION).await;
+    wait_until("the emptied disks have caught up", async || {
+        let is_caught_up = set.disks.iter().all(|&disk| world.is_caught_up(disk));
+        let is_degraded = get_status(world).await?.health == Health::Degraded;
+        Ok((is_caught_up && is_degraded).then_some(()).context("the set has another state"))
+    })
+    .await
+}
 
 #[test]
 fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result<()> {
@@ -54,4 +80,32 @@ fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result
     let check_count: u64 = (0..60).into_par_iter().map(count_checks).sum::<Result<_>>()?;
     assert!(check_count > 0, "no seed recorded the member that was rolled back");
     Ok(())
+}
+
+#[test]
+fn status_shows_a_degraded_upload_that_is_published_while_it_runs() -> Result<()> {
+    run_in_world(1, async |workload| {
+        prepare_cluster(workload).await?;
+        let (world, key) = (workload.world, &workload.keys[0]);
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let id = gateway.create_upload(key, Default::default(), None, "client").await?;
+        let payload = Payload::generate(&world.random);
+        let parts = vec![ListedPart { number: 1, md5: payload.md5, checksum: None }];
+        let name = key.clone();
+        send_request(world, async move |connection| {
+            connection.upload_part(&name, (id, 1), 1, connection.open_body(payload, true)).await
+        })
+        .await?;
+        empty_disks_without_repair(world, world.find_set(key, id)).await?;
+
+        world.network.faults.lock().method_delays.insert(ListChangedUploads::METHOD, POLL_DELAY);
+        let complete = async {
+            sleep(POLL_DELAY / 2).await;
+            gateway.complete_upload(CompleteRequest::new(key.clone(), id, parts)).await
+        };
+        let (status, object) = futures::join!(get_status(world), complete);
+        object?;
+        ensure!(status?.health == Health::Degraded, "the status misses the part with 9 shards");
+        Ok(())
+    })
 }

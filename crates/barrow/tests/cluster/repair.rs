@@ -1,6 +1,7 @@
 //! Repair, scrub, and what `barrow admin status` says meanwhile.
 
 mod long_passes;
+mod pending_checks;
 
 use std::fs;
 use std::path::PathBuf;

@@ -51,6 +51,8 @@ impl Administration {
             .any(|disk| disk.lagging_registers > 0 || disk.is_full || disk.error.is_some());
         let is_degraded = is_degraded || !configuration.differences.is_empty();
         let disk_health = if is_degraded { Health::Degraded } else { Health::Healthy };
+        let mut repair = combine_repair_statuses(disks);
+        repair.is_auditing |= sets.iter().any(|set| set.has_pending_checks);
         ClusterStatus {
             health: sets.iter().map(|set| set.health).fold(disk_health, Health::max),
             object_count: histogram.iter().sum(),
@@ -60,7 +62,7 @@ impl Administration {
             degraded_uploads: upload_histogram[..SET_SIZE].iter().sum(),
             at_risk_uploads: upload_histogram[..WRITE_QUORUM].iter().sum(),
             uploads_by_live_holders: upload_histogram,
-            repair: combine_repair_statuses(disks),
+            repair,
             configuration,
             nodes,
             sets,

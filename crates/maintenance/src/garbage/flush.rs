@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_disk::DiskResult;
 use barrow_protocol::records::UNFLUSHED_SCOPE;
 use barrow_protocol::selection::Selection;
 use barrow_replica::scan_names;
@@ -14,7 +15,7 @@ use tokio::time::sleep;
 use super::SweepError;
 use crate::maintained::MaintainedReplica;
 
-/// Repair and status do not know a noncurrent version until it is flushed, so this is short.
+/// Repair does not know a noncurrent version until it is flushed, so this is short.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A key's register and the encoded revision of its oldest update.
@@ -31,13 +32,16 @@ impl MaintainedReplica {
         }
     }
 
-    /// An update is abandoned if the `previous` scan found it too.
-    async fn flush_abandoned_updates(&self, previous: &mut Unflushed) -> Result<(), SweepError> {
+    pub(crate) async fn list_unflushed(&self) -> DiskResult<Unflushed> {
         let selection = Selection::new(UNFLUSHED_SCOPE, "");
         let registers = self.disk.get_registers();
         let scan = scan_names(registers, &selection, selection.prefix.clone(), usize::MAX).await?;
-        let unflushed = scan.rows.into_iter().map(|row| (row.register, row.summary)).collect();
-        let earlier = std::mem::replace(previous, unflushed);
+        Ok(scan.rows.into_iter().map(|row| (row.register, row.summary)).collect())
+    }
+
+    /// An update is abandoned if the `previous` scan found it too.
+    async fn flush_abandoned_updates(&self, previous: &mut Unflushed) -> Result<(), SweepError> {
+        let earlier = std::mem::replace(previous, self.list_unflushed().await?);
         for &(register, _) in earlier.intersection(previous) {
             self.set.flush_key_record(register).await?;
         }

@@ -41,7 +41,11 @@ fn is_known_healthy(replica: &MaintainedReplica, register: RegisterId) -> bool {
     let Some(state) = replica.disk.get_registers().find_local_in_memory(register) else {
         return false;
     };
-    let Ok(held) = HeldObject::from_payload(&state.accepted.value.payload) else { return false };
+    let payload = &state.accepted.value.payload;
+    if !HeldObject::list_unflushed(payload).is_ok_and(|unflushed| unflushed.is_empty()) {
+        return false;
+    }
+    let Ok(held) = HeldObject::from_payload(payload) else { return false };
     let Some(HeldObject { object, is_versioned, .. }) = held else { return true };
     let ObjectData::Sharded { manifest, holders, .. } = &object.data else { return true };
     holders.0[replica.member] == Some(replica.disk.get_incarnation())
@@ -99,11 +103,33 @@ pub(super) async fn check_register(
     check: Check,
     shard_count: &AtomicU64,
 ) -> DiskResult<Option<CheckResult>> {
-    let Some(HeldObject { upload, object, is_versioned }) =
-        replica.read_local_object(register).await?
-    else {
-        return Ok(None);
+    let (held, unflushed) = replica.read_local_objects(register).await?;
+    let mut result = match held {
+        Some(held) => check_object(replica, register, held, check, shard_count).await?,
+        None => None,
     };
+    // Until a replaced version has its own register, where it is repaired, it counts for its key.
+    for held in unflushed {
+        if let Some(version) = check_object(replica, register, held, check, shard_count).await? {
+            let lacking = version.lacking;
+            let key = result.get_or_insert(CheckResult {
+                needs_repair: false,
+                is_damaged: false,
+                ..version
+            });
+            key.lacking = key.lacking | lacking;
+        }
+    }
+    Ok(result)
+}
+
+async fn check_object(
+    replica: &MaintainedReplica,
+    register: RegisterId,
+    HeldObject { upload, object, is_versioned }: HeldObject,
+    check: Check,
+    shard_count: &AtomicU64,
+) -> DiskResult<Option<CheckResult>> {
     let ObjectData::Sharded { manifest, holders, .. } = object.data else { return Ok(None) };
     shard_count.fetch_add(object.etag.part_count.unwrap_or(1).into(), Relaxed);
     let is_recorded = holders.0[replica.member] == Some(replica.disk.get_incarnation());

@@ -84,6 +84,10 @@ impl Pass<'_> {
         for (register, _) in queue.list_missing_holders(None, usize::MAX) {
             queue.add_check(register, Check::Holders);
         }
+        // A key whose object has just been replaced by a delete marker is not among the objects.
+        for (register, _) in self.replica.list_unflushed().await? {
+            queue.add_check(register, Check::Record);
+        }
         queue.flush_checks().await;
         tokio::select! {
             biased;

@@ -29,9 +29,8 @@ const REUSE_FACTOR: u32 = 200;
 
 impl MaintainedReplica {
     pub(crate) async fn summarize_set(&self) -> DiskResult<SetStatus> {
-        let scan = self.scan_set(MemberSet::ALL);
-        let (scan, polled) = tokio::join!(biased; scan, self.refresh_uploads());
-        let uploads = self.list_upload_redundancies(scan.live & polled?);
+        let (uploads, scan) =
+            self.scan_uploads_and_objects(|live| self.list_upload_redundancies(live)).await?;
         let mut status = self.summarize_objects(scan).await?;
         status.health = uploads.iter().map(|it| it.get_health()).fold(status.health, Health::max);
         status.uploads = summarize_uploads(uploads);
@@ -121,6 +120,10 @@ impl Tally {
         status.object_count = histogram.iter().sum();
         status.live_disk_count = scan.live.len();
         status.health = Health::from_holders(fewest_holders, (scan.live - scan.audited).len());
+        status.has_pending_checks = scan.has_pending_checks;
+        if scan.has_pending_checks {
+            status.health = status.health.max(Health::Degraded);
+        }
         status
     }
 }

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use barrow_disk::DiskResult;
 use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
 use barrow_replica::DiskHandler;
-use barrow_types::{MemberSet, READ_QUORUM};
+use barrow_types::READ_QUORUM;
 
 use crate::maintained::MaintainedReplica;
 
 /// It reads only the repair queues and the upload tracker, so it is fast for any number of objects.
 impl DiskHandler<AssessStop> for MaintainedReplica {
     async fn handle_call(self: &Arc<Self>, call: AssessStop) -> DiskResult<StopImpact> {
-        let scan = self.scan_set(MemberSet::ALL);
-        let (scan, polled) = tokio::join!(biased; scan, self.refresh_uploads());
-        let (live, remaining) = (scan.live & polled?, scan.audited - call.stopping);
+        let count_uploads =
+            |live| self.backfill.tracker.lock().count_dependent_uploads(live, call.stopping);
+        let (upload_count, scan) = self.scan_uploads_and_objects(count_uploads).await?;
+        let remaining = scan.audited - call.stopping;
         let is_affected = |missing: &&MissingHolders| {
             // A stop changes nothing for an object that repair cannot read either.
             let is_unreadable =
@@ -24,7 +25,7 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
         Ok(StopImpact {
             audited_count: remaining.len(),
             object_count: scan.missing_holders.values().filter(is_affected).count(),
-            upload_count: self.backfill.tracker.lock().count_dependent_uploads(live, call.stopping),
+            upload_count,
         })
     }
 }

@@ -82,6 +82,8 @@ pub struct ListMissingHolders {
 #[derive(Serialize, Deserialize)]
 pub struct MissingHoldersPage {
     pub is_audited: bool,
+    /// Whether the disk has yet to check objects that it knew of before the call.
+    pub has_pending_checks: bool,
     pub missing_holders: Vec<(RegisterId, MissingHolders)>,
 }
 

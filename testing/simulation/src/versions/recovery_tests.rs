@@ -1,8 +1,9 @@
 //! Records that a gateway or a reset has left half finished.
 
 use anyhow::{Context, Result, ensure};
+use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    DeleteRequest, KeyRecord, VersionRecord, VersionUpdate, WritePolicy,
+    DeleteRequest, Deletion, KeyRecord, VersionRecord, VersionUpdate, WritePolicy,
 };
 use barrow_protocol::reports::Health;
 use barrow_types::{ManifestHash, ObjectData, ObjectKey, UploadRef};
@@ -10,6 +11,7 @@ use barrow_types::{ManifestHash, ObjectData, ObjectKey, UploadRef};
 use super::clients::VersionClients;
 use super::{start_clients, wait_for_state};
 use crate::convergence::{get_status, wait_until};
+use crate::publication_tests::empty_disks_without_repair;
 use crate::run_in_world;
 use crate::workload::Workload;
 
@@ -25,16 +27,36 @@ async fn put_sharded_object<'a>(workload: &'a Workload<'a>) -> Result<VersionCli
     }
 }
 
+fn add_marker(record: &mut KeyRecord) -> Result<Deletion, StoreError> {
+    let (request, policy) = (DeleteRequest::default(), WritePolicy::default());
+    Ok(record.delete_version(&request, &policy, &Default::default(), None)?)
+}
+
+#[test]
+fn status_shows_a_degraded_version_that_a_gateway_has_only_committed() -> Result<()> {
+    run_in_world(1, async |workload| {
+        let (world, clients) = (workload.world, &put_sharded_object(workload).await?);
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let (key, _) = gateway.locate_key(&clients.key).await?;
+        empty_disks_without_repair(world, &world.sets[key.set.id.0 as usize]).await?;
+        key.set.change_register(key.register, add_marker).await?;
+        loop {
+            let is_flushed = key.read_record().await?.get_updates().is_empty();
+            let health = get_status(world).await?.health;
+            ensure!(health == Health::Degraded, "the status is {health:?} with 9 holders");
+            if is_flushed {
+                return Ok(());
+            }
+        }
+    })
+}
+
 #[test]
 fn disks_flush_the_version_that_a_gateway_has_only_committed() -> Result<()> {
     run_in_world(1, async |workload| {
         let clients = &put_sharded_object(workload).await?;
         let gateway = workload.world.get_endpoint(workload.world.nodes[0]).node.gateway.clone();
         let (key, _) = gateway.locate_key(&clients.key).await?;
-        let add_marker = |record: &mut KeyRecord| {
-            let (request, policy) = (DeleteRequest::default(), WritePolicy::default());
-            Ok(record.delete_version(&request, &policy, &Default::default(), None)?)
-        };
         key.set.change_register(key.register, add_marker).await?;
         assert!(!key.read_record().await?.get_updates().is_empty());
         let ids = wait_for_state(clients, "all versions have 12 holders", |_| true).await?;

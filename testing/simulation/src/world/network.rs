@@ -38,6 +38,8 @@ pub struct NetworkFaults {
     pub cut_links: BTreeSet<(NodeId, NodeId)>,
     /// The calls of this node with this method fail.
     pub failing_method: Option<(NodeId, &'static str)>,
+    /// Every call of these methods takes this much longer to arrive.
+    pub method_delays: BTreeMap<&'static str, Duration>,
 }
 
 /// The latest process of a node, which may be dead.
@@ -173,19 +175,21 @@ impl Transport for NodeTransport {
         if request.starts_with(STORE_MANIFEST_PREFIX) {
             self.network.manifest_sender.send_replace(self.node);
         }
-        if let Some((caller, method)) = self.network.faults.lock().failing_method
-            && caller == self.node
-            && Envelope::from_bytes(&request).is_ok_and(|envelope| envelope.method == method)
-        {
+        let has_method =
+            |method| Envelope::from_bytes(&request).is_ok_and(|it| it.method == method);
+        let faults = self.network.faults.lock();
+        if faults.failing_method.is_some_and(|(caller, it)| caller == self.node && has_method(it)) {
             return std::future::ready(Err(RpcError::Disconnected)).boxed();
         }
+        let delay = faults.method_delays.iter().find(|(it, _)| has_method(it)).map(|(_, &it)| it);
+        drop(faults);
         let publication = self.network.publications.observe_request(self.node, &request);
         let connection = self.connect_to(node);
         // The exchange is not a task of the caller: a message in flight outlives its sender.
         let exchange = tokio::spawn(async move {
             let (link, Endpoint { process, service, .. }) = connection?;
-            if let Some(publication) = &publication {
-                sleep(publication.delay).await;
+            if let Some(delay) = delay.or(publication.as_ref().map(|it| it.delay)) {
+                sleep(delay).await;
             }
             link.carry_message().await?;
             let reply = process.run_task(async move { service.handle_call(request).await }).await;

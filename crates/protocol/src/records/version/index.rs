@@ -172,6 +172,22 @@ pub struct HeldObject {
 }
 
 impl HeldObject {
+    /// Returns the noncurrent objects in `payload` that their own registers may not have yet.
+    pub fn list_unflushed(payload: &Payload) -> Result<Vec<Self>, DecodeError> {
+        let mut keys = payload.index_entries.iter().map(|entry| &entry.key);
+        if !keys.any(|key| key.starts_with(UNFLUSHED_SCOPE.as_bytes())) {
+            return Ok(Vec::new());
+        }
+        let record = KeyRecord::from_bytes(&payload.body)?;
+        let versions = record.get_updates().iter().filter_map(|update| update.version.clone());
+        let objects = versions.filter_map(|version| version.replaced.and(version.object));
+        Ok(objects.map(|object| Self::new(record.get_key(), object, true)).collect())
+    }
+
+    fn new(key: &ObjectKey, object: ObjectInfo, is_versioned: bool) -> Self {
+        Self { upload: UploadRef::new(key, object.upload_id), object, is_versioned }
+    }
+
     /// `payload` is the value of any register.
     pub fn from_payload(payload: &Payload) -> Result<Option<Self>, DecodeError> {
         let mut keys = payload.index_entries.iter().map(|entry| &entry.key);
@@ -184,9 +200,6 @@ impl HeldObject {
             let record = KeyRecord::from_bytes(&payload.body)?;
             (record.has_history(), record.into_object())
         };
-        Ok(object.map(|object| {
-            let upload = UploadRef::new(&name.key, object.upload_id);
-            Self { upload, object, is_versioned }
-        }))
+        Ok(object.map(|object| Self::new(&name.key, object, is_versioned)))
     }
 }
