@@ -7,18 +7,25 @@ use barrow_disk::{UploadFile, parse_upload_name};
 use barrow_gateway::ListedPart;
 use barrow_types::encoding::Versioned;
 use barrow_types::{Manifest, ManifestHash, MemberSet, PartInfo, UploadRef};
+use tokio::time::Instant;
 
 use crate::world::{Drive, DriveSet};
 
-/// Returns the members that have, at some time, held a durable shard of each of `parts`.
-pub fn find_durable_holders(set: &DriveSet, upload: UploadRef, parts: &[ListedPart]) -> MemberSet {
-    let has_all_parts = |&member: &usize| {
-        let paths = set.drives[member].list_synced_paths();
+/// Returns the members that have, at one time since `start`, held a durable shard of each of `parts`.
+pub fn find_durable_holders(
+    set: &DriveSet,
+    upload: UploadRef,
+    parts: &[ListedPart],
+    start: Instant,
+) -> MemberSet {
+    let has_all_parts = |paths: &BTreeSet<String>| {
         let shards = paths.iter().filter_map(|path| parse_shard_path(upload, path));
         let shards: BTreeSet<_> = shards.map(|part| (part.number, part.md5)).collect();
         parts.iter().all(|part| shards.contains(&(part.number, part.md5)))
     };
-    MemberSet::ALL.iter().filter(has_all_parts).collect()
+    let is_holder =
+        |&member: &usize| set.drives[member].list_synced_paths(start).iter().any(has_all_parts);
+    MemberSet::ALL.iter().filter(is_holder).collect()
 }
 
 /// Returns the most drives that now have a shard of one and the same attempt of `part`.

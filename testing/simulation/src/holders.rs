@@ -12,15 +12,11 @@ use crate::world::{Drive, DriveSet, Snapshot, StateLoss, World};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl StateLoss {
-    /// Returns whether a read that began at `read_start` may still find the member recorded for the
-    /// manifest `hash`. It may not if the member had recovered before any drive accepted the record,
-    /// unless a drive that could not know it accepted a round that was running by then.
-    fn may_follow_publication(
-        &self,
-        set: &DriveSet,
-        hash: ManifestHash,
-        read_start: Instant,
-    ) -> bool {
+    /// Returns whether the member may be recorded for the manifest `hash` although it has had this
+    /// loss. Nobody can observe a loss before the member recovers, so the round that recorded it
+    /// must have begun by then. And a drive must have accepted the record by then, or without
+    /// knowing of the recovery.
+    fn may_follow_publication(&self, set: &DriveSet, hash: ManifestHash) -> bool {
         let Some((time, snapshots)) = &self.recovery else { return true };
         let has_record = |snapshot: &Snapshot| {
             let paths = snapshot.list_files();
@@ -28,9 +24,8 @@ impl StateLoss {
             let mut contents = databases.filter_map(|path| snapshot.read_file(&path[1..]));
             contents.any(|bytes| bytes.windows(hash.0.len()).any(|window| window == hash.0))
         };
-        *time >= read_start
-            || snapshots.iter().any(has_record)
-            || set.publications.was_accepted_in_round_before(hash, *time)
+        let proposal = set.publications.find_proposal_before(hash, self.member, *time);
+        proposal.is_some_and(|is_accepted| is_accepted || snapshots.iter().any(has_record))
     }
 }
 
@@ -52,15 +47,9 @@ pub async fn observe_recoveries(world: &World) -> ! {
     }
 }
 
-/// P3: `object`, which a read that began at `read_start` returned, has 9 recorded holders. Each has
-/// synced the published manifest and its shards since it last lost state, unless that was after
-/// the publication.
-pub fn check_holders(
-    set: &DriveSet,
-    key: &ObjectKey,
-    object: &ObjectInfo,
-    read_start: Instant,
-) -> Result<()> {
+/// P3: `object` has 9 recorded holders. Each has synced the published manifest and its shards, or
+/// had them all when it lost state, which nobody could observe before the publishing round.
+pub fn check_holders(set: &DriveSet, key: &ObjectKey, object: &ObjectInfo) -> Result<()> {
     let ObjectData::Sharded { manifest: hash, holders, .. } = &object.data else { return Ok(()) };
     let (upload, members) = (UploadRef::new(key, object.upload_id), holders.get_members());
     ensure!(members.len() >= WRITE_QUORUM, "P3: {key} records only the holders {members:?}");
@@ -75,7 +64,10 @@ pub fn check_holders(
         };
         let mut own_losses = losses.iter().filter(|loss| loss.member == member);
         ensure!(
-            own_losses.any(|loss| loss.may_follow_publication(set, *hash, read_start)),
+            own_losses.any(|loss| {
+                drive.had_synced_before_loss(loss.time, &paths)
+                    && loss.may_follow_publication(set, *hash)
+            }),
             "P3: {key} records member {member} as a holder, but it lacks {path}"
         );
     }

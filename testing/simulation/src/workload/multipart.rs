@@ -102,6 +102,7 @@ impl Upload<'_> {
 
     /// Sends `payload` with retries, and returns it if it was acknowledged.
     async fn store_body(&self, number: PartNumber, payload: Payload) -> Result<Option<Payload>> {
+        let start = Instant::now();
         let result =
             retry_request(async |attempt| self.send_part(number, &payload, true, attempt).await)
                 .await;
@@ -109,7 +110,11 @@ impl Upload<'_> {
             return Ok(None);
         }
         self.workload.count_event("parts acknowledged", 1);
-        self.check_durability("P1", &[ListedPart { number, md5: payload.md5, checksum: None }])?;
+        self.check_durability(
+            "P1",
+            &[ListedPart { number, md5: payload.md5, checksum: None }],
+            start,
+        )?;
         Ok(Some(payload))
     }
 
@@ -200,6 +205,8 @@ impl Upload<'_> {
     /// Returns whether the upload was published. Only if it `has_rival` may it fail definitely.
     async fn complete(&self, parts: &[Payload], has_rival: bool) -> Result<bool> {
         let Self { workload, key, set, id, start } = *self;
+        // An identical rival, whose result this request may report, begins now too.
+        let race_start = Instant::now();
         workload.wait_for_race().await;
         let md5 = Md5::digest(parts.iter().flat_map(|part| part.md5).collect::<Vec<_>>()).into();
         let etag = ETag { md5, part_count: Some(parts.len() as u16) };
@@ -229,7 +236,7 @@ impl Upload<'_> {
         let Some(object) = workload.accept_result(key, result)? else { return Ok(false) };
         ensure!(object.etag == etag, "upload {id} has ETag {}, expected {etag}", object.etag);
         workload.count_event("uploads completed", 1);
-        self.check_durability("P3", &listed).map(|()| true)
+        self.check_durability("P3", &listed, race_start).map(|()| true)
     }
 
     async fn abort(&self) -> Result<bool> {
@@ -242,10 +249,10 @@ impl Upload<'_> {
         Ok(is_aborted)
     }
 
-    /// Looks at the drives themselves: 9 of them must have made all of `parts` durable.
-    fn check_durability(&self, promise: &str, parts: &[ListedPart]) -> Result<()> {
+    /// Looks at the drives themselves: 9 of them must have had all of `parts` durable since `start`.
+    fn check_durability(&self, promise: &str, parts: &[ListedPart], start: Instant) -> Result<()> {
         let upload = UploadRef::new(self.key, self.id);
-        let holders: MemberSet = find_durable_holders(self.set, upload, parts);
+        let holders: MemberSet = find_durable_holders(self.set, upload, parts, start);
         ensure!(
             holders.len() >= WRITE_QUORUM,
             "{promise}: only members {holders:?} have synced the acknowledged parts of upload {}",

@@ -107,7 +107,6 @@ impl Workload<'_> {
 
     pub async fn head_object(&self, key: &ObjectKey) -> Result<ReadOutcome> {
         let (call, name) = (self.advance_tick(), key.clone());
-        let start = Instant::now();
         let result = send_request(self.world, async move |connection| {
             connection.node.gateway.get_object_info(&name).await
         })
@@ -124,7 +123,7 @@ impl Workload<'_> {
             return Ok(ReadOutcome::Unavailable);
         };
         self.record_reply(key, Effect::Read(Some(self.find_content(object.etag)?.0)), call, None);
-        check_holders(self.world.find_set(key, object.upload_id), key, &object, start)?;
+        check_holders(self.world.find_set(key, object.upload_id), key, &object)?;
         Ok(ReadOutcome::Found(Box::new(object)))
     }
 

@@ -38,7 +38,8 @@ struct DriveState {
     faults: DriveFaults,
     /// Since the latest state loss.
     synced_paths: BTreeSet<String>,
-    earlier_synced_paths: BTreeSet<String>,
+    /// What `synced_paths` was at each state loss, and the time of that.
+    lost_states: Vec<(Instant, BTreeSet<String>)>,
 }
 
 #[derive(Clone)]
@@ -79,7 +80,7 @@ impl Drive {
             generation: 0,
             faults: DriveFaults::default(),
             synced_paths: BTreeSet::new(),
-            earlier_synced_paths: BTreeSet::new(),
+            lost_states: Vec::new(),
         };
         Self { random, state: Arc::new(Mutex::new(state)) }
     }
@@ -100,10 +101,19 @@ impl Drive {
         Snapshot(self.state.lock().root.copy_tree(&keep_change))
     }
 
-    /// Returns every file that has been durable as a whole at some time, even if it is gone now.
-    pub fn list_synced_paths(&self) -> BTreeSet<String> {
+    /// Returns, for each period between state losses that ended at `time` or later, the files that
+    /// were durable as a whole in it. The last period is the current one.
+    pub fn list_synced_paths(&self, time: Instant) -> Vec<BTreeSet<String>> {
         let state = self.state.lock();
-        &state.synced_paths | &state.earlier_synced_paths
+        let lost = state.lost_states.iter().filter(|(loss_time, _)| *loss_time >= time);
+        lost.map(|(_, paths)| paths).chain([&state.synced_paths]).cloned().collect()
+    }
+
+    /// Returns whether all of `paths` were durable when the drive lost state at `time`.
+    pub fn had_synced_before_loss(&self, time: Instant, paths: &[String]) -> bool {
+        self.state.lock().lost_states.iter().any(|(loss_time, synced)| {
+            *loss_time == time && paths.iter().all(|path| synced.contains(&format!("/{path}")))
+        })
     }
 
     /// Returns whether the file at `path` has been durable since the drive last lost state.
@@ -128,8 +138,8 @@ impl Drive {
     /// Replaces the files, as a wipe or a rollback does.
     pub fn lose_state(&self, snapshot: Snapshot) {
         let mut state = self.state.lock();
-        let DriveState { synced_paths, earlier_synced_paths, .. } = &mut *state;
-        earlier_synced_paths.append(synced_paths);
+        let synced_paths = std::mem::take(&mut state.synced_paths);
+        state.lost_states.push((Instant::now(), synced_paths));
         drop(state);
         self.restore_snapshot(snapshot);
     }

@@ -1,14 +1,14 @@
 //! Observes, and can delay, the register rounds that record holders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use barrow_consensus::{Reply, Request, StartVector};
 use barrow_protocol::envelope::{DiskCall, DiskOutcome, Envelope, Response};
 use barrow_protocol::messages::Propose;
+use barrow_protocol::records::HeldObject;
 use barrow_types::encoding::decode_value;
-use barrow_types::{ManifestHash, NodeId};
-use bytes::Bytes;
+use barrow_types::{ManifestHash, MemberIndex, MemberSet, NodeId, ObjectData};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -20,8 +20,10 @@ pub struct Publications(Mutex<State>);
 struct State {
     /// When each round sent its first message, by round id.
     round_starts: BTreeMap<u64, Instant>,
-    /// The records that a member has accepted without knowing of a later start, by round id.
-    accepted_records: BTreeMap<u64, Bytes>,
+    /// By manifest and round id, the holders that the round has sent in an accept request.
+    proposed_holders: BTreeMap<ManifestHash, BTreeMap<u64, MemberSet>>,
+    /// The rounds that a member has accepted without knowing of a later start.
+    accepted_rounds: BTreeSet<u64>,
     delays: BTreeMap<u64, Duration>,
     delay_requests: Vec<(Duration, oneshot::Sender<NodeId>)>,
 }
@@ -30,7 +32,6 @@ struct State {
 pub struct Publication {
     pub delay: Duration,
     round_id: u64,
-    record: Bytes,
     fence: StartVector,
 }
 
@@ -48,7 +49,13 @@ impl Publications {
             }
         }
         let delay = state.delays.get(&round_id).copied().unwrap_or_default();
-        Some(Publication { delay, round_id, record: proposal.value.payload.body, fence })
+        if let Ok(Some(held)) = HeldObject::from_payload(&proposal.value.payload)
+            && let ObjectData::Sharded { manifest, holders, .. } = held.object.data
+        {
+            let rounds = state.proposed_holders.entry(manifest).or_default();
+            rounds.insert(round_id, holders.get_members());
+        }
+        Some(Publication { delay, round_id, fence })
     }
 
     pub fn observe_reply(&self, publication: Publication, reply: &[u8]) {
@@ -56,7 +63,7 @@ impl Publications {
         if let Ok(Ok((_, Ok((Reply::Accepted, starts))))) = reply
             && publication.fence.includes(&starts)
         {
-            self.0.lock().accepted_records.insert(publication.round_id, publication.record);
+            self.0.lock().accepted_rounds.insert(publication.round_id);
         }
     }
 
@@ -68,13 +75,20 @@ impl Publications {
         receiver.await.expect("the network outlives the faults")
     }
 
-    /// Returns whether a member has accepted a record of the manifest `hash` from a round that began
-    /// before `time`, and knew of no start that the round had not seen.
-    pub fn was_accepted_in_round_before(&self, hash: ManifestHash, time: Instant) -> bool {
+    /// Finds the rounds that began before `time` and proposed `member` as a holder of the manifest
+    /// `hash`. Returns `None` if there is none, and otherwise whether a member that knew of no start
+    /// which the round had not seen has accepted one.
+    pub fn find_proposal_before(
+        &self,
+        hash: ManifestHash,
+        member: MemberIndex,
+        time: Instant,
+    ) -> Option<bool> {
         let state = self.0.lock();
-        state.accepted_records.iter().any(|(round_id, record)| {
-            state.round_starts[round_id] < time
-                && record.windows(hash.0.len()).any(|window| window == hash.0)
-        })
+        let rounds = state.proposed_holders.get(&hash)?.iter();
+        rounds
+            .filter(|(id, holders)| holders.contains(member) && state.round_starts[id] < time)
+            .map(|(id, _)| state.accepted_rounds.contains(id))
+            .max()
     }
 }
