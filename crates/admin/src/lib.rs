@@ -3,6 +3,7 @@
 pub mod calls;
 mod listing;
 mod revoke_key;
+mod secret_digests;
 mod stop_check;
 mod uploads;
 
@@ -23,6 +24,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 
 use crate::calls::*;
 pub use crate::revoke_key::RevokeKey;
+pub use crate::secret_digests::GetSecretDigests;
 pub use crate::stop_check::CheckStop;
 use barrow_s3::{
     AdminAccess, AdminHandler, ErrorCode, QuorumRequirement, Result, S3Error, parse_version_id,
@@ -49,7 +51,11 @@ impl AdminHandler for AdminApi {
                 | ListUploads::NAME,
             ) => AdminAccess::Monitor,
             Some(
-                InspectKey::NAME | VerifyObject::NAME | ListKeysAtRisk::NAME | ListAvailable::NAME,
+                InspectKey::NAME
+                | VerifyObject::NAME
+                | ListKeysAtRisk::NAME
+                | ListAvailable::NAME
+                | GetSecretDigests::NAME,
             ) => AdminAccess::Read,
             Some(_) => AdminAccess::Change,
         }
@@ -62,6 +68,7 @@ impl AdminHandler for AdminApi {
                 | GetLayout::NAME
                 | GetClusterStatus::NAME
                 | CheckStop::NAME
+                | GetSecretDigests::NAME
                 | ChangeFaults::NAME,
             ) => QuorumRequirement::Diagnostic,
             Some(FormatCluster::NAME | ResetSet::NAME) => QuorumRequirement::Recovery,
@@ -101,6 +108,9 @@ impl AdminApi {
             }
             CheckStop::NAME => encode_reply::<CheckStop>(
                 decode_call::<CheckStop>(body)?.execute(&self.node).await?,
+            ),
+            GetSecretDigests::NAME => encode_reply::<GetSecretDigests>(
+                self.node.config_summary.lock().secret_digests.clone(),
             ),
             GetLayout::NAME => encode_reply::<GetLayout>(self.get_layout().await),
             ListAvailable::NAME => encode_reply::<ListAvailable>(

@@ -1,6 +1,7 @@
 //! The `barrow` command. Each subcommand has its own module.
 
 mod admin;
+mod certificate_expiry;
 mod cluster;
 mod fault;
 mod server;

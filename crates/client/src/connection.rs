@@ -69,8 +69,9 @@ pub(crate) fn build_tls_config(path: &Path) -> Result<Arc<ClientConfig>> {
         Error::InvalidOption(format!("cannot load CA certificates from {path:?}: {error}"))
     };
     let mut roots = rustls::RootCertStore::empty();
-    let certificates = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+    let text = barrow_config::read_text_file(path).map_err(|error| describe_error(&error))?;
+    let certificates = CertificateDer::pem_slice_iter(text.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
         .map_err(|error| describe_error(&error))?;
     roots.add_parsable_certificates(certificates);
     if roots.is_empty() {

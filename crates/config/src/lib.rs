@@ -18,7 +18,7 @@ mod s3;
 mod scrub;
 mod secret;
 mod storage;
-
+mod text;
 mod tls;
 mod write;
 
@@ -35,8 +35,8 @@ pub use read::*;
 pub use repair::*;
 pub use s3::*;
 pub use scrub::*;
-pub use secret::Secret;
+pub use secret::{ClusterSecrets, Secret};
 pub use storage::*;
-
+pub use text::read_text_file;
 pub use tls::*;
 pub use write::*;

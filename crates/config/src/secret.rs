@@ -1,11 +1,12 @@
 //! Secrets, which the configuration file refers to but never contains.
 
-use std::path::PathBuf;
-use std::{env, fmt, fs};
+use std::path::{Path, PathBuf};
+use std::{env, fmt};
 
 use serde::Deserialize;
 
 use crate::error::InvalidValue;
+use crate::read_text_file;
 
 const MIN_SECRET_LENGTH: usize = 16;
 
@@ -29,6 +30,37 @@ impl fmt::Debug for Secret {
     }
 }
 
+/// The secrets with which a node authenticates its peers. Two nodes connect if they share one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterSecrets {
+    pub current: Secret,
+    /// Present during a rotation.
+    pub next: Option<Secret>,
+}
+
+impl ClusterSecrets {
+    /// Returns the newest and the oldest secret, which are equal except during a rotation.
+    pub fn to_array(&self) -> [&Secret; 2] {
+        [self.next.as_ref().unwrap_or(&self.current), &self.current]
+    }
+
+    pub fn contains_secret(&self, secret: &Secret) -> bool {
+        self.to_array().contains(&secret)
+    }
+
+    /// Returns the content of a file that has these secrets.
+    pub fn to_file_text(&self) -> String {
+        let next = self.next.as_ref().map(|next| format!("\n{}\n", next.0)).unwrap_or_default();
+        format!("{}\n{next}", self.current.0)
+    }
+}
+
+impl From<Secret> for ClusterSecrets {
+    fn from(current: Secret) -> Self {
+        Self { current, next: None }
+    }
+}
+
 /// Written `{ file = "PATH" }` or `{ env = "VARIABLE" }`.
 #[derive(Clone, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -41,15 +73,41 @@ impl SecretSource {
     /// Reads the secret without surrounding whitespace. `key` names this source in the error.
     pub(crate) fn read_secret(&self, key: &str) -> Result<Secret, InvalidValue> {
         let text = match self {
-            Self::File(path) => fs::read_to_string(path).map_err(|error| error.to_string()),
+            Self::File(path) => read_text_file(path).map_err(|error| error.to_string()),
             Self::Env(name) => env::var(name).map_err(|_| "the variable is not set".to_owned()),
         };
         let text = text.map_err(|reason| InvalidValue::new(key, self, reason))?;
-        if text.trim().len() < MIN_SECRET_LENGTH {
+        self.create_secret(key, text.trim())
+    }
+
+    /// Reads one or two secrets. An empty line separates them, because one secret may have several
+    /// lines, as `openssl rand -base64` prints it.
+    pub(crate) fn read_cluster_secrets(&self, key: &str) -> Result<ClusterSecrets, InvalidValue> {
+        let text = self.read_secret(key)?;
+        let lines: Vec<_> = text.0.lines().map(str::trim).collect();
+        let paragraphs = lines.split(|line| line.is_empty()).filter(|lines| !lines.is_empty());
+        let mut secrets = paragraphs.map(|lines| self.create_secret(key, &lines.join("\n")));
+        match (secrets.next(), secrets.next(), secrets.next()) {
+            (Some(current), next, None) => {
+                Ok(ClusterSecrets { current: current?, next: next.transpose()? })
+            }
+            _ => Err(InvalidValue::new(key, self, "empty lines may separate at most 2 secrets")),
+        }
+    }
+
+    fn create_secret(&self, key: &str, value: &str) -> Result<Secret, InvalidValue> {
+        if value.len() < MIN_SECRET_LENGTH {
             let reason = format!("the secret must have at least {MIN_SECRET_LENGTH} characters");
             return Err(InvalidValue::new(key, self, reason));
         }
-        Ok(Secret::new(text.trim()))
+        Ok(Secret::new(value))
+    }
+
+    pub(crate) fn get_path(&self) -> Option<&Path> {
+        match self {
+            Self::File(path) => Some(path),
+            Self::Env(_) => None,
+        }
     }
 
     pub(crate) fn get_path_mut(&mut self) -> Option<&mut PathBuf> {

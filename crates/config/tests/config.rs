@@ -98,7 +98,10 @@ fn a_secret_in_the_file_is_refused_and_not_repeated() {
 fn keys_load_their_secrets_and_grant_only_their_rights() {
     let directory = tempfile::tempdir().unwrap();
     let config = Config::parse_text(VALID_TEXT, &directory.path().join("cluster.toml")).unwrap();
-    assert_eq!(config.load_cluster_secret().unwrap().expose_value(), env!("CARGO_MANIFEST_DIR"));
+    assert_eq!(
+        config.load_cluster_secrets().unwrap(),
+        Secret::new(env!("CARGO_MANIFEST_DIR")).into()
+    );
     let get_error = || config.load_access_keys().unwrap_err().to_string();
     assert!(get_error().contains("access_keys[0].secret = { file ="), "{}", get_error());
     fs::write(directory.path().join("render.key"), "short\n").unwrap();
@@ -145,7 +148,7 @@ fn summaries_differ_only_in_the_sections_whose_meaning_does() {
     let summarize_text = |text: &str| {
         let text = text.replace("file = \"render.key\"", "env = \"CARGO_MANIFEST_DIR\"");
         let config = parse_config(&text).unwrap();
-        config.create_summary(&config.load_access_keys().unwrap(), &Secret::new("cluster"))
+        config.create_summary(&config.load_access_keys().unwrap(), &Secret::new("cluster").into())
     };
     let original = summarize_text(VALID_TEXT);
     for (old, new, expected) in [

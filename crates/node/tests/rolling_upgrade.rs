@@ -81,7 +81,7 @@ impl Cluster {
             addresses: addresses
                 .map(|address| NodeAddress { host: address.ip().to_string(), port: address.port() })
                 .collect(),
-            secret: Secret::new("the cluster secret"),
+            secrets: Secret::new("the cluster secret").into(),
             tls: None,
             versions,
         });

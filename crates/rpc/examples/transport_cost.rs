@@ -78,7 +78,7 @@ fn start_server() -> TcpOptions {
         local_node: SERVER,
         versions: Default::default(),
         map: Arc::new(ClusterMap::new_uniform(ClusterId([0; 16]), 3, 4).unwrap()),
-        secret: Secret::new(rand::random::<u128>().to_string()),
+        secrets: Secret::new(rand::random::<u128>().to_string()).into(),
         tls: env::args().any(|argument| argument == "tls").then(|| create_identity(&host)),
         addresses: vec![NodeAddress { host, port: address.port() }; 3],
     };
@@ -90,7 +90,7 @@ fn create_identity(host: &str) -> TlsIdentity {
     let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
     let generated = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
     fs::write(&path, generated.cert.pem() + &generated.signing_key.serialize_pem()).unwrap();
-    TlsIdentity::load_files(&path, &path, &path).unwrap()
+    TlsIdentity::load_files(&path, &path, &path, host).unwrap()
 }
 
 async fn send_stream(client: Arc<TcpTransport>, frame: Arc<[Bytes]>, frame_count: usize) {

@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use barrow_config::read_text_file;
 use barrow_tls::{create_client_config, create_server_config};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -29,64 +30,52 @@ impl TlsError {
 pub struct TlsIdentity {
     pub server_config: Arc<ServerConfig>,
     pub client_config: Arc<ClientConfig>,
+    /// Starts with the node's own certificate.
+    pub chain: Vec<CertificateDer<'static>>,
+    pub authorities: Vec<CertificateDer<'static>>,
 }
 
 impl TlsIdentity {
-    /// Reads the three PEM files.
+    /// Reads the three PEM files, and verifies the certificate as a client of `host` would now.
     pub fn load_files(
         ca_certificate: &Path,
         certificate: &Path,
         private_key: &Path,
-    ) -> Result<Self, TlsError> {
-        let authorities = read_authorities(ca_certificate)?;
-        let key = PrivateKeyDer::from_pem_file(private_key)
-            .map_err(|error| TlsError::new("private_key", private_key, error))?;
-        let server_config =
-            create_server_config(read_certificates("certificate", certificate)?, key)
-                .map_err(|error| TlsError::new("private_key", private_key, error))?;
-        let client_config = create_client_config(authorities, &[&rustls::version::TLS13]);
-        Ok(Self { server_config, client_config })
-    }
-
-    /// Like [`Self::load_files`], and verifies the certificate as a client of `host` would now.
-    pub fn check_files(
-        ca_certificate: &Path,
-        certificate: &Path,
-        private_key: &Path,
         host: &str,
-    ) -> Result<(), TlsError> {
-        let identity = Self::load_files(ca_certificate, certificate, private_key)?;
-        let (authorities, chain) =
-            (read_authorities(ca_certificate)?, read_certificates("certificate", certificate)?);
+    ) -> Result<Self, TlsError> {
+        let authorities = read_items("ca_certificate", ca_certificate, "certificate")?;
+        let chain: Vec<CertificateDer> = read_items("certificate", certificate, "certificate")?;
+        let key: PrivateKeyDer =
+            read_items("private_key", private_key, "unencrypted private key")?.remove(0);
+        let mut roots = RootCertStore::empty();
+        let result = authorities.iter().cloned().try_for_each(|authority| roots.add(authority));
+        result.map_err(|error| TlsError::new("ca_certificate", ca_certificate, error))?;
+        let client_config = create_client_config(roots.clone(), &[&rustls::version::TLS13]);
         let verify_chain = || -> Result<_, Box<dyn std::error::Error>> {
-            let provider = identity.client_config.crypto_provider().clone();
+            let provider = client_config.crypto_provider().clone();
             let verifier =
-                WebPkiServerVerifier::builder_with_provider(authorities.into(), provider)
-                    .build()?;
+                WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build()?;
             let name = ServerName::try_from(host)?;
             Ok(verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now())?)
         };
-        verify_chain().map(drop).map_err(|error| TlsError::new("certificate", certificate, error))
+        verify_chain().map_err(|error| TlsError::new("certificate", certificate, error))?;
+        let server_config = create_server_config(chain.clone(), key)
+            .map_err(|error| TlsError::new("private_key", private_key, error))?;
+        Ok(Self { server_config, client_config, chain, authorities })
     }
 }
 
-fn read_authorities(path: &Path) -> Result<RootCertStore, TlsError> {
-    let mut authorities = RootCertStore::empty();
-    for authority in read_certificates("ca_certificate", path)? {
-        authorities.add(authority).map_err(|error| TlsError::new("ca_certificate", path, error))?;
-    }
-    Ok(authorities)
-}
-
-fn read_certificates(
+/// Returns at least one item of the PEM file at `path`. `key` and `kind` describe it in an error.
+fn read_items<T: PemObject>(
     key: &'static str,
     path: &Path,
-) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|error: pem::Error| TlsError::new(key, path, error))?;
-    if certificates.is_empty() {
-        return Err(TlsError::new(key, path, "the file contains no PEM certificate"));
+    kind: &str,
+) -> Result<Vec<T>, TlsError> {
+    let text = read_text_file(path).map_err(|error| TlsError::new(key, path, error))?;
+    let items: Result<Vec<T>, _> = T::pem_slice_iter(text.as_bytes()).collect();
+    let items = items.map_err(|error| TlsError::new(key, path, error))?;
+    if items.is_empty() {
+        return Err(TlsError::new(key, path, format!("the file contains no PEM {kind}")));
     }
-    Ok(certificates)
+    Ok(items)
 }

@@ -30,8 +30,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct ServerOptions {
     pub gateway: Arc<Gateway>,
     pub config: S3Config,
-    /// `None` serves plain HTTP.
-    pub tls: Option<Arc<rustls::ServerConfig>>,
+    /// Each new connection uses the latest value. `None` serves plain HTTP.
+    pub tls: watch::Receiver<Option<Arc<rustls::ServerConfig>>>,
     /// Each request is checked against the latest value.
     pub access_keys: watch::Receiver<Vec<AccessKey>>,
     pub admission: Admission,
@@ -66,7 +66,7 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
     let service = Arc::new(Service {
         gateway,
         config,
-        has_tls: tls.is_some(),
+        has_tls: tls.borrow().is_some(),
         cors_rules: Default::default(),
         access_keys,
         pools,
@@ -82,7 +82,8 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
         match accepted {
             Ok((socket, peer)) => {
                 if let Some(slot) = slots.acquire_slot().await {
-                    let (service, tls, shutdown) = (service.clone(), tls.clone(), shutdown.clone());
+                    let (service, tls, shutdown) =
+                        (service.clone(), tls.borrow().clone(), shutdown.clone());
                     service.tasks.clone().spawn(slot.eviction.clone().run_until_cancelled_owned(
                         serve_client(service, socket, peer, slot, tls, shutdown),
                     ));

@@ -1,25 +1,40 @@
-//! `barrow cluster check`: finds what would keep a node from running with a configuration.
+//! `barrow cluster check`: runs the steps of a node's start that can fail, without starting it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use barrow_admin::calls::GetLayout;
+use anyhow::{Context, Result, bail, ensure};
+use barrow_admin::GetSecretDigests;
+use barrow_admin::calls::{GetLayout, GetNodeReport};
 use barrow_config::Config;
 use barrow_disk::{DiskIo, Volume, VolumeContents};
 use barrow_placement::ClusterMap;
+use barrow_types::NodeId;
 use barrow_types::encoding::Versioned;
 use clap::Args;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
 
-use super::files::check_certificate;
 use super::init::describe_layout;
 use crate::ConfigArgument;
 use crate::admin::AdminClient;
+use crate::certificate_expiry::{Expiry, list_expiries};
+use crate::server::preparation::{find_node, is_port_in_use, load_credentials, prepare_node};
+
+/// A node also starts with a stalled disk.
+const LABEL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct CheckArguments {
     #[command(flatten)]
     config: ConfigArgument,
+    /// The node of this machine [default: each node whose disks or certificate are here]
+    #[arg(long, env = "BARROW_NODE", value_name = "NAME")]
+    node: Option<String>,
     /// Contact no node, and compare the layout only with the disks of this machine
     #[arg(long)]
     offline: bool,
@@ -27,14 +42,29 @@ pub struct CheckArguments {
 
 pub async fn run_check(arguments: CheckArguments) -> Result<()> {
     let config = arguments.config.load_config()?;
-    config.load_cluster_secret()?;
-    config.load_access_keys()?;
-    check_certificates(&config)?;
-    let directories: BTreeSet<_> = config.nodes.iter().flat_map(|node| &node.disks).collect();
-    for directory in directories {
-        let stored = read_stored_map(directory).await;
-        if let Some(stored) = stored.filter(|map| map.cluster_id == config.map.cluster_id) {
-            check_extension(&config, &stored)?;
+    let named_node = arguments.node.map(|name| find_node(&config, &name)).transpose()?;
+    let labelled_nodes = check_labels(&config, named_node).await?;
+    let nodes = match named_node {
+        Some(node) => [node].into(),
+        None => select_nodes(&config, &labelled_nodes)?,
+    };
+    for &node in &nodes {
+        let has_directory = || config.get_node(node).disks.iter().any(|path| path.exists());
+        let is_labelled = labelled_nodes.contains(&node);
+        let is_local =
+            named_node.is_some() || is_labelled || labelled_nodes.is_empty() && has_directory();
+        let name = &config.get_node(node).name;
+        let tls = load_credentials(&config, node)?.tls;
+        for expiry in tls.iter().flat_map(list_expiries).filter(Expiry::is_near) {
+            eprintln!("warning: {name}: {expiry}");
+        }
+        match is_local.then(|| prepare_node(&config, node).err()).flatten() {
+            None => {}
+            Some(error) if !is_port_in_use(&error) => return Err(error.context(name.clone())),
+            Some(_) if is_node_running(&config, node, arguments.offline).await => {}
+            Some(error) if is_labelled => return Err(error.context(name.clone())),
+            // A running node locks no directory that it cannot use as a disk.
+            Some(error) => eprintln!("warning: unless {name} is running: {error:#}"),
         }
     }
     if !arguments.offline {
@@ -47,18 +77,86 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
 /// Fails unless the layouts of `config` and `stored` differ only in whole expansions.
 pub fn check_extension(config: &Config, stored: &ClusterMap) -> Result<()> {
     let configured = config.epochs.iter().find(|map| map.epoch == stored.epoch);
-    if let Some(conflict) = configured.unwrap_or(&config.map).find_extension_conflict(stored) {
-        bail!(
-            "{}: {conflict}. A layout can only be extended, with `barrow cluster expand`",
-            config.path.display()
-        );
+    reject_conflict(config, configured.unwrap_or(&config.map).find_extension_conflict(stored))
+}
+
+fn reject_conflict(config: &Config, conflict: Option<String>) -> Result<()> {
+    let Some(conflict) = conflict else { return Ok(()) };
+    let path = config.path.display();
+    bail!("{path}: {conflict}. A layout can only be extended, with `barrow cluster expand`")
+}
+
+/// Compares the maps on this machine's disks as their node would, and returns those nodes.
+async fn check_labels(config: &Config, named_node: Option<NodeId>) -> Result<BTreeSet<NodeId>> {
+    let nodes = config.map.list_nodes().filter(|&node| named_node.is_none_or(|it| it == node));
+    let directories: BTreeSet<_> = nodes.flat_map(|node| &config.get_node(node).disks).collect();
+    let labels = join_all(directories.iter().map(|directory| read_label(directory))).await;
+    let labels: BTreeMap<_, _> = directories.into_iter().zip(labels).collect();
+    let mut labelled_nodes = BTreeSet::new();
+    for (directory, label) in labels {
+        let Some((owner, stored)) = label else { continue };
+        if stored.cluster_id != config.map.cluster_id {
+            eprintln!("warning: {} is a disk of another cluster.id", directory.display());
+            continue;
+        }
+        let node = named_node.or(config.map.list_nodes().find(|&node| node == owner));
+        let configured = node.map_or(&config.map, |node| config.get_start_map(node));
+        reject_conflict(config, configured.find_conflict(&stored))?;
+        labelled_nodes.extend(node);
     }
-    Ok(())
+    Ok(labelled_nodes)
+}
+
+/// Returns `None` unless `directory` is a formatted disk that this user can read.
+async fn read_label(directory: &Path) -> Option<(NodeId, ClusterMap)> {
+    let io = DiskIo::new(directory.exists().then(|| Volume::from_directory(directory))?);
+    match timeout(LABEL_TIMEOUT, io.inspect_volume()).await.ok()?.ok()? {
+        VolumeContents::Labelled(label) => {
+            Some((label.disk.node, ClusterMap::from_bytes(&label.cluster_map).ok()?))
+        }
+        _ => None,
+    }
+}
+
+/// A node's machine has one certificate, the directory of `cluster init` has all, and a workstation
+/// has neither a certificate nor the cluster secret.
+fn select_nodes(config: &Config, labelled_nodes: &BTreeSet<NodeId>) -> Result<BTreeSet<NodeId>> {
+    let has_certificate = |&node: &NodeId| {
+        let name = &config.get_node(node).name;
+        config.get_tls().is_some_and(|tls| tls.get_certificate_path(name).exists())
+    };
+    let certified_nodes: BTreeSet<_> = config.map.list_nodes().filter(has_certificate).collect();
+    let has_secret = config.get_cluster_secret_path().is_none_or(Path::exists);
+    let has_disks = config.nodes.iter().flat_map(|node| &node.disks).any(|path| path.exists());
+    match (certified_nodes.len(), config.get_tls()) {
+        _ if !labelled_nodes.is_empty() => Ok(labelled_nodes | &certified_nodes),
+        (0, _) if !has_secret && !has_disks => {
+            config.load_operator_keys().context("cluster.secret has no file either")?;
+            eprintln!("warning: cluster.secret has no file here, so no node's files were checked");
+            Ok(BTreeSet::new())
+        }
+        (0, Some(tls)) => {
+            let example = tls.get_certificate_path(&config.nodes[0].name);
+            bail!("tls.certificate: no node has a file, such as {}", example.display())
+        }
+        (1, _) => Ok(certified_nodes),
+        _ => Ok(config.map.list_nodes().collect()),
+    }
+}
+
+async fn is_node_running(config: &Config, node: NodeId, is_offline: bool) -> bool {
+    let is_locked = |path| File::open(path).is_ok_and(|file| file.try_lock_shared().is_err());
+    let call_node = async { AdminClient::new(config)?.call_node(node, &GetNodeReport).await };
+    config.get_node(node).disks.iter().any(is_locked) || !is_offline && call_node.await.is_ok()
 }
 
 async fn compare_with_cluster(config: &Config) -> Result<()> {
-    match async { AdminClient::new(config)?.call_cluster(&GetLayout).await }.await {
-        Ok(layout) => {
+    let fetch_layout = async {
+        let client = AdminClient::new(config)?;
+        anyhow::Ok((client.call_cluster(&GetLayout).await?, client))
+    };
+    match fetch_layout.await {
+        Ok((layout, client)) => {
             check_extension(config, &layout.map)?;
             if layout.map.epoch > config.map.epoch {
                 let node_count = layout.map.list_nodes().len();
@@ -66,31 +164,28 @@ async fn compare_with_cluster(config: &Config) -> Result<()> {
                     "warning: the cluster has grown to {node_count} nodes, which remain in it"
                 );
             }
+            compare_secrets(config, &client).await?;
         }
         Err(error) => eprintln!("warning: the layout was not compared with the cluster: {error:#}"),
     }
     Ok(())
 }
 
-/// A node's machine has only its own certificate.
-fn check_certificates(config: &Config) -> Result<()> {
-    let Some(tls) = config.get_s3_tls().or(config.get_rpc_tls()) else { return Ok(()) };
-    let nodes = config.nodes.iter().filter(|node| tls.get_certificate_path(&node.name).exists());
-    let nodes: Vec<_> = nodes.collect();
-    let example = tls.get_certificate_path(&config.nodes[0].name);
-    ensure!(
-        !nodes.is_empty(),
-        "tls.certificate: no node has a file, such as {}",
-        example.display()
-    );
-    nodes.into_iter().try_for_each(|node| check_certificate(tls, node))
-}
-
-/// Returns `None` unless `directory` is a formatted disk that this user can read.
-async fn read_stored_map(directory: &Path) -> Option<ClusterMap> {
-    let volume = directory.exists().then(|| Volume::from_directory(directory))?;
-    match DiskIo::new(volume).inspect_volume().await.ok()? {
-        VolumeContents::Labelled(label) => ClusterMap::from_bytes(&label.cluster_map).ok(),
-        _ => None,
+/// Fails if nodes answer, and each would refuse a node with this file's secrets.
+async fn compare_secrets(config: &Config, client: &AdminClient) -> Result<()> {
+    let Ok(secrets) = config.load_cluster_secrets() else { return Ok(()) };
+    let calls = config.map.list_nodes().map(|node| client.call_node(node, &GetSecretDigests));
+    let (mut replies, mut has_reply) = (FuturesUnordered::from_iter(calls), false);
+    while let Some(reply) = replies.next().await {
+        match reply {
+            Ok(digests) if digests.is_disjoint(&secrets.compute_digests()) => has_reply = true,
+            Ok(_) => return Ok(()),
+            Err(_) => {}
+        }
     }
+    ensure!(
+        !has_reply,
+        "cluster.secret: no running node has this secret; change it with `barrow cluster rotate-secret`"
+    );
+    Ok(())
 }

@@ -13,9 +13,10 @@ use toml_edit::DocumentMut;
 
 use super::check::check_extension;
 use super::document::append_nodes;
-use super::files::{FileMode, add_certificates, read_file, write_file};
+use super::files::{FileMode, read_file, write_file};
 use super::init::{describe_layout, print_node_steps};
 use super::nodes::NodeArguments;
+use super::tls_files::add_certificates;
 use crate::ConfigArgument;
 use crate::admin::AdminClient;
 

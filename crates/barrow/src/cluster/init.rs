@@ -11,9 +11,10 @@ use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 use clap::Args;
 
 use super::document::{ADMIN_SECRET_PATH, Setting, apply_settings, create_document};
-use super::files::{CONFIG_FILE_NAME, FileMode, write_certificates, write_file, write_secrets};
+use super::files::{CONFIG_FILE_NAME, FileMode, write_file, write_secrets};
 use super::name_list::{NameList, flatten_lists, parse_name_list};
 use super::nodes::NodeArguments;
+use super::tls_files::write_certificates;
 
 #[derive(Args)]
 #[command(after_help = "A LIST is separated by commas or spaces and may contain ranges:\n  \

@@ -10,10 +10,15 @@ mod haproxy;
 mod init;
 mod name_list;
 mod nodes;
+mod renewal;
+mod rotate_secret;
+mod tls_files;
 mod up;
 
 use anyhow::Result;
 use clap::Subcommand;
+
+pub use self::check::check_extension;
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
@@ -21,12 +26,18 @@ pub enum ClusterCommand {
     Up(up::UpArguments),
     /// Write the configuration, credentials and certificates for real machines
     Init(init::InitArguments),
-    /// Validate a configuration file, its secrets and certificates, and compare its layout with the cluster's
+    /// Find what would keep a node from starting with a configuration and its files
     Check(check::CheckArguments),
     /// Format a new cluster once its nodes run. Never touches a disk that has data
     Format(format::FormatArguments),
     /// Add nodes to a running cluster, in whole sets
     Expand(expand::ExpandArguments),
+    /// Issue or renew the nodes' certificates
+    IssueCertificates(renewal::IssueArguments),
+    /// Extend the validity of the certificate authority, or replace its key
+    RenewAuthority(renewal::AuthorityArguments),
+    /// Replace the secret with which nodes authenticate each other, without an outage
+    RotateSecret(rotate_secret::RotationArguments),
     /// Print the configuration of an HAProxy that spreads clients over the nodes
     Haproxy(haproxy::HaproxyArguments),
 }
@@ -37,6 +48,9 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Init(arguments) => init::initialize_cluster(arguments),
         ClusterCommand::Check(arguments) => check::run_check(arguments).await,
         ClusterCommand::Expand(arguments) => expand::run_expansion(arguments).await,
+        ClusterCommand::IssueCertificates(arguments) => renewal::issue_certificates(arguments),
+        ClusterCommand::RenewAuthority(arguments) => renewal::renew_authority(arguments).await,
+        ClusterCommand::RotateSecret(arguments) => rotate_secret::run_rotation(arguments).await,
         ClusterCommand::Haproxy(arguments) => haproxy::print_configuration(arguments),
         ClusterCommand::Format(arguments) => format::run_format(arguments).await,
     }

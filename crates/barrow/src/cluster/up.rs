@@ -22,8 +22,9 @@ use tokio::time::sleep;
 use toml_edit::DocumentMut;
 
 use super::document::{Setting, apply_settings, assign_ports, create_document};
-use super::files::{CONFIG_FILE_NAME, FileMode, write_certificates, write_file, write_secrets};
+use super::files::{CONFIG_FILE_NAME, FileMode, read_file, write_file, write_secrets};
 use super::format::{has_opened, wait_for_disks};
+use super::tls_files::write_certificates;
 use crate::admin::AdminClient;
 use crate::admin::has_settled;
 use crate::signals::StopSignals;
@@ -155,7 +156,7 @@ fn reopen_document(arguments: &UpArguments, path: &Path) -> Result<DocumentMut> 
             );
         }
     }
-    let mut document: DocumentMut = fs::read_to_string(path)?.parse()?;
+    let mut document: DocumentMut = read_file(path)?.parse()?;
     if let Some(base_port) = arguments.base_port {
         for (index, (s3_port, rpc_port)) in assign_ports(base_port, nodes.len() as u16)?.enumerate()
         {

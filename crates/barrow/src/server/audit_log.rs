@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use metrics::{counter, gauge};
-use rustix::fs::fdatasync;
+use rustix::fs::{Access, access, fdatasync};
 use rustix::io::Errno;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -183,10 +183,27 @@ enum Destination {
     File(PathBuf, File),
 }
 
+/// Fails if [`open_file`] would. It creates no file, which would belong to the wrong user.
+pub fn check_audit_file(path: &Path) -> Result<()> {
+    let result = match access(path, Access::WRITE_OK) {
+        Ok(()) if path.is_dir() => Err(Errno::ISDIR),
+        Ok(()) => access(get_directory(path), Access::READ_OK),
+        Err(Errno::NOENT) if !path.as_os_str().as_encoded_bytes().ends_with(b"/") => {
+            access(get_directory(path), Access::READ_OK | Access::WRITE_OK)
+        }
+        error => error,
+    };
+    result.with_context(|| format!("s3.audit_file {path:?}"))
+}
+
+fn get_directory(path: &Path) -> PathBuf {
+    path.with_file_name(".")
+}
+
 /// Also makes the file's directory entry durable.
 fn open_file(path: &Path) -> io::Result<File> {
     let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
-    sync_descriptor(File::open(path.with_file_name("").join("."))?)?;
+    sync_descriptor(File::open(get_directory(path))?)?;
     Ok(file)
 }
 

@@ -64,20 +64,13 @@ pub fn install_logger(format: LogFormat, config: &Config) -> Result<LogGuard> {
             metrics::counter!("barrow_audit_lost_lines_total").increment(0);
         }
     });
-    let filter = EnvFilter::builder()
-        .with_env_var(LOG_FILTER_VARIABLE)
-        .with_default_directive(LevelFilter::INFO.into())
-        .from_env()
-        .with_context(|| format!("{LOG_FILTER_VARIABLE} is invalid"))?
-        .add_directive(format!("{AUDIT_TARGET}=off").parse()?);
+    let filter = create_log_filter()?;
     let layer = fmt::layer().with_writer(writer).with_ansi(io::stderr().is_terminal());
     let layer = match format {
         LogFormat::Text => layer.boxed(),
         LogFormat::Json => layer.json().flatten_event(true).with_span_list(false).boxed(),
     };
-    let audit_file = config.s3.audit_file.as_ref();
-    let audit_log =
-        AuditLog::open(audit_file.map(|file| config.path.with_file_name("").join(file)))?;
+    let audit_log = AuditLog::open(config.get_audit_path())?;
     let audit_writer = audit_log.clone();
     let audit_layer = fmt::layer()
         .json()
@@ -89,6 +82,15 @@ pub fn install_logger(format: LogFormat, config: &Config) -> Result<LogGuard> {
         .with_filter(Targets::new().with_target(AUDIT_TARGET, LevelFilter::INFO));
     tracing_subscriber::registry().with(layer.with_filter(filter)).with(audit_layer).init();
     Ok(LogGuard(Some(guard), audit_log))
+}
+
+pub fn create_log_filter() -> Result<EnvFilter> {
+    let filter = EnvFilter::builder()
+        .with_env_var(LOG_FILTER_VARIABLE)
+        .with_default_directive(LevelFilter::INFO.into())
+        .from_env()
+        .with_context(|| format!("{LOG_FILTER_VARIABLE} is invalid"))?;
+    Ok(filter.add_directive(format!("{AUDIT_TARGET}=off").parse()?))
 }
 
 pub fn install_metrics_recorder() -> Result<PrometheusHandle> {

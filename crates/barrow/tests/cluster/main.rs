@@ -5,6 +5,7 @@
 mod bench;
 mod catch_up;
 mod completion;
+mod credentials;
 mod devices;
 mod disks;
 mod expansion;

@@ -3,7 +3,6 @@
 mod summary;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +12,7 @@ use serde::Deserialize;
 use crate::error::{ErrorKind, InvalidValue};
 use crate::*;
 use barrow_placement::{ClusterMap, Expansion, ExpansionNumber};
-pub use summary::{ConfigSummary, SectionDigest};
+pub use summary::{ConfigSummary, SecretDigests, SectionDigest};
 
 /// The file as it is written.
 #[derive(Deserialize)]
@@ -139,7 +138,7 @@ pub struct Config {
 
 impl Config {
     pub fn load_file(path: &Path) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?;
+        let text = read_text_file(path).map_err(|error| ConfigError::new(path, error))?;
         Self::parse_text(&text, path)
     }
 
@@ -185,9 +184,23 @@ impl Config {
         &self.nodes[node.0 as usize]
     }
 
+    /// Returns the map with which `node` starts, and which its disks store.
+    pub fn get_start_map(&self, node: NodeId) -> &Arc<ClusterMap> {
+        &self.epochs[self.get_node(node).expansion as usize]
+    }
+
+    pub fn get_audit_path(&self) -> Option<PathBuf> {
+        self.s3.audit_file.as_ref().map(|file| self.path.with_file_name("").join(file))
+    }
+
     pub fn get_expansion(&self, number: ExpansionNumber) -> Expansion {
         let nodes = self.nodes.iter().filter(|node| node.expansion == number);
         Expansion { nodes: nodes.map(NodeConfig::to_added_node).collect() }
+    }
+
+    /// Returns the TLS section if any port uses it.
+    pub fn get_tls(&self) -> Option<&TlsConfig> {
+        self.get_s3_tls().or(self.get_rpc_tls())
     }
 
     /// Returns the TLS section if the S3 port uses it.
@@ -211,9 +224,14 @@ impl Config {
         }
     }
 
-    pub fn load_cluster_secret(&self) -> Result<Secret, ConfigError> {
-        let secret = self.cluster.secret.read_secret("cluster.secret");
-        secret.map_err(|error| ConfigError::new(&self.path, error))
+    /// Returns `None` if the secret is in an environment variable.
+    pub fn get_cluster_secret_path(&self) -> Option<&Path> {
+        self.cluster.secret.get_path()
+    }
+
+    pub fn load_cluster_secrets(&self) -> Result<ClusterSecrets, ConfigError> {
+        let secrets = self.cluster.secret.read_cluster_secrets("cluster.secret");
+        secrets.map_err(|error| ConfigError::new(&self.path, error))
     }
 
     pub fn load_access_keys(&self) -> Result<Vec<AccessKey>, ConfigError> {

@@ -8,32 +8,39 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::{Config, ConfigFile};
-use crate::{AccessKey, Secret};
+use crate::{AccessKey, ClusterSecrets, Secret};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ConfigSummary {
     /// By top-level key of the file.
     pub sections: BTreeMap<String, SectionDigest>,
     pub key_ids: BTreeSet<String>,
+    pub secret_digests: SecretDigests,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SectionDigest {
-    /// Of the section as TOML without comments, order or layout. It matches across releases, which
-    /// may add settings or change defaults.
-    written: [u8; 32],
-    /// Of the values in effect. It matches across spellings, such as `1m` and `60s`.
-    effective: [u8; 32],
+/// Identifies each cluster secret of a node.
+pub type SecretDigests = BTreeSet<[u8; 32]>;
+
+impl ClusterSecrets {
+    pub fn compute_digests(&self) -> SecretDigests {
+        self.to_array().map(|secret| compute_keyed_digest(secret, "cluster.secret")).into()
+    }
 }
+
+/// Digests of two forms of a section, of which an equivalent section shares at least one.
+///
+/// Settings have their TOML without comments, order or layout, which matches across releases that
+/// change defaults, and their values in effect, which match across spellings such as `1m` and `60s`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SectionDigest([[u8; 32]; 2]);
 
 impl SectionDigest {
     pub fn is_equivalent(&self, other: &Self) -> bool {
-        self.written == other.written || self.effective == other.effective
+        self.0.iter().any(|digest| other.0.contains(digest))
     }
 
-    fn from_digest(digest: impl Into<[u8; 32]>) -> Self {
-        let digest = digest.into();
-        Self { written: digest, effective: digest }
+    pub fn from_bytes(bytes: impl AsRef<[u8]>) -> Self {
+        Self([Sha256::digest(bytes).into(); 2])
     }
 }
 
@@ -61,11 +68,10 @@ impl ConfigFile {
         ];
         let digests = settings.map(|(section, values)| {
             let written = document.get(section).map(format_canonically).unwrap_or_default();
-            let [written, effective] =
-                [written, format!("{values:?}")].map(|text| Sha256::digest(text).into());
-            (section, SectionDigest { written, effective })
+            let forms = [written, format!("{values:?}")];
+            (section, SectionDigest(forms.map(|text| Sha256::digest(text).into())))
         });
-        // The handshake between nodes compares the cluster's id, secret and layout.
+        // The handshake between nodes compares the cluster's id and layout.
         let mut texts = vec![("cluster".to_owned(), format!("{:?}", cluster.drain_timeout))];
         // A file from before an expansion lacks its section, and so does not differ in it.
         for group in nodes.chunk_by(|left, right| left.expansion == right.expansion) {
@@ -76,9 +82,8 @@ impl ConfigFile {
             };
             texts.push((section, format!("{addresses:?}")));
         }
-        let other_digests = texts
-            .into_iter()
-            .map(|(section, text)| (section, SectionDigest::from_digest(Sha256::digest(text))));
+        let other_digests =
+            texts.into_iter().map(|(section, text)| (section, SectionDigest::from_bytes(text)));
         let digests = digests.map(|(section, digest)| (section.to_owned(), digest));
         digests.into_iter().chain(other_digests).collect()
     }
@@ -86,11 +91,11 @@ impl ConfigFile {
 
 impl Config {
     /// Summarizes this configuration with `access_keys`, which may have been reloaded since.
-    /// `cluster_secret` keys their digest, so that nobody else can test guesses of a secret on it.
+    /// Each of `cluster_secrets` keys a digest of them, so that nobody else can test guesses on it.
     pub fn create_summary(
         &self,
         access_keys: &[AccessKey],
-        cluster_secret: &Secret,
+        cluster_secrets: &ClusterSecrets,
     ) -> ConfigSummary {
         let keys_by_id: BTreeMap<_, _> = access_keys
             .iter()
@@ -98,14 +103,29 @@ impl Config {
                 (key.id.clone(), (key.secret.expose_value(), key.admin, key.monitor, &key.buckets))
             })
             .collect();
-        let mac = Hmac::<Sha256>::new_from_slice(cluster_secret.expose_value().as_bytes())
-            .expect("HMAC accepts a key of any length")
-            .chain_update(format!("access_keys {keys_by_id:?}"));
+        let text = format!("access_keys {keys_by_id:?}");
+        let key_digests = cluster_secrets.to_array().map(|key| compute_keyed_digest(key, &text));
+        let secret_digests = cluster_secrets.compute_digests();
         let mut sections = self.section_digests.clone();
-        let digest = SectionDigest::from_digest(mac.finalize().into_bytes());
-        sections.insert("access_keys".to_owned(), digest);
-        ConfigSummary { sections, key_ids: keys_by_id.into_keys().collect() }
+        sections.insert("access_keys".to_owned(), SectionDigest(key_digests));
+        let digest = SectionDigest::from_bytes(format!("{secret_digests:?}"));
+        sections.insert("cluster.secret".to_owned(), digest);
+        ConfigSummary { sections, key_ids: keys_by_id.into_keys().collect(), secret_digests }
     }
+
+    /// Returns the sections, other than the access keys, to which `other` gives other values.
+    pub fn list_changed_sections(&self, other: &Self) -> Vec<&str> {
+        let changed = self.section_digests.iter().filter(|&(section, digest)| {
+            other.section_digests.get(section).is_some_and(|other| !other.is_equivalent(digest))
+        });
+        changed.map(|(section, _)| section.as_str()).collect()
+    }
+}
+
+fn compute_keyed_digest(key: &Secret, text: &str) -> [u8; 32] {
+    let mac = Hmac::<Sha256>::new_from_slice(key.expose_value().as_bytes())
+        .expect("HMAC accepts a key of any length");
+    mac.chain_update(text).finalize().into_bytes().into()
 }
 
 /// Sorts the keys of tables and the elements of arrays.

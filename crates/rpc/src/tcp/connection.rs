@@ -8,6 +8,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use super::credentials::Authentication;
 use super::handshake::Role;
 
 /// The size requested for the kernel buffers from the opener of a stream to its server; Linux
@@ -91,11 +92,16 @@ pub(super) type BufferedSocket = BufReader<Box<dyn Socket>>;
 
 pub(super) struct Connection {
     pub(super) socket: BufferedSocket,
+    pub(super) authentication: Authentication,
     open_count: metrics::Gauge,
 }
 
 impl Connection {
-    pub(super) fn new(socket: Box<dyn Socket>, kind: ConnectionKind) -> Self {
+    pub(super) fn new(
+        socket: Box<dyn Socket>,
+        kind: ConnectionKind,
+        authentication: Authentication,
+    ) -> Self {
         let kind = match kind {
             ConnectionKind::Control => "control",
             ConnectionKind::Stream => "stream",
@@ -103,7 +109,11 @@ impl Connection {
         metrics::counter!("barrow_rpc_connections_opened_total", "kind" => kind).increment(1);
         let open_count = metrics::gauge!("barrow_rpc_connections", "kind" => kind);
         open_count.increment(1);
-        Self { socket: BufReader::with_capacity(READ_BUFFER_SIZE, socket), open_count }
+        Self {
+            socket: BufReader::with_capacity(READ_BUFFER_SIZE, socket),
+            authentication,
+            open_count,
+        }
     }
 }
 

@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! client -> server   hello
-//! server -> client   hello, proof
-//! client -> server   proof
+//! server -> client   hello, proof of its newest secret, proof of its oldest secret
+//! client -> server   proof of the newest secret that both have
 //! ```
 //!
-//! A proof is an HMAC, keyed with the cluster secret, of the prover's role and both hellos. The
+//! A proof is an HMAC, keyed with a cluster secret, of the prover's role and both hellos. The
 //! hellos contain fresh nonces, so a proof cannot be replayed. Under TLS it also covers a value
 //! derived from the session's keys, so it cannot be relayed through another session.
 //!
@@ -15,6 +15,7 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_tls::TlsStream;
@@ -25,11 +26,12 @@ use rustls::pki_types::ServerName;
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::either::Either;
 
 use super::TcpOptions;
 use super::connection::{Connection, ConnectionKind, connect_socket};
+use super::credentials::{Authentication, CredentialStore, Credentials, SharedSecret};
 use super::directory::Endpoint;
 
 const MAGIC: [u8; 6] = *b"barrow";
@@ -123,30 +125,59 @@ pub(super) enum Role {
     Server = 1,
 }
 
-/// The HMAC state after everything that both proofs cover.
-struct Transcript(Hmac<Sha256>);
+/// Everything that the proofs of both sides cover.
+struct Transcript(Vec<u8>);
 
 impl Transcript {
-    fn compute_proof(&self, role: Role) -> [u8; PROOF_SIZE] {
-        self.0.clone().chain_update([role as u8]).finalize().into_bytes().into()
+    fn new(socket: &PendingSocket, client_hello: Hello, server_hello: Hello) -> Self {
+        let mut bytes = [client_hello.to_bytes(), server_hello.to_bytes()].concat();
+        if let Either::Right(stream) = socket {
+            bytes.extend(stream.get_channel_binding());
+        }
+        Self(bytes)
     }
 
-    fn verify_proof(&self, role: Role, proof: [u8; PROOF_SIZE]) -> Result<(), HandshakeError> {
-        let result = self.0.clone().chain_update([role as u8]).verify_slice(&proof);
-        result.map_err(|_| HandshakeError::Mismatch("cluster.secret"))
+    fn create_mac(&self, secret: &SharedSecret, role: Role) -> Hmac<Sha256> {
+        let mac = Hmac::<Sha256>::new_from_slice(secret.value.expose_value().as_bytes())
+            .expect("HMAC accepts keys of any length");
+        mac.chain_update(&self.0).chain_update([role as u8])
+    }
+
+    fn compute_proof(&self, secret: &SharedSecret, role: Role) -> [u8; PROOF_SIZE] {
+        self.create_mac(secret, role).finalize().into_bytes().into()
+    }
+
+    /// Returns the first of `secrets` for which the peer, in `role`, has sent one of `proofs`.
+    fn find_proven_secret(
+        &self,
+        secrets: [Arc<SharedSecret>; 2],
+        role: Role,
+        proofs: &[[u8; PROOF_SIZE]],
+    ) -> Result<Arc<SharedSecret>, HandshakeError> {
+        let is_proven = |secret: &Arc<SharedSecret>| {
+            proofs.iter().any(|proof| self.create_mac(secret, role).verify_slice(proof).is_ok())
+        };
+        secrets.into_iter().find(is_proven).ok_or(HandshakeError::Mismatch("cluster.secret"))
     }
 }
 
 /// Opens and accepts the connections of one node. Both return the peer's authenticated hello.
 pub(super) struct Authenticator {
+    /// Its secrets and certificate are only the initial values of `credentials`.
     pub(super) options: TcpOptions,
+    pub(super) credentials: CredentialStore,
     instance_id: u64,
     map_digest: [u8; 32],
 }
 
 impl Authenticator {
     pub(super) fn new(options: TcpOptions) -> Self {
-        Self { instance_id: rand::random(), map_digest: options.map.compute_digest(), options }
+        Self {
+            credentials: CredentialStore::new(&options.secrets, options.tls.clone()),
+            instance_id: rand::random(),
+            map_digest: options.map.compute_digest(),
+            options,
+        }
     }
 
     pub(super) async fn open_connection(
@@ -174,7 +205,8 @@ impl Authenticator {
     ) -> Result<(Connection, Hello), HandshakeError> {
         let stream = connect_socket(endpoint.resolver.resolve_addresses().await?).await?;
         stream.set_nodelay(true)?;
-        let mut socket = match &self.options.tls {
+        let Credentials { secrets, tls } = self.credentials.get_credentials();
+        let mut socket = match tls {
             None => Either::Left(stream),
             Some(tls) => {
                 let name = ServerName::try_from(endpoint.host.clone()).map_err(io::Error::other)?;
@@ -189,15 +221,17 @@ impl Authenticator {
         if server_hello.node != endpoint.node {
             return Err(HandshakeError::Mismatch("node at this address"));
         }
-        let transcript = self.build_transcript(&socket, client_hello, server_hello);
-        transcript.verify_proof(Role::Server, read_array(&mut socket).await?)?;
-        write_message(&mut socket, &transcript.compute_proof(Role::Client)).await?;
-        Ok((finish_connection(socket, kind, Role::Client)?, server_hello))
+        let transcript = Transcript::new(&socket, client_hello, server_hello);
+        let proofs = [read_array(&mut socket).await?, read_array(&mut socket).await?];
+        let secret = transcript.find_proven_secret(secrets, Role::Server, &proofs)?;
+        write_message(&mut socket, &transcript.compute_proof(&secret, Role::Client)).await?;
+        Ok((finish_connection(socket, kind, Role::Client, secret)?, server_hello))
     }
 
     async fn run_server(&self, stream: TcpStream) -> Result<(Connection, Hello), HandshakeError> {
         stream.set_nodelay(true)?;
-        let mut socket = match &self.options.tls {
+        let Credentials { secrets, tls } = self.credentials.get_credentials();
+        let mut socket = match tls {
             None => Either::Left(stream),
             Some(tls) => {
                 Either::Right(Box::new(TlsStream::accept(tls.server_config.clone(), stream).await?))
@@ -205,14 +239,15 @@ impl Authenticator {
         };
         let client_hello = Hello::read_from(&mut socket).await?;
         let server_hello = self.create_hello(client_hello.kind);
-        let transcript = self.build_transcript(&socket, client_hello, server_hello);
+        let transcript = Transcript::new(&socket, client_hello, server_hello);
         let mut reply = server_hello.to_bytes();
-        reply.extend(transcript.compute_proof(Role::Server));
+        reply.extend(secrets.iter().flat_map(|it| transcript.compute_proof(it, Role::Server)));
         // The reply precedes the check, so that the client too can report what differs.
         write_message(&mut socket, &reply).await?;
         self.check_hello(&client_hello)?;
-        transcript.verify_proof(Role::Client, read_array(&mut socket).await?)?;
-        Ok((finish_connection(socket, client_hello.kind, Role::Server)?, client_hello))
+        let proof = read_array(&mut socket).await?;
+        let secret = transcript.find_proven_secret(secrets, Role::Client, &[proof])?;
+        Ok((finish_connection(socket, client_hello.kind, Role::Server, secret)?, client_hello))
     }
 
     fn create_hello(&self, kind: ConnectionKind) -> Hello {
@@ -242,36 +277,23 @@ impl Authenticator {
             Ok(())
         }
     }
-
-    fn build_transcript(
-        &self,
-        socket: &PendingSocket,
-        client_hello: Hello,
-        server_hello: Hello,
-    ) -> Transcript {
-        let mut hmac = Hmac::new_from_slice(self.options.secret.expose_value().as_bytes())
-            .expect("HMAC accepts keys of any length");
-        Mac::update(&mut hmac, &[client_hello.to_bytes(), server_hello.to_bytes()].concat());
-        if let Either::Right(stream) = socket {
-            Mac::update(&mut hmac, &stream.get_channel_binding());
-        }
-        Transcript(hmac)
-    }
 }
 
 fn finish_connection(
     socket: PendingSocket,
     kind: ConnectionKind,
     role: Role,
+    secret: Arc<SharedSecret>,
 ) -> io::Result<Connection> {
+    let authentication = Authentication { secret, time: Instant::now() };
     match socket {
         Either::Left(stream) => {
             kind.configure_socket(&stream, role)?;
-            Ok(Connection::new(Box::new(stream), kind))
+            Ok(Connection::new(Box::new(stream), kind, authentication))
         }
         Either::Right(stream) => {
             kind.configure_socket(stream.get_socket(), role)?;
-            Ok(Connection::new(stream, kind))
+            Ok(Connection::new(stream, kind, authentication))
         }
     }
 }

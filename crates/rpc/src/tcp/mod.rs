@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `handshake`, `connection` | Authenticate and configure a connection |
+//! | `credentials` | Replace the secrets and the certificate |
 //! | `directory` | Find the peer of a node id |
 //! | `peer` | Pool the connections to one node, and track its outages |
 //! | `resolver` | Keep a node's addresses through a resolver outage |
@@ -17,6 +18,7 @@
 
 mod connection;
 pub(crate) mod control;
+mod credentials;
 mod directory;
 pub(crate) mod frame;
 mod half;
@@ -34,7 +36,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_config::Secret;
+use barrow_config::ClusterSecrets;
 use barrow_placement::ClusterMap;
 use barrow_types::NodeId;
 use barrow_types::version::NodeVersions;
@@ -59,7 +61,7 @@ pub struct TcpOptions {
     pub map: Arc<ClusterMap>,
     /// Indexed by `NodeId`.
     pub addresses: Vec<NodeAddress>,
-    pub secret: Secret,
+    pub secrets: ClusterSecrets,
     pub tls: Option<TlsIdentity>,
     pub versions: NodeVersions,
 }
@@ -106,7 +108,13 @@ impl TcpTransport {
         });
     }
 
+    /// Applies to new connections, and interrupts no call or stream.
+    pub fn set_credentials(&self, secrets: &ClusterSecrets, tls: Option<TlsIdentity>) {
+        self.authenticator.credentials.set_credentials(secrets, tls);
+    }
+
     fn close_idle_connections(&self, now: Instant) {
+        self.authenticator.credentials.revoke_removed_secrets(now);
         self.directory.list_peers().iter().for_each(|peer| peer.close_idle_connections(now));
     }
 

@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::{Connection, ConnectionKind};
 use super::control::{CallDriver, CallQueue, PendingReply};
+use super::credentials::Authentication;
 use super::directory::Endpoint;
 use super::handshake::{Authenticator, HandshakeError};
 use super::stream::create_stream;
@@ -42,6 +43,8 @@ struct PeerState {
     /// The peer's process at the latest handshake in either direction.
     instance_id: Option<u64>,
     control: Option<ControlConnection>,
+    /// Control connections with an outdated secret, which take no further calls.
+    draining_queues: Vec<CallQueue>,
     /// Ordered by release time, oldest first.
     idle_connections: Vec<IdleConnection>,
     outage: Option<Outage>,
@@ -51,7 +54,8 @@ struct PeerState {
 
 struct ControlConnection {
     queue: CallQueue,
-    is_established: bool,
+    /// Absent until the connection is established.
+    authentication: Option<Authentication>,
     used_at: Instant,
 }
 
@@ -102,7 +106,7 @@ impl Peer {
         state.check_outage()?;
         let (mut queue, driver) = CallQueue::new();
         let reply = queue.start_call(request);
-        state.control = Some(ControlConnection { queue, is_established: false, used_at });
+        state.control = Some(ControlConnection { queue, authentication: None, used_at });
         tokio::spawn(self.clone().run_control_connection(driver));
         reply
     }
@@ -126,7 +130,8 @@ impl Peer {
         // A machine that lost power closed nothing, so its old connections still appear open.
         if state.instance_id.replace(instance_id) != Some(instance_id) {
             state.idle_connections.clear();
-            state.control.take_if(|control| control.is_established);
+            state.control.take_if(|control| control.authentication.is_some());
+            state.draining_queues.clear();
         }
     }
 
@@ -137,6 +142,11 @@ impl Peer {
         state
             .control
             .take_if(|control| is_expired(control.used_at) && !control.queue.has_pending_calls());
+        let is_outdated = |it: &Authentication| self.authenticator.credentials.is_outdated(it, now);
+        let outdated =
+            state.control.take_if(|it| it.authentication.as_ref().is_some_and(is_outdated));
+        state.draining_queues.extend(outdated.map(|control| control.queue));
+        state.draining_queues.retain(CallQueue::has_pending_calls);
     }
 
     /// Counts the control connection and the idle stream connections.
@@ -161,7 +171,7 @@ impl Peer {
             Err(error) => return driver.fail_calls(&error),
         };
         if let Some(control) = &mut self.state.lock().control {
-            control.is_established = true;
+            control.authentication = Some(connection.authentication.clone());
         }
         if let Err(error) = driver.run_calls(connection).await {
             tracing::debug!(peer = self.get_name(), %error, "lost the control connection");
@@ -188,8 +198,10 @@ impl Peer {
 
     /// Takes the newest usable connection, so that surplus connections expire.
     fn take_idle_connection(&self) -> Option<Connection> {
+        let (credentials, now) = (&self.authenticator.credentials, Instant::now());
         let mut state = self.state.lock();
         std::iter::from_fn(|| state.idle_connections.pop())
+            .filter(|idle| !credentials.is_outdated(&idle.connection.authentication, now))
             .find_map(|mut idle| idle.is_open().then_some(idle.connection))
     }
 

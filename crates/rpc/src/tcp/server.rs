@@ -53,7 +53,10 @@ pub(super) async fn accept_connections(
                 peer.record_handshake(hello.instance_id);
             }
             match hello.kind {
-                ConnectionKind::Control => serve_calls(connection, service).await,
+                ConnectionKind::Control => {
+                    let revocation = connection.authentication.secret.revocation.clone();
+                    revocation.run_until_cancelled(serve_calls(connection, service)).await;
+                }
                 ConnectionKind::Stream => {
                     spawn_next_stream(&Handle::current(), connection, service)
                 }
@@ -66,7 +69,9 @@ pub(super) async fn accept_connections(
 /// never starts on one that the server is closing. TCP keepalive detects a dead client.
 fn spawn_next_stream(runtime: &Handle, mut connection: Connection, service: Arc<dyn Service>) {
     runtime.spawn(async move {
-        if connection.socket.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
+        if connection.socket.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty())
+            && !connection.authentication.secret.revocation.is_cancelled()
+        {
             let (runtime, next_service) = (Handle::current(), service.clone());
             let release_connection =
                 move |connection| spawn_next_stream(&runtime, connection, next_service);

@@ -16,8 +16,8 @@ async fn assert_refused(options: TcpOptions, node: NodeId, expected_reason: &str
 async fn a_different_configuration_is_refused_by_name() {
     for (server, _) in start_remote_pairs() {
         let options = server.get_options(CLIENT);
-        let secret = Secret::new("another secret");
-        assert_refused(TcpOptions { secret, ..options.clone() }, SERVER, "cluster.secret").await;
+        let secrets = Secret::new("another secret").into();
+        assert_refused(TcpOptions { secrets, ..options.clone() }, SERVER, "cluster.secret").await;
         for (map, reason) in [(create_map(2, 4), "cluster.id"), (create_map(1, 8), "layout")] {
             assert_refused(TcpOptions { map, ..options.clone() }, SERVER, reason).await;
         }
@@ -66,11 +66,11 @@ async fn a_client_without_the_secret_gets_no_reply() {
     let (cluster_id, digest) = (options.map.cluster_id.0, options.map.compute_digest());
     let hello = [b"barrow\0\x02\0\x02", &[0; 13][..], &cluster_id, &digest, &[0; 16]].concat();
     socket.write_all(&hello).await.unwrap();
-    let mut reply = vec![0; hello.len() + 32];
+    let mut reply = vec![0; hello.len() + 2 * 32];
     socket.read_exact(&mut reply).await.unwrap();
 
     // The only proof that such a client has is the server's own.
     let empty_call = [0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0, 0];
-    socket.write_all(&[&reply[hello.len()..], &empty_call].concat()).await.unwrap();
+    socket.write_all(&[&reply[hello.len()..][..32], &empty_call].concat()).await.unwrap();
     assert!(socket.read_u8().await.is_err());
 }

@@ -3,11 +3,13 @@
 mod authentication;
 mod calls;
 mod parsers;
+mod rotation;
 mod streams;
 
 use std::fs;
 use std::net::Ipv4Addr;
 
+use barrow_config::Secret;
 use barrow_types::ClusterId;
 use tokio::runtime::Builder;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -99,7 +101,7 @@ fn create_options() -> TcpOptions {
         local_node: SERVER,
         map: create_map(1, 4),
         addresses: vec![NodeAddress { host: Ipv4Addr::LOCALHOST.to_string(), port: 0 }; 3],
-        secret: Secret::new("the cluster secret"),
+        secrets: Secret::new("the cluster secret").into(),
         tls: None,
         versions: NodeVersions::default(),
     }
@@ -116,7 +118,7 @@ fn create_identity(host: &str) -> TlsIdentity {
     let generated = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
     fs::write(&certificate, generated.cert.pem()).unwrap();
     fs::write(&key, generated.signing_key.serialize_pem()).unwrap();
-    TlsIdentity::load_files(&certificate, &certificate, &key).unwrap()
+    TlsIdentity::load_files(&certificate, &certificate, &key, host).unwrap()
 }
 
 /// Returns a server and its client over plain TCP, and another pair over TLS.

@@ -1,0 +1,78 @@
+//! `barrow cluster rotate-secret`: replaces the cluster secret in two steps, between which every
+//! node has both secrets.
+
+use anyhow::{Context, Result, ensure};
+use barrow_admin::GetSecretDigests;
+use barrow_admin::calls::GetLayout;
+use barrow_config::{ClusterSecrets, Config};
+use clap::Args;
+use futures::future::join_all;
+
+use super::files::{FileMode, generate_secret, write_file};
+use crate::ConfigArgument;
+use crate::admin::AdminClient;
+
+#[derive(Args)]
+#[command(after_help = "Run it without and then with --finish. After each run, copy the file of \
+                        cluster.secret to every node and send SIGHUP, in any order.")]
+pub struct RotationArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Remove the old secret, if every node has the new one
+    #[arg(long)]
+    finish: bool,
+    /// Finish although nodes do not answer. They need the file before they can run again
+    #[arg(long, requires = "finish")]
+    skip_unreachable: bool,
+}
+
+pub async fn run_rotation(arguments: RotationArguments) -> Result<()> {
+    let config = arguments.config.load_config()?;
+    let path = config.get_cluster_secret_path().context(
+        "cluster.secret is an environment variable; append an empty line and the new secret to \
+         it, restart each node in turn, and do that again with only the new secret",
+    )?;
+    let mut secrets = config.load_cluster_secrets()?;
+    let next_step = if arguments.finish {
+        secrets = secrets.next.context("no rotation has begun; run it without --finish")?.into();
+        check_nodes(&config, &secrets, arguments.skip_unreachable).await?;
+        "has only the new secret. Copy it to each node and reload the node."
+    } else {
+        secrets.next.get_or_insert_with(generate_secret);
+        "has the old and a new secret. Copy it to each node and reload the node.\n\
+         Then repeat this command with --finish."
+    };
+    write_file(path, &secrets.to_file_text(), FileMode::Secret)?;
+    println!("{} {next_step}", path.display());
+    Ok(())
+}
+
+/// Fails unless each node of the cluster runs with one of `secrets`.
+async fn check_nodes(
+    config: &Config,
+    secrets: &ClusterSecrets,
+    skips_unreachable: bool,
+) -> Result<()> {
+    let client = AdminClient::new(config)?;
+    let layout = client.call_cluster(&GetLayout).await?;
+    ensure!(
+        layout.map.epoch <= config.map.epoch,
+        "{} lacks nodes of the cluster; use the file of its last expansion",
+        config.path.display()
+    );
+    let calls = config.map.list_nodes().map(|node| client.call_node(node, &GetSecretDigests));
+    let mut problems = Vec::new();
+    for (node, reply) in config.nodes.iter().zip(join_all(calls).await) {
+        match reply {
+            Ok(digests) if digests.is_disjoint(&secrets.compute_digests()) => {
+                problems.push(format!("{}: it has not loaded the new secret", node.name));
+            }
+            Err(error) if !skips_unreachable => {
+                problems.push(format!("{error:#} (--skip-unreachable omits it)"));
+            }
+            _ => {}
+        }
+    }
+    ensure!(problems.is_empty(), "the old secret is still needed:\n  {}", problems.join("\n  "));
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! Gives a running node its credentials, and reloads them at each SIGHUP.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use barrow_config::{AccessKey, Config, SectionDigest};
+use barrow_node::Node;
+use barrow_rpc::TcpTransport;
+use metrics::gauge;
+use rustls::ServerConfig;
+use tokio::signal::unix::Signal;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tracing::{error, info, warn};
+
+use super::preparation::{Credentials, find_node, is_port_in_use, load_tls_identity, prepare_node};
+use crate::certificate_expiry::list_expiries;
+use crate::cluster::check_extension;
+
+pub struct Reloader {
+    /// What the node started with.
+    config: Config,
+    credentials: Credentials,
+    node: Arc<Node>,
+    transport: Arc<TcpTransport>,
+    pub access_keys: watch::Sender<Vec<AccessKey>>,
+    pub s3_tls: watch::Sender<Option<Arc<ServerConfig>>>,
+}
+
+impl Reloader {
+    pub fn new(
+        config: Config,
+        credentials: Credentials,
+        node: Arc<Node>,
+        transport: Arc<TcpTransport>,
+    ) -> Self {
+        let (access_keys, s3_tls) = Default::default();
+        let reloader = Self { config, credentials, node, transport, access_keys, s3_tls };
+        reloader.publish_credentials();
+        reloader
+    }
+
+    pub async fn run_reloads(mut self, mut hangups: Signal) {
+        while hangups.recv().await.is_some() {
+            let reload = spawn_blocking(move || {
+                let is_complete = self.reload_files();
+                gauge!("barrow_config_reload_failed").set(u8::from(!is_complete));
+                self
+            });
+            let Ok(reloader) = reload.await else { return };
+            self = reloader;
+        }
+    }
+
+    /// A bad file keeps only its own previous value, so an expired certificate cannot delay the
+    /// removal of an access key. Returns whether there was no error.
+    fn reload_files(&mut self) -> bool {
+        let new_config = Config::load_file(&self.config.path);
+        let access_keys = match &new_config {
+            Ok(config) => config.load_access_keys().map_err(|error| error.to_string()),
+            Err(error) => Err(error.to_string()),
+        };
+        let results = [
+            (
+                "access keys",
+                access_keys
+                    .map(|keys| self.credentials.access_keys = keys)
+                    .map_err(anyhow::Error::msg),
+            ),
+            ("cluster secret", self.reload_secrets(new_config.as_ref().ok())),
+            ("certificate", self.reload_certificate()),
+        ];
+        self.publish_credentials();
+        let mut is_complete = true;
+        for (name, result) in results {
+            if let Err(error) = result {
+                error!(error = format!("{error:#}"), "kept the previous {name}");
+                is_complete = false;
+            }
+        }
+        if is_complete && let Ok(Err(error)) = new_config.map(|it| self.check_restart(&it)) {
+            error!(
+                error = format!("{error:#}"),
+                "the node would not start with this configuration"
+            );
+            is_complete = false;
+        }
+        let key_count = self.credentials.access_keys.len();
+        info!(key_count, is_complete, "reloaded the credentials");
+        is_complete
+    }
+
+    fn reload_secrets(&mut self, new_config: Option<&Config>) -> Result<()> {
+        let secrets = new_config.unwrap_or(&self.config).load_cluster_secrets()?;
+        ensure!(
+            self.credentials.secrets.to_array().iter().any(|it| secrets.contains_secret(it)),
+            "cluster.secret has none of the secrets in use, which would cut this node off; use \
+             `barrow cluster rotate-secret`, or restart the node if its peers have the new secret"
+        );
+        self.credentials.secrets = secrets;
+        Ok(())
+    }
+
+    fn reload_certificate(&mut self) -> Result<()> {
+        if let Some(tls) = self.config.get_tls() {
+            let node = self.config.get_node(self.node.cluster.node);
+            self.credentials.tls = Some(load_tls_identity(tls, node)?);
+        }
+        Ok(())
+    }
+
+    /// Reports now what would otherwise show only at the next start.
+    fn check_restart(&self, new_config: &Config) -> Result<()> {
+        let node = find_node(new_config, &self.config.get_node(self.node.cluster.node).name)?;
+        check_extension(new_config, &self.node.cluster.get_map())?;
+        prepare_node(new_config, node)
+            .err()
+            .filter(|it| !is_port_in_use(it))
+            .map_or(Ok(()), Err)?;
+        let sections = self.config.list_changed_sections(new_config);
+        if !sections.is_empty() {
+            warn!(?sections, "the changes to these sections need a restart");
+        }
+        Ok(())
+    }
+
+    fn publish_credentials(&self) {
+        let Credentials { access_keys, secrets, tls } = self.credentials.clone();
+        let mut summary = self.config.create_summary(&access_keys, &secrets);
+        if let Some(identity) = &tls {
+            let authorities: BTreeSet<_> = identity.authorities.iter().map(|it| &it[..]).collect();
+            let digest = SectionDigest::from_bytes(Vec::from_iter(authorities).concat());
+            summary.sections.insert("tls.ca_certificate".to_owned(), digest);
+            for expiry in list_expiries(identity) {
+                gauge!("barrow_certificate_expiry_timestamp_seconds", "certificate" => expiry.kind)
+                    .set(expiry.unix_seconds as f64);
+                if expiry.is_near() {
+                    warn!("{expiry}");
+                }
+            }
+        }
+        let s3_tls = self.config.get_s3_tls().and(tls.as_ref());
+        self.s3_tls.send_replace(s3_tls.map(|identity| identity.server_config.clone()));
+        self.access_keys.send_replace(access_keys);
+        self.transport.set_credentials(&secrets, self.config.get_rpc_tls().and(tls));
+        // Last, so that status shows only what is in effect.
+        *self.node.config_summary.lock() = summary;
+    }
+}

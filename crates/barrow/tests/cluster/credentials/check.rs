@@ -1,0 +1,99 @@
+//! `barrow cluster check` against what a start and a reload do with the same files.
+
+use std::fs;
+use std::net::TcpListener;
+
+use barrow_config::Config;
+
+use super::*;
+
+/// The check and the start of the stopped last node must both fail with `expected`.
+async fn expect_refusal(cluster: &Cluster, expected: &str) -> Result<()> {
+    for arguments in ["check", "check --offline", "check --offline --node node5"] {
+        expect_failure(cluster, arguments, expected).await?;
+    }
+    let output = cluster.try_command(&["server", "--node", "node5"]).await?;
+    let has_message = String::from_utf8_lossy(&output.stderr).contains(expected);
+    ensure!(output.status.code() == Some(2) && has_message, "expected {expected:?}: {output:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn check_refuses_each_file_with_which_a_node_does_not_start() -> Result<()> {
+    let (cluster, _) = start_tls_cluster().await?;
+    cluster.stop_node(LAST_NODE).await?;
+    run_command(&cluster, "check").await?;
+    let text = fs::read_to_string(&cluster.config_path)?;
+    let set_audit_file = |path: &str| text.replace("[s3]", &format!("[s3]\naudit_file = '{path}'"));
+    let add_rack = text.replace("\nhost = ", "\nrack = 'a'\nhost = ");
+    let address = "listen_address = \"127.0.0.1\"";
+    for (name, content, expected) in [
+        ("cluster.toml", Some(set_audit_file("absent/audit.jsonl")), "s3.audit_file"),
+        ("cluster.toml", Some(set_audit_file("tls")), "Is a directory"),
+        (
+            "cluster.toml",
+            Some(text.replace(address, "listen_address = '192.0.2.1'")),
+            "listen_address",
+        ),
+        ("cluster.toml", Some(add_rack.clone()), "in rack a"),
+        ("secrets/cluster.key", None, "cluster.secret"),
+        ("secrets/admin.key", Some("short".to_owned()), "access_keys[0].secret"),
+        ("tls/ca.crt", None, "tls.ca_certificate"),
+        ("tls/nodes/node5.crt", None, "node5.crt"),
+        ("tls/nodes/node5.key", Some(String::new()), "no PEM unencrypted private key"),
+    ] {
+        let path = cluster.config_path.with_file_name(name);
+        let original = fs::read(&path)?;
+        content.map_or_else(|| fs::remove_file(&path), |content| fs::write(&path, content))?;
+        expect_refusal(&cluster, expected).await?;
+        fs::write(&path, original)?;
+    }
+
+    let port = Config::load_file(&cluster.config_path)?.nodes[LAST_NODE].rpc_port;
+    let listener = TcpListener::bind(("127.0.0.1", port))?;
+    expect_refusal(&cluster, "Address already in use").await?;
+    drop(listener);
+
+    for content in [add_rack, set_audit_file("absent/audit.jsonl")] {
+        fs::write(&cluster.config_path, content)?;
+        let log = reload_node(&cluster, 0).await?;
+        assert!(log.contains("would not start") && log.contains("is_complete=false"), "{log}");
+    }
+
+    fs::write(&cluster.config_path, set_audit_file("audit.jsonl"))?;
+    run_command(&cluster, "check").await?;
+    assert!(!cluster.config_path.with_file_name("audit.jsonl").exists());
+
+    // The command itself fails if the certificate expires before it has verified it.
+    cluster
+        .try_command(&["cluster", "issue-certificates", "--nodes=node5", "--validity=1s"])
+        .await?;
+    let has_expired =
+        || async { expect_failure(&cluster, "check", "expired").await.map(|()| true) };
+    wait_until("the certificate has expired", has_expired).await?;
+    expect_refusal(&cluster, "expired").await
+}
+
+#[tokio::test]
+async fn files_that_windows_saved_work_and_a_workstation_needs_no_node_files() -> Result<()> {
+    let (cluster, _) = start_tls_cluster().await?;
+    let node_files = ["secrets/cluster.key", "tls/nodes/node5.crt", "tls/nodes/node5.key"];
+    let workstation_files = ["cluster.toml", "secrets/admin.key", "tls/ca.crt"];
+    for name in node_files.into_iter().chain(workstation_files) {
+        let path = cluster.config_path.with_file_name(name);
+        fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path)?.replace('\n', "\r\n")))?;
+    }
+    run_command(&cluster, "check").await?;
+    restart_last_node(&cluster).await?;
+    cluster.wait_until_healthy().await?;
+
+    let mut cluster = cluster;
+    let directory = cluster.get_directory().join("workstation");
+    for name in workstation_files {
+        fs::create_dir_all(directory.join(name).parent().unwrap())?;
+        fs::copy(cluster.config_path.with_file_name(name), directory.join(name))?;
+    }
+    cluster.config_path = directory.join("cluster.toml");
+    run_command(&cluster, "check").await?;
+    expect_failure(&cluster, "check --node node0", "cluster.secret").await
+}
