@@ -55,7 +55,7 @@ impl NodeHandler<FormatDisk> for Node {
     async fn handle_call(self: &Arc<Self>, call: FormatDisk) -> DiskResult<()> {
         let slot = self.find_slot(call.address);
         slot.map_err(|error| DiskError::InvalidArgument(error.to_string()))?
-            .format_blank_disk()
+            .format_blank_disk(call.incarnation)
             .await
     }
 }

@@ -91,10 +91,15 @@ impl<O: Opening> DiskSlot<O> {
         self.contents.lock().as_ref().ok().cloned()
     }
 
-    pub async fn format_blank_disk(&self) -> DiskResult<()> {
+    pub async fn format_blank_disk(&self, incarnation: Incarnation) -> DiskResult<()> {
         let opening = self.get_opening().ok_or(DiskError::NotServing(DiskState::Opening))?;
+        let disk = &opening.get_replica().disk;
+        if disk.get_incarnation() != incarnation {
+            let reason = "the disk was reopened or replaced meanwhile; repeat the command";
+            return Err(DiskError::InvalidArgument(reason.into()));
+        }
         let _transition = self.transition.lock().await;
-        opening.get_replica().disk.format_blank_disk().await
+        disk.format_blank_disk().await
     }
 
     /// Keeps the disk in service. It never returns.

@@ -1,5 +1,6 @@
 //! `barrow cluster expand`, and the layouts that `barrow cluster check` refuses.
 
+use std::cell::Cell;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
@@ -9,7 +10,8 @@ use anyhow::Result;
 use barrow_client::{Client, Content};
 use barrow_config::Config;
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
-use barrow_types::SetId;
+use barrow_types::{ObjectKey, RegisterId, SetId};
+use futures::FutureExt;
 use tokio::process::Command;
 
 use crate::{BUCKET, KIB, configure_cluster, start_cluster_with};
@@ -55,6 +57,14 @@ async fn wipe_nodes(cluster: &Cluster, nodes: Range<usize>) -> Result<()> {
     let mut disks = cluster.nodes[nodes.clone()].iter().flat_map(|node| &node.disks);
     disks.try_for_each(Disk::wipe_files)?;
     cluster.start_nodes(nodes).await
+}
+
+async fn wait_for_disks(cluster: &Cluster, state: &str, disk_count: usize) -> Result<()> {
+    let pattern = format!(r#""state":"{state}""#);
+    wait_until(&format!("{disk_count} disks are {state}"), || async {
+        Ok(cluster.get_status().await?.to_string().matches(&pattern).count() == disk_count)
+    })
+    .await
 }
 
 async fn list_keys(client: &Client) -> Result<Vec<String>> {
@@ -210,4 +220,75 @@ async fn masters_on_an_added_set_survive_the_loss_of_the_first_set() -> Result<(
     assert_eq!(list_keys(&client).await?, [key]);
     client.put_object(BUCKET, "after", get_content()).await?;
     Ok(())
+}
+
+/// A blank disk discards its registers when it opens, and with them the forwards of a reset.
+#[tokio::test]
+async fn disks_that_restart_during_a_reset_do_not_serve_without_the_forwards() -> Result<()> {
+    let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
+    cluster.expand_cluster(4).await?;
+    let key = upload_master_to_set(&cluster, &client, 1).await?;
+    wipe_nodes(&cluster, 0..4).await?;
+    wait_for_disks(&cluster, "blank", 12).await?;
+    // Each step of the reset waits for node 0.
+    for disk in &cluster.nodes[0].disks {
+        cluster.set_fault(&disk.id, "--sync-time 1s").await?;
+    }
+
+    let reset_set = || cluster.try_command(&["admin", "reset-set", "0", "--accept-data-loss"]);
+    let (other_disks, has_reset_ended) = (&cluster.list_disks()[3..12], Cell::new(false));
+    // A disk stores register ids with their bytes reversed.
+    let RegisterId(mut register) = RegisterId::for_key(&ObjectKey::new(BUCKET, &key));
+    register.reverse();
+    let has_forward = |disk: &&Disk| {
+        let mut files = disk.list_files().into_iter().flat_map(|(path, _)| fs::read(path));
+        files.any(|bytes| bytes.windows(register.len()).any(|window| window == register))
+    };
+    let is_formatted = |disk: &&Disk| disk.path.join("label").exists();
+    let restart_nodes = async {
+        let is_restored =
+            || async { Ok(has_reset_ended.get() || other_disks.iter().all(has_forward)) };
+        wait_until("the forward is restored", is_restored).await?;
+        cluster.kill_nodes(1..4).await?;
+        cluster.start_nodes(1..4).await?;
+        let is_settled =
+            || async { Ok(has_reset_ended.get() || other_disks.iter().all(is_formatted)) };
+        wait_until("the reset has formatted the disks or failed", is_settled).await?;
+        wipe_nodes(&cluster, 0..1).await
+    };
+    futures::try_join!(reset_set().inspect(|_| has_reset_ended.set(true)), restart_nodes)?;
+
+    wait_until("the set serves", || async {
+        reset_set().await?;
+        list_keys(&client).await.map(|_| true)
+    })
+    .await?;
+    cluster.wait_until_healthy().await?;
+    Ok(cluster.create_node_client(1).verify_object(BUCKET, &key, get_content()).await?)
+}
+
+/// No set has a quorum, so only the surviving disks know of the expansion.
+#[tokio::test]
+async fn reset_learns_of_added_sets_from_surviving_disks() -> Result<()> {
+    let (mut cluster, _) = start_cluster_with(configure_one_set()).await?;
+    let old_path = cluster.config_path.with_file_name("old.toml");
+    fs::copy(&cluster.config_path, &old_path)?;
+    cluster.expand_cluster(4).await?;
+    cluster.kill_nodes(0..8).await?;
+    wipe_nodes(&cluster, 0..2).await?;
+    cluster.start_nodes(2..4).await?;
+    wait_for_disks(&cluster, "blank", 6).await?;
+    wait_for_disks(&cluster, "catching_up", 6).await?;
+    assert_refused(&old_path, "admin reset-set 0 --accept-data-loss", "may own its keys").await?;
+
+    cluster.kill_nodes(0..4).await?;
+    wipe_nodes(&cluster, 4..6).await?;
+    cluster.start_nodes((0..4).chain(6..8)).await?;
+    for set in ["0", "1"] {
+        let command = ["admin", "reset-set", set, "--accept-data-loss"];
+        let reset_set = || async { cluster.run_command(&command).await.map(|_| true) };
+        wait_until("the set is reset", reset_set).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    upload_master_to_set(&cluster, &cluster.create_node_client(4), 1).await.map(drop)
 }

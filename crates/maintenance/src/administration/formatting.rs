@@ -7,9 +7,11 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskFormatState, FormatDisk, ReadFormatState};
 use barrow_protocol::reports::SetStatus;
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM};
-use futures::StreamExt;
+use barrow_types::{
+    Incarnation, MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM,
+};
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -67,6 +69,7 @@ pub struct ResetReport {
 struct FormatState {
     blank: MemberSet,
     formatted: MemberSet,
+    blank_incarnations: Vec<(MemberIndex, Incarnation)>,
     has_data: bool,
 }
 
@@ -93,12 +96,12 @@ impl Administration {
         let states: Vec<_> = sets.iter().zip(try_join_all(states).await?).collect();
         let has_data = states.iter().any(|(_, state)| state.has_data);
         let (mut report, mut formatting) = (FormatReport::default(), Vec::new());
-        for (set, state) in states {
+        for (set, state) in &states {
             report.unavailable_disks.extend(set.list_member_names(state.get_unavailable()));
             let formatted_count = state.formatted.len();
             if !has_data {
                 report.formatted_count += state.blank.len();
-                formatting.push(self.format_members(set, state.blank));
+                formatting.push(self.format_blank_disks(set, state));
             } else if formatted_count < READ_QUORUM && self.cluster.find_set(set.id).is_some() {
                 return Err(FormatError::SetLost { set: set.id.0, formatted_count });
             }
@@ -116,7 +119,7 @@ impl Administration {
                 return Ok(());
             }
             state.require_disks(set, SET_SIZE)?;
-            self.format_members(set, state.blank).await
+            self.format_blank_disks(set, &state).await
         };
         try_join_all(sets.iter().map(format_set)).await.map(drop)
     }
@@ -124,12 +127,9 @@ impl Administration {
     /// Lets a set that has lost the state of 5 or more disks serve again, and accepts the loss.
     /// All 12 disks must be open, so that no survivor is overlooked.
     pub async fn reset_set(&self, id: SetId) -> Result<ResetReport, FormatError> {
-        // Any set may own keys of this one. If all are lost, the configured map has to do.
-        if let Err(source) = self.cluster.refresh_map().await
-            && self.cluster.get_map().epoch < self.cluster.map.epoch
-        {
-            return Err(FormatError::OwnersUnknown { set: id.0, source });
-        }
+        // Any set may own keys of this one.
+        let refresh = self.refresh_map_without_quorum().await;
+        refresh.map_err(|source| FormatError::OwnersUnknown { set: id.0, source })?;
         let set = &self.cluster.find_set(id).ok_or(FormatError::UnknownSet { set: id.0 })?;
         let state = self.read_format_state(set, MemberSet::ALL.len()).await?;
         let formatted_count = state.formatted.len();
@@ -144,7 +144,7 @@ impl Administration {
             self.restore_shared_records(&target, &lost).await
         };
         restoration.await.map_err(|source| FormatError::OwnersUnknown { set: id.0, source })?;
-        self.format_members(set, state.blank).await?;
+        self.format_blank_disks(set, &state).await?;
         if let Err(error) = self.synchronize_reset_set(set).await {
             tracing::warn!(set = set.id.0, %error, "the buckets are synchronized in the background");
         }
@@ -154,6 +154,20 @@ impl Administration {
             "a set was reset"
         );
         Ok(ResetReport { formatted_disks: set.list_member_names(state.blank), previous_status })
+    }
+
+    /// Refreshes the map. If no set has a quorum, it learns the expansions from the disks that have
+    /// survived, and fails unless they cover the configured map.
+    async fn refresh_map_without_quorum(&self) -> Result<(), StoreError> {
+        let Err(error) = self.cluster.refresh_map().await else { return Ok(()) };
+        for set in self.cluster.list_possible_sets() {
+            let survivors = self.read_format_state(&set, 0).await.unwrap_or_default().formatted;
+            let lost = LostSet { set, survivors };
+            self.cluster
+                .learn_expansions(|id| lost.read_surviving_record(id).map_ok(|it| it.1))
+                .await?;
+        }
+        if self.cluster.get_map().epoch < self.cluster.map.epoch { Err(error) } else { Ok(()) }
     }
 
     async fn list_lost_sets(&self) -> Vec<LostSet> {
@@ -192,9 +206,9 @@ impl Administration {
         let mut state = FormatState::default();
         let mut replies = set.call_members(MemberSet::ALL, &ReadFormatState);
         while let Some((member, reply)) = replies.next().await {
-            let Ok(DiskFormatState { is_blank, has_data }) = reply.map(|reply| reply.value) else {
-                continue;
-            };
+            let Ok(reply) = reply else { continue };
+            let DiskFormatState { is_blank, has_data } = reply.value;
+            state.blank_incarnations.extend(is_blank.then_some((member, reply.report.incarnation)));
             if is_blank { &mut state.blank } else { &mut state.formatted }.insert(member);
             state.has_data |= has_data;
         }
@@ -202,15 +216,20 @@ impl Administration {
         Ok(state)
     }
 
-    async fn format_members(&self, set: &SetClient, members: MemberSet) -> Result<(), FormatError> {
-        let calls = members.iter().map(|member| self.format_disk(set, member));
+    async fn format_blank_disks(
+        &self,
+        set: &SetClient,
+        state: &FormatState,
+    ) -> Result<(), FormatError> {
+        let format_disk = |&(member, incarnation)| async move {
+            let call = FormatDisk { address: set.get_address(member), incarnation };
+            let reply = self.cluster.call_node(set.disks[member].node, &call).await;
+            let disk = set.get_member_name(member).to_owned();
+            reply
+                .and_then(|result| Ok(result?))
+                .map_err(|source| FormatError::Disk { disk, source })
+        };
+        let calls: Vec<_> = state.blank_incarnations.iter().map(format_disk).collect();
         join_all(calls).await.into_iter().collect()
-    }
-
-    async fn format_disk(&self, set: &SetClient, member: MemberIndex) -> Result<(), FormatError> {
-        let call = FormatDisk { address: set.get_address(member) };
-        let reply = self.cluster.call_node(set.disks[member].node, &call).await;
-        let disk = set.get_member_name(member).to_owned();
-        reply.and_then(|result| Ok(result?)).map_err(|source| FormatError::Disk { disk, source })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use barrow_config::ConfigSummary;
 use barrow_disk::{DiskResult, FaultChange, STALL_THRESHOLD};
 use barrow_types::version::VersionReport;
-use barrow_types::{DiskId, UploadRef};
+use barrow_types::{DiskId, Incarnation, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, MemberAddress, NodeCall};
@@ -71,6 +71,9 @@ impl DiskCall for ReadFormatState {
 #[derive(Serialize, Deserialize)]
 pub struct FormatDisk {
     pub address: MemberAddress,
+    /// The blank disk that the sender has seen. Another one lacks what a reset has stored on it, or
+    /// has replaced a disk with data since.
+    pub incarnation: Incarnation,
 }
 
 impl NodeCall for FormatDisk {

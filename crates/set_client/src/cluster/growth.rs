@@ -10,7 +10,7 @@ use barrow_placement::{ClusterMap, ExpansionNumber};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ExpansionPhase, ExpansionRecord};
 use barrow_rpc::NodeAddress;
-use barrow_types::{READ_QUORUM, SetId};
+use barrow_types::{READ_QUORUM, RegisterId, SetId};
 
 use super::Cluster;
 use super::search::ANY_SET_TIMEOUT;
@@ -52,19 +52,26 @@ impl Cluster {
 
     /// Like [`Self::refresh_map`], but asks only `set`.
     pub async fn refresh_map_from(&self, set: &SetClient) -> Result<(), StoreError> {
-        loop {
-            let number = self.count_active_expansions() + 1;
-            let id = ExpansionRecord::get_register_id(number);
-            let record: ExpansionRecord = set.read_register(id).await?;
-            self.adopt_expansion(number, &record)?;
-            if record.phase < ExpansionPhase::Active {
-                break;
-            }
-        }
+        self.learn_expansions(|id| set.read_register(id)).await?;
         // A set that has not joined knows nothing of the cluster.
         let error =
             StoreError::NoQuorum { set: set.id, available_count: 0, required_count: READ_QUORUM };
         self.find_set(set.id).map(drop).ok_or(error)
+    }
+
+    /// Adopts the expansions after the active ones, as far as `read_record` finds them.
+    pub async fn learn_expansions<F: Future<Output = Result<ExpansionRecord, StoreError>>>(
+        &self,
+        read_record: impl Fn(RegisterId) -> F,
+    ) -> Result<(), StoreError> {
+        loop {
+            let number = self.count_active_expansions() + 1;
+            let record = read_record(ExpansionRecord::get_register_id(number)).await?;
+            self.adopt_expansion(number, &record)?;
+            if record.phase < ExpansionPhase::Active {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns the client for an `id` from a record or a request, which may be newer than this
