@@ -16,9 +16,14 @@ async fn read_output(cluster: &Cluster, arguments: &[&str]) -> Result<String> {
 
 /// Empties 5 disks and resets their set.
 pub async fn lose_set(cluster: &Cluster) -> Result<()> {
-    cluster.kill_nodes(0..5).await?;
-    cluster.list_disks()[..5].iter().try_for_each(|disk| disk.wipe_files())?;
-    cluster.start_nodes(0..5).await?;
+    lose_disks(cluster, 5).await
+}
+
+/// Empties the first `disk_count` disks and resets their set.
+pub async fn lose_disks(cluster: &Cluster, disk_count: usize) -> Result<()> {
+    cluster.kill_nodes(0..disk_count).await?;
+    cluster.list_disks()[..disk_count].iter().try_for_each(|disk| disk.wipe_files())?;
+    cluster.start_nodes(0..disk_count).await?;
     wait_until("the set is reset", || async {
         cluster.run_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await.map(|_| true)
     })

@@ -172,13 +172,13 @@ impl Gateway {
     async fn list_history(
         &self,
         key: &ObjectKey,
-        HistorySummary { current, noncurrent_count, updates, .. }: HistorySummary,
+        HistorySummary { current, has_archive, null_sequence, updates, .. }: HistorySummary,
         end: u64,
         count: usize,
     ) -> Result<Vec<ListedVersion>, StoreError> {
         let latest = current.label;
         let mut versions = BTreeMap::new();
-        if noncurrent_count > 0 {
+        if has_archive {
             // The key cannot have left the set that issued the upload of its current version.
             let set = self.locate_upload(key, latest.upload).await?.set;
             let limit = count.saturating_add(updates.len());
@@ -187,12 +187,18 @@ impl Gateway {
         }
         versions.extend(updates);
         versions.insert(latest.sequence, Some(current));
-        let list_version = |VersionSummary { label, object, .. }| ListedVersion {
-            id: label.get_version_id(),
-            marker: if label.sequence == 0 { VersionId::Null } else { label.get_unique_id() },
-            is_latest: label == latest,
-            modified: label.modified,
-            object,
+        let list_version = |VersionSummary { label, object, .. }| {
+            // `null` names another version than an orphan that was written under that id.
+            let is_null = null_sequence == Some(label.sequence);
+            let id = if is_null { VersionId::Null } else { label.get_unique_id() };
+            let marker = if label.sequence == 0 { id } else { label.get_unique_id() };
+            ListedVersion {
+                id,
+                marker,
+                is_latest: label == latest,
+                modified: label.modified,
+                object,
+            }
         };
         let older = versions.into_iter().rev().filter(|(sequence, _)| *sequence < end);
         Ok(older.filter_map(|(_, version)| version).take(count).map(list_version).collect())

@@ -58,10 +58,10 @@ impl KeyRecord {
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
         let target = self.find_version(request.version, view)?;
-        self.check_expectation(request, target.as_ref())?;
+        self.check_expectation(request, target.as_ref(), view)?;
         let status = self.adopt_policy(policy);
         let keeps_versions = status != VersioningStatus::Unversioned
-            || self.history.as_ref().is_some_and(|history| history.noncurrent_count > 0);
+            || self.history.as_ref().is_some_and(|history| history.may_have_noncurrent());
         if request.version.is_none() && keeps_versions {
             return self.add_delete_marker(policy, confirmed);
         }
@@ -89,16 +89,21 @@ impl KeyRecord {
         &self,
         request: &DeleteRequest,
         target: Option<&Version>,
+        view: &ArchiveView,
     ) -> Result<(), KeyError> {
         if let Some(object) = target.and_then(|version| version.object.as_ref()) {
             request.conditions.check_etag(Some(&object.etag))?;
         }
-        let has_others = self.history.as_ref().is_some_and(|history| history.noncurrent_count > 0);
-        let is_as_expected = request.expected.is_none_or(|expected| {
-            target.is_some_and(|it| (it.label, it.replaced) == (expected.label, expected.replaced))
-                && !(expected.must_be_only_version && has_others)
-        });
-        if is_as_expected { Ok(()) } else { Err(KeyError::PreconditionFailed) }
+        let Some(expected) = request.expected else { return Ok(()) };
+        if target.is_none_or(|it| (it.label, it.replaced) != (expected.label, expected.replaced)) {
+            return Err(KeyError::PreconditionFailed);
+        }
+        match self.history.as_ref().filter(|_| expected.must_be_only_version) {
+            Some(history) if history.find_newest_noncurrent(view)?.is_some() => {
+                Err(KeyError::PreconditionFailed)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn add_delete_marker(
@@ -135,8 +140,7 @@ impl KeyRecord {
                 let restored = Version { replaced: None, ..version.clone() };
                 history.remove_noncurrent(version.label, Some(restored));
             }
-            // The reset of a set may have lost version registers.
-            None => (history.noncurrent_count, history.null_label) = (0, None),
+            None => history.clear_noncurrent(),
         }
         self.current = previous.as_ref().map(|version| version.label);
         self.object = previous.and_then(|version| version.object);

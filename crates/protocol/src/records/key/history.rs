@@ -1,5 +1,8 @@
 //! What a key's record holds about its noncurrent versions. Its size does not depend on how many
 //! there are.
+//!
+//! After the reset of a set, a record can be older than the version registers of its key. Such
+//! *orphans* are ordinary older versions: every decision reads the registers instead of counting.
 
 use std::collections::VecDeque;
 
@@ -27,7 +30,10 @@ pub struct ArchiveView {
 pub(super) struct History {
     pub state: VersioningState,
     pub last_sequence: u64,
+    /// An estimate, because it does not include orphans.
     pub noncurrent_count: u64,
+    /// Whether `updates` may lack a noncurrent version.
+    pub has_archive: bool,
     /// The null version, if it is noncurrent.
     pub null_label: Option<VersionLabel>,
     /// Whether the current version has been noncurrent, so that it has or may get a register.
@@ -60,6 +66,16 @@ impl History {
         self.eviction_count
     }
 
+    pub fn may_have_noncurrent(&self) -> bool {
+        self.has_archive || self.find_newest_held().is_some()
+    }
+
+    /// Keeps later sequences and revisions above those of orphans. Only a reset makes `now` matter.
+    pub fn advance_counters(&mut self, now: Timestamp) {
+        self.last_sequence = self.last_sequence.max(now.0);
+        self.last_revision = self.last_revision.max(now.0);
+    }
+
     pub fn find_update(&self, upload: UploadId) -> Option<&VersionUpdate> {
         self.updates.iter().find(|update| update.label.upload == upload)
     }
@@ -81,6 +97,7 @@ impl History {
         let is_noncurrent = version.is_some_and(|version| version.replaced.is_some());
         self.evictions.push_back(Eviction { sequence: label.sequence, is_noncurrent });
         self.eviction_count += 1;
+        self.has_archive |= is_noncurrent;
     }
 
     pub fn add_noncurrent(&mut self, version: Version, now: Timestamp) {
@@ -95,6 +112,11 @@ impl History {
         self.noncurrent_count = self.noncurrent_count.saturating_sub(1);
         self.null_label.take_if(|null| null.upload == label.upload);
         self.add_update(label, restored);
+    }
+
+    /// Records that no noncurrent version exists, even if a reset has lost some that were counted.
+    pub fn clear_noncurrent(&mut self) {
+        (self.noncurrent_count, self.has_archive, self.null_label) = (0, false, None);
     }
 
     /// Returns the noncurrent version with this `sequence` and `upload`, if it exists.
@@ -113,16 +135,16 @@ impl History {
             (None, _) if self.eviction_count == 0 => &None,
             (None, _) => return Err(KeyError::ViewOutdated),
         };
-        Ok(version.clone().filter(|version| version.label.sequence == sequence))
+        let version = version.clone().filter(|version| version.label.sequence == sequence);
+        // The register of an orphan can claim that it is current. Only the key's record decides that.
+        Ok(version.map(|it| Version { replaced: it.replaced.or(Some(it.label.published)), ..it }))
     }
 
     /// Returns the version that precedes the current one.
     pub fn find_newest_noncurrent(&self, view: &ArchiveView) -> Result<Option<Version>, KeyError> {
-        let held = self.updates.iter().filter_map(|update| update.version.as_ref());
-        let held = held.filter(|version| version.replaced.is_some());
         let get_sequence = |version: &Version| version.label.sequence;
-        let newest_held = held.clone().max_by_key(|version| get_sequence(version));
-        if held.count() as u64 >= self.noncurrent_count {
+        let newest_held = self.find_newest_held();
+        if !self.has_archive {
             return Ok(newest_held.cloned());
         }
         let read = view.newest.as_ref().ok_or(KeyError::ViewOutdated)?.as_ref();
@@ -143,6 +165,11 @@ impl History {
                 || (Some(eviction.sequence) > sequence && eviction.is_noncurrent)
         })?;
         Ok(newest.cloned())
+    }
+
+    fn find_newest_held(&self) -> Option<&Version> {
+        let held = self.updates.iter().filter_map(|update| update.version.as_ref());
+        held.filter(|version| version.replaced.is_some()).max_by_key(|it| it.label.sequence)
     }
 
     /// Fails if an eviction for which `is_relevant` holds may have happened since `view` was read.

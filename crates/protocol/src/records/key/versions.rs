@@ -146,6 +146,7 @@ impl KeyRecord {
         Some(HistorySummary {
             current: VersionSummary::new(label, None, self.object.as_ref()),
             noncurrent_count: history.noncurrent_count,
+            has_archive: history.has_archive,
             null_sequence: self.resolve_version_id(Some(VersionId::Null)).map(|(it, _)| it),
             updates: history.get_updates().iter().map(summarize_update).collect(),
         })
@@ -182,8 +183,8 @@ impl KeyRecord {
         let gap = u64::from(self.has_history());
         let earliest = previous.as_ref().map_or(0, |it| it.label.modified.0.saturating_add(gap));
         let modified = initiated.max(Timestamp(earliest));
-        let mut label =
-            VersionLabel { upload, sequence: 0, is_null, modified, published: policy.now };
+        let (sequence, published) = (policy.now.0, policy.now);
+        let mut label = VersionLabel { upload, sequence, is_null, modified, published };
         if let Some(history) = &mut self.history {
             if let Some(null) = history.null_label.filter(|_| is_null) {
                 history.remove_noncurrent(null, None);
@@ -208,14 +209,22 @@ impl KeyRecord {
         Some(Version { label: self.current.take()?, replaced: None, object: self.object.take() })
     }
 
-    /// Returns the latest status that the key has seen, which may be later than that of `policy`.
+    /// Returns the status of `policy` or the latest that the key has seen, whichever keeps more
+    /// versions. After the reset of a set, the key's can seem later although it is outdated.
     pub(super) fn adopt_policy(&mut self, policy: &WritePolicy) -> VersioningStatus {
         if !self.has_history() && policy.state.versioning.status == VersioningStatus::Unversioned {
             return VersioningStatus::Unversioned;
         }
         let history = self.history.get_or_insert_default();
+        history.last_sequence = history.last_sequence.max(self.current.map_or(0, |it| it.sequence));
         history.state = history.state.max(policy.state);
-        history.state.versioning.status
+        history.advance_counters(policy.now);
+        match (history.state.versioning.status, policy.state.versioning.status) {
+            (VersioningStatus::Unversioned, status) | (_, status @ VersioningStatus::Enabled) => {
+                status
+            }
+            (status, _) => status,
+        }
     }
 
     fn find_update(&self, id: UploadId) -> Option<&VersionUpdate> {

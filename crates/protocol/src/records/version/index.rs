@@ -89,7 +89,10 @@ impl Versioned for VersionSummary {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistorySummary {
     pub current: VersionSummary,
+    /// An estimate.
     pub noncurrent_count: u64,
+    /// Whether `updates` may lack a noncurrent version.
+    pub has_archive: bool,
     /// The sequence of the null version, if there is one.
     pub null_sequence: Option<u64>,
     /// By sequence, the versions whose own index entries are outdated. `None` is a deleted one.

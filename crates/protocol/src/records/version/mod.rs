@@ -21,7 +21,8 @@ use super::key::{FileRetention, KeyError, find_holders};
 pub struct VersionLabel {
     /// The upload that published the object. A delete marker takes an upload number too.
     pub upload: UploadId,
-    /// The order of publication. It is 0 for an object that predates its key's history.
+    /// The order of publication. It is at least `published`, so that it does not repeat after the
+    /// reset of a set, or 0 for an object of release 0.1.0.
     pub sequence: u64,
     pub is_null: bool,
     /// What clients see as `LastModified`.
