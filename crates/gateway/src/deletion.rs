@@ -97,7 +97,7 @@ impl DeleteAttempt<'_> {
         };
         match record.apply_once(self.invocation, delete)? {
             Effect::Deleted(deletion) => Ok(deletion),
-            Effect::Published(_) => Err(KeyError::InvocationReused),
+            _ => Err(KeyError::InvocationReused),
         }
     }
 }

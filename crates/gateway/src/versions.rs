@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, AttributeChange, KeyError, KeyRecord, Version, VersionRecord, VersionSummary,
-    WritePolicy,
+    ArchiveView, AttributeChange, Effect, InvocationId, KeyError, KeyRecord, Version,
+    VersionRecord, VersionSummary, WritePolicy,
 };
 use barrow_types::{ObjectKey, VersionId};
 
@@ -34,10 +34,19 @@ impl Gateway {
         key: &ObjectKey,
         id: Option<VersionId>,
         change: &AttributeChange,
+        invocation: Option<InvocationId>,
     ) -> Result<Option<VersionId>, StoreError> {
+        // An id that a client reuses for another change must not suppress that.
+        let invocation = invocation.map(|it| InvocationId::from_identity(&(it, change)));
         let apply = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
-            let label = record.change_attributes(id, change, policy, view)?;
-            Ok(record.has_history().then(|| label.get_version_id()))
+            let change_once = |record: &mut KeyRecord| {
+                let label = record.change_attributes(id, change, policy, view)?;
+                Ok(Effect::AttributesChanged(record.has_history().then(|| label.get_version_id())))
+            };
+            match record.apply_once(invocation, change_once)? {
+                Effect::AttributesChanged(version) => Ok(version),
+                _ => Err(KeyError::InvocationReused),
+            }
         };
         Ok(self.change_version(key, id, ChangeKind::Attributes, apply).await??)
     }

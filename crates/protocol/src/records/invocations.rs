@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use barrow_types::VersionId;
 use barrow_types::encoding::encode_value;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -19,6 +20,8 @@ pub const INVOCATION_LOG_LENGTH: usize = 16;
 pub enum Effect {
     Published(PublishedObject),
     Deleted(Deletion),
+    /// The id of the version, if its key has a history.
+    AttributesChanged(Option<VersionId>),
 }
 
 impl Effect {

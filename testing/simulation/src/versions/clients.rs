@@ -126,7 +126,7 @@ impl VersionClients<'_> {
     pub async fn set_legal_hold(&self, id: VersionId, is_held: bool) -> Result<(), StoreError> {
         let (key, change) = (self.key.clone(), AttributeChange::LegalHold(is_held));
         send_request(self.workload.world, async move |connection| {
-            connection.node.gateway.change_attributes(&key, Some(id), &change).await.map(drop)
+            connection.node.gateway.change_attributes(&key, Some(id), &change, None).await.map(drop)
         })
         .await
     }

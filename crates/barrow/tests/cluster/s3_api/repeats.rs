@@ -140,3 +140,24 @@ async fn last_modified_is_the_initiation_time_unless_the_replaced_object_is_newe
     assert_eq!(get_modification_time(&client, "replaced").await?, replaced_time);
     Ok(())
 }
+
+#[tokio::test]
+async fn repeated_release_of_a_legal_hold_does_not_undo_a_later_hold() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    let noncurrent = client.put_version(BUCKET, "object", "noncurrent").await?;
+    let current = client.put_version(BUCKET, "object", "current").await?;
+    for id in [noncurrent, current] {
+        let release = build_request(Method::PUT, "object")
+            .with_query("legal-hold", "")
+            .with_query("versionId", &id)
+            .with_header(INVOCATION_HEADER, &id)
+            .with_body("<LegalHold><Status>OFF</Status></LegalHold>");
+        client.send(&release).await?;
+        client.set_legal_hold(BUCKET, "object", &id, true).await?;
+        assert_eq!(client.send(&release).await?.get_header("x-amz-version-id"), Some(&*id));
+        assert_eq!(get_code(client.delete_version(BUCKET, "object", &id).await), "AccessDenied");
+    }
+    Ok(())
+}

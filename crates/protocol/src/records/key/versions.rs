@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use barrow_types::{ObjectInfo, ObjectLock, Retention, Timestamp, UploadId, VersionId};
+use serde::Serialize;
 
 use super::history::{ArchiveView, History};
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
@@ -12,7 +13,7 @@ use crate::records::version::{
 };
 
 /// A change of an object's attributes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub enum AttributeChange {
     Tags(BTreeMap<String, String>),
     Retention { retention: Option<Retention>, bypasses_governance: bool },
