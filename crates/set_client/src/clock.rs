@@ -13,15 +13,33 @@ use crate::client::SetClient;
 /// For this long a reading is advanced by the monotonic clock instead of being repeated.
 const READING_LIFETIME: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Copy)]
+pub(crate) struct ClockReading {
+    time: Timestamp,
+    /// By this node's monotonic clock, which stops while the machine is suspended.
+    requested_at: Instant,
+    /// The same moment by its wall clock.
+    local_time: Timestamp,
+    received_at: Instant,
+}
+
+impl ClockReading {
+    /// The lifetime starts with the request, because the node may have paused before the replies.
+    fn extrapolate_time(&self, local_time: Timestamp) -> Option<Timestamp> {
+        let age = self.requested_at.elapsed().max(local_time.duration_since(self.local_time));
+        let elapsed_ms = self.received_at.elapsed().as_millis() as u64;
+        (age < READING_LIFETIME).then(|| Timestamp(self.time.0.saturating_add(elapsed_ms)))
+    }
+}
+
 impl SetClient {
     /// Returns the median of the clocks of 9 members. A node has at most 4 of them, so the result
     /// lies between two correct clocks even if one node's is wrong.
     pub async fn read_clock(&self) -> Result<Timestamp, StoreError> {
-        if let Some((time, read_at)) = *self.clock_reading.lock()
-            && let age = read_at.elapsed()
-            && age < READING_LIFETIME
-        {
-            return Ok(Timestamp(time.0.saturating_add(age.as_millis() as u64)));
+        let (requested_at, local_time) = (Instant::now(), self.environment.get_timestamp());
+        let reading = *self.clock_reading.lock();
+        if let Some(time) = reading.and_then(|it| it.extrapolate_time(local_time)) {
+            return Ok(time);
         }
         let replies = self.call_members(MemberSet::ALL, &ReadClock);
         let times = replies.filter_map(|(_, reply)| std::future::ready(reply.ok()));
@@ -30,8 +48,9 @@ impl SetClient {
             return Err(StoreError::from_write_quorum(self.id, times.len()));
         }
         times.sort();
-        let median = times[WRITE_QUORUM / 2];
-        *self.clock_reading.lock() = Some((median, Instant::now()));
-        Ok(median)
+        let (time, received_at) = (times[WRITE_QUORUM / 2], Instant::now());
+        *self.clock_reading.lock() =
+            Some(ClockReading { time, requested_at, local_time, received_at });
+        Ok(time)
     }
 }

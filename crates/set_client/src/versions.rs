@@ -103,8 +103,9 @@ impl SetClient {
         update: &VersionUpdate,
     ) -> Result<u64, StoreError> {
         let register = UploadRef::new(key, update.label.upload).get_version_register();
+        let now = self.read_clock().await?;
         let apply = |record: &mut VersionRecord| {
-            record.apply_update(key, update);
+            record.apply_update(key, update, now);
             Ok(update.revision)
         };
         self.change_register(register, apply).await

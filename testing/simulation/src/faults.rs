@@ -189,7 +189,7 @@ pub async fn inject_fault(
         }
         Fault::ClockJump => {
             let offset_ms = random.generate_delay(MAX_CLOCK_OFFSET).as_millis() as i64;
-            process.set_clock_offset(offset_ms * random.choose_item(&[-1, 1]));
+            world.set_wrong_clock(node, offset_ms * random.choose_item(&[-1, 1]));
         }
         Fault::Partition => partition_network(world, false, duration).await,
         Fault::OneWayPartition => partition_network(world, true, duration).await,

@@ -18,7 +18,7 @@ use barrow_protocol::records::{
 };
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::scan_names;
-use barrow_types::{ObjectKey, RegisterId, Timestamp, UploadId};
+use barrow_types::{ObjectKey, RegisterId, Timestamp, UploadId, UploadRef};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
@@ -170,8 +170,15 @@ impl MaintainedReplica {
             }
             Scope::Versions => {
                 let VersionSummary { label, replaced, .. } = decode_summary(&row.summary)?;
-                let item = replaced.map(Expirable::NoncurrentVersion);
-                candidates.extend(item.map(|item| expire_version(item, label, replaced)));
+                if let Some(time) = replaced
+                    && is_expired(Expirable::NoncurrentVersion(time))
+                    && let record =
+                        self.read_local_version(UploadRef::new(key, label.upload)).await?
+                    && let Some(start) = record.find_noncurrent_start(time)
+                {
+                    let item = Expirable::NoncurrentVersion(start);
+                    candidates.push(expire_version(item, label, replaced));
+                }
             }
             Scope::Histories => {
                 let HistorySummary { current, noncurrent_count, .. } =

@@ -244,7 +244,7 @@ impl State {
         if protocol == Protocol::FlushIgnoresRevision {
             *register = VersionRecord::default();
         }
-        register.apply_update(self.key.get_key(), update);
+        register.apply_update(self.key.get_key(), update, INITIAL_TIME);
     }
 
     /// Returns the version as a GET finds it, and the files that the sweep keeps of it.

@@ -15,7 +15,7 @@ use barrow_protocol::envelope::{
 use barrow_protocol::messages::Ping;
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
-use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetId, Timestamp};
+use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetId};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::observations::SetObservations;
+use crate::clock::ClockReading;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
 use crate::resources::Resources;
@@ -43,7 +44,7 @@ pub struct SetState {
     /// Until when the members are assumed to have ample space.
     pub ample_space_until: Mutex<Option<Instant>>,
     /// The last time that the members reported, and when.
-    pub(crate) clock_reading: Mutex<Option<(Timestamp, Instant)>>,
+    pub(crate) clock_reading: Mutex<Option<ClockReading>>,
     nodes: NodeClient,
     member_names: [String; SET_SIZE],
     observations: Mutex<SetObservations>,

@@ -4,7 +4,7 @@ use anyhow::Result;
 use barrow_gateway::PutRequest;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    DefaultRetention, DeleteRequest, Expiration, LifecycleRule, ObjectLockSettings, RetentionPeriod,
+    DefaultRetention, DeleteRequest, LifecycleRule, ObjectLockSettings, RetentionPeriod,
 };
 use barrow_types::{ObjectKey, RetentionMode};
 use tokio::time::sleep;
@@ -49,15 +49,7 @@ async fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Resu
         };
         wait_until("the object is stored", put).await.map(|object| object.version)
     };
-    let days = Some(100);
-    let (expiration, prefix) = (days.map(Expiration::Days), "aging".into());
-    let rule = LifecycleRule {
-        prefix,
-        expiration,
-        noncurrent_days: days,
-        incomplete_upload_days: days,
-        ..create_rule()
-    };
+    let rule = LifecycleRule { prefix: "aging".into(), ..create_rule(100) };
     set_rules(clients, vec![rule]).await?;
 
     endpoint.process.set_clock_offset(-3650 * DAY_MS);

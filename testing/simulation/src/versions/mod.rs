@@ -4,6 +4,8 @@ mod clients;
 #[cfg(test)]
 mod clock_tests;
 #[cfg(test)]
+mod pause_tests;
+#[cfg(test)]
 mod recovery_tests;
 
 use std::collections::BTreeSet;
@@ -26,10 +28,16 @@ use crate::workload::client::{is_retryable, send_request};
 use crate::{FAULT_PHASE_TIMEOUT, Report, faults};
 
 const DAY_MS: i64 = 86_400_000;
+/// In days of a rule. It exceeds what the clock jumps of the random faults can add to an age.
+const UNREACHED_AGE_DAYS: u32 = 10_000;
 
 pub async fn run_version_rounds(workload: &Workload<'_>) -> Result<Report> {
     let world = workload.world;
     let clients = &start_clients(workload).await?;
+    // No version is that old, except by the one clock that is years off.
+    set_rules(clients, vec![create_rule(UNREACHED_AGE_DAYS)]).await?;
+    let wrong_node = world.random.choose_item(&world.nodes);
+    world.set_wrong_clock(wrong_node, world.random.choose_item(&[-3650, 3650]) * DAY_MS);
     let window = Duration::from_secs(world.random.choose_item(&[2, 8, 30]));
     let faults = async {
         let faults = timeout(FAULT_PHASE_TIMEOUT, faults::inject_faults(world, window));
@@ -38,13 +46,17 @@ pub async fn run_version_rounds(workload: &Workload<'_>) -> Result<Report> {
     workload.count_event("faults", futures::try_join!(clients.run_clients(window), faults)?.1);
     wait_for_state(clients, "all versions have 12 holders", |_| true).await?;
 
-    // Clock jumps on most nodes may have dated versions up to a day ahead.
-    for &node in &world.nodes {
-        world.get_endpoint(node).process.set_clock_offset(2 * DAY_MS);
+    if world.may_have_wrong_set_clock() {
+        // That set may have dated versions up to a day ahead, or may be up to a day behind.
+        for &node in world.nodes.iter().filter(|&&node| node != wrong_node) {
+            world.get_endpoint(node).process.set_clock_offset(2 * DAY_MS);
+        }
+    } else {
+        workload.count_event("expiries without a correction of the wrong clocks", 1);
     }
     // From here on, a rule deletes every version without a legal hold.
     clients.ledger.borrow_mut().begin_all_deletions();
-    set_rules(clients, vec![create_rule()]).await?;
+    set_rules(clients, vec![create_rule(1)]).await?;
     let is_held = |object: &ObjectInfo| object.attributes.lock.legal_hold == Some(true);
     let held = wait_for_state(clients, "only held versions remain", is_held).await?;
     workload.count_event("held versions that outlived a rule", held.len());
@@ -87,13 +99,13 @@ async fn start_clients<'a>(workload: &'a Workload<'a>) -> Result<VersionClients<
     Ok(VersionClients { workload, key, ledger: Default::default() })
 }
 
-/// Expires everything after one day.
-fn create_rule() -> LifecycleRule {
+/// Expires everything after `days`.
+fn create_rule(days: u32) -> LifecycleRule {
     LifecycleRule {
         is_enabled: true,
-        expiration: Some(Expiration::Days(1)),
-        noncurrent_days: Some(1),
-        incomplete_upload_days: Some(1),
+        expiration: Some(Expiration::Days(days)),
+        noncurrent_days: Some(days),
+        incomplete_upload_days: Some(days),
         ..LifecycleRule::default()
     }
 }

@@ -87,7 +87,7 @@ fn lost_version_that_its_key_has_forgotten_can_be_deleted() -> Result<()> {
         let set = node.gateway.locate_upload(&name, label.upload).await?.set;
         let update = VersionUpdate { label, revision: 1, version: Some(version) };
         let store_update = |record: &mut VersionRecord| {
-            record.apply_update(&name, &update);
+            record.apply_update(&name, &update, label.published);
             Ok(())
         };
         let register = UploadRef::new(&name, label.upload).get_version_register();

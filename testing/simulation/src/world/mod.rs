@@ -9,6 +9,7 @@ mod process;
 mod publications;
 mod random;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,10 @@ use barrow_placement::ClusterMap;
 use barrow_protocol::reports::DiskStatus;
 use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
-use barrow_types::{ClusterId, DiskId, NodeId, ObjectKey, RegisterId, SetId, UploadId};
+use barrow_types::{
+    ClusterId, DiskId, NodeId, ObjectKey, RegisterId, SetId, UploadId, WRITE_QUORUM,
+};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::world::admission::{CheckedAdmission, choose_limits};
@@ -48,6 +52,8 @@ pub struct World {
     map: Arc<ClusterMap>,
     config: StoreConfig,
     limits: Limits,
+    /// The nodes whose clocks have ever been wrong.
+    wrong_clocks: Mutex<BTreeSet<NodeId>>,
 }
 
 impl World {
@@ -70,6 +76,7 @@ impl World {
             network,
             start: Instant::now(),
             limits: choose_limits(&random),
+            wrong_clocks: Mutex::default(),
             map: Arc::new(map),
             config,
             random,
@@ -115,6 +122,18 @@ impl World {
         let mut statuses = self.get_endpoint(disk.node).node.list_disk_statuses();
         let status = statuses.swap_remove(usize::from(disk.index));
         (self.is_alive(disk.node) && status.state == DiskState::Serving).then_some(status)
+    }
+
+    /// The offset lasts until `node` starts again.
+    pub fn set_wrong_clock(&self, node: NodeId, offset_ms: i64) {
+        self.wrong_clocks.lock().insert(node);
+        self.get_endpoint(node).process.set_clock_offset(offset_ms);
+    }
+
+    /// Returns whether enough members of some set have had wrong clocks to move the median of 9.
+    pub fn may_have_wrong_set_clock(&self) -> bool {
+        let is_wrong = |disk: &&DiskId| self.wrong_clocks.lock().contains(&disk.node);
+        self.sets.iter().any(|set| set.disks.iter().filter(is_wrong).count() > WRITE_QUORUM / 2)
     }
 
     /// Does nothing if `node` is running.

@@ -73,6 +73,8 @@ pub struct VersionRecord {
     key: ObjectKey,
     revision: u64,
     version: Option<Version>,
+    /// When [`Version::replaced`] was first stored here, by the clock of the set.
+    replacement_flushed: Timestamp,
 }
 
 impl Versioned for VersionRecord {
@@ -94,14 +96,21 @@ impl VersionRecord {
         self.version.as_ref().filter(|version| version.replaced.is_some())?.object.as_ref()
     }
 
+    /// Returns since when the version is certainly noncurrent, if it was replaced at `replaced`.
+    /// A gateway reads that time before its swap, and may pause for days in between.
+    pub fn find_noncurrent_start(&self, replaced: Timestamp) -> Option<Timestamp> {
+        (self.get_replaced() == Some(replaced)).then(|| replaced.max(self.replacement_flushed))
+    }
+
     /// Continues [`KeyRecord::find_retention`](super::KeyRecord::find_retention). It is valid only
     /// on a committed value that was read after the key's record.
     pub fn get_retention(&self) -> FileRetention {
         FileRetention::from_object(self.version.as_ref().and_then(|it| it.object.as_ref()))
     }
 
-    /// Stores `update`, unless the register has it or a later one.
-    pub fn apply_update(&mut self, key: &ObjectKey, update: &VersionUpdate) {
+    /// Stores `update`, unless the register has it or a later one. `now` is the clock of the set
+    /// after the key's record has committed `update`.
+    pub fn apply_update(&mut self, key: &ObjectKey, update: &VersionUpdate, now: Timestamp) {
         if update.revision <= self.revision {
             return;
         }
@@ -112,8 +121,11 @@ impl VersionRecord {
         {
             object.data = stored.data.clone();
         }
+        let is_same_replacement =
+            version.as_ref().and_then(|it| it.replaced) == self.get_replaced();
+        let replacement_flushed = if is_same_replacement { self.replacement_flushed } else { now };
         let key = if version.is_some() { key.clone() } else { ObjectKey::default() };
-        *self = Self { key, revision: update.revision, version };
+        *self = Self { key, revision: update.revision, version, replacement_flushed };
     }
 
     /// Applies `update` to the holders of the object, if it has the manifest `hash`.
@@ -124,5 +136,9 @@ impl VersionRecord {
     ) -> Result<(), KeyError> {
         update(find_holders(self.version.as_mut().and_then(|it| it.object.as_mut()), hash)?);
         Ok(())
+    }
+
+    fn get_replaced(&self) -> Option<Timestamp> {
+        self.version.as_ref()?.replaced
     }
 }

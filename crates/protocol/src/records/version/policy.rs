@@ -15,7 +15,8 @@ pub struct VersioningState {
 }
 
 /// A gateway may pause for any time between reading this and using it. That is safe, because a key
-/// keeps the latest `state` that it has seen, and an early `now` ends no retention.
+/// keeps the latest `state` that it has seen, an early `now` ends no retention, and the age of a
+/// replaced version counts from its flush.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct WritePolicy {
     pub state: VersioningState,
