@@ -35,6 +35,7 @@ mod payload;
 mod pools;
 mod protocol;
 mod request;
+mod request_count;
 mod request_id;
 mod response;
 mod revocation;

@@ -10,7 +10,7 @@ use http::header::{CONNECTION, SERVER};
 use http::request::Parts;
 use http::{Method, StatusCode};
 use hyper::body::Incoming;
-use metrics::{counter, histogram};
+use metrics::histogram;
 use tokio::time::Instant;
 use tracing::field::Empty;
 use tracing::{Instrument, Span, debug, info, info_span, warn};
@@ -25,6 +25,7 @@ use crate::payload::Payload;
 use crate::protocol::query::Query;
 use crate::protocol::target::parse_target;
 use crate::request::Request;
+use crate::request_count::count_request;
 use crate::request_id::RequestId;
 use crate::response::{Response, ResponseExt};
 use crate::revocation::check_known_revocations;
@@ -76,7 +77,7 @@ impl Service {
         if self.should_close_connection(&exchange.connection) {
             response.set_header(CONNECTION, "close");
         }
-        response
+        count_request(exchange.operation, response)
     }
 
     fn should_close_connection(&self, connection: &ConnectionState) -> bool {
@@ -186,8 +187,6 @@ impl Exchange {
         let status = result.as_ref().map_or_else(S3Error::get_status, Response::status);
         let is_failure = status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED;
         let status = status.as_u16();
-        let labels = [("operation", operation.to_owned()), ("status", status.to_string())];
-        counter!("barrow_s3_requests_total", &labels).increment(1);
         histogram!("barrow_s3_request_duration_seconds", "operation" => operation).record(duration);
 
         let duration_ms = duration.as_millis() as u64;

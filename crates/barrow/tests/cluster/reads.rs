@@ -103,6 +103,14 @@ async fn five_corrupt_blocks_of_a_later_stripe_break_the_connection_after_a_corr
         content.verify_prefix(&chunk.context("the body ended without an error")?)?;
     }
     assert!(!content.is_empty());
+    let count_downloads = async |status_prefix: &str| {
+        let selector =
+            format!(r#"barrow_s3_requests_total{{operation="GetObject",status="{status_prefix}}}"#);
+        anyhow::Ok(cluster.get_metrics().await?.sum_values(&selector))
+    };
+    wait_until("the GET counts as failed", || async { Ok(count_downloads("5").await? == 1.0) })
+        .await?;
+    assert_eq!(count_downloads("2").await?, 0.0);
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use barrow_types::VersionId;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use tokio::task::JoinError;
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::Instrument;
@@ -14,6 +14,7 @@ use crate::error::{ErrorCode, Result};
 use crate::protocol::versions::VERSION_HEADER;
 use crate::protocol::xml::{XML_DECLARATION, XmlWriter};
 use crate::request::Request;
+use crate::request_count::LateFailure;
 use crate::request_id::RequestId;
 use crate::response::{
     Response, ResponseExt, create_streaming_body, create_xml_response, respond_with_xml,
@@ -79,6 +80,9 @@ pub(crate) async fn wait_for_document(
         versions.into_iter().for_each(|(name, id)| response.set_optional_header(name, id));
         return Ok(response);
     }
+    let failure = LateFailure::default();
+    let extension = failure.clone();
+    let outcome = outcome.inspect_err(move |error| failure.record_error(error));
     let remainder = stream::unfold(Some(outcome), move |outcome| async move {
         let mut outcome = outcome?;
         let Ok(result) = timeout(KEEP_ALIVE_INTERVAL, &mut outcome).await else {
@@ -92,7 +96,10 @@ pub(crate) async fn wait_for_document(
     });
     // XML parsers refuse whitespace before the declaration.
     let chunks = stream::iter([XML_DECLARATION.to_owned()]).chain(remainder);
-    Ok(create_xml_response(create_streaming_body(chunks.map(|text| Ok(text.into())))))
+    let mut response =
+        create_xml_response(create_streaming_body(chunks.map(|text| Ok(text.into()))));
+    response.extensions_mut().insert(extension);
+    Ok(response)
 }
 
 /// Records the result of `operation`, which the status of the response may not show.
@@ -118,8 +125,10 @@ where
 #[cfg(test)]
 mod tests {
     use http_body_util::BodyExt;
+    use metrics_exporter_prometheus::PrometheusBuilder;
 
     use super::*;
+    use crate::request_count::count_request;
 
     /// Returns the response body of an operation that ends `delay_ms` after its request arrived.
     async fn run_operation(delay_ms: u64, result: Result<XmlWriter>) -> Result<String> {
@@ -135,6 +144,20 @@ mod tests {
     async fn late_result_follows_the_declaration_and_a_space_per_second() {
         let body = run_operation(28_500, Ok(XmlWriter::without_namespace("Result"))).await;
         assert_eq!(body.unwrap(), format!("{XML_DECLARATION}   <Result></Result>"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_error_is_counted_with_its_own_status() {
+        let recorder = PrometheusBuilder::new().build_recorder();
+        let _guard = metrics::set_default_local_recorder(&recorder);
+        let error = ErrorCode::ServiceUnavailable.with_message("");
+        let outcome = tokio::time::sleep(2 * KEEP_ALIVE_DELAY).map(|()| Err(error)).boxed();
+        let deadline = Instant::now() + KEEP_ALIVE_DELAY;
+        let response = wait_for_document(outcome, RequestId::generate(), deadline).await.unwrap();
+        assert_eq!(response.status(), 200);
+        count_request("CopyObject", response).collect().await.unwrap();
+        let text = recorder.handle().render();
+        assert!(text.contains(r#"status="503"} 1"#) && !text.contains("200"), "{text}");
     }
 
     #[tokio::test(start_paused = true)]
