@@ -22,7 +22,10 @@ impl AdminCall for CheckStop {
 
 impl CheckStop {
     pub(crate) async fn execute(&self, node: &Node) -> Result<StopCheck> {
-        node.cluster.attempt_map_refresh().await;
+        // An expansion adds no set to an earlier node, so a map that has the nodes is recent enough.
+        if self.nodes.iter().any(|name| node.cluster.get_map().find_node(name).is_none()) {
+            node.cluster.attempt_map_refresh().await;
+        }
         let map = node.cluster.get_map();
         let find_node = |name: &String| {
             map.find_node(name).ok_or_else(|| S3Error::from_invalid_value("node", name))

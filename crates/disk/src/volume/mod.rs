@@ -123,8 +123,9 @@ impl Volume {
 
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.
     pub fn from_directory(root: impl Into<PathBuf>) -> Self {
-        Self::new(Arc::new(LocalFileSystem::new(root.into())), Arc::new(ThreadPool::new()))
-            .with_retries()
+        let root = root.into();
+        let threads = ThreadPool::new(tracing::error_span!("disk", directory = ?root));
+        Self::new(Arc::new(LocalFileSystem::new(root)), Arc::new(threads)).with_retries()
     }
 
     fn with_retries(self) -> Self {

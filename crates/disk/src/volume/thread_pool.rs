@@ -11,6 +11,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use tracing::Span;
 
 use super::{Executor, Job};
 
@@ -22,6 +23,8 @@ pub struct ThreadPool(Arc<Shared>);
 
 struct Shared {
     idle_timeout: Duration,
+    /// Identifies the disk in whatever a job logs.
+    span: Span,
     state: Mutex<State>,
 }
 
@@ -35,12 +38,12 @@ struct State {
 }
 
 impl ThreadPool {
-    pub fn new() -> Self {
-        Self::with_idle_timeout(IDLE_TIMEOUT)
+    pub fn new(span: Span) -> Self {
+        Self::with_idle_timeout(span, IDLE_TIMEOUT)
     }
 
-    fn with_idle_timeout(idle_timeout: Duration) -> Self {
-        Self(Arc::new(Shared { idle_timeout, state: Mutex::default() }))
+    fn with_idle_timeout(span: Span, idle_timeout: Duration) -> Self {
+        Self(Arc::new(Shared { idle_timeout, span, state: Mutex::default() }))
     }
 }
 
@@ -69,9 +72,9 @@ impl Shared {
     /// After a failure, the queue waits for a running job to finish or for the next submission.
     fn start_thread(self: &Arc<Self>) {
         let (builder, shared) = (thread::Builder::new().name("barrow-disk".into()), self.clone());
-        if let Err(error) = builder.spawn(move || shared.run_jobs()) {
+        if let Err(error) = builder.spawn(move || shared.span.in_scope(|| shared.run_jobs())) {
             self.state.lock().has_waking_thread = false;
-            tracing::warn!(%error, "cannot start a disk thread");
+            tracing::warn!(parent: &self.span, %error, "cannot start a disk thread");
         }
     }
 
@@ -128,14 +131,14 @@ mod tests {
     #[test]
     fn no_job_waits_for_a_blocked_job_while_threads_start_and_exit() {
         for idle_timeout in [Duration::ZERO, Duration::from_micros(50), IDLE_TIMEOUT] {
-            let pool = ThreadPool::with_idle_timeout(idle_timeout);
+            let pool = ThreadPool::with_idle_timeout(Span::none(), idle_timeout);
             (0..200).for_each(|round| run_blocking_jobs(&pool, 1 + round % 8));
         }
     }
 
     #[test]
     fn idle_threads_exit() {
-        let pool = ThreadPool::with_idle_timeout(Duration::from_millis(1));
+        let pool = ThreadPool::with_idle_timeout(Span::none(), Duration::from_millis(1));
         run_blocking_jobs(&pool, 4);
         let deadline = Instant::now() + TEST_TIMEOUT;
         while Arc::strong_count(&pool.0) > 1 {

@@ -63,7 +63,7 @@ async fn check_set(
     };
     let usable_count = (usable - stopping).len();
     let reason = if usable_count < WRITE_QUORUM {
-        let unusable = set.list_member_names(!(usable | stopping)).join(", ");
+        let unusable = set.describe_members(!(usable | stopping)).join(", ");
         let cause = if unusable.is_empty() { unusable } else { format!(" ({state}: {unusable})") };
         Some(format!("{usable_count} disks would remain, and writes need {WRITE_QUORUM}{cause}"))
     } else {
