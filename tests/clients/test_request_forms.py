@@ -162,7 +162,7 @@ def test_documents_in_every_form(send_signed, s3, bucket, target):
     assert get_error_code(s3.get_object, **target) == "NoSuchKey"
 
 
-def test_ranges_of_an_empty_object(s3, target):
+def test_ranges_of_an_empty_object(cluster, s3, target):
     s3.put_object(**target)
     assert s3.get_object(**target, Range="bytes=-64")["Body"].read() == b""
     with pytest.raises(ClientError) as failure:
@@ -170,6 +170,9 @@ def test_ranges_of_an_empty_object(s3, target):
     # The CRT client needs these to recognize an empty object.
     error = failure.value.response["Error"]
     assert (error["Code"], error["ActualObjectSize"]) == ("InvalidRange", "0")
+    crt_client = cluster.create_client(config=Config(user_agent_extra="CRTS3NativeClient"))
+    head = crt_client.head_object(**target, Range="bytes=-64")
+    assert (head["ContentLength"], head["ContentRange"]) == (0, "bytes 0-0/0")
 
 
 def test_copy_to_itself_may_set_only_the_storage_class(s3, target):
