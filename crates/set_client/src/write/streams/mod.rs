@@ -41,7 +41,8 @@ pub struct StreamStates {
     pub opened: MemberSet,
     pub staged: MemberSet,
     pub committed: MemberSet,
-    /// The latest starts that the commit replies have reported.
+    /// The latest starts that the commit replies had reported when 9 of them counted. A later reply
+    /// can know of starts that void those.
     pub starts: StartVector,
     /// The highest other version that the members in `opened` have.
     pub highest_other: Option<PartVersion>,
@@ -126,10 +127,10 @@ impl StreamStates {
                     // caught up too early to store a marker for it.
                     self.commit_replies.add_reply(member, &starts, ());
                     self.committed = self.commit_replies.list_members().collect();
+                    self.starts.merge(&starts);
                 } else {
                     self.committed.insert(member);
                 }
-                self.starts.merge(&starts);
                 self.is_overtaken |= is_overtaken;
                 self.unfinished.remove(member);
             }

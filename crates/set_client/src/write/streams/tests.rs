@@ -1,5 +1,6 @@
 use std::ops::Range;
 
+use barrow_protocol::messages::CommitReceipts;
 use barrow_types::{RegisterId, UploadId, UploadRef};
 
 use super::*;
@@ -58,6 +59,16 @@ fn commit_from_before_a_reported_start_does_not_count() {
     commit_shards(&mut states, 8..9, &starts);
     assert_eq!(states.committed, (1..9).collect());
     assert_eq!(states.unfinished, (9..12).collect());
+}
+
+#[test]
+fn late_commit_does_not_hide_the_starts_that_void_earlier_ones() {
+    let (mut states, mut starts) = (create_states(), StartVector::default());
+    commit_shards(&mut states, 0..9, &starts);
+    (0..2).for_each(|member| starts.record_start(member, 0));
+    commit_shards(&mut states, 9..10, &starts);
+    let commits = CommitReceipts { members: states.committed, starts: states.starts };
+    assert!(commits.has_quorum(&StartVector::default()) && !commits.has_quorum(&starts));
 }
 
 #[test]
