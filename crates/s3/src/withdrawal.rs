@@ -43,15 +43,20 @@ async fn measure_load(gateway: &Gateway, admission: &Admission) {
     loop {
         sleep(SAMPLE_INTERVAL).await;
         samples.push_back(take_sample());
-        while samples[1].time.elapsed() >= MEASUREMENT_WINDOW {
-            samples.pop_front();
-        }
+        remove_old_samples(&mut samples);
         let (status, duration) = (admission.get_status(), samples[0].time.elapsed());
         let grant_count = status.granted_count - samples[0].granted_count + GRANT_COUNT_OFFSET;
         let mut load = gateway.load.lock();
         load.scheduling_delay =
             (duration / (samples.len() as u32 - 1)).saturating_sub(SAMPLE_INTERVAL);
         load.queue_delay = duration.mul_f64(status.queue_depth as f64 / grant_count as f64);
+    }
+}
+
+/// Keeps two samples at least. A pause of the process can make even the newest one old.
+fn remove_old_samples(samples: &mut VecDeque<Sample>) {
+    while samples.len() > 2 && samples[1].time.elapsed() >= MEASUREMENT_WINDOW {
+        samples.pop_front();
     }
 }
 
@@ -120,6 +125,14 @@ mod tests {
             queue_delay: Duration::from_secs(queue_seconds),
             is_withdrawn: false,
         }
+    }
+
+    #[test]
+    fn pause_after_the_newest_sample_leaves_an_interval_to_measure() {
+        let time = Instant::now() - MEASUREMENT_WINDOW;
+        let mut samples = (0..5).map(|granted_count| Sample { time, granted_count }).collect();
+        remove_old_samples(&mut samples);
+        assert_eq!(Vec::from_iter(samples.iter().map(|it| it.granted_count)), [3, 4]);
     }
 
     #[test]
