@@ -107,6 +107,11 @@ impl Permit {
         self.delay_limit
     }
 
+    /// Returns whether the client has made an earlier attempt of this request.
+    pub fn is_retry(&self) -> bool {
+        self.ticket.retry_count > 0
+    }
+
     /// Gives up the permit of a request whose set turned out to have no room, and waits for another
     /// until the request's original deadline.
     pub async fn return_to_queue(self) -> Result<Self, Refusal> {

@@ -49,6 +49,8 @@ pub struct Request {
     pub timeout: Option<Duration>,
     /// The length of the body, or zero if it is unknown.
     pub size: u64,
+    /// The nodes over which the clients spread their requests.
+    pub node_count: usize,
     pub predict_delay: DelayPredictor,
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use barrow_types::{SetId, UploadId};
 use tokio::time::Instant;
 
-use self::set_state::{Rank, SetState};
+use self::set_state::{MAX_URGENCY, Rank, SetState};
 use crate::refusals::RefusalHistory;
 use crate::{AdmissionStatus, Limits, Refusal, Request};
 
@@ -35,7 +35,7 @@ const SLOW_UPLOAD_RETENTION: Duration = Duration::from_mins(2);
 pub(crate) struct Ticket {
     pub deadline: Instant,
     sequence: u64,
-    retry_count: u32,
+    pub retry_count: u32,
 }
 
 /// A grant has the longest delay of the set at which the request may start.
@@ -145,7 +145,7 @@ impl Scheduler {
         if self.granted.len() == self.limits.permits {
             return;
         }
-        let mut ranks = Vec::from_iter(self.waiting.keys().map(|&it| self.compute_rank(it)));
+        let mut ranks = Vec::from_iter(self.waiting.keys().map(|&it| self.compute_rank(it, now)));
         ranks.sort();
         // The delay depends on the upload, because that selects the slow disks that a quorum needs.
         let mut delays = BTreeMap::new();
@@ -156,7 +156,7 @@ impl Scheduler {
             }
             let predict = || (request.predict_delay)(self.sets[&request.set].granted_bytes);
             let delay = *delays.entry((request.set, request.get_upload())).or_insert_with(predict);
-            let delay_limit = self.compute_delay_limit(rank, &self.sets[&request.set], now);
+            let delay_limit = compute_delay_limit(rank);
             if delay <= delay_limit {
                 self.grant_permit(ticket, delay_limit, now);
                 delays.clear();
@@ -176,24 +176,10 @@ impl Scheduler {
         self.decisions.push((ticket, Ok(delay_limit)));
     }
 
-    fn compute_rank(&self, ticket: Ticket) -> Rank {
-        let request = &self.waiting[&ticket].request;
-        self.sets[&request.set].compute_rank(ticket, request)
-    }
-
-    fn compute_delay_limit(&self, rank: Rank, set: &SetState, now: Instant) -> Duration {
-        if rank.postponed_upload.is_some() {
-            return BASE_DELAY_LIMIT;
-        }
-        let urgency = match rank.creation_order {
-            Some(order) => set.compute_seniority(order),
-            None => {
-                let timeout = self.limits.queue_timeout.max(POLL_INTERVAL);
-                1.0 - (rank.ticket.deadline - now).div_duration_f64(timeout)
-            }
-        };
-        let retry_count = rank.ticket.retry_count.min(STOCK_RETRY_COUNT);
-        BASE_DELAY_LIMIT + DELAY_LIMIT_STEP.mul_f64(f64::from(retry_count) + urgency)
+    fn compute_rank(&self, ticket: Ticket, now: Instant) -> Rank {
+        let (request, timeout) = (&self.waiting[&ticket].request, self.limits.queue_timeout);
+        let wait_share = 1.0 - (ticket.deadline - now).div_duration_f64(timeout.max(POLL_INTERVAL));
+        self.sets[&request.set].compute_rank(ticket, request, wait_share)
     }
 
     /// A set may always have an equal share of the permits, and all slow uploads together a quarter.
@@ -215,15 +201,15 @@ impl Scheduler {
         self.waiting.insert(ticket, entry);
         self.grant_permits(now);
         if self.waiting.len() > self.limits.queue_limit {
-            self.refuse_request(self.select_victim(), Refusal::QueueFull, now);
+            self.refuse_request(self.select_victim(now), Refusal::QueueFull, now);
         }
         self.status.queue_depth_peak = self.status.queue_depth_peak.max(self.waiting.len());
     }
 
     /// Selects the request that leaves an overfull queue: the last of the set with most requests.
-    fn select_victim(&self) -> Ticket {
+    fn select_victim(&self, now: Instant) -> Ticket {
         let victim = self.waiting.iter().max_by_key(|&(&ticket, entry)| {
-            (self.sets[&entry.request.set].queue_depth, self.compute_rank(ticket))
+            (self.sets[&entry.request.set].queue_depth, self.compute_rank(ticket, now))
         });
         *victim.expect("an overfull queue has a waiter").0
     }
@@ -233,16 +219,13 @@ impl Scheduler {
         if let Some(part) = request.part {
             self.refusals.set_count(part, ticket.retry_count.saturating_add(1));
         }
-        if ticket.retry_count >= STOCK_RETRY_COUNT {
-            self.get_set(request.set, now).postpone_uploads_from(&request);
-        }
         self.status.refused_count += 1;
         self.decisions.push((ticket, Err(refusal)));
     }
 
     fn take_waiter(&mut self, ticket: Ticket, now: Instant) -> Option<Request> {
         let request = self.waiting.remove(&ticket)?.request;
-        self.get_set(request.set, now).queue_depth -= 1;
+        self.get_set(request.set, now).record_departure(&request);
         Some(request)
     }
 
@@ -258,4 +241,9 @@ impl Scheduler {
         set.last_active = now;
         set
     }
+}
+
+fn compute_delay_limit(rank: Rank) -> Duration {
+    let retry_count = rank.ticket.retry_count.min(STOCK_RETRY_COUNT);
+    BASE_DELAY_LIMIT + DELAY_LIMIT_STEP * (retry_count * MAX_URGENCY + rank.urgency.0) / MAX_URGENCY
 }

@@ -61,7 +61,15 @@ impl Model {
         });
         let attempt = if self.load.declares_attempts { attempt } else { 1 };
         let (set, part) = (SetId(0), Some(part));
-        let request = Request { set, part, attempt, timeout: None, size: 1, predict_delay };
+        let request = Request {
+            set,
+            part,
+            attempt,
+            timeout: None,
+            size: 1,
+            node_count: NODE_COUNT,
+            predict_delay,
+        };
         let mut decision = self.nodes[node].admission.acquire_permit(request).await;
         while let Ok(permit) = decision {
             let delay = self.fetch_delay(node, Duration::ZERO);
@@ -132,9 +140,9 @@ fn create_load(client_count: usize, in_flight_seconds: u64) -> Load {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_master_fails_while_the_parts_in_flight_take_100_seconds() {
-    for client_count in [12, 96] {
-        let (failed_count, share) = run_model(create_load(client_count, 100)).await;
+async fn no_master_fails_while_the_parts_in_flight_take_up_to_120_seconds() {
+    for (client_count, seconds) in [(12, 100), (96, 100), (48, 120)] {
+        let (failed_count, share) = run_model(create_load(client_count, seconds)).await;
         assert!(failed_count == 0 && share > 0.95, "{client_count}: {failed_count}, {share}");
     }
 }
@@ -142,7 +150,7 @@ async fn no_master_fails_while_the_parts_in_flight_take_100_seconds() {
 #[tokio::test(start_paused = true)]
 async fn overload_fails_masters_before_they_use_the_disks() {
     let small_queue = Load { queue_limit: 64, ..create_load(96, 100) };
-    for load in [create_load(96, 200), create_load(96, 600), small_queue] {
+    for load in [create_load(16, 250), create_load(96, 200), create_load(96, 600), small_queue] {
         let (failed_count, share) = run_model(load).await;
         assert!(failed_count > 0 && share > 0.8, "{failed_count} failed, share {share}");
     }

@@ -23,6 +23,7 @@ fn create_request(nonce: u64, room_from: Instant) -> Request {
         attempt: 1,
         timeout: None,
         size: 1,
+        node_count: 1,
         predict_delay: Arc::new(move |_| {
             if Instant::now() < room_from { Duration::MAX } else { Duration::ZERO }
         }),
@@ -45,12 +46,13 @@ async fn room_is_noticed_while_requests_time_out_in_quick_succession() {
 
 #[tokio::test(start_paused = true)]
 async fn oldest_upload_goes_first_only_if_most_requests_will_time_out() {
-    for (earlier_grant_count, expected_index) in [(20, 0), (0, 100)] {
+    for (node_count, expected_index) in [(10, 0), (20, 100)] {
         let (admission, now) = (create_admission(), Instant::now());
-        let acquire_permit = |nonce| admission.acquire_permit(create_request(nonce, now)).boxed();
-        for _ in 0..earlier_grant_count {
-            acquire_permit(5).await.unwrap();
-        }
+        let acquire_permit = |nonce| {
+            let predict_delay = Arc::new(|body_count| Duration::from_millis(100 * body_count));
+            let request = Request { node_count, predict_delay, ..create_request(nonce, now) };
+            admission.acquire_permit(request).boxed()
+        };
         let holder = acquire_permit(5).await.unwrap();
         let waiters = select_all([9; 100].into_iter().chain([1]).map(acquire_permit));
         let release_permit = async {

@@ -97,6 +97,7 @@ impl Request {
             attempt,
             timeout,
             size,
+            node_count: self.get_gateway().cluster.get_map().list_nodes().len(),
             predict_delay: Arc::new(move |added_bytes| {
                 set.predict_write_delay(upload, added_bytes)
             }),

@@ -31,7 +31,8 @@ impl Fixture {
             _ => Duration::ZERO,
         });
         let set = SetId(set);
-        let request = Request { set, part, attempt, timeout: None, size: 1, predict_delay };
+        let request =
+            Request { set, part, attempt, timeout: None, size: 1, node_count: 1, predict_delay };
         self.scheduler.submit_request(request, self.now)
     }
 
@@ -129,15 +130,14 @@ fn retries_of_a_slow_upload_get_a_quarter_of_the_permits() {
 }
 
 #[test]
-fn failed_upload_and_newer_ones_yield_to_first_attempts_of_older_ones() {
-    let mut fixture = Fixture::new(1, 3);
+fn set_that_got_no_permit_lately_keeps_its_rank_among_other_sets() {
+    let mut fixture = Fixture::new(1, 8);
     let [holder] = fixture.submit_parts(0, 1);
-    let [newest, failed] = [9, 5].map(|upload| fixture.submit_attempt(0, upload, 1, 3));
-    fixture.scheduler.expire_request(failed, fixture.now);
-    let older: [Ticket; 3] = fixture.submit_parts(0, 3);
-    assert_eq!(fixture.get_decision(newest), Some(Err(Refusal::QueueFull)));
+    let [earlier] = fixture.submit_parts(1, 2);
+    fixture.poll_with_delay(0);
+    let [later] = fixture.submit_parts(0, 1);
     fixture.remove_request(holder);
-    assert_eq!(older.map(|ticket| fixture.get_decision(ticket)), [Some(Ok(())), None, None]);
+    assert_eq!([earlier, later].map(|ticket| fixture.get_decision(ticket)), [Some(Ok(())), None]);
 }
 
 #[test]

@@ -71,6 +71,7 @@ impl CheckedAdmission {
             attempt,
             timeout: None,
             size: 0,
+            node_count: 1,
             predict_delay: Arc::new(move |bytes| set.predict_write_delay(upload, bytes)),
         };
         let decision = self.admission.acquire_permit(request).await;
