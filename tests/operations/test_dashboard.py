@@ -1,96 +1,117 @@
-"""`barrow admin dashboard` in headless Chromium."""
+"""The dashboard's main path, its traffic graph and its layout."""
 
 import os
-import shutil
 import signal
-import subprocess
 from contextlib import closing
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-import pytest
 from cluster import run_cluster, wait_until
-from programs import build_command, run_process
-from selenium import webdriver
+from dashboard import BUCKET, open_dashboard, serve_dashboard, start_upload
 
 MARKUP_KEY = "reel  <img src=x> & 映画.mov"
-BROWSER_FLAGS = """
-    --headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
-    --disable-component-update --disable-sync --window-size=1440,1000
+LONG_KEY = "W" * 1000
+# Lists what extends beyond its section or the window, or scrolls sideways.
+FIND_OVERFLOWS = """
+    return [...document.querySelectorAll("html, body *")].filter((element) => {
+        const limit = element.closest("section")?.getBoundingClientRect().right ?? innerWidth;
+        const isScrollable = element.matches("html, .scroll");
+        return element.getBoundingClientRect().right > limit + 1 ||
+            (isScrollable && element.scrollWidth > element.clientWidth);
+    }).map((element) => element.outerHTML.slice(0, 80));
+"""
+# The bytes that the graph's samples add up to.
+SUM_STORED_BYTES = """
+    const { samples } = await (await fetch("traffic.json")).json();
+    return samples.reduce((sum, [, sample]) => sum + sample.stored_bytes, 0);
 """
 
 
-@pytest.fixture
-def cluster():
-    with run_cluster("https") as cluster:
-        yield cluster
+def test_page_follows_an_upload_and_the_loss_of_nodes():
+    with open_dashboard("https") as page:
+        wait_until(lambda: len(page.get_texts("#grid [data-condition=healthy]")) == 12)
+        assert page.get_texts("#permits") == ["0 / 96"]
+        page.click_element("[data-disk='node1/disk2']")
+        page.wait_for_text("#details", "node1/disk2: healthy · set 0")
+
+        s3 = page.cluster.create_client()
+        start_upload(s3, MARKUP_KEY, 2_000_000)
+        page.wait_for_text("#uploads tr", f"masters/{MARKUP_KEY}", "2.0 MB", "12 of 12")
+
+        def upload_and_check_rate():
+            s3.put_object(Bucket=BUCKET, Key=MARKUP_KEY, Body=bytes(2_000_000))
+            return page.get_texts("#ingest")[0].endswith(("kB/s", "MB/s"))
+
+        wait_until(upload_and_check_rate)
+
+        first_node, *other_nodes = page.cluster.description["nodes"]
+        os.kill(first_node["pid"], signal.SIGKILL)
+        page.wait_for_text("#health", "at risk")
+        page.wait_for_text("#risks .key", f"masters/{MARKUP_KEY}")
+        assert len(page.get_texts("#grid [data-condition=down]")) == 4
+        assert page.get_texts("img") == []
+        # A script error or a request for an outside asset would be in the log.
+        assert page.browser.get_log("browser") == []
+
+        for node in other_nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        page.wait_for_text("#status-error", "no node accepts")
+        assert page.get_texts("#health") in (["unknown"], ["stale"])
 
 
-@pytest.fixture
-def dashboard_url(cluster):
-    command = build_command(cluster, "admin", "dashboard", "--port=0")
-    with run_process(command, stdout=subprocess.PIPE) as process:
-        yield process.stdout.readline().split()[-1]
-
-
-@pytest.fixture
-def browser(dashboard_url):
-    options = webdriver.ChromeOptions()
-    for flag in BROWSER_FLAGS.split():
-        options.add_argument(flag)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    service = webdriver.ChromeService(shutil.which("chromedriver") or "chromedriver")
-    with webdriver.Chrome(options, service) as browser:
-        browser.get(dashboard_url)
-        yield browser
-
-
-def get_texts(browser, selector):
-    script = "return [...document.querySelectorAll(arguments[0])].map((node) => node.innerText)"
-    return browser.execute_script(script, selector)
-
-
-def wait_for_text(browser, selector, expected):
-    wait_until(lambda: expected in get_texts(browser, selector))
-
-
-def test_page_follows_an_upload_and_the_loss_of_nodes(cluster, browser):
-    wait_for_text(browser, "#health", "healthy")
-    assert len(get_texts(browser, "#grid [data-condition=healthy]")) == 12
-    assert get_texts(browser, "#permits") == ["0 / 96"]
-    browser.find_element("css selector", "[aria-label^='node1/disk2']").click()
-    assert get_texts(browser, "#disk-details")[0].startswith("node1/disk2: healthy · set 0")
-
-    s3 = cluster.create_client()
-    s3.create_bucket(Bucket="masters")
-    target = {"Bucket": "masters", "Key": MARKUP_KEY}
-    upload_id = s3.create_multipart_upload(**target)["UploadId"]
-    s3.upload_part(**target, UploadId=upload_id, PartNumber=1, Body=bytes(2_000_000))
-    for expected in (f"masters/{MARKUP_KEY}", "2.0 MB", "12 of 12"):
-        wait_for_text(browser, "#uploads td", expected)
-
-    def upload_and_check_rate():
-        s3.put_object(**target, Body=bytes(2_000_000))
-        return get_texts(browser, "#ingest")[0].endswith(("kB/s", "MB/s"))
-
-    wait_until(upload_and_check_rate)
-
-    first_node, *other_nodes = cluster.description["nodes"]
-    os.kill(first_node["pid"], signal.SIGKILL)
-    wait_for_text(browser, "#health", "at risk")
-    wait_for_text(browser, "#risks td", f"masters/{MARKUP_KEY}")
-    assert len(get_texts(browser, "#grid [data-condition=down]")) == 4
-    # A script error or a request for an outside asset would be in the log.
-    assert browser.get_log("browser") == []
-
-    for node in other_nodes:
-        os.kill(node["pid"], signal.SIGKILL)
-    wait_until(lambda: "no node accepts" in get_texts(browser, "#status-error")[0])
-    assert get_texts(browser, "#health") == ["unknown"]
-
-
-def test_request_for_another_host_is_refused(dashboard_url):
-    with closing(HTTPConnection(urlsplit(dashboard_url).netloc)) as connection:
+def test_request_for_another_host_is_refused():
+    with (
+        run_cluster("http") as cluster,
+        serve_dashboard(cluster) as (url, _),
+        closing(HTTPConnection(urlsplit(url).netloc)) as connection,
+    ):
         connection.request("GET", "/status.json", headers={"Host": "site.example"})
         assert connection.getresponse().status == 403
+
+
+def test_graph_has_axes_and_survives_a_reload_a_restart_and_the_loss_of_a_node():
+    def wait_for_graph():
+        wait_until(lambda: page.browser.execute_script(SUM_STORED_BYTES) == 20_000_000)
+        page.wait_for_text("#chart .rate-tick", "4.0 MB/s")
+        area = page.find_element("#chart .series-stored")
+        assert page.browser.execute_script("return arguments[0].getBBox().height", area) > 100
+
+    with open_dashboard() as page:
+        s3 = page.cluster.create_client()
+        s3.put_object(Bucket=BUCKET, Key="master", Body=bytes(20_000_000))
+        wait_for_graph()
+        labels = page.get_texts("#chart .time-tick")
+        first, last = (int(it[:2]) * 60 + int(it[3:]) for it in (labels[0], labels[-1]))
+        assert 50 <= (last - first) % 1440 <= 60
+
+        page.browser.refresh()
+        wait_for_graph()
+        with serve_dashboard(page.cluster) as (url, _):
+            page.browser.get(url)
+            wait_for_graph()
+            os.kill(page.cluster.description["nodes"][0]["pid"], signal.SIGKILL)
+            page.browser.refresh()
+            wait_for_graph()
+
+
+def test_long_keys_and_narrow_windows_keep_the_layout():
+    with open_dashboard() as page:
+        s3 = page.cluster.create_client()
+        s3.put_object(Bucket=BUCKET, Key=LONG_KEY, Body=bytes(100_000))
+        start_upload(s3, LONG_KEY, 100_000)
+        os.kill(page.cluster.description["nodes"][2]["pid"], signal.SIGKILL)
+        page.set_fault("node0/disk0", "--capacity=1MB")
+        for selector in ("#uploads .key", "#risks .key"):
+            page.wait_for_text(selector, LONG_KEY)
+        page.wait_for_text(".problem code", "node0/disk0")
+        page.click_element("[data-disk='node0/disk0']")
+
+        for width in (1440, 1200, 800, 390):
+            metrics = {"width": width, "height": 844, "deviceScaleFactor": 1, "mobile": False}
+            page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+            wait_until(lambda: page.browser.execute_script(FIND_OVERFLOWS) == [])
+            key = page.find_element("#uploads .key")
+            assert key.size["height"] < 50 and key.size["width"] > 150
+        page.click_element("#uploads .key")
+        assert page.find_element("#uploads .key").size["height"] > 300
+        assert page.browser.execute_script(FIND_OVERFLOWS) == []

@@ -9,11 +9,13 @@ use barrow_maintenance::LostObjectDeletion;
 use barrow_maintenance::{FormatReport, ResetReport};
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{RiskCursor, RiskPage};
-use barrow_protocol::reports::{ClusterStatus, DiskStatus, Inspection, Verification};
+use barrow_protocol::reports::{ClusterStatus, DiskStatus, Inspection, UploadList, Verification};
 use barrow_types::{ObjectKey, SetId};
 use http::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::traffic::Traffic;
 
 pub const PATH_PREFIX: &str = "/_barrow/admin/";
 
@@ -42,9 +44,8 @@ pub struct GatewayStatus {
     pub version: String,
     #[serde(flatten)]
     pub admission: AdmissionStatus,
-    /// Body bytes exchanged with clients since the node started.
-    pub received_bytes: u64,
-    pub sent_bytes: u64,
+    #[serde(flatten)]
+    pub traffic: Traffic,
 }
 
 impl AdminCall for GetNodeReport {
@@ -92,25 +93,6 @@ impl AdminCall for VerifyObject {
 #[derive(Serialize, Deserialize)]
 pub struct ListUploads {
     pub limit: usize,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct UploadList {
-    /// Includes the uploads past the limit.
-    pub upload_count: usize,
-    pub uploads: Vec<UploadProgress>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct UploadProgress {
-    /// `bucket/key`.
-    pub name: String,
-    pub upload_id: String,
-    pub initiated_unix_ms: u64,
-    pub part_count: usize,
-    pub size: u64,
-    /// Disks that hold or are writing every part. `None` if the set did not answer.
-    pub common_holder_count: Option<usize>,
 }
 
 impl AdminCall for ListUploads {

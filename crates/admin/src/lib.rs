@@ -5,7 +5,7 @@ mod listing;
 mod revoke_key;
 mod secret_digests;
 mod stop_check;
-mod uploads;
+pub mod traffic;
 
 use std::sync::Arc;
 
@@ -26,6 +26,7 @@ use crate::calls::*;
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
 pub use crate::stop_check::CheckStop;
+use crate::traffic::{GetTrafficHistory, TrafficMonitor};
 use barrow_s3::{
     AdminAccess, AdminHandler, ErrorCode, QuorumRequirement, Result, S3Error, parse_version_id,
 };
@@ -36,6 +37,7 @@ pub struct AdminApi {
     pub admission: Admission,
     pub faults: FaultsConfig,
     pub metrics: PrometheusHandle,
+    pub traffic: Arc<TrafficMonitor>,
 }
 
 #[async_trait]
@@ -48,6 +50,7 @@ impl AdminHandler for AdminApi {
                 | GetLayout::NAME
                 | GetClusterStatus::NAME
                 | CheckStop::NAME
+                | GetTrafficHistory::NAME
                 | ListUploads::NAME,
             ) => AdminAccess::Monitor,
             Some(
@@ -69,6 +72,8 @@ impl AdminHandler for AdminApi {
                 | GetClusterStatus::NAME
                 | CheckStop::NAME
                 | GetSecretDigests::NAME
+                | GetTrafficHistory::NAME
+                | ListUploads::NAME
                 | ChangeFaults::NAME,
             ) => QuorumRequirement::Diagnostic,
             Some(FormatCluster::NAME | ResetSet::NAME) => QuorumRequirement::Recovery,
@@ -112,6 +117,9 @@ impl AdminApi {
             GetSecretDigests::NAME => encode_reply::<GetSecretDigests>(
                 self.node.config_summary.lock().secret_digests.clone(),
             ),
+            GetTrafficHistory::NAME => {
+                encode_reply::<GetTrafficHistory>(self.traffic.list_samples(decode_call(body)?))
+            }
             GetLayout::NAME => encode_reply::<GetLayout>(self.get_layout().await),
             ListAvailable::NAME => encode_reply::<ListAvailable>(
                 listing::list_available(&self.node.gateway, decode_call(body)?).await?,
@@ -126,7 +134,7 @@ impl AdminApi {
             }
             ListUploads::NAME => {
                 let ListUploads { limit } = decode_call(body)?;
-                encode_reply::<ListUploads>(uploads::list_uploads(&self.node, limit).await?)
+                encode_reply::<ListUploads>(administration.list_uploads(limit).await)
             }
             ListKeysAtRisk::NAME => {
                 let ListKeysAtRisk { set, start } = decode_call(body)?;
@@ -169,17 +177,11 @@ impl AdminApi {
     }
 
     fn get_node_report(&self) -> NodeReport {
-        let metrics = self.metrics.render();
-        let get_counter = |name| {
-            let parse_line = |line: &str| line.strip_prefix(name)?.trim().parse().ok();
-            metrics.lines().find_map(parse_line).unwrap_or(0)
-        };
         let gateway = GatewayStatus {
             node: self.node.cluster.map.get_node(self.node.cluster.node).name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             admission: self.admission.get_status(),
-            received_bytes: get_counter("barrow_s3_received_bytes_total"),
-            sent_bytes: get_counter("barrow_s3_sent_bytes_total"),
+            traffic: self.traffic.measure_traffic(),
         };
         NodeReport { gateway, disks: self.node.list_disk_statuses() }
     }

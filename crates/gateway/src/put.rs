@@ -32,11 +32,13 @@ impl Gateway {
     ) -> Result<PublishedObject, StoreError> {
         self.check_bucket_known(&request.key.bucket).await?;
         let mut put = Put::new(self, request, body.get_length());
-        if body.get_length() <= MAX_INLINE_SIZE {
-            put.store_inline(body).await
+        let object = if body.get_length() <= MAX_INLINE_SIZE {
+            put.store_inline(body).await?
         } else {
-            put.store_sharded(body).await
-        }
+            put.store_sharded(body).await?
+        };
+        crate::uploads::count_stored_bytes(object.size);
+        Ok(object)
     }
 }
 

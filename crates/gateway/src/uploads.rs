@@ -41,7 +41,9 @@ impl OpenUpload<'_> {
         let write = async {
             let part = key.set.write_part(key.get_upload_ref(id), request, body).await?;
             // An epoch that begins after this read takes its inventory after the part has won.
-            gateway.wait_until_open(&key, id).await.map(|_| part)
+            gateway.wait_until_open(&key, id).await?;
+            count_stored_bytes(part.size);
+            Ok(part)
         };
         write.await.map_err(|error| match error {
             StoreError::NoSuchUpload | StoreError::NoSuchBucket => error,
@@ -52,6 +54,11 @@ impl OpenUpload<'_> {
             _ => error,
         })
     }
+}
+
+/// Counts a part or an object that is about to be acknowledged.
+pub(crate) fn count_stored_bytes(size: u64) {
+    metrics::counter!("barrow_s3_stored_bytes_total").increment(size);
 }
 
 impl Gateway {

@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::DiskState;
 use barrow_protocol::reports::SetStatus;
 use barrow_replica::DiskSlot;
 use barrow_runtime::Environment;
-use barrow_types::SetId;
+use barrow_types::{MemberSet, SetId};
 use futures::future::join_all;
 use metrics::gauge;
 use tokio::time::{sleep, timeout};
@@ -32,7 +31,7 @@ pub async fn export_gauges(environment: Environment, slots: Vec<Arc<DiskSlot<Mai
 fn export_disk(slot: &DiskSlot<MaintainedReplica>) {
     let disk = get_disk_status(slot);
     let labels = [("disk", disk.id.clone()), ("set", disk.set.to_string())];
-    let is_live = disk.state == DiskState::Serving && !disk.is_stalled && disk.error.is_none();
+    let is_live = disk.is_working();
     gauge!("barrow_disk_live", &labels).set(f64::from(is_live));
     let failing_count = disk.workers.iter().filter(|worker| worker.is_failing).count();
     gauge!("barrow_disk_failing_workers", &labels).set(failing_count as f64);
@@ -71,7 +70,7 @@ async fn summarize_if_coordinator(replica: Arc<MaintainedReplica>) -> Option<Set
     if !replica.set.is_coordinator(replica.member).await {
         return None;
     }
-    replica.summarize_set().await.ok()
+    replica.summarize_set(MemberSet::ALL).await.ok()
 }
 
 fn export_histograms(status: &SetStatus) {

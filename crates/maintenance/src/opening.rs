@@ -36,7 +36,11 @@ pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> DiskStatus {
         Ok(replica) => describe_open_disk(&replica),
         Err(ClosedDisk { state, reason }) => DiskStatus::new(name, slot.set.id, state, reason),
     };
-    DiskStatus { has_injected_faults: slot.io.get_faults() != Default::default(), ..status }
+    DiskStatus {
+        path: slot.set.get_member_directory(slot.member).map(str::to_owned),
+        has_injected_faults: slot.io.get_faults() != Default::default(),
+        ..status
+    }
 }
 
 fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {

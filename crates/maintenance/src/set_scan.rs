@@ -43,13 +43,14 @@ impl SetScan {
 }
 
 impl MaintainedReplica {
-    /// Returns the open uploads as `describe_uploads` sees them on the members that answer, and then
+    /// Returns the open uploads as `describe_uploads` sees them on the `members` that answer, and then
     /// the scan. In that order, an upload that is published meanwhile is in at least one of them.
     pub(crate) async fn scan_uploads_and_objects<T>(
         &self,
+        members: MemberSet,
         describe_uploads: impl Fn(MemberSet) -> T,
     ) -> DiskResult<(T, SetScan)> {
-        let polled = self.refresh_uploads().await?;
+        let polled = self.refresh_uploads(members).await?;
         let uploads = describe_uploads(polled);
         let scan = self.scan_set(polled).await;
         // A member answers a poll from memory, but a scan only if its device works.

@@ -7,9 +7,9 @@ use barrow_protocol::messages::{
     AnnounceExpansions, AssessStop, CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard,
     ExchangeStarts, FormatDisk, GetConfigSummary, GetGatewayLoad, IsPutRunning, IsUploadIdle,
     ListChangedUploads, ListDiskStatuses, ListFiles, ListKeysAtRisk, ListMissingHolders,
-    ListOpenUploads, ListVersions, Ping, Propose, ReadClock, ReadCopies, ReadFormatState,
-    ReadInventory, ReadInventoryForCatchUp, ReadManifest, ReadRevocations, ReadShard,
-    ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion, ReserveUpload,
+    ListOpenUploads, ListUploadProgress, ListVersions, Ping, Propose, ReadClock, ReadCopies,
+    ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest, ReadRevocations,
+    ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion, ReserveUpload,
     RestoreRegisters, ScanClaims, ScanIndexes, StartRepair, StartScrub, StoreManifest, StoreRecord,
     SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard, WriteRebuiltShard, WriteShard,
 };
@@ -36,6 +36,7 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_disk_call::<MaintainedReplica, ListKeysAtRisk>();
     router.add_disk_call::<MaintainedReplica, SummarizeSet>();
     router.add_disk_call::<MaintainedReplica, AssessStop>();
+    router.add_disk_call::<MaintainedReplica, ListUploadProgress>();
 
     router.add_disk_call::<Replica, ExchangeStarts>();
     router.add_disk_call::<Replica, ListVersions>();

@@ -1,5 +1,7 @@
 //! The reports that the admin commands print. Their field names are the JSON interface.
 
+use std::time::Duration;
+
 use barrow_disk::DiskState;
 use barrow_types::{MemberSet, ObjectKey, PartNumber, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
@@ -107,6 +109,8 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskStatus {
     pub id: String,
+    /// The disk's directory on its node. `None` if the reporting node's configuration lacks it.
+    pub path: Option<String>,
     pub set: u32,
     pub state: DiskState,
     /// Why the disk is out of service.
@@ -133,6 +137,7 @@ impl DiskStatus {
     pub fn new(id: &str, set: SetId, state: DiskState, error: Option<String>) -> Self {
         Self {
             id: id.to_owned(),
+            path: None,
             set: set.0,
             state,
             error,
@@ -150,6 +155,11 @@ impl DiskStatus {
             scrub: ScrubStatus::default(),
             workers: Vec::new(),
         }
+    }
+
+    /// Returns whether the disk serves, completes I/O and passes its probes.
+    pub fn is_working(&self) -> bool {
+        self.state == DiskState::Serving && !self.is_stalled && self.error.is_none()
     }
 }
 
@@ -185,6 +195,8 @@ pub struct ScrubStatus {
 pub struct SetStatus {
     pub set: u32,
     pub health: Health,
+    /// Whether a disk has reported on the set. If none has, all counts are 0.
+    pub has_answered: bool,
     pub disks: Vec<String>,
     pub live_disk_count: usize,
     /// Whether a disk is behind in checking changed objects, whose holders may be fewer than counted.
@@ -210,6 +222,8 @@ pub struct LoadStatus {
     pub bytes_per_second: Option<u64>,
     pub free_bytes: u64,
     pub capacity_bytes: u64,
+    /// Whether the set refuses new uploads for lack of space.
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -335,6 +349,37 @@ pub struct UploadStatus {
 pub struct DegradedUpload {
     pub upload_id: String,
     pub object: DegradedObject,
+}
+
+/// An upload's rate is the average over this time. One without a part in it is idle.
+pub const UPLOAD_RATE_WINDOW: Duration = Duration::from_mins(1);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct UploadList {
+    /// Includes the uploads past the limit.
+    pub upload_count: usize,
+    pub uploads: Vec<UploadProgress>,
+    /// The sets that did not answer, whose uploads are neither listed nor counted.
+    pub unavailable_sets: Vec<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct UploadProgress {
+    /// `bucket/key`.
+    pub name: String,
+    pub upload_id: String,
+    pub set: u32,
+    pub initiated_unix_ms: u64,
+    pub age_seconds: u64,
+    pub part_count: usize,
+    pub size: u64,
+    pub bytes_per_second: u64,
+    /// `None` before the first part.
+    pub seconds_since_last_part: Option<u64>,
+    pub is_idle: bool,
+    /// Live disks that hold or are writing every part. `None` if too few have been examined, and
+    /// the parts may then be outdated.
+    pub common_holder_count: Option<usize>,
 }
 
 /// The runs of one kind of background work, since its disk was opened.

@@ -11,9 +11,14 @@ use barrow_placement::ClusterMap;
 use barrow_types::NodeId;
 use bytes::Bytes;
 use futures::TryFutureExt;
-use tokio::time::timeout;
+use http::Method;
+use tokio::time::{sleep, timeout};
 
 use super::probe::race_probes;
+
+/// How often a node is probed while it prepares a report.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REPORT_RETRIES: usize = 2;
 
 pub struct AdminClient {
     pub map: Arc<ClusterMap>,
@@ -43,8 +48,17 @@ impl AdminClient {
         Ok(Self { map: config.map.clone(), older_node_count, node_clients, other_keys })
     }
 
-    /// Sends `call` to a node that answers, which executes it for the whole cluster.
+    /// Sends `call` to a node that answers, which executes it for the whole cluster. A call that
+    /// only reads moves to another node if that one stops answering.
     pub async fn call_cluster<C: AdminCall>(&self, call: &C) -> Result<C::Reply> {
+        let retry_count = if C::METHOD == Method::GET { MAX_REPORT_RETRIES } else { 0 };
+        for _ in 0..retry_count {
+            let node = self.find_live_node(0).await?;
+            tokio::select! {
+                reply = self.send_call(node, call) => return reply,
+                () = self.wait_until_unresponsive(node) => {}
+            }
+        }
         self.send_call(self.find_live_node(0).await?, call).await
     }
 
@@ -63,6 +77,13 @@ impl AdminClient {
         race_probes(self.map.list_nodes().skip(first_index).map(probe_node))
             .await
             .context("no node accepts admin calls")
+    }
+
+    async fn wait_until_unresponsive(&self, node: NodeId) {
+        sleep(PROBE_INTERVAL).await;
+        while self.send_call(node, &GetNodeReport).await.is_ok() {
+            sleep(PROBE_INTERVAL).await;
+        }
     }
 
     async fn send_request(&self, node: NodeId, request: &Request) -> Result<Response, Error> {

@@ -8,6 +8,7 @@ mod maintenance;
 mod objects;
 mod output;
 mod probe;
+mod problems;
 mod risks;
 mod status;
 mod stop_check;

@@ -2,11 +2,10 @@
 
 use std::io::{self, Write};
 
-use barrow_admin::calls::UploadList;
-use barrow_protocol::reports::{Inspection, Verification};
+use barrow_protocol::reports::{Inspection, UploadList, Verification};
 use barrow_types::{READ_QUORUM, SET_SIZE};
 
-use super::output::{escape_name, format_bytes, format_health};
+use super::output::{escape_name, format_age, format_bytes, format_health};
 
 pub fn write_inspection(output: &mut dyn Write, inspection: &Inspection) -> io::Result<()> {
     let describe_holders = |holders: &[String]| {
@@ -67,16 +66,27 @@ pub fn write_verification(output: &mut dyn Write, verification: &Verification) -
 pub fn write_uploads(output: &mut dyn Write, list: &UploadList) -> io::Result<()> {
     if let Some(first) = list.uploads.first() {
         let width = first.upload_id.len();
-        writeln!(output, "{:width$}  PARTS       SIZE  HOLDERS  KEY", "UPLOAD")?;
+        let columns = "    AGE  PARTS       SIZE         RATE  LAST PART  HOLDERS  KEY";
+        writeln!(output, "{:width$}  {columns}", "UPLOAD")?;
     }
     for upload in &list.uploads {
         let holders = upload.common_holder_count.map_or("?".to_owned(), |count| count.to_string());
         let (size, name) = (format_bytes(upload.size), escape_name(&upload.name));
+        let (id, part_count, age) =
+            (&upload.upload_id, upload.part_count, format_age(upload.age_seconds));
+        let rate = match upload.is_idle {
+            true => "idle".to_owned(),
+            false => format!("{}/s", format_bytes(upload.bytes_per_second)),
+        };
+        let last_part = upload.seconds_since_last_part.map_or("none".to_owned(), format_age);
         writeln!(
             output,
-            "{}  {:>5}  {size:>9}  {holders:>7}  {name}",
-            upload.upload_id, upload.part_count
+            "{id}  {age:>7}  {part_count:>5}  {size:>9}  {rate:>11}  {last_part:>9}  {holders:>7}  {name}"
         )?;
     }
-    writeln!(output, "Shown: {} of {} uploads in progress.", list.uploads.len(), list.upload_count)
+    let (shown_count, upload_count) = (list.uploads.len(), list.upload_count);
+    writeln!(output, "Shown: {shown_count} of {upload_count} uploads in progress.")?;
+    list.unavailable_sets.iter().try_for_each(|set| {
+        writeln!(output, "Set {set} does not answer, so its uploads are missing.")
+    })
 }

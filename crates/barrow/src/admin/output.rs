@@ -60,6 +60,26 @@ pub fn format_bytes(byte_count: u64) -> String {
     ByteSize(byte_count).display().si().to_string()
 }
 
+/// Returns 0 if `total_bytes` is 0, as it is for a disk or set that has not reported.
+pub fn compute_used_fraction(free_bytes: u64, total_bytes: u64) -> f64 {
+    total_bytes.saturating_sub(free_bytes) as f64 / total_bytes.max(1) as f64
+}
+
+pub fn format_fullness(free_bytes: u64, total_bytes: u64) -> String {
+    let used_percent = 100.0 * compute_used_fraction(free_bytes, total_bytes);
+    format!("{used_percent:.0}% full, {} free", format_bytes(free_bytes))
+}
+
+/// Uses the largest unit of which there are at least 2.
+pub fn format_age(seconds: u64) -> String {
+    match seconds {
+        ..120 => format!("{seconds} s"),
+        120..7200 => format!("{} min", seconds / 60),
+        7200..172_800 => format!("{} h", seconds / 3600),
+        _ => format!("{} d", seconds / 86_400),
+    }
+}
+
 pub fn format_health(health: Health) -> StyledObject<&'static str> {
     match health {
         Health::Healthy => style("healthy").green(),

@@ -11,28 +11,42 @@ use barrow_admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
 use barrow_admission::AdmissionStatus;
 use barrow_disk::DiskState;
 use barrow_protocol::reports::{
-    ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, LoadStatus, NodeStatus,
+    ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, LoadStatus,
 };
-use barrow_types::{READ_QUORUM, SET_SIZE};
+use barrow_types::READ_QUORUM;
+use console::style;
 use futures::future::{TryFutureExt, join_all};
 use serde::Serialize;
 use serde_json::json;
 
 use super::AdminClient;
-use super::access::{list_configuration_differences, list_configured_revoked_keys};
 use super::output::{
-    escape_name, format_bytes, format_health, print_report, summarize_first_lines, summarize_lines,
+    escape_name, format_bytes, format_fullness, print_report, summarize_first_lines,
+    summarize_lines,
 };
+use super::problems::{Headline, Problem, Severity, create_headline, list_problems};
 
 #[derive(Serialize)]
 pub struct StatusReport {
     #[serde(flatten)]
     cluster: ClusterStatus,
+    headline: Headline,
+    /// The most severe first.
+    problems: Vec<Problem>,
     /// The bytes of objects that the sets can still take, and that they could if they were empty.
     usable_free_bytes: u64,
     usable_bytes: u64,
     /// The nodes whose S3 port answered.
     gateways: Vec<GatewayStatus>,
+}
+
+impl StatusReport {
+    /// The workers are most of the JSON, and `problems` has those that fail.
+    pub fn omit_workers(mut self) -> Self {
+        let disks = self.cluster.nodes.iter_mut().flat_map(|node| &mut node.disks);
+        disks.for_each(|disk| disk.workers.clear());
+        self
+    }
 }
 
 pub async fn fetch_status(client: &AdminClient) -> Result<StatusReport> {
@@ -44,12 +58,10 @@ pub async fn fetch_status(client: &AdminClient) -> Result<StatusReport> {
     let loads = cluster.sets.iter().map(|set| set.load);
     let usable_free_bytes = loads.clone().map(|load| load.free_bytes).sum();
     let usable_bytes = loads.map(|load| load.capacity_bytes).sum();
-    Ok(StatusReport {
-        cluster,
-        usable_free_bytes,
-        usable_bytes,
-        gateways: gateways.into_iter().flatten().collect(),
-    })
+    let gateways: Vec<_> = gateways.into_iter().flatten().collect();
+    let problems = list_problems(&cluster, &gateways);
+    let headline = create_headline(cluster.health, &problems);
+    Ok(StatusReport { cluster, headline, problems, usable_free_bytes, usable_bytes, gateways })
 }
 
 pub async fn print_status(client: &AdminClient, is_json: bool) -> Result<ExitCode> {
@@ -81,33 +93,50 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     let versions: BTreeSet<_> = gateways.iter().map(|gateway| gateway.version.as_str()).collect();
     let versions = Vec::from_iter(versions).join(" and ");
     let healthy_set_count = cluster.sets.iter().filter(|set| set.health == Health::Healthy).count();
-    writeln!(output, "Health   {}", format_health(cluster.health))?;
+    let headline = style(&report.headline.text);
+    let headline = match report.headline.severity {
+        Some(Severity::Critical) => headline.red(),
+        Some(_) => headline.yellow(),
+        None => headline.green(),
+    };
+    writeln!(output, "Health   {headline}")?;
     writeln!(output, "Nodes    {up_count} of {} up, version {versions}", cluster.nodes.len())?;
     writeln!(output, "Disks    {}", describe_disks(cluster))?;
     writeln!(output, "Sets     {healthy_set_count} of {} healthy", cluster.sets.len())?;
     let [free, total] = [report.usable_free_bytes, report.usable_bytes].map(format_bytes);
     writeln!(output, "Space    {free} free for objects, of {total}")?;
-    writeln!(output, "Objects  {}", describe_holders(cluster.objects_by_live_holders))?;
-    writeln!(output, "Uploads  {}", describe_holders(cluster.uploads_by_live_holders))?;
+    let omission = match cluster.sets.iter().filter(|set| !set.has_answered).count() {
+        0 => String::new(),
+        set_count => format!(", apart from those of {set_count} sets that do not answer"),
+    };
+    writeln!(output, "Objects  {}{omission}", describe_holders(cluster.objects_by_live_holders))?;
+    writeln!(output, "Uploads  {}{omission}", describe_holders(cluster.uploads_by_live_holders))?;
     writeln!(output, "Queues   {}", describe_queues(gateways))?;
     writeln!(output, "Repair   {}", describe_repair(cluster))?;
     writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
-    for (heading, lines) in [
-        ("Load by set, the busiest first", list_set_loads(cluster)),
-        ("Nodes and disks with problems", list_hardware_problems(cluster)),
-        ("Background work that keeps failing", list_failing_workers(cluster)),
-        ("Configurations that differ", list_configuration_differences(&cluster.configuration)),
-        (
-            "Revoked keys that are still configured",
-            list_configured_revoked_keys(&cluster.configuration),
-        ),
-        ("Sets at risk or unknown", list_set_problems(cluster)),
-    ] {
-        if !lines.is_empty() {
-            writeln!(output, "\n{heading}:{}", summarize_lines(&lines))?;
-        }
+    write_problems(output, &report.problems)?;
+    let loads = list_set_loads(cluster);
+    if !loads.is_empty() {
+        writeln!(output, "\nLoad by set, the busiest first:{}", summarize_lines(&loads))?;
     }
     write_key_problems(output, cluster)
+}
+
+/// Problems with the same next step form one list, so that no kind hides another by its number.
+fn write_problems(output: &mut dyn Write, problems: &[Problem]) -> io::Result<()> {
+    let mut groups: Vec<(&str, Vec<String>)> = Vec::new();
+    for problem in problems {
+        let line = escape_name(&problem.to_string());
+        match groups.iter_mut().find(|(next_step, _)| *next_step == problem.next_step) {
+            Some((_, lines)) => lines.push(line),
+            None => groups.push((problem.next_step, vec![line])),
+        }
+    }
+    for (index, (next_step, lines)) in groups.into_iter().enumerate() {
+        let heading = if index == 0 { "\nProblems:" } else { "" };
+        writeln!(output, "{heading}{}\n    Next step: {next_step}", summarize_lines(&lines))?;
+    }
+    Ok(())
 }
 
 fn write_key_problems(output: &mut dyn Write, status: &ClusterStatus) -> io::Result<()> {
@@ -133,7 +162,8 @@ fn write_key_problems(output: &mut dyn Write, status: &ClusterStatus) -> io::Res
 
 fn describe_disks(status: &ClusterStatus) -> String {
     let disks = list_disks(status);
-    let serving_count = disks.clone().filter(|disk| disk.state == DiskState::Serving).count();
+    let is_serving = |disk: &&DiskStatus| disk.state == DiskState::Serving && !disk.is_stalled;
+    let serving_count = disks.clone().filter(is_serving).count();
     let available = format_bytes(disks.clone().map(|disk| disk.available_bytes).sum());
     let total = format_bytes(disks.clone().map(|disk| disk.total_bytes).sum());
     let faults = match disks.clone().filter(|disk| disk.has_injected_faults).count() {
@@ -209,71 +239,18 @@ pub fn describe_scrub(status: &ClusterStatus) -> String {
     format!("{progress}, {verified} verified, {corrupt_count} corrupt shards found")
 }
 
-/// The most severe come first, because a long list is cut off.
-fn list_hardware_problems(status: &ClusterStatus) -> Vec<String> {
-    let describe_node =
-        |node: &NodeStatus| Some(format!("{}: down: {}", node.name, node.error.as_ref()?));
-    let up_nodes = status.nodes.iter().filter(|node| node.error.is_none());
-    let mut disks: Vec<_> = up_nodes.flat_map(|node| &node.disks).collect();
-    disks.sort_by_key(|disk| {
-        (disk.state == DiskState::Serving, disk.error.is_none(), !disk.is_stalled)
-    });
-    let disk_lines = disks.into_iter().filter_map(describe_disk_problem);
-    status.nodes.iter().filter_map(describe_node).chain(disk_lines).collect()
-}
-
-fn describe_disk_problem(disk: &DiskStatus) -> Option<String> {
-    let state = disk.state.to_string();
-    let conditions = [
-        (disk.state != DiskState::Serving).then_some(state.as_str()),
-        disk.error.as_deref(),
-        disk.is_stalled.then_some("stalled"),
-        disk.is_slow.then_some("slow"),
-        disk.is_full.then_some("full"),
-    ];
-    let conditions: Vec<_> = conditions.into_iter().flatten().collect();
-    (!conditions.is_empty())
-        .then(|| format!("{} (set {}): {}", disk.id, disk.set, conditions.join("; ")))
-}
-
-fn list_failing_workers(status: &ClusterStatus) -> Vec<String> {
-    let mut lines = Vec::new();
-    for disk in list_disks(status) {
-        for worker in disk.workers.iter().filter(|worker| worker.is_failing) {
-            let error = worker.last_error.as_deref().unwrap_or_default();
-            lines.push(format!(
-                "{} {}: {} failures in a row: {error}",
-                disk.id, worker.name, worker.consecutive_failures
-            ));
-        }
-    }
-    lines
-}
-
 fn list_set_loads(status: &ClusterStatus) -> Vec<String> {
     let mut sets: Vec<_> = status.sets.iter().filter(|set| set.load.capacity_bytes > 0).collect();
     sets.sort_by_key(|set| (Reverse(set.load.active_uploads), set.load.free_bytes));
     let lines = sets.into_iter().map(|set| {
-        let LoadStatus { active_uploads, bytes_per_second, free_bytes, capacity_bytes } = set.load;
+        let LoadStatus { active_uploads, bytes_per_second, free_bytes, capacity_bytes, .. } =
+            set.load;
         let rate = bytes_per_second.map(|rate| format!(", up to {}/s", format_bytes(rate)));
-        let used_percent = 100.0 * (1.0 - free_bytes as f64 / capacity_bytes as f64);
+        let fullness = format_fullness(free_bytes, capacity_bytes);
         let (set, rate) = (set.set, rate.unwrap_or_default());
-        format!("set {set}: {active_uploads} active uploads{rate}, {used_percent:.0}% full")
+        format!("set {set}: {active_uploads} active uploads{rate}, {fullness}")
     });
     lines.collect()
-}
-
-fn list_set_problems(status: &ClusterStatus) -> Vec<String> {
-    let sets = status.sets.iter().filter(|set| set.health > Health::Degraded);
-    sets.map(|set| {
-        format!(
-            "set {}: {}, {} of {SET_SIZE} disks live",
-            set.set,
-            format_health(set.health),
-            set.live_disk_count
-        )
-    })
-    .collect()
 }
 
 fn describe_problems(mut objects: Vec<&DegradedObject>) -> Vec<String> {

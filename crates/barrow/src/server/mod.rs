@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use barrow_admin::AdminApi;
+use barrow_admin::traffic::TrafficMonitor;
 use barrow_admission::{Admission, Limits};
 use barrow_config::{AdmissionConfig, Config, S3Config};
 use barrow_disk::Volume;
@@ -81,6 +82,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
             node: node.clone(),
             admission: admission.clone(),
             faults: config.faults.clone(),
+            traffic: TrafficMonitor::start(metrics.clone()),
             metrics,
         }),
         config: S3Config { max_connections, ..config.s3.clone() },

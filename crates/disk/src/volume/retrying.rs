@@ -27,6 +27,7 @@ struct RetryingFile {
 fn add_path<T>(path: &str, result: io::Result<T>) -> io::Result<T> {
     result.map_err(|error| match Errno::from_io_error(&error) {
         None | Some(Errno::NOENT | Errno::EXIST | Errno::MFILE | Errno::NFILE) => error,
+        Some(_) if path.is_empty() => error,
         Some(_) => io::Error::new(error.kind(), format!("{path}: {error}")),
     })
 }

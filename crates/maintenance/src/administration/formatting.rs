@@ -136,7 +136,7 @@ impl Administration {
         if formatted_count >= READ_QUORUM {
             return Err(FormatError::SetNotLost { set: set.id.0, formatted_count });
         }
-        let previous_status = self.get_set_status(set, state.formatted).await;
+        let previous_status = self.get_set_status(set, state.formatted, MemberSet::EMPTY).await;
         let target = LostSet { set: set.clone(), survivors: state.formatted };
         let lost = self.list_lost_sets().await;
         let restoration = async {

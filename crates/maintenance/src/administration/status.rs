@@ -10,6 +10,7 @@ use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
 use futures::future::join_all;
 
 use super::Administration;
+use super::responsive::request_report;
 use crate::set_summary::create_set_status;
 
 impl Administration {
@@ -22,20 +23,19 @@ impl Administration {
         let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
         let get_set_status = |set| {
             let disks = SetClient::clone(set).disks;
-            let select_members = |state| -> MemberSet {
-                let statuses = disks
-                    .iter()
-                    .map(|disk| &nodes[disk.node.0 as usize].disks[usize::from(disk.index)]);
-                let selected = statuses
-                    .enumerate()
-                    .filter(|(_, disk)| disk.state == state && !disk.is_stalled);
-                selected.map(|(member, _)| member).collect()
+            let select_members = |is_selected: &dyn Fn(&NodeStatus, &DiskStatus) -> bool| {
+                let is_member_selected = |&member: &usize| {
+                    let node = &nodes[disks[member].node.0 as usize];
+                    is_selected(node, &node.disks[usize::from(disks[member].index)])
+                };
+                MemberSet::from_iter((0..SET_SIZE).filter(is_member_selected))
             };
-            let serving = select_members(DiskState::Serving);
-            self.get_set_status(
-                set,
-                if serving.is_empty() { select_members(DiskState::CatchingUp) } else { serving },
-            )
+            let unresponsive =
+                select_members(&|node, disk| node.error.is_some() || disk.is_stalled);
+            let candidates = [DiskState::Serving, DiskState::CatchingUp]
+                .map(|state| select_members(&|_, disk| disk.state == state) - unresponsive);
+            let candidates = candidates.into_iter().find(|members| !members.is_empty());
+            self.get_set_status(set, candidates.unwrap_or_default(), unresponsive)
         };
         let sets = join_all(clients.iter().map(get_set_status)).await;
 
@@ -76,8 +76,9 @@ impl Administration {
             let reason = || Some("its node does not answer".to_owned());
             let disks = self.cluster.get_map().list_disks(node);
             disks
-                .map(|id| {
-                    DiskStatus::new(
+                .map(|id| DiskStatus {
+                    path: self.cluster.config.disk_directories.get(&id).cloned(),
+                    ..DiskStatus::new(
                         &self.cluster.get_map().get_disk_name(id),
                         self.cluster.get_map().locate_disk(id).0,
                         DiskState::Failed,
@@ -103,9 +104,15 @@ fn combine_repair_statuses<'a>(disks: impl Iterator<Item = &'a DiskStatus>) -> R
 }
 
 impl Administration {
-    /// Asks `candidates` in turn to summarize `set`.
-    pub(crate) async fn get_set_status(&self, set: &SetClient, candidates: MemberSet) -> SetStatus {
-        let status = set.call_first_member(candidates, &SummarizeSet).await;
+    /// Asks `candidates` in turn to summarize `set`, without waiting for `unresponsive`.
+    pub(crate) async fn get_set_status(
+        &self,
+        set: &SetClient,
+        candidates: MemberSet,
+        unresponsive: MemberSet,
+    ) -> SetStatus {
+        let status =
+            request_report(set, candidates, unresponsive, |members| SummarizeSet { members }).await;
         status.unwrap_or_else(|| create_set_status(set))
     }
 }

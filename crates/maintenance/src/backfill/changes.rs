@@ -12,15 +12,14 @@ use crate::maintained::MaintainedReplica;
 use crate::upload_tracker::Poll;
 
 impl MaintainedReplica {
-    /// Tells the tracker of `disk` what has changed, and returns the members that answered.
-    pub(crate) async fn poll_changes(&self) -> DiskResult<MemberSet> {
+    /// Tells the tracker what has changed on `members`, and returns those that answered.
+    pub(crate) async fn poll_changes(&self, members: MemberSet) -> DiskResult<MemberSet> {
         let (state, started_at) = (&self.backfill, Instant::now());
         let cursors = state.tracker.lock().get_cursors();
-        let calls = cursors
-            .into_iter()
-            .enumerate()
-            .map(|(member, after)| self.set.call_member(member, &ListChangedUploads { after }));
-        let replies: Vec<_> = (join_all(calls).await.into_iter().enumerate())
+        let calls = members.iter().map(|member| {
+            self.set.call_member(member, &ListChangedUploads { after: cursors[member] })
+        });
+        let replies: Vec<_> = (members.iter().zip(join_all(calls).await))
             .filter_map(|(member, reply)| Some((member, reply.ok()?.value)))
             .collect();
         let live: MemberSet = replies.iter().map(|&(member, _)| member).collect();

@@ -46,7 +46,7 @@ async fn run_polls(replica: &MaintainedReplica) {
         }
         let interval = replica.config.repair.inventory_interval;
         state.tracker.lock().schedule_audits(interval, AUDITS_PER_POLL);
-        if worker.record_run(replica.refresh_uploads().await).is_some() {
+        if worker.record_run(replica.refresh_uploads(MemberSet::ALL).await).is_some() {
             state.round_requested.notify_one();
         }
     }
@@ -74,10 +74,10 @@ async fn run_examinations(replica: &MaintainedReplica) {
 }
 
 impl MaintainedReplica {
-    /// Brings the tracker of `disk` up to date, and returns the members that answered.
-    pub(crate) async fn refresh_uploads(&self) -> DiskResult<MemberSet> {
+    /// Brings the tracker of `disk` up to date, and returns those of `members` that answered.
+    pub(crate) async fn refresh_uploads(&self, members: MemberSet) -> DiskResult<MemberSet> {
         let state = &self.backfill;
-        let live = self.poll_changes().await?;
+        let live = self.poll_changes(members).await?;
         let polled_at = Instant::now();
         let examine_due_uploads = async {
             while !state.tracker.lock().list_due_uploads(polled_at).is_empty() {

@@ -1,5 +1,6 @@
 //! Counts the objects of one set by their live holders. One member does it for the set.
 
+mod progress;
 pub(crate) mod risks;
 mod stop_impact;
 pub(crate) mod uploads;
@@ -28,9 +29,10 @@ const MIN_OBJECT_COUNT_FOR_REUSE: u64 = 50_000;
 const REUSE_FACTOR: u32 = 200;
 
 impl MaintainedReplica {
-    pub(crate) async fn summarize_set(&self) -> DiskResult<SetStatus> {
-        let (uploads, scan) =
-            self.scan_uploads_and_objects(|live| self.list_upload_redundancies(live)).await?;
+    pub(crate) async fn summarize_set(&self, members: MemberSet) -> DiskResult<SetStatus> {
+        let (uploads, scan) = self
+            .scan_uploads_and_objects(members, |live| self.list_upload_redundancies(live))
+            .await?;
         let mut status = self.summarize_objects(scan).await?;
         status.health = uploads.iter().map(|it| it.get_health()).fold(status.health, Health::max);
         status.uploads = summarize_uploads(uploads);
@@ -129,12 +131,15 @@ impl Tally {
 }
 
 impl DiskHandler<SummarizeSet> for MaintainedReplica {
-    async fn handle_call(self: &Arc<Self>, _: SummarizeSet) -> DiskResult<SetStatus> {
-        let (status, load) = futures::join!(self.summarize_set(), self.set.measure_load());
+    async fn handle_call(self: &Arc<Self>, call: SummarizeSet) -> DiskResult<SetStatus> {
+        let (status, load) =
+            futures::join!(self.summarize_set(call.members), self.set.measure_load());
         let SetLoad { uploads, bytes_per_second, free_bytes, capacity_bytes, .. } = load;
         let active_uploads = uploads.active_count;
-        let load = LoadStatus { active_uploads, bytes_per_second, free_bytes, capacity_bytes };
-        Ok(SetStatus { load, ..status? })
+        let is_full = load.is_full();
+        let load =
+            LoadStatus { active_uploads, bytes_per_second, free_bytes, capacity_bytes, is_full };
+        Ok(SetStatus { load, has_answered: true, ..status? })
     }
 }
 

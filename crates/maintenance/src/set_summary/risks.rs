@@ -48,7 +48,7 @@ impl MaintainedReplica {
         &self,
         start: Option<UploadRef>,
     ) -> DiskResult<(RiskPage, usize)> {
-        let (live, mut page) = (self.refresh_uploads().await?, RiskPage::default());
+        let (live, mut page) = (self.refresh_uploads(MemberSet::ALL).await?, RiskPage::default());
         for upload in self.list_upload_redundancies(live) {
             if Some(upload.upload) < start || upload.live_holders >= WRITE_QUORUM {
                 continue;

@@ -4,6 +4,7 @@
 //! member reports a change. All times are monotonic, so a wrong clock hides no part.
 
 mod dependence;
+mod progress;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,8 @@ use barrow_types::{
 use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast};
 use tokio::time::Instant;
+
+use self::progress::Arrival;
 
 /// Status ignores a new part for at most this long, so that stragglers do not degrade a busy set.
 /// The rest of the documented 30 s allows for an index that learns of the upload late.
@@ -65,6 +68,8 @@ struct MemberState {
 
 struct Part {
     attempt: (PartNumber, PartVersion),
+    size: u64,
+    arrival: Arrival,
     holders: MemberSet,
     pending: MemberSet,
     counted_from: Instant,
@@ -267,8 +272,15 @@ impl Tracker {
             let index = entry.parts.binary_search_by_key(&attempt, |part| part.attempt);
             let known = index.ok().map(|index| &entry.parts[index]);
             let grace_end = known.map_or(absent_at + GRACE_PERIOD, |part| part.counted_from);
+            let arrival = Arrival {
+                signed_at: info.modified,
+                absent_at: has_grace.then_some(absent_at),
+                present_at: started_at,
+            };
             Part {
                 attempt,
+                size: info.size,
+                arrival: known.map_or(arrival, |part| part.arrival),
                 holders: holders | known.map_or(MemberSet::EMPTY, |part| part.holders & retained),
                 pending,
                 counted_from: if has_grace { grace_end } else { started_at },

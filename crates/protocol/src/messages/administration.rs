@@ -5,11 +5,11 @@ use std::time::Duration;
 use barrow_config::ConfigSummary;
 use barrow_disk::{DiskResult, FaultChange, STALL_THRESHOLD};
 use barrow_types::version::VersionReport;
-use barrow_types::{DiskId, Incarnation, UploadRef};
+use barrow_types::{DiskId, Incarnation, MemberSet, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, MemberAddress, NodeCall};
-use crate::reports::{DiskStatus, KeyAtRisk, SetStatus};
+use crate::reports::{DiskStatus, KeyAtRisk, SetStatus, UploadProgress};
 
 #[derive(Serialize, Deserialize)]
 pub struct GetConfigSummary;
@@ -144,11 +144,27 @@ impl DiskCall for ListKeysAtRisk {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct SummarizeSet;
+pub struct SummarizeSet {
+    /// The members to wait for. The others do not count as live.
+    pub members: MemberSet,
+}
 
 impl DiskCall for SummarizeSet {
     const METHOD: &str = "status.summarize_set";
     /// The survivors of a set that has lost its quorum can still name its objects.
     const ALLOWS_CATCHING_UP: bool = true;
     type Reply = SetStatus;
+}
+
+/// Replies with the `limit` oldest multipart uploads of the set, and the number of all.
+#[derive(Serialize, Deserialize)]
+pub struct ListUploadProgress {
+    /// As in [`SummarizeSet`].
+    pub members: MemberSet,
+    pub limit: usize,
+}
+
+impl DiskCall for ListUploadProgress {
+    const METHOD: &str = "status.list_uploads";
+    type Reply = (Vec<UploadProgress>, usize);
 }

@@ -1,7 +1,9 @@
 //! `barrow admin dashboard`: a live page on loopback.
 //!
 //! The page polls this process, which signs the admin calls, so the browser never has the admin
-//! key. The cluster is queried only while a page is visible.
+//! key. The cluster is queried only while a page is open.
+
+mod history;
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
@@ -21,12 +23,27 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use serde::Serialize;
 use tokio::net::TcpListener;
+use tokio::sync::Mutex;
 
+use self::history::TrafficHistory;
 use super::AdminClient;
-use super::status::fetch_status;
+use super::status::{StatusReport, fetch_status};
 use crate::ConfigArgument;
 
-const MAX_UPLOAD_COUNT: usize = 24;
+const MAX_UPLOAD_COUNT: usize = 20_000;
+/// The path and content of each script.
+const SCRIPTS: [(&str, &str); 10] = [
+    ("/chart.js", include_str!("page/chart.js")),
+    ("/clock.js", include_str!("page/clock.js")),
+    ("/dashboard.js", include_str!("page/dashboard.js")),
+    ("/elements.js", include_str!("page/elements.js")),
+    ("/format.js", include_str!("page/format.js")),
+    ("/hardware.js", include_str!("page/hardware.js")),
+    ("/overview.js", include_str!("page/overview.js")),
+    ("/redundancy.js", include_str!("page/redundancy.js")),
+    ("/uploads.js", include_str!("page/uploads.js")),
+    ("/view.js", include_str!("page/view.js")),
+];
 
 type Response = http::Response<Full<Bytes>>;
 
@@ -39,18 +56,24 @@ pub struct DashboardArguments {
     port: u16,
 }
 
+struct Dashboard {
+    client: AdminClient,
+    history: Mutex<TrafficHistory>,
+}
+
 pub async fn serve_dashboard(arguments: DashboardArguments) -> Result<()> {
-    let client = Arc::new(arguments.config.create_admin_client()?);
+    let client = arguments.config.create_admin_client()?;
+    let dashboard = Arc::new(Dashboard { client, history: Mutex::default() });
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, arguments.port)).await;
     let listener =
         listener.with_context(|| format!("cannot listen on --port {}", arguments.port))?;
     println!("The dashboard is at http://{}/", listener.local_addr()?);
     loop {
         let (socket, _) = listener.accept().await?;
-        let client = client.clone();
+        let dashboard = dashboard.clone();
         let service = service_fn(move |request| {
-            let client = client.clone();
-            async move { Ok::<_, Infallible>(handle_request(&client, request).await) }
+            let dashboard = dashboard.clone();
+            async move { Ok::<_, Infallible>(handle_request(&dashboard, request).await) }
         });
         tokio::spawn(
             http1::Builder::new()
@@ -60,21 +83,27 @@ pub async fn serve_dashboard(arguments: DashboardArguments) -> Result<()> {
     }
 }
 
-async fn handle_request(client: &AdminClient, request: Request<Incoming>) -> Response {
+async fn handle_request(dashboard: &Dashboard, request: Request<Incoming>) -> Response {
+    let Dashboard { client, history } = dashboard;
     if !has_loopback_host(&request) {
         return create_response(StatusCode::FORBIDDEN, "text/plain", "The host must be localhost.");
     }
     let (content_type, content) = match request.uri().path() {
-        "/" => ("text/html", include_str!("index.html")),
-        "/dashboard.css" => ("text/css", include_str!("dashboard.css")),
-        "/dashboard.js" => ("text/javascript", include_str!("dashboard.js")),
-        "/status.json" => return encode_report(fetch_status(client).await),
+        "/" => ("text/html", include_str!("page/index.html")),
+        "/dashboard.css" => ("text/css", include_str!("page/dashboard.css")),
+        "/status.json" => {
+            return encode_report(fetch_status(client).await.map(StatusReport::omit_workers));
+        }
         "/uploads.json" => {
             return encode_report(
                 client.call_cluster(&ListUploads { limit: MAX_UPLOAD_COUNT }).await,
             );
         }
-        _ => return create_response(StatusCode::NOT_FOUND, "text/plain", "Not found."),
+        "/traffic.json" => return encode_report(history.lock().await.fetch_report(client).await),
+        path => match SCRIPTS.iter().find(|(script_path, _)| *script_path == path) {
+            Some(&(_, script)) => ("text/javascript", script),
+            None => return create_response(StatusCode::NOT_FOUND, "text/plain", "Not found."),
+        },
     };
     create_response(StatusCode::OK, content_type, content)
 }

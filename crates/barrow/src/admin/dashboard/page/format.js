@@ -1,0 +1,36 @@
+// Numbers as text, and the colours of holder counts.
+
+import { createBadge } from "./elements.js";
+
+export const SET_SIZE = 12;
+const WRITE_QUORUM = 9;
+
+export const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
+export const formatCount = (count) => count.toLocaleString("en");
+export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
+export const formatRate = (bytesPerSecond) => `${formatBytes(bytesPerSecond)}/s`;
+export const joinPhrases = (...phrases) => phrases.filter(Boolean).join(" · ");
+export const formatSetList = (sets) => `${sets.length > 1 ? "sets" : "set"} ${sets.join(", ")}`;
+export const computeUsedFraction = (freeBytes, totalBytes) => (totalBytes > 0 ? 1 - freeBytes / totalBytes : 0);
+
+export function formatBytes(byteCount) {
+  const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);
+  const value = byteCount / 1000 ** exponent;
+  const unit = ["B", "kB", "MB", "GB", "TB", "PB", "EB"][exponent];
+  return `${value.toFixed(exponent > 0 && value < 100 ? 1 : 0)} ${unit}`;
+}
+
+export function formatDuration(seconds) {
+  const units = [[86400, "d"], [3600, "h"], [60, "min"]];
+  const [unitSeconds, unit] = units.find(([length]) => seconds >= 2 * length) ?? [1, "s"];
+  return `${Math.floor(seconds / unitSeconds)} ${unit}`;
+}
+
+export function getHolderCondition(holderCount) {
+  if (holderCount === null) return "unknown";
+  if (holderCount === SET_SIZE) return "healthy";
+  return holderCount >= WRITE_QUORUM ? "warning" : "critical";
+}
+
+export const createHolderBadge = (holderCount) =>
+  createBadge(`${holderCount ?? "?"} of ${SET_SIZE}`, getHolderCondition(holderCount));

@@ -1,0 +1,55 @@
+// The problems and the totals.
+
+import { createBadge, createElement, getElement, setText, updateChildren } from "./elements.js";
+import {
+  computeUsedFraction, formatBytes, formatCount, formatPercent, formatRate, joinPhrases, sumValues,
+} from "./format.js";
+
+const formatCommands = (text) =>
+  text.split("`").map((piece, index) => (index % 2 === 1 ? createElement("code", {}, piece) : piece));
+
+function createProblemRow({ severity, subject, condition, path, set, cause, next_step: nextStep }) {
+  return createElement("div", { class: "problem", "data-key": `${subject} ${condition} ${nextStep}` },
+    createElement("span", {}, createBadge(condition, severity)),
+    createElement("span", { class: "subject" },
+      createElement("strong", {}, subject),
+      set === null ? null : createElement("span", { class: "note" }, ` set ${set} `),
+      path === null ? null : createElement("code", {}, path)),
+    createElement("span", { class: "cause" }, cause),
+    createElement("span", { class: "next-step" }, ...formatCommands(nextStep)));
+}
+
+function renderProblems({ problems, headline }) {
+  const counts = ["critical", "warning", "notice"].map((severity) => {
+    const count = problems.filter((problem) => problem.severity === severity).length;
+    return count > 0 && `${formatCount(count)} ${severity}${count > 1 && severity !== "critical" ? "s" : ""}`;
+  });
+  const emptyText = headline.severity ? "none in the hardware; some objects or uploads lack holders" : "none";
+  setText("problem-count", joinPhrases(...counts) || emptyText);
+  updateChildren(getElement("problems"), problems.map(createProblemRow));
+}
+
+export function renderOverview(status) {
+  const { nodes, gateways, sets } = status;
+  const disks = nodes.flatMap((node) => node.disks);
+  const isComplete = sets.every((set) => set.has_answered);
+  const formatShare = (items, isCounted) => `${formatCount(items.filter(isCounted).length)} of ${formatCount(items.length)}`;
+  setText("summary", joinPhrases(
+    `${formatShare(nodes, (node) => !node.error)} nodes up`,
+    `${formatShare(disks, (disk) => disk.state === "serving" && !disk.is_stalled)} disks serving`,
+    `objects: ${isComplete ? "" : "at least "}${formatCount(status.object_count)}`));
+  renderProblems(status);
+
+  const sumField = (field) => sumValues(gateways, (gateway) => gateway[field]);
+  setText("ingest", formatRate(sumField("ingest_bytes_per_second")));
+  setText("reads", `reads: ${formatRate(sumField("sent_bytes_per_second"))}`);
+  const failureCount = sumValues(gateways.flatMap((gateway) => gateway.recent_failures), (failure) => failure.count);
+  setText("failures", formatCount(failureCount));
+  getElement("failures").classList.toggle("alarming", failureCount > 0);
+  setText("permits", `${formatCount(sumField("permits_in_use"))} / ${formatCount(sumField("permits"))}`);
+  setText("queue", `${formatCount(sumField("queue_depth"))} waiting for a permit`);
+
+  const [freeBytes, totalBytes] = [status.usable_free_bytes, status.usable_bytes];
+  setText("space", totalBytes > 0 ? `${formatPercent(computeUsedFraction(freeBytes, totalBytes))} used` : "–");
+  setText("free-space", `${formatBytes(freeBytes)} free of ${formatBytes(totalBytes)}`);
+}

@@ -1,0 +1,63 @@
+// The objects by live holders, repair, and the keys at risk.
+
+import { createElement, getElement, setText, updateChildren } from "./elements.js";
+import {
+  createHolderBadge, formatBytes, formatCount, formatDuration, formatRate, formatSetList, getHolderCondition, sumValues,
+} from "./format.js";
+
+const READ_QUORUM = 8;
+const MAX_ROW_COUNT = 500;
+
+let repairedBytesAtStart = null;
+
+function renderHolders({ objects_by_live_holders: counts, sets }) {
+  const missingSets = sets.filter((set) => !set.has_answered).map((set) => set.set);
+  const createGroup = (figure, label, condition) =>
+    createElement("div", { "data-condition": condition }, createElement("p", { class: "figure" }, figure), label);
+  const groups = [12, 11, 10, 9, 8].map((holderCount) => createGroup(formatCount(counts[holderCount]),
+    `with ${holderCount}`, counts[holderCount] > 0 ? getHolderCondition(holderCount) : "empty"));
+  const unreadableCount = sumValues(counts.slice(0, READ_QUORUM), (count) => count);
+  let figure = formatCount(unreadableCount);
+  if (missingSets.length > 0) figure = unreadableCount > 0 ? `${figure}+` : "?";
+  updateChildren(getElement("holders"), [...groups, createGroup(figure, "unreadable", figure === "0" ? "empty" : "critical")]);
+  setText("missing-objects", missingSets.length > 0 &&
+    `No answer from ${formatSetList(missingSets)}. The objects there are unreadable, and not counted.`);
+}
+
+function renderRisks({ sets }) {
+  const listUploads = (set) => set.uploads.named.map(({ upload_id: id, object }) => ({ ...object, id }));
+  const entries = sets.flatMap((set) => [...set.named_objects, ...listUploads(set)])
+    .sort((first, second) => first.live_holders - second.live_holders).slice(0, MAX_ROW_COUNT);
+  const totalCount = sumValues(sets, (set) => set.problem_object_count + set.uploads.problem_count);
+  setText("risk-count", entries.length < totalCount ?
+    `${formatCount(entries.length)} of ${formatCount(totalCount)} shown; barrow admin at-risk lists all at risk` :
+    totalCount > 0 ? formatCount(totalCount) : "none known");
+  updateChildren(getElement("risks"), entries.map(({ name, id, live_holders: holderCount, repair_error: error }) =>
+    createElement("div", { class: "risk", "data-key": `${id} ${name}` },
+      createElement("span", { class: "key", title: name }, name),
+      createHolderBadge(holderCount),
+      id ? createElement("span", { class: "note" }, `upload ${id}`) : null,
+      error ? createElement("span", { class: "note" }, `repair failed: ${error}`) : null)));
+}
+
+// The bar covers the time since this page first saw the current repair.
+function renderRepair(repair) {
+  if (repair.pending_objects === 0) {
+    repairedBytesAtStart = null;
+    getElement("repair-bar").value = 0;
+    setText("repair", repair.is_auditing ? "looking for missing shards" : "idle");
+    return;
+  }
+  repairedBytesAtStart = Math.min(repairedBytesAtStart ?? Infinity, repair.repaired_bytes);
+  const repairedBytes = repair.repaired_bytes - repairedBytesAtStart;
+  getElement("repair-bar").value = repairedBytes / Math.max(repairedBytes + repair.pending_bytes, 1);
+  const estimate = repair.remaining_seconds === null ? "" :
+    ` at ${formatRate(repair.bytes_per_second)}, about ${formatDuration(repair.remaining_seconds)}`;
+  setText("repair", `${formatBytes(repair.pending_bytes)} remaining${estimate}`);
+}
+
+export function renderRedundancy(status) {
+  renderHolders(status);
+  renderRepair(status.repair);
+  renderRisks(status);
+}

@@ -1,0 +1,65 @@
+// The uploads in progress, with search and sorting.
+
+import { createBadge, createElement, getElement, setText, updateChildren } from "./elements.js";
+import {
+  createHolderBadge, formatBytes, formatCount, formatDuration, formatRate, formatSetList, joinPhrases,
+} from "./format.js";
+import { bindControl, bindSelection, getViewParameter } from "./view.js";
+
+// The search covers the other uploads too.
+const MAX_ROW_COUNT = 1000;
+// Ties keep the order of the report, which has the oldest first.
+const SORT_KEYS = {
+  idle: (upload) => -upload.is_idle,
+  oldest: () => 0,
+  newest: (upload) => -upload.initiated_unix_ms,
+  slowest: (upload) => upload.bytes_per_second,
+  largest: (upload) => -upload.size,
+};
+
+const getSearchText = bindControl("search", render);
+const getOrder = bindControl("order", render);
+let report = null;
+
+function createRow(upload) {
+  const { name, upload_id: id, seconds_since_last_part: lastPartSeconds } = upload;
+  const isSelected = id === getViewParameter("upload");
+  const createCell = (label, content) => createElement("td", { "data-label": label }, content);
+  return createElement("tr", { class: isSelected ? "selected" : null, "data-key": `${id} ${name}`, "data-upload": id },
+    createElement("td", {},
+      createElement("span", { class: "key" }, name),
+      isSelected ? createElement("p", { class: "note" }, `set ${upload.set} · upload ${id}`) : null),
+    createCell("Age", formatDuration(upload.age_seconds)),
+    createCell("Parts", formatCount(upload.part_count)),
+    createCell("Size", formatBytes(upload.size)),
+    createCell("Rate", upload.is_idle ? createBadge("idle", "warning") : formatRate(upload.bytes_per_second)),
+    createCell("Last part", lastPartSeconds === null ? "none" : `${formatDuration(lastPartSeconds)} ago`),
+    createCell("Holders", createHolderBadge(upload.common_holder_count)));
+}
+
+function render() {
+  if (!report) return;
+  const { uploads, upload_count: uploadCount, unavailable_sets: unavailableSets } = report;
+  const words = getSearchText().toLowerCase().split(" ");
+  const isMatch = (upload) => words.every((word) => `${upload.name} ${upload.upload_id}`.toLowerCase().includes(word));
+  const getSortKey = SORT_KEYS[getOrder()];
+  const matches = uploads.filter(isMatch).sort((first, second) => getSortKey(first) - getSortKey(second));
+  const idleCount = uploads.filter((upload) => upload.is_idle).length;
+  setText("upload-count", joinPhrases(
+    uploadCount > 0 ? formatCount(uploadCount) : "none",
+    idleCount > 0 && `${formatCount(idleCount)} idle`,
+    getSearchText() && `${formatCount(matches.length)} found`));
+  setText("missing-uploads", [
+    unavailableSets.length > 0 && `No answer from ${formatSetList(unavailableSets)}. The uploads there are missing.`,
+    uploads.length < uploadCount && `Only the oldest ${formatCount(uploads.length)} are loaded.`,
+    matches.length > MAX_ROW_COUNT && `The first ${formatCount(MAX_ROW_COUNT)} are shown; search to find the others.`,
+  ].filter(Boolean).join(" "));
+  updateChildren(getElement("uploads"), matches.slice(0, MAX_ROW_COUNT).map(createRow));
+}
+
+export function renderUploads(list) {
+  report = list;
+  render();
+}
+
+bindSelection(getElement("uploads"), "upload", render);

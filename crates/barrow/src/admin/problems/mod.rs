@@ -1,0 +1,119 @@
+//! Decides what needs an operator's attention, for both `status` and the dashboard.
+
+mod hardware;
+mod requests;
+mod sets;
+
+use std::cmp::Reverse;
+use std::fmt;
+
+use barrow_admin::calls::GatewayStatus;
+use barrow_protocol::reports::{ClusterStatus, ConfigurationStatus, Health};
+use serde::Serialize;
+
+use super::access::{list_configuration_differences, list_configured_revoked_keys};
+
+/// A disk or set is nearly full from this share on, as in the alert `BarrowSetNearlyFull`.
+const NEARLY_FULL_FRACTION: f64 = 0.85;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Needs no action yet.
+    Notice,
+    Warning,
+    /// Data is at risk, or some keys cannot be read or written.
+    Critical,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Problem {
+    pub severity: Severity,
+    /// A node's name, a disk's id, `set N`, or what else has the problem.
+    pub subject: String,
+    pub condition: String,
+    /// Where the disk is mounted on its node.
+    pub path: Option<String>,
+    /// The set of the disk.
+    pub set: Option<u32>,
+    pub cause: String,
+    pub next_step: &'static str,
+}
+
+impl Problem {
+    fn new(
+        severity: Severity,
+        subject: impl Into<String>,
+        condition: impl Into<String>,
+        cause: impl Into<String>,
+        next_step: &'static str,
+    ) -> Self {
+        let (subject, condition, cause) = (subject.into(), condition.into(), cause.into());
+        Self { severity, subject, condition, path: None, set: None, cause, next_step }
+    }
+}
+
+/// Everything but the next step.
+impl fmt::Display for Problem {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.subject, self.condition)?;
+        if let (Some(path), Some(set)) = (&self.path, self.set) {
+            write!(formatter, " ({path}, set {set})")?;
+        }
+        write!(formatter, ": {}", self.cause)
+    }
+}
+
+/// Returns the most severe problems first.
+pub fn list_problems(cluster: &ClusterStatus, gateways: &[GatewayStatus]) -> Vec<Problem> {
+    let mut problems = sets::list_set_problems(cluster);
+    problems.extend(requests::list_request_problems(gateways));
+    problems.extend(hardware::list_hardware_problems(cluster, gateways));
+    problems.extend(list_configuration_problems(&cluster.configuration));
+    problems.sort_by_key(|problem| Reverse(problem.severity));
+    problems
+}
+
+fn list_configuration_problems(status: &ConfigurationStatus) -> impl Iterator<Item = Problem> {
+    let differences = list_configuration_differences(status).into_iter().map(|cause| {
+        let next_step = "Copy the right file and its secrets to these nodes. Reload them for \
+                         access_keys, and restart them for another section.";
+        Problem::new(Severity::Warning, "configuration", "differs", cause, next_step)
+    });
+    differences.chain(list_configured_revoked_keys(status).into_iter().map(|cause| {
+        let next_step = "Remove the key from the file on these nodes, and reload them.";
+        Problem::new(Severity::Notice, "revoked key", "still configured", cause, next_step)
+    }))
+}
+
+/// The state of the cluster in a few words. Health alone covers only redundancy.
+#[derive(Debug, Serialize)]
+pub struct Headline {
+    pub text: String,
+    /// `None` if the cluster is healthy.
+    pub severity: Option<Severity>,
+}
+
+pub fn create_headline(health: Health, problems: &[Problem]) -> Headline {
+    let (label, health_severity) = match health {
+        Health::Healthy => (None, None),
+        Health::Degraded => (Some("degraded"), Some(Severity::Warning)),
+        Health::Unknown => (Some("unknown"), Some(Severity::Critical)),
+        Health::AtRisk => (Some("at risk"), Some(Severity::Critical)),
+    };
+    let symptoms = [
+        (sets::NOT_ANSWERING, "sets not answering"),
+        (sets::REFUSING_WRITES, "refusing writes"),
+        (requests::SERVER_ERRORS, "requests failing"),
+    ];
+    let symptoms = symptoms.into_iter().filter_map(|(condition, label)| {
+        problems.iter().any(|problem| problem.condition == condition).then_some(label)
+    });
+    let severities = problems.iter().map(|problem| problem.severity);
+    let severity = severities.filter(|&it| it > Severity::Notice).max().max(health_severity);
+    let text = match Vec::from_iter(label.into_iter().chain(symptoms)).join(", ") {
+        text if !text.is_empty() => text,
+        _ => if severity.is_some() { "needs attention" } else { "healthy" }.to_owned(),
+    };
+    Headline { text, severity }
+}

@@ -1,0 +1,83 @@
+//! The problems of whole sets.
+
+use barrow_protocol::reports::{ClusterStatus, DiskStatus, Health, SetStatus};
+use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+
+use super::Severity::{Critical, Warning};
+use super::{NEARLY_FULL_FRACTION, Problem};
+use crate::admin::output::{compute_used_fraction, format_fullness};
+use crate::admin::status::list_disks;
+
+pub const NOT_ANSWERING: &str = "not answering";
+pub const REFUSING_WRITES: &str = "refusing writes";
+pub const GAIN_SPACE: &str = "Delete objects, abort idle uploads, or add nodes.";
+const RESTORE_DISKS: &str = "Bring back the set's nodes and disks, and erase none of them. If 5 \
+                             are lost for good, see \"Lost set\" in the runbook.";
+
+pub fn list_set_problems(cluster: &ClusterStatus) -> Vec<Problem> {
+    let mut writable_counts = vec![0; cluster.sets.len()];
+    for disk in list_disks(cluster).filter(|disk| is_writable(disk)) {
+        if let Some(count) = writable_counts.get_mut(disk.set as usize) {
+            *count += 1;
+        }
+    }
+    let sets = cluster.sets.iter().zip(writable_counts);
+    sets.flat_map(|(set, count)| [find_service_problem(set, count), find_data_problem(set)])
+        .flatten()
+        .collect()
+}
+
+fn is_writable(disk: &DiskStatus) -> bool {
+    disk.is_working() && !disk.is_full
+}
+
+fn find_service_problem(set: &SetStatus, writable_count: usize) -> Option<Problem> {
+    let (live_count, load) = (set.live_disk_count, set.load);
+    let fullness = format_fullness(load.free_bytes, load.capacity_bytes);
+    let (severity, condition, cause, next_step) = if !set.has_answered {
+        let cause = "none of its disks reports, so its objects and uploads are not counted";
+        (Critical, NOT_ANSWERING, cause.to_owned(), RESTORE_DISKS)
+    } else if live_count < READ_QUORUM {
+        let cause =
+            format!("{live_count} of {SET_SIZE} disks are live, and reads need {READ_QUORUM}");
+        (Critical, NOT_ANSWERING, cause, RESTORE_DISKS)
+    } else if load.is_full && live_count >= WRITE_QUORUM {
+        (Critical, REFUSING_WRITES, "two or more of its disks are full".to_owned(), GAIN_SPACE)
+    } else if let count @ ..WRITE_QUORUM = writable_count.min(live_count) {
+        let cause =
+            format!("{count} of {SET_SIZE} disks can store shards, and writes need {WRITE_QUORUM}");
+        (Critical, REFUSING_WRITES, cause, RESTORE_DISKS)
+    } else if compute_used_fraction(load.free_bytes, load.capacity_bytes) >= NEARLY_FULL_FRACTION {
+        (Warning, "nearly full", fullness, GAIN_SPACE)
+    } else {
+        return None;
+    };
+    Some(Problem::new(severity, format!("set {}", set.set), condition, cause, next_step))
+}
+
+fn find_data_problem(set: &SetStatus) -> Option<Problem> {
+    let [object_count, upload_count] = [set.objects_by_live_holders, set.uploads.by_live_holders]
+        .map(|histogram| histogram[..WRITE_QUORUM].iter().sum::<u64>());
+    let (severity, condition, cause, next_step) = match set.health {
+        Health::AtRisk if object_count + upload_count > 0 => {
+            let cause = format!(
+                "{object_count} objects and {upload_count} uploads have fewer than \
+                 {WRITE_QUORUM} live holders"
+            );
+            let next_step = "Stop planned work, and bring back the disks that have data. \
+                             `barrow admin at-risk` lists the keys.";
+            (Critical, "at risk", cause, next_step)
+        }
+        Health::Unknown if set.has_answered => {
+            let cause = "too many of its disks are still checking their files".to_owned();
+            (Warning, "unknown", cause, "Wait, and stop no other node.")
+        }
+        _ if set.failing_repair_count > 0 => {
+            let cause = format!("{} holders cannot be restored", set.failing_repair_count);
+            let next_step = "`barrow admin verify BUCKET/KEY` lists an object's damaged shards.";
+            (Warning, "repair failing", cause, next_step)
+        }
+        _ => return None,
+    };
+    Some(Problem::new(severity, format!("set {}", set.set), condition, cause, next_step))
+}

@@ -1,0 +1,95 @@
+//! The size, rate and latest part of each open upload.
+
+use std::time::Duration;
+
+use barrow_protocol::records::Upload;
+use barrow_protocol::reports::{UPLOAD_RATE_WINDOW, UploadProgress};
+use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, SetId, Timestamp, UploadRef};
+use tokio::time::Instant;
+
+use super::{Entry, Tracker};
+
+/// When a part was stored.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    /// By the client's clock, and before the part waited for its permit.
+    pub signed_at: Timestamp,
+    /// `None` if the tracker was not watching the upload.
+    pub absent_at: Option<Instant>,
+    pub present_at: Instant,
+}
+
+impl Arrival {
+    /// The tracker's own observations override the client's clock.
+    fn get_age(&self, now: Timestamp) -> Duration {
+        let age = get_time_since(self.signed_at, now);
+        let max_age = self.absent_at.map_or(age, |time| time.elapsed());
+        age.min(max_age).max(self.present_at.elapsed())
+    }
+}
+
+fn get_time_since(time: Timestamp, now: Timestamp) -> Duration {
+    Duration::from_millis(now.0.saturating_sub(time.0))
+}
+
+#[derive(Default)]
+pub(crate) struct PartTotals {
+    part_count: usize,
+    size: u64,
+    /// The bytes that arrived within [`UPLOAD_RATE_WINDOW`].
+    recent_size: u64,
+    last_part_age: Option<Duration>,
+    /// `None` if too few members have been examined.
+    common_holder_count: Option<usize>,
+}
+
+impl PartTotals {
+    pub(crate) fn into_progress(
+        self,
+        key: &ObjectKey,
+        upload: &Upload,
+        set: SetId,
+        now: Timestamp,
+    ) -> UploadProgress {
+        let age = get_time_since(upload.initiated, now);
+        let rate_seconds = age.min(UPLOAD_RATE_WINDOW).as_secs().max(1);
+        UploadProgress {
+            name: format!("{}/{}", key.bucket, key.key),
+            upload_id: upload.id.to_string(),
+            set: set.0,
+            initiated_unix_ms: upload.initiated.0,
+            age_seconds: age.as_secs(),
+            part_count: self.part_count,
+            size: self.size,
+            bytes_per_second: self.recent_size.div_ceil(rate_seconds),
+            seconds_since_last_part: self.last_part_age.map(|age| age.as_secs()),
+            is_idle: self.common_holder_count.is_some()
+                && self.last_part_age.unwrap_or(age) >= UPLOAD_RATE_WINDOW,
+            common_holder_count: self.common_holder_count,
+        }
+    }
+}
+
+impl Tracker {
+    pub(crate) fn measure_uploads(
+        &self,
+        live: MemberSet,
+        now: Timestamp,
+    ) -> Vec<(UploadRef, PartTotals)> {
+        let measure_upload = |(&upload, entry): (&UploadRef, &Entry)| {
+            let mut common = entry.select_examined(&self.members, Instant::now()) & live;
+            let is_known = entry.examined_at.is_some() && common.len() >= READ_QUORUM;
+            let mut totals = PartTotals { part_count: entry.parts.len(), ..PartTotals::default() };
+            for part in &entry.parts {
+                let age = part.arrival.get_age(now);
+                totals.size += part.size;
+                totals.recent_size += if age < UPLOAD_RATE_WINDOW { part.size } else { 0 };
+                totals.last_part_age = Some(totals.last_part_age.map_or(age, |it| it.min(age)));
+                // A part is acknowledged at 9 shards, so the newest always have shards in flight.
+                common = common & (part.holders | part.pending);
+            }
+            (upload, PartTotals { common_holder_count: is_known.then_some(common.len()), ..totals })
+        };
+        self.entries.iter().map(measure_upload).collect()
+    }
+}

@@ -1,0 +1,124 @@
+"""Opens `barrow admin dashboard` in headless Chromium."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+from cluster import Cluster, run_cluster, wait_until
+from programs import build_command, run_process
+from selenium import webdriver
+
+BUCKET = "masters"
+BROWSER_FLAGS = """
+    --headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
+    --disable-component-update --disable-sync --window-size=1440,1000
+"""
+
+
+@dataclass(frozen=True)
+class Dashboard:
+    cluster: Cluster
+    browser: webdriver.Chrome
+    url: str
+    pid: int
+
+    def get_texts(self, selector: str) -> list[str]:
+        script = "return [...document.querySelectorAll(arguments[0])].map((it) => it.textContent)"
+        return list(self.browser.execute_script(script, selector))
+
+    def wait_for_text(self, selector: str, *fragments: str) -> None:
+        """Waits until one element contains all of `fragments`."""
+
+        def has_match() -> bool:
+            return any(all(it in text for it in fragments) for text in self.get_texts(selector))
+
+        try:
+            wait_until(has_match)
+        except AssertionError as error:
+            error.add_note(f"expected {fragments} in {selector}: {self.get_texts(selector)[:20]}")
+            raise
+
+    def find_element(self, selector: str) -> Any:
+        return self.browser.find_element("css selector", selector)
+
+    def click_element(self, selector: str) -> None:
+        element = self.find_element(selector)
+        self.browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", element)
+        element.click()
+
+    def get_disk_condition(self, disk_id: str) -> str:
+        return str(self.find_element(f"[data-disk='{disk_id}']").get_attribute("data-condition"))
+
+    def run_barrow(self, *arguments: str) -> str:
+        """Returns the command's output. Only the reports may exit with an error."""
+        command = build_command(self.cluster, *arguments)
+        is_report = arguments[0] == "admin"
+        return subprocess.run(
+            command, stdout=subprocess.PIPE, text=True, check=not is_report
+        ).stdout
+
+    def set_fault(self, disk_id: str, option: str) -> None:
+        self.run_barrow("fault", "set", f"--disk={disk_id}", option)
+
+    def fetch_status(self) -> Any:
+        return json.loads(self.run_barrow("admin", "status", "--json"))
+
+
+@contextmanager
+def serve_dashboard(cluster: Cluster) -> Iterator[tuple[str, int]]:
+    """Yields the URL and the process id."""
+    command = build_command(cluster, "admin", "dashboard", "--port=0")
+    with run_process(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        yield process.stdout.readline().split()[-1], process.pid
+
+
+@contextmanager
+def open_browser() -> Iterator[webdriver.Chrome]:
+    options = webdriver.ChromeOptions()
+    for flag in BROWSER_FLAGS.split():
+        options.add_argument(flag)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    service = webdriver.ChromeService(shutil.which("chromedriver") or "chromedriver")
+    with webdriver.Chrome(options, service) as browser:
+        yield browser
+
+
+@contextmanager
+def open_dashboard(scheme: str = "http", **options: Any) -> Iterator[Dashboard]:
+    """Yields the page of a new, healthy cluster that has `BUCKET`."""
+    with (
+        run_cluster(scheme, **options) as cluster,
+        serve_dashboard(cluster) as (url, pid),
+        open_browser() as browser,
+    ):
+        cluster.create_client().create_bucket(Bucket=BUCKET)
+        browser.get(url)
+        dashboard = Dashboard(cluster, browser, url, pid)
+        dashboard.wait_for_text("#health", "healthy")
+        yield dashboard
+        assert [it for it in browser.get_log("browser") if it["source"] != "network"] == []
+
+
+@contextmanager
+def pause_process(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def start_upload(s3: Any, key: str, part_size: int) -> dict[str, str]:
+    """Uploads the first part, and returns the arguments that name the upload."""
+    upload = {"Bucket": BUCKET, "Key": key}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    s3.upload_part(**upload, PartNumber=1, Body=bytes(part_size))
+    return upload

@@ -1,0 +1,137 @@
+"""The dashboard and `barrow admin status` name each problem, with its cause and next step."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from botocore.config import Config
+from botocore.exceptions import ClientError
+from cluster import wait_until
+from dashboard import BUCKET, open_dashboard, start_upload
+from programs import run_process
+
+
+def wait_for_problem(page, subject, condition, *fragments):
+    page.wait_for_text(".problem", subject, condition, *fragments)
+
+    def is_in_status():
+        text = page.run_barrow("admin", "status")
+        return all(it in text for it in (f"{subject}: {condition}", *fragments))
+
+    wait_until(is_in_status)
+
+
+def set_fullness(page, disk_id, fraction):
+    """Shrinks the disk, so that its present files take `fraction` of it."""
+    page.set_fault(disk_id, "--capacity=1GB")
+
+    def find_disk():
+        disks = (disk for node in page.fetch_status()["nodes"] for disk in node["disks"])
+        return next(disk for disk in disks if disk["id"] == disk_id)
+
+    wait_until(lambda: find_disk()["total_bytes"] == 10**9)
+    used_bytes = 10**9 - find_disk()["available_bytes"]
+    page.set_fault(disk_id, f"--capacity={round(used_bytes / fraction)}B")
+
+
+def test_each_bad_disk_is_listed_with_its_path_cause_and_next_step():
+    with open_dashboard(node_count=12) as page:
+        nodes = page.cluster.description["nodes"]
+        paths = [node["disks"][0]["path"] for node in nodes]
+        page.set_fault("node1/disk0", "--stall")
+        wait_for_problem(page, "node1/disk0", "stalled", paths[1], "smartctl")
+        assert page.get_disk_condition("node1/disk0") == "stalled"
+        assert "healthy" not in page.browser.title
+        page.run_barrow("fault", "clear", "--disk=node1/disk0")
+
+        page.set_fault("node2/disk0", "--error-rate=1")
+        wait_for_problem(page, "node2/disk0", "failed", paths[2], "Replace the disk")
+        assert page.get_texts("#health") == ["degraded"]
+
+        for index in (3, 4):
+            os.kill(nodes[index]["pid"], signal.SIGKILL)
+            wait_for_problem(page, f"node{index}", "down", "systemctl status barrow")
+        shutil.rmtree(paths[3])
+        Path(paths[4]).rename(paths[3])
+        Path(paths[4]).mkdir()
+        config = Path(page.cluster.description["config"])
+        text = config.read_text()
+        config.write_text(text.replace("require_mount_point = false", "require_mount_point = true"))
+        with run_process(nodes[3]["command"]), run_process(nodes[4]["command"]):
+            wait_for_problem(page, "node3/disk0", "foreign", paths[3], "labelled as node4/disk0")
+            wait_for_problem(page, "node4/disk0", "unmounted", paths[4], "Mount the disk")
+            conditions = [page.get_disk_condition(f"node{index}/disk0") for index in (2, 3, 4)]
+            assert conditions == ["failed", "foreign", "unmounted"]
+
+
+def test_set_whose_disks_have_all_failed_is_not_reported_as_empty():
+    with open_dashboard(disks_per_node=8) as page:
+        s3 = page.cluster.create_client()
+        for index in range(24):
+            s3.put_object(Bucket=BUCKET, Key=f"master-{index}", Body=bytes(20_000))
+            start_upload(s3, f"open-{index}", 1000)
+        page.wait_for_text("#upload-count", "24")
+        for disk_id in page.fetch_status()["sets"][1]["disks"]:
+            page.set_fault(disk_id, "--error-rate=1")
+
+        wait_for_problem(page, "set 1", "not answering", "not counted", "Lost set")
+        page.wait_for_text("#health", "sets not answering")
+        page.wait_for_text("#summary", "objects: at least")
+        page.wait_for_text("#holders [data-condition=critical]", "?unreadable")
+        page.wait_for_text("#missing-objects", "set 1")
+        page.wait_for_text("#missing-uploads", "set 1")
+        assert 0 < len(page.get_texts("#uploads tr")) < 24
+        assert "Set 1 does not answer" in page.run_barrow("admin", "uploads")
+
+
+def test_set_without_a_write_quorum_is_reported_as_refusing_writes():
+    with open_dashboard() as page:
+        for index in range(4):
+            page.set_fault(f"node2/disk{index}", "--error-rate=1")
+        wait_for_problem(page, "set 0", "refusing writes", "8 of 12 disks can store shards")
+
+
+def test_failed_requests_are_shown_and_are_not_ingest():
+    def put_too_large_object():
+        with pytest.raises(ClientError, match="InsufficientStorage"):
+            s3.put_object(Bucket=BUCKET, Key="master", Body=bytes(80_000_000))
+
+    with open_dashboard() as page:
+        s3 = page.cluster.create_client(config=Config(retries={"total_max_attempts": 1}))
+        # No disk is full, but none has room for a shard of 10 MB.
+        page.set_fault("all", "--capacity=12MB")
+        wait_until(lambda: page.fetch_status()["usable_bytes"] < 100_000_000)
+        for _ in range(3):
+            put_too_large_object()
+        wait_for_problem(page, "requests", "server errors", "PutObject got 507", "Delete objects")
+        page.wait_for_text("#health", "requests failing")
+        page.wait_for_text("#failures", "3")
+        assert page.get_texts("#ingest") == ["0 B/s"]
+        wait_until(lambda: page.find_element("#chart .series-failed").get_attribute("d"))
+        assert page.get_texts("#chart .rate-tick")[-1] == "1.0 kB/s"
+
+        page.set_fault("all", "--capacity=2MB")
+        wait_for_problem(page, "set 0", "refusing writes", "disks are full")
+        page.wait_for_text("#health", "refusing writes")
+
+
+def test_fullness_is_shown_for_each_disk_and_set():
+    with open_dashboard() as page:
+        s3 = page.cluster.create_client()
+        s3.put_object(Bucket=BUCKET, Key="master", Body=bytes(240_000_000))
+        wait_until(lambda: page.fetch_status()["objects_by_live_holders"][12] == 1)
+        set_fullness(page, "node0/disk0", 0.87)
+        set_fullness(page, "node0/disk1", 0.5)
+        wait_for_problem(page, "node0/disk0", "nearly full", "87% full")
+        page.wait_for_text("#set-summary", "node0/disk0 at 87%")
+        for disk_id, expected in (("node0/disk0", "87%"), ("node0/disk1", "50%")):
+            cell = page.find_element(f"[data-disk='{disk_id}']")
+            wait_until(lambda: expected in cell.value_of_css_property("background-image"))  # noqa: B023
+        # A set is as full as its second fullest disk, without that disk's reserve of 1/16.
+        page.wait_for_text("[data-set='0']", "53%")
+
+        set_fullness(page, "node0/disk1", 0.87)
+        wait_for_problem(page, "set 0", "nearly full", "93% full")
+        assert "healthy" not in page.browser.title
