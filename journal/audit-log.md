@@ -17,6 +17,10 @@ Only the last option was built, so the others have no measurements.
 | Write and sync before the change | The only option that survives a crash, but a full log disk would stop all uploads |
 | A queue of its own, to standard error or a file | Chosen. It works with every existing configuration, retries failed writes, and replaces what overflows with a count |
 
+At first no line was fsynced. The writer now fsyncs after each batch and then pauses for 100 ms instead
+of 5 ms, which bounds the fsyncs of a busy node at 10 a second. After a failed fsync it writes the batch
+again, since Linux may have dropped the pages: a repeated line is better than a lost one.
+
 Reads are off by default: a 200 GB master is one Complete, but thousands of ranged GETs.
 
 ## One mechanism for all operations

@@ -253,8 +253,8 @@ found two ways to refuse writes for which there was capacity, and nothing that l
 **TLS.** Nonces, limits, key updates, alerts and the channel binding were read against RFC 8446 and
 5246. A node answered OpenSSL and Python correctly with 3 ciphers in each version, padded records, key
 updates with and without a request, a retried ClientHello, TLS 1.2 resumption, input sent byte by byte,
-and a request in the segment of Finished. It refuses renegotiation. Three deviations remain, none of
-which accepts unauthenticated data:
+and a request in the segment of Finished. It refuses renegotiation. It found three deviations, none of
+which accepted unauthenticated data, and all are [fixed](credentials.md#the-record-layer):
 
 - The outer type of a TLS 1.3 record is authenticated, but not required to be 23.
 - After the peer's fatal alert reads fail, but writes do not.

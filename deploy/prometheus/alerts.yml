@@ -146,5 +146,17 @@ groups:
         expr: barrow_config_reload_failed == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} still uses its previous access keys"
-          runbook: docs/security.md#add-or-change-a-key
+          summary: "{{ $labels.instance }} could not reload a file, or would not restart with it"
+          runbook: docs/configuration.md#checking-and-reloading
+      - alert: BarrowCertificateExpiring
+        expr: min by (certificate) (barrow_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The first {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}"
+          runbook: docs/security.md#certificates
+      - alert: BarrowCertificateExpiringSoon
+        expr: barrow_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: critical }
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 7 days"
+          runbook: docs/security.md#certificates

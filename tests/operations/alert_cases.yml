@@ -72,6 +72,23 @@ tests:
         eval_time: 10m
         exp_samples: [{ labels: '{alertname="BarrowNotMonitored"}', value: 1 }]
 
+  - name: certificates raise a warning 30 days and a critical alert 7 days before they expire
+    interval: 1m
+    input_series:
+      - { series: 'up{job="barrow"}', values: 1x20 }
+      # 30 days and 7 days, each plus 10 minutes.
+      - { series: 'barrow_certificate_expiry_timestamp_seconds{certificate="authority"}', values: 2592600x20 }
+      - { series: 'barrow_certificate_expiry_timestamp_seconds{certificate="node"}', values: 605400x20 }
+    promql_expr_test:
+      - expr: count by (certificate, severity) (ALERTS{alertname=~"BarrowCertificate.*"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{certificate="node", severity="warning"}', value: 1 }]
+      - expr: count by (certificate) (ALERTS{alertname=~"BarrowCertificate.*"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{certificate="authority"}', value: 1 }
+          - { labels: '{certificate="node"}', value: 2 }
+
   - name: each of the other 14 rules fires on its fault
     interval: 1m
     input_series:

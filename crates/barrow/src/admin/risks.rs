@@ -1,6 +1,5 @@
 //! `barrow admin at-risk` and `delete-lost`.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -19,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::output::{escape_name, print_report};
 use super::{AdminClient, ReportArguments};
 use crate::ConfigArgument;
+use crate::cluster::read_file;
 
 const CALL_CONCURRENCY: usize = 16;
 
@@ -181,8 +181,8 @@ pub async fn delete_lost_objects(arguments: DeleteLostArguments) -> Result<ExitC
 }
 
 fn read_report(path: &Path) -> Result<RiskReport> {
-    let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&text).with_context(|| {
+    let text = read_file(path)?;
+    serde_json::from_str(&text).with_context(|| {
         format!("{} is not the output of `barrow admin at-risk --json`", path.display())
     })
 }

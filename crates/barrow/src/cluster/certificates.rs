@@ -49,7 +49,7 @@ impl Authority {
 
     /// Opens the authority among `certificates` that has `private_key`.
     pub fn from_pem(certificates: &str, private_key: &str) -> Result<Self> {
-        let key = KeyPair::from_pem(private_key)?;
+        let key = KeyPair::from_pem(private_key).context("the key is not in PKCS #8 PEM format")?;
         let has_key = |pem: &Pem| {
             parse_x509_certificate(pem.contents()).is_ok_and(|(_, it)| {
                 it.public_key().subject_public_key.data == key.public_key_raw()

@@ -1,6 +1,6 @@
 //! `barrow cluster check`: runs the steps of a node's start that can fail, without starting it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
@@ -48,24 +48,26 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
         Some(node) => [node].into(),
         None => select_nodes(&config, &labelled_nodes)?,
     };
+    let has_directory = |node| config.get_node(node).disks.iter().any(|path| path.exists());
+    let is_local = |node| {
+        named_node.is_some()
+            || labelled_nodes.contains(&node)
+            || labelled_nodes.is_empty() && has_directory(node)
+    };
     for &node in &nodes {
-        let has_directory = || config.get_node(node).disks.iter().any(|path| path.exists());
-        let is_labelled = labelled_nodes.contains(&node);
-        let is_local =
-            named_node.is_some() || is_labelled || labelled_nodes.is_empty() && has_directory();
         let name = &config.get_node(node).name;
         let tls = load_credentials(&config, node)?.tls;
         for expiry in tls.iter().flat_map(list_expiries).filter(Expiry::is_near) {
             eprintln!("warning: {name}: {expiry}");
         }
-        match is_local.then(|| prepare_node(&config, node).err()).flatten() {
-            None => {}
-            Some(error) if !is_port_in_use(&error) => return Err(error.context(name.clone())),
-            Some(_) if is_node_running(&config, node, arguments.offline).await => {}
-            Some(error) if is_labelled => return Err(error.context(name.clone())),
-            // A running node locks no directory that it cannot use as a disk.
-            Some(error) => eprintln!("warning: unless {name} is running: {error:#}"),
+        if is_local(node) {
+            let is_labelled = labelled_nodes.contains(&node);
+            let result = check_local_node(&config, node, is_labelled, arguments.offline).await;
+            result.with_context(|| name.clone())?;
         }
+    }
+    if !nodes.iter().copied().any(is_local) {
+        eprintln!("note: only a node's own machine can check its ports and s3.audit_file");
     }
     if !arguments.offline {
         compare_with_cluster(&config).await?;
@@ -91,9 +93,8 @@ async fn check_labels(config: &Config, named_node: Option<NodeId>) -> Result<BTr
     let nodes = config.map.list_nodes().filter(|&node| named_node.is_none_or(|it| it == node));
     let directories: BTreeSet<_> = nodes.flat_map(|node| &config.get_node(node).disks).collect();
     let labels = join_all(directories.iter().map(|directory| read_label(directory))).await;
-    let labels: BTreeMap<_, _> = directories.into_iter().zip(labels).collect();
     let mut labelled_nodes = BTreeSet::new();
-    for (directory, label) in labels {
+    for (directory, label) in directories.iter().zip(labels) {
         let Some((owner, stored)) = label else { continue };
         if stored.cluster_id != config.map.cluster_id {
             eprintln!("warning: {} is a disk of another cluster.id", directory.display());
@@ -142,6 +143,23 @@ fn select_nodes(config: &Config, labelled_nodes: &BTreeSet<NodeId>) -> Result<BT
         (1, _) => Ok(certified_nodes),
         _ => Ok(config.map.list_nodes().collect()),
     }
+}
+
+async fn check_local_node(
+    config: &Config,
+    node: NodeId,
+    is_labelled: bool,
+    is_offline: bool,
+) -> Result<()> {
+    match prepare_node(config, node) {
+        Ok(_) => {}
+        Err(error) if !is_port_in_use(&error) => return Err(error),
+        Err(_) if is_node_running(config, node, is_offline).await => {}
+        Err(error) if is_labelled => return Err(error),
+        // A running node locks no directory that it cannot use as a disk.
+        Err(error) => eprintln!("warning: unless {} runs: {error:#}", config.get_node(node).name),
+    }
+    Ok(())
 }
 
 async fn is_node_running(config: &Config, node: NodeId, is_offline: bool) -> bool {

@@ -19,6 +19,7 @@ use anyhow::Result;
 use clap::Subcommand;
 
 pub use self::check::check_extension;
+pub use self::files::read_file;
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {

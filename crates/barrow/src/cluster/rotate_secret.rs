@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, ensure};
 use barrow_admin::GetSecretDigests;
-use barrow_admin::calls::GetLayout;
+use barrow_admin::calls::{GetLayout, GetNodeReport};
 use barrow_config::{ClusterSecrets, Config};
 use clap::Args;
 use futures::future::join_all;
@@ -21,7 +21,7 @@ pub struct RotationArguments {
     /// Remove the old secret, if every node has the new one
     #[arg(long)]
     finish: bool,
-    /// Finish although nodes do not answer. They need the file before they can run again
+    /// Finish although nodes do not answer. They then need the file and a restart
     #[arg(long, requires = "finish")]
     skip_unreachable: bool,
 }
@@ -60,19 +60,24 @@ async fn check_nodes(
         "{} lacks nodes of the cluster; use the file of its last expansion",
         config.path.display()
     );
-    let calls = config.map.list_nodes().map(|node| client.call_node(node, &GetSecretDigests));
-    let mut problems = Vec::new();
-    for (node, reply) in config.nodes.iter().zip(join_all(calls).await) {
-        match reply {
-            Ok(digests) if digests.is_disjoint(&secrets.compute_digests()) => {
-                problems.push(format!("{}: it has not loaded the new secret", node.name));
+    let (client, expected) = (&client, &secrets.compute_digests());
+    let find_problem = |node| async move {
+        match client.call_node(node, &GetSecretDigests).await {
+            Ok(digests) if !digests.is_disjoint(expected) => None,
+            Ok(_) => {
+                Some(format!("{}: it has not loaded the new secret", config.get_node(node).name))
             }
-            Err(error) if !skips_unreachable => {
-                problems.push(format!("{error:#} (--skip-unreachable omits it)"));
+            // A node that only refuses this call is not unreachable.
+            Err(error) if client.call_node(node, &GetNodeReport).await.is_ok() => {
+                Some(format!("{error:#}"))
             }
-            _ => {}
+            Err(error) => {
+                (!skips_unreachable).then(|| format!("{error:#} (--skip-unreachable omits it)"))
+            }
         }
-    }
+    };
+    let problems = join_all(config.map.list_nodes().map(find_problem)).await;
+    let problems: Vec<_> = problems.into_iter().flatten().collect();
     ensure!(problems.is_empty(), "the old secret is still needed:\n  {}", problems.join("\n  "));
     Ok(())
 }

@@ -76,7 +76,7 @@ async fn check_refuses_each_file_with_which_a_node_does_not_start() -> Result<()
 
 #[tokio::test]
 async fn files_that_windows_saved_work_and_a_workstation_needs_no_node_files() -> Result<()> {
-    let (cluster, _) = start_tls_cluster().await?;
+    let (mut cluster, _) = start_tls_cluster().await?;
     let node_files = ["secrets/cluster.key", "tls/nodes/node5.crt", "tls/nodes/node5.key"];
     let workstation_files = ["cluster.toml", "secrets/admin.key", "tls/ca.crt"];
     for name in node_files.into_iter().chain(workstation_files) {
@@ -87,7 +87,6 @@ async fn files_that_windows_saved_work_and_a_workstation_needs_no_node_files() -
     restart_last_node(&cluster).await?;
     cluster.wait_until_healthy().await?;
 
-    let mut cluster = cluster;
     let directory = cluster.get_directory().join("workstation");
     for name in workstation_files {
         fs::create_dir_all(directory.join(name).parent().unwrap())?;

@@ -57,6 +57,7 @@ async fn node_that_is_down_delays_the_end_of_a_rotation_unless_it_is_skipped() -
     let (cluster, _) = start_tls_cluster().await?;
     cluster.kill_node(LAST_NODE).await?;
     run_command(&cluster, "rotate-secret").await?;
+    expect_failure(&cluster, "rotate-secret --finish --skip-unreachable", "node0").await?;
     reload_nodes(&cluster, 0..LAST_NODE).await?;
     expect_failure(&cluster, "rotate-secret --finish", "node5").await?;
     run_command(&cluster, "rotate-secret --finish --skip-unreachable").await?;
