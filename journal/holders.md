@@ -59,7 +59,7 @@ the retry's backoff let anti-entropy deliver the record before Complete returned
 The simulation's holder check now also excuses this interval, and only this: a member must have
 accepted the record in a round that began before the recovery, without knowing a start that the round
 lacked. The completion model has atomic registers and was not extended; the argument above and the
-simulation decided this case.
+simulation decided this case. [review-holders.md](review-holders.md) makes that check stricter.
 
 ## Which footers are read
 

@@ -32,7 +32,7 @@ the three. With the fixes, seeds 0 to 4,999 pass at `bf3ffc9`. The cost of the n
 
 Shard commits were safe in the part model, because a stream ends when its process does. The general
 rule no longer depends on that, and makes the rule for markers in [replaced-parts.md](replaced-parts.md)
-redundant: the part model passes without it. `store_record` still applies it.
+redundant: the part model passes without it. [review-holders.md](review-holders.md) says what replaced it.
 
 Manifest receipts are also voided by the later prepare phase, which the model does not cover. By
 reasoning, that is safe for a publication: the prepare phase misses a start only if 4 of its

@@ -1,0 +1,89 @@
+# Review of Complete and holders
+
+A model that wrote none of this code read it against the promises: part attempts, Complete, recorded
+holders, repair and status. It found five defects. Each has a test that fails on the earlier code.
+
+## What was promised
+
+| Promise | Read in |
+|---|---|
+| P1, P2: 9 fsynced shards; the last acknowledged body wins; 503 never takes effect; a failed attempt leaves one body usable; a delayed part undoes no later one | `set_client/write`, `replica/write`, `protocol/versions`, `replica/catch_up/markers.rs` |
+| P3, P4, P6: 9 holders of one manifest; any 8 serve it; one outcome; a repeated Complete repeats its answer | `gateway/completion`, `manifests.rs`, `put.rs`, `records/receipts.rs`, `disk/uploads` |
+| Status 0 means that any 4 disks may be lost; open uploads count after 30 s; everything returns to 12 holders | `maintenance/repair`, `repair_queue`, `backfill`, `upload_tracker`, `set_scan.rs`, `set_summary` |
+
+## A replacement that nobody protects hides a usable body (2 defects, medium)
+
+Backfill, catch-up and status look only at winners. A replacement that could still win later was
+therefore eroded by ordinary disk replacements, two at a time with a repair in between. Complete then
+answered `InvalidPart` for both bodies. No completed object was affected, and the bodies must differ.
+
+| Interleaving | Fix | Test in `replaced_parts` |
+|---|---|---|
+| The gateway is paused between Commit and Mark, 6 disks are emptied, and it resumes | A disk refuses the marker if under 9 committers are still in the same start. The gateway's own disks get it last | `paused_gateway_does_not_replace_…` |
+| The gateway dies after one marker, 6 disks are emptied, and a ListParts during an outage of 4 lets it win | One marker suffices while 8 shards are known, so backfill settles it at once | `replacement_with_one_marker_…` |
+
+This settles `known_starts` in `store_record`. It was redundant for counting replies, as the part model
+had shown. It also withheld the acknowledgement in the first case, but the markers were stored all
+the same. It is deleted, and the check now runs on the disks, before they store anything.
+
+| Option for the first case | Why not, or why |
+|---|---|
+| Only a disk with the shard stores the marker | 5 to 7 remaining shards still win |
+| Backfill also rebuilds attempts without a marker | It would keep every failed attempt at 12 shards |
+| Refuse after any new start in the set | A rolling restart would cost retries their attempts |
+| Refuse once the commits have lost their quorum | Chosen. A plain restart of a committer in that interval can cost one 500 |
+
+My first test of the second case emptied 4 disks at a time, and passed on the old code: 4 silent members
+and one marker make a winner during catch-up. The part model has no backfill, and cannot see either
+case. It passes with the new rule for winners, and omits the refusal, which only removes steps.
+
+## Status is healthy with missing holders (3 defects)
+
+| Interleaving | Duration | Fix | Test |
+|---|---|---|---|
+| A disk's checks take over 1 s. The timeout was ignored, and it reported its outdated queue (medium) | As long as the backlog, which peak load causes | The set is at least `degraded` | Cluster: `repair::pending_checks` |
+| An upload with 9 shards is published after the scan of objects and before that of uploads (low) | One status | Uploads first, then objects. `can-stop` had the same order | Simulation: `…_published_while_it_runs` |
+| A version with 9 holders is replaced, and its gateway stops before the flush (low) | Up to 12 s | Until the flush it counts for its key | Simulation: `…_has_only_committed` |
+
+The last two need a delay of one message type or a crash between two rounds, which the relays of a real
+cluster cannot schedule. For the first, counting a late disk as no holder would be exact, but 4 busy
+disks would then give exit status 2. The counts can therefore still be too high, and `can-stop` still
+uses them. How often peak load now shows `degraded` was not measured.
+
+## A rollback during the publishing round is within P3 and P4
+
+Nobody can tell a stopped disk from one that is stopped and rolled back, so a loss can be observed only
+when the disk recovers. Every receipt precedes the prepare phase, which reveals every recovery before
+it. At the start of that phase, each recorded holder therefore had the files or was down with a loss that
+could as well have come later. That is P3. P4 counts surviving disks, and this one has not survived.
+
+The check was weaker than this argument: once any drive had the record, any loss excused a member,
+even one that never had the files or that a later round added. Now the member must have had every
+file when that loss happened, and a round that named it must have begun before its recovery. The checks
+of P1 and P3 no longer combine files from before and after a loss, or count a loss before the request.
+This is still a check of simulated runs, and not an exhaustive model.
+
+## The audit
+
+Its first run with TLS and 3 sets did not recover. Two parts were acknowledged with 11 shards, all nodes
+were killed 1.5 s later, and 4 holders were rolled back before backfill's first poll. Status was right to
+call them lost, but the audit knew only lost objects. It now aborts such an upload and checks the cause.
+
+## Ruled out, by reading
+
+- A slow identical Complete, a late manifest or a late `ReleaseFiles`: trimming needs the published hash.
+- A re-upload against a joined or a later epoch: each inventory follows the join, and the part's last
+  read follows its win.
+- Late holders and repair recording an old incarnation: the fence drops it, and the disk compares its own.
+- Wrong clocks: they cost a stale part one retry, and the wait for stragglers is clamped.
+- Shards that commit between a manifest's audit and its write: only the disk's own writers add them.
+
+## Not reproduced, and left
+
+- A long pass trusts a record that the disk accepted itself. After a rollback, a further change of that
+  record and a second restart before its check, the loss shows only when the pass reaches the object.
+- A disk that is rolled back during a publishing round checks only the current version for status. If
+  the object is replaced at once and the disk misses both records, it counts until anti-entropy, about 6 s.
+- Up to 4 members that miss every start can still store a paused gateway's marker. It wins only while
+  other members are silent.
+- UploadPart's last read uses 8 disks, so it shares the documented limit of such reads.
