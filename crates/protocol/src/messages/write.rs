@@ -37,7 +37,8 @@ pub enum Command {
     Append,
     /// Appends the last payload and fsyncs the file. Answered by [`Progress::Staged`].
     Stage(PartInfo),
-    /// Follows `Stage`. Answered by [`Progress::Committed`].
+    /// Follows `Stage`. As a first frame, it asks for an earlier commit. Answered by
+    /// [`Progress::Committed`].
     Commit,
     /// `Stage` and `Commit` in one step. Answered by [`Progress::Committed`].
     StageAndCommit(PartInfo),

@@ -14,7 +14,7 @@ use barrow_protocol::versions::{PartState, find_highest_other, may_commit};
 use barrow_rpc::{RpcError, Stream};
 use barrow_set_client::CallError;
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{PartInfo, PartVersion, WRITE_QUORUM};
+use barrow_types::{PartVersion, WRITE_QUORUM};
 use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable};
 use tokio::time::timeout;
@@ -46,7 +46,7 @@ impl StreamHandler<WriteShard> for Replica {
         let shard = IncomingShard { upload, signed_at, handle, is_awaited: is_awaited.clone() };
         self.incoming_shards.lock().insert(key, shard);
         self.activity.record_shard_start();
-        let is_part = matches!(call.command, Command::Open);
+        let is_part = matches!(call.command, Command::Open | Command::Commit);
         self.active_uploads.lock().record_shard_start(upload.register, is_part);
 
         let mut receiver =
@@ -79,6 +79,9 @@ impl ShardReceiver<'_> {
         mut payload: Bytes,
     ) -> Result<(), CallError> {
         let ShardTarget { upload, number, version, length, .. } = self.target;
+        if let Command::Commit = command {
+            return self.report_commit().await;
+        }
         let (meter, delay) = self.replica.disk.announce_shard(length);
         if let Command::Open = command {
             self.replica.check_space(upload)?;
@@ -124,7 +127,7 @@ impl ShardReceiver<'_> {
         };
         meter.measure_wait(staged.commit()).await?;
         meter.record_commit();
-        self.report_commit(part).await
+        self.report_commit().await
     }
 
     async fn read_part_state(&self) -> DiskResult<PartState> {
@@ -149,9 +152,11 @@ impl ShardReceiver<'_> {
         Ok(PartState { inventory, signing_times })
     }
 
-    async fn report_commit(&mut self, part: &PartInfo) -> Result<(), CallError> {
-        let inventory =
-            self.replica.disk.get_part_inventory(self.target.upload, part.number).await?;
+    async fn report_commit(&mut self) -> Result<(), CallError> {
+        let ShardTarget { upload, number, version, .. } = self.target;
+        let inventory = self.replica.disk.get_part_inventory(upload, number).await?;
+        let part = inventory.committed.iter().find(|part| part.version == version);
+        let part = part.ok_or(DiskError::NotFound)?;
         let is_overtaken = barrow_protocol::versions::is_overtaken(&inventory, part);
         let starts = self.replica.extend_catch_up(WRITE_QUORUM).await?;
         self.send_reply(Ok(Progress::Committed { is_overtaken, starts })).await

@@ -112,7 +112,7 @@ async fn run_part_copy(request: Request) -> Result<Document> {
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
     let (source_key, source_id) = parse_source(&request)?;
 
-    let _permit = request.acquire_body_permit(Some((upload_id, number)), 0).await?;
+    let permit = request.acquire_body_permit(Some((upload_id, number)), 0).await?;
     let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
     let source = find_source(&request, &source_key, source_id).await?;
     let range = match request.get_header("x-amz-copy-source-range")? {
@@ -121,7 +121,7 @@ async fn run_part_copy(request: Request) -> Result<Document> {
     };
     let algorithm = upload.checksum.map(|(_, algorithm)| algorithm);
     let mut body = open_source(&source, range, algorithm, Default::default()).await?;
-    let part = upload.upload_part(&create_part_request(&request, number), &mut body).await;
+    let part = upload.upload_part(&create_part_request(&request, number, &permit), &mut body).await;
     let part = part.map_err(|error| body.explain_error(error))?;
 
     let mut xml = XmlWriter::new("CopyPartResult");

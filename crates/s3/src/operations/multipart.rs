@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::UNIX_EPOCH;
 
+use barrow_admission::Permit;
 use barrow_protocol::StoreError;
 use barrow_set_client::PartRequest;
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp, UploadId};
@@ -60,7 +61,7 @@ pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response
     let mut permit = request.acquire_body_permit(Some((upload_id, number)), size).await?;
     let mut body = pending_body.open_body(&permit).await?;
     let part = loop {
-        let mut part_request = create_part_request(request, number);
+        let mut part_request = create_part_request(request, number, &permit);
         if !body.has_started() {
             part_request.delay_limit = permit.get_delay_limit();
         }
@@ -97,11 +98,17 @@ async fn write_part(
     }
 }
 
-pub(super) fn create_part_request(request: &Request, number: PartNumber) -> PartRequest {
+pub(super) fn create_part_request(
+    request: &Request,
+    number: PartNumber,
+    permit: &Permit,
+) -> PartRequest {
     let signed_at = find_signing_time(&request.head.headers)
         .and_then(|time| time.duration_since(UNIX_EPOCH).ok())
         .map(|duration| Timestamp(duration.as_millis() as u64));
-    PartRequest::new(number, signed_at)
+    let mut part_request = PartRequest::new(number, signed_at);
+    part_request.is_retry = permit.is_retry();
+    part_request
 }
 
 /// Refuses a part that Complete would refuse, so that the client does not upload the others first.

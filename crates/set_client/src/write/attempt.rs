@@ -36,6 +36,9 @@ impl SetClient {
     ) -> Result<PartInfo, StoreError> {
         let mut fanout = self.open_attempt(self.create_target(upload, request, body)).await?;
         fanout.confirm_members(request.delay_limit)?;
+        if request.is_retry {
+            fanout.add_standby_streams();
+        }
         let (info, segments) = self.send_body(&mut fanout, body).await?;
         if !needs_markers(info.version) {
             request.record_commit();

@@ -4,6 +4,9 @@
 //! the node's straggler budget. When the budget is used up, the attempt waits for it instead,
 //! because a dropped shard costs 8 reads to rebuild. Only a stream to a disk that is slow or has
 //! failed is ever dropped.
+//!
+//! A *standby* stream queues its frames under that budget, and sends them only if the quorum comes
+//! to need its disk. Until then it costs the disk nothing.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -12,7 +15,7 @@ use std::time::Duration;
 use std::{array, mem};
 
 use barrow_disk::DiskError;
-use barrow_erasure::ShardSegments;
+use barrow_erasure::{ShardSegment, ShardSegments};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CancelShard, Command, ShardTarget};
 use barrow_types::{MemberIndex, MemberSet, SET_SIZE, WRITE_QUORUM};
@@ -62,6 +65,19 @@ impl Fanout {
         self.states.confirm_members(self.set.get_load(), delay_limit)?;
         self.close_senders();
         Ok(())
+    }
+
+    /// Adds a standby stream for each member that has no stream. It must precede the first payload.
+    pub(crate) fn add_standby_streams(&mut self) {
+        let members = self.states.add_standby_streams();
+        self.create_senders(members, Command::Open);
+    }
+
+    fn create_senders(&mut self, members: MemberSet, command: Command) {
+        for member in members.iter() {
+            let sender = self.senders[member].insert(ShardSender::new(member));
+            sender.queue_frame(command.clone(), ShardSegment::default());
+        }
     }
 
     /// Queues `command` on every stream, with that member's shard of `segments`.
@@ -154,7 +170,18 @@ impl Fanout {
 
     /// Advances every stream. Fails once the attempt cannot reach 9 commits.
     fn poll_streams(&mut self, context: &mut Context, step: Step) -> Result<(), StoreError> {
-        for member in 0..SET_SIZE {
+        self.poll_senders(context);
+        while self.review_timer.as_mut().poll(context).is_ready() {
+            self.review_timer.as_mut().reset(Instant::now() + REVIEW_INTERVAL);
+            self.review_streams(step)?;
+            // The review may have started a standby stream.
+            self.poll_senders(context);
+        }
+        self.states.check_quorum()
+    }
+
+    fn poll_senders(&mut self, context: &mut Context) {
+        for member in (!self.states.standby).iter() {
             while let Some(sender) = &mut self.senders[member]
                 && let Poll::Ready(reply) =
                     sender.poll_progress(context, &self.set, &self.states.target)
@@ -166,11 +193,11 @@ impl Fanout {
                 self.close_senders();
             }
         }
-        while self.review_timer.as_mut().poll(context).is_ready() {
-            self.review_timer.as_mut().reset(Instant::now() + REVIEW_INTERVAL);
-            self.review_streams(step)?;
+        let voided = self.states.reopen_voided_commits();
+        if !voided.is_empty() {
+            self.create_senders(voided, Command::Commit);
+            self.poll_senders(context);
         }
-        self.states.check_quorum()
     }
 
     fn record_failure(&mut self, member: MemberIndex, error: &CallError) {

@@ -13,6 +13,8 @@ pub struct PartRequest {
     pub signed_at: Option<Timestamp>,
     /// With a longer delay at its disks, the request fails before it reads the body.
     pub delay_limit: Duration,
+    /// Whether the client has already used an attempt, so that it may have none left after this one.
+    pub is_retry: bool,
     has_sent_commit: AtomicBool,
 }
 
@@ -24,6 +26,7 @@ impl PartRequest {
             number,
             signed_at,
             delay_limit: Duration::MAX,
+            is_retry: false,
             has_sent_commit: AtomicBool::new(false),
         }
     }

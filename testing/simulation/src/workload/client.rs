@@ -67,7 +67,9 @@ impl Connection {
         let gateway = &self.node.gateway;
         let write = async {
             let upload = gateway.open_upload(key, id).await?;
-            upload.upload_part(&PartRequest::new(number, None), &mut body).await
+            let mut request = PartRequest::new(number, None);
+            request.is_retry = attempt > 1;
+            upload.upload_part(&request, &mut body).await
         };
         let set = gateway.guess_owner(key, Some(id)).set;
         self.admission.run_with_permit(set, Some((id, number)), attempt, write).await

@@ -38,6 +38,8 @@ pub struct StreamStates {
     pub target: ShardTarget,
     /// The streams that have not committed, failed or been dropped.
     pub unfinished: MemberSet,
+    /// The unfinished streams that send nothing until the quorum needs them.
+    pub standby: MemberSet,
     pub opened: MemberSet,
     pub staged: MemberSet,
     pub committed: MemberSet,
@@ -48,6 +50,10 @@ pub struct StreamStates {
     pub highest_other: Option<PartVersion>,
     pub is_overtaken: bool,
     commit_replies: Tally<()>,
+    /// The members that have reported a commit, whether or not the report still counts.
+    reported: MemberSet,
+    /// The members that were asked to report their commit a second time.
+    reopened: MemberSet,
     part_states: Vec<(MemberIndex, PartState)>,
     /// By member, the delay that its shard had ahead of it at the opening.
     delays: [Duration; SET_SIZE],
@@ -65,6 +71,7 @@ impl StreamStates {
             set,
             target,
             unfinished: members,
+            standby: MemberSet::EMPTY,
             opened: MemberSet::EMPTY,
             staged: MemberSet::EMPTY,
             committed: MemberSet::EMPTY,
@@ -72,6 +79,8 @@ impl StreamStates {
             highest_other: None,
             is_overtaken: false,
             commit_replies: Tally::default(),
+            reported: MemberSet::EMPTY,
+            reopened: MemberSet::EMPTY,
             part_states: Vec::new(),
             delays: Default::default(),
             is_version_final: false,
@@ -104,6 +113,13 @@ impl StreamStates {
         Ok(())
     }
 
+    /// Makes the members without a stream standby streams, and returns them.
+    pub fn add_standby_streams(&mut self) -> MemberSet {
+        self.standby = !self.unfinished;
+        self.unfinished = MemberSet::ALL;
+        self.standby
+    }
+
     /// Returns whether `part` would undo a request that was signed later.
     pub fn is_stale(&self, part: &PartInfo) -> bool {
         is_stale(part, &self.part_states)
@@ -131,10 +147,22 @@ impl StreamStates {
                 } else {
                     self.committed.insert(member);
                 }
+                self.reported.insert(member);
                 self.is_overtaken |= is_overtaken;
                 self.unfinished.remove(member);
+                if self.committed.len() >= WRITE_QUORUM {
+                    self.drop_streams(self.standby);
+                }
             }
         }
+    }
+
+    /// Returns the members that the caller has to ask for their commit again. One disk that starts
+    /// during the attempt voids the reports of all those that have committed before it.
+    pub fn reopen_voided_commits(&mut self) -> MemberSet {
+        let voided = self.reported - self.committed - self.reopened;
+        (self.reopened, self.unfinished) = (self.reopened | voided, self.unfinished | voided);
+        voided
     }
 
     fn record_opening(&mut self, member: MemberIndex, part_state: PartState) {
@@ -164,15 +192,19 @@ impl StreamStates {
         }
     }
 
-    /// Drops the streams to slow and failed disks that the quorum can spare, once the budget is
-    /// scarce or they have lagged for long. Fails if the attempt has made no progress for too long.
+    /// Starts the standby streams that the quorum needs. Drops the streams to slow and failed disks
+    /// that it can spare, once the budget is scarce or they have lagged for long. Fails if the
+    /// attempt has made no progress for too long.
     pub fn review_streams(&mut self, review: Review) -> Result<(), StoreError> {
         // A member that has committed has done its work, and one that refuses ends its own stream.
-        let health = review.load.health.restrict_to(self.unfinished - review.refusing);
+        let ending = review.refusing - self.standby;
+        let health = review.load.health.restrict_to(self.unfinished - ending);
         let usable = self.unfinished | self.committed;
+        let load = SetLoad { health, ..review.load };
+        let required = load.select_required(usable, self.target.upload.id);
+        self.standby = self.standby - (required - health.failed);
         if review.is_budget_scarce || self.time_without_progress >= OUTAGE_TIMEOUT {
-            let load = SetLoad { health, ..review.load };
-            self.drop_streams(usable - load.select_required(usable, self.target.upload.id));
+            self.drop_streams(usable - required);
         }
 
         let has_quorum = (usable - health.failed).len() >= WRITE_QUORUM;
@@ -197,7 +229,7 @@ impl StreamStates {
     }
 
     pub fn drop_streams(&mut self, members: MemberSet) {
-        self.dropped = self.dropped | members & self.unfinished;
+        self.dropped = self.dropped | members & (self.unfinished - self.standby);
         self.remove_streams(members & self.unfinished);
     }
 
@@ -207,7 +239,8 @@ impl StreamStates {
     }
 
     fn remove_streams(&mut self, members: MemberSet) {
-        for streams in [&mut self.unfinished, &mut self.opened, &mut self.staged] {
+        let Self { unfinished, standby, opened, staged, .. } = self;
+        for streams in [unfinished, standby, opened, staged] {
             *streams = *streams - members;
         }
     }

@@ -130,3 +130,41 @@ fn long_delay_postpones_the_attempt_unless_its_disk_is_slow_and_spare() {
         assert_eq!(states.take_dropped(), load.health.slow);
     }
 }
+
+#[test]
+fn commits_that_a_start_has_voided_are_requested_once_more() {
+    let (mut states, mut starts) = (create_states(), StartVector::default());
+    (9..12).for_each(|member| states.record_failure(member, false));
+    commit_shards(&mut states, 0..8, &starts);
+    starts.record_start(8, 0);
+    commit_shards(&mut states, 8..9, &starts);
+    assert_eq!(states.committed, (8..9).collect());
+    assert_eq!(states.reopen_voided_commits(), (0..8).collect());
+    assert_eq!(states.check_quorum(), Ok(()));
+
+    commit_shards(&mut states, 0..7, &starts);
+    commit_shards(&mut states, 7..8, &StartVector::default());
+    assert_eq!(states.reopen_voided_commits(), MemberSet::EMPTY);
+    assert_eq!(states.check_quorum(), Err(StoreError::from_write_quorum(SET, 8)));
+}
+
+#[test]
+fn standby_stream_starts_only_once_the_quorum_needs_it_and_its_disk_works() {
+    let (mut states, mut review) = (create_states(), create_review(9..12));
+    (9..12).for_each(|member| states.record_failure(member, false));
+    assert_eq!(states.add_standby_streams(), (9..12).collect());
+    let mut review_with_slow_disk = create_review(10..12);
+    review_with_slow_disk.load.health.slow.insert(9);
+    states.review_streams(review_with_slow_disk).unwrap();
+    assert_eq!(states.standby, (9..12).collect());
+
+    states.record_failure(0, false);
+    review.refusing = (9..12).collect();
+    states.review_streams(review).unwrap();
+    assert_eq!((states.standby, states.check_quorum()), ((9..12).collect(), Ok(())));
+    states.review_streams(review_with_slow_disk).unwrap();
+    assert_eq!(states.standby, (10..12).collect());
+
+    commit_shards(&mut states, 1..10, &StartVector::default());
+    assert_eq!((states.unfinished, states.take_dropped()), (MemberSet::EMPTY, MemberSet::EMPTY));
+}
