@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -10,15 +9,12 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
+from chromium import start_browser
 from cluster import Cluster, run_cluster, wait_until
 from programs import build_command, run_process
 from selenium import webdriver
 
 BUCKET = "masters"
-BROWSER_FLAGS = """
-    --headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
-    --disable-component-update --disable-sync --window-size=1440,1000
-"""
 
 
 @dataclass(frozen=True)
@@ -80,24 +76,12 @@ def serve_dashboard(cluster: Cluster) -> Iterator[tuple[str, int]]:
 
 
 @contextmanager
-def open_browser() -> Iterator[webdriver.Chrome]:
-    options = webdriver.ChromeOptions()
-    for flag in BROWSER_FLAGS.split():
-        options.add_argument(flag)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    service = webdriver.ChromeService(shutil.which("chromedriver") or "chromedriver")
-    with webdriver.Chrome(options, service) as browser:
-        yield browser
-
-
-@contextmanager
 def open_dashboard(scheme: str = "http", **options: Any) -> Iterator[Dashboard]:
     """Yields the page of a new, healthy cluster that has `BUCKET`."""
     with (
         run_cluster(scheme, **options) as cluster,
         serve_dashboard(cluster) as (url, pid),
-        open_browser() as browser,
+        start_browser() as browser,
     ):
         cluster.create_client().create_bucket(Bucket=BUCKET)
         browser.get(url)
