@@ -140,9 +140,13 @@ impl AdminCall for StartRepair {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct StartScrub;
+pub struct ControlScrub {
+    /// `None` selects all disks.
+    pub disk: Option<String>,
+    pub is_cancellation: bool,
+}
 
-impl AdminCall for StartScrub {
+impl AdminCall for ControlScrub {
     const NAME: &str = "scrub";
     type Reply = NodeFailures;
 }

@@ -14,9 +14,10 @@ use barrow_admission::{Admission, Refusal};
 use barrow_config::FaultsConfig;
 use barrow_maintenance::FormatError;
 use barrow_node::Node;
+use barrow_protocol::messages;
 use barrow_protocol::reports::Inspection;
 use barrow_set_client::CallError;
-use barrow_types::{NodeId, UploadId};
+use barrow_types::{DiskId, NodeId, UploadId};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
@@ -153,9 +154,13 @@ impl AdminApi {
             StartRepair::NAME => encode_reply::<StartRepair>(
                 self.describe_failures(administration.start_repair().await),
             ),
-            StartScrub::NAME => encode_reply::<StartScrub>(
-                self.describe_failures(administration.start_scrub().await),
-            ),
+            ControlScrub::NAME => {
+                let ControlScrub { disk, is_cancellation } = decode_call(body)?;
+                let call = messages::ControlScrub { disk: self.find_disk(disk)?, is_cancellation };
+                encode_reply::<ControlScrub>(
+                    self.describe_failures(administration.control_scrub(call).await),
+                )
+            }
             ChangeFaults::NAME => {
                 encode_reply::<ChangeFaults>(self.change_faults(decode_call(body)?).await?)
             }
@@ -213,15 +218,14 @@ impl AdminApi {
                 "Fault injection needs faults.enabled = true in the nodes' configuration.";
             return Err(ErrorCode::AccessDenied.with_message(message));
         }
-        let find_disk = |name| {
-            self.node
-                .cluster
-                .get_map()
-                .find_disk(name)
-                .ok_or_else(|| S3Error::from_invalid_value("disk", name))
-        };
-        let disk = call.disk.as_deref().map(find_disk).transpose()?;
+        let disk = self.find_disk(call.disk)?;
         Ok(self.describe_failures(self.node.administration.change_faults(disk, call.change).await))
+    }
+
+    fn find_disk(&self, name: Option<String>) -> Result<Option<DiskId>> {
+        let Some(name) = name else { return Ok(None) };
+        let disk = self.node.cluster.get_map().find_disk(&name);
+        disk.map(Some).ok_or_else(|| S3Error::from_invalid_value("disk", &name))
     }
 
     fn describe_failures(&self, failures: Vec<(NodeId, CallError)>) -> NodeFailures {

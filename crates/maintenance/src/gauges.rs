@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_protocol::reports::SetStatus;
+use barrow_protocol::usage::Usage;
 use barrow_replica::DiskSlot;
 use barrow_runtime::Environment;
 use barrow_types::{MemberSet, SetId};
@@ -59,9 +60,9 @@ async fn export_sets(environment: &Environment, slots: &[Arc<DiskSlot<Maintained
         let summaries: Vec<_> = join_all(summaries).await.into_iter().flatten().flatten().collect();
         let sets: BTreeSet<_> = summaries.iter().map(|status| SetId(status.set)).collect();
         for &set in exported_sets.difference(&sets) {
-            export_histograms(&SetStatus { set: set.0, ..SetStatus::default() });
+            export_set(&SetStatus { set: set.0, ..SetStatus::default() });
         }
-        summaries.iter().for_each(export_histograms);
+        summaries.iter().for_each(export_set);
         exported_sets = sets;
     }
 }
@@ -73,7 +74,14 @@ async fn summarize_if_coordinator(replica: Arc<MaintainedReplica>) -> Option<Set
     replica.summarize_set(MemberSet::ALL).await.ok()
 }
 
-fn export_histograms(status: &SetStatus) {
+fn export_set(status: &SetStatus) {
+    // These metrics need no signature, so they name no bucket.
+    let mut usage = Usage::default();
+    status.buckets.values().for_each(|&bucket| usage += bucket);
+    for (versions, totals) in usage.list_totals() {
+        let labels = [("set", status.set.to_string()), ("versions", versions.to_owned())];
+        gauge!("barrow_stored_bytes", &labels).set(totals.bytes as f64);
+    }
     for (holder_count, object_count) in status.objects_by_live_holders.into_iter().enumerate() {
         let labels = [("set", status.set.to_string()), ("live_holders", holder_count.to_string())];
         gauge!("barrow_objects", &labels).set(object_count as f64);

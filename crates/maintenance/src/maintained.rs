@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use barrow_disk::Disk;
 use barrow_gateway::Gateway;
+use barrow_protocol::usage::BucketUsages;
 use barrow_replica::Replica;
 use barrow_set_client::SetClient;
 use barrow_types::MemberIndex;
@@ -23,8 +24,8 @@ pub struct MaintainedReplica {
     pub scrubber: Scrubber,
     pub backfill: BackfillState,
     pub idle_times: IdleTimes,
-    /// The number of objects in a large set, and when that number expires.
-    pub object_count: Mutex<Option<(u64, Instant)>>,
+    /// The number of objects in a large set, their usage, and when both expire.
+    pub cached_counts: Mutex<Option<(u64, BucketUsages, Instant)>>,
 }
 
 impl MaintainedReplica {
@@ -37,7 +38,7 @@ impl MaintainedReplica {
             scrubber: Scrubber::default(),
             backfill: BackfillState::default(),
             idle_times: IdleTimes::default(),
-            object_count: Mutex::default(),
+            cached_counts: Mutex::default(),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The part of a disk's scrub that status and the admin command reach.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_protocol::reports::ScrubStatus;
@@ -16,6 +18,8 @@ pub struct Scrubber {
     pub requested: Notify,
     /// During a scheduled pass, when it should have reached its current position.
     pub due_at: Mutex<Option<Instant>>,
+    /// A pass that an operator requested runs as fast as it can. Changed with `status` locked.
+    is_unpaced: AtomicBool,
 }
 
 impl Scrubber {
@@ -31,16 +35,34 @@ impl Scrubber {
     pub fn request_pass(&self) {
         let mut status = self.status.lock();
         (status.is_running, status.completed_fraction) = (true, 0.0);
+        self.is_unpaced.store(true, Relaxed);
         self.requested.notify_one();
+    }
+
+    /// Lets a requested pass continue at the pace of a scheduled one.
+    pub fn cancel_request(&self) {
+        let _status = self.status.lock();
+        if self.is_unpaced.swap(false, Relaxed) {
+            *self.due_at.lock() = Some(Instant::now());
+        }
+    }
+
+    /// Starts the schedule of the current pass, unless it has one or was requested.
+    pub(crate) fn start_schedule(&self) {
+        let _status = self.status.lock();
+        if !self.is_unpaced.load(Relaxed) {
+            self.due_at.lock().get_or_insert_with(Instant::now);
+        }
     }
 
     /// Returns whether another pass has been requested meanwhile.
     pub(crate) fn finish_pass(&self) -> bool {
-        *self.due_at.lock() = None;
         let mut status = self.status.lock();
+        *self.due_at.lock() = None;
         status.completed_passes += 1;
         status.completed_fraction = 1.0;
         status.is_running = self.requested.notified().now_or_never().is_some();
+        self.is_unpaced.fetch_and(status.is_running, Relaxed);
         status.is_running
     }
 }

@@ -29,8 +29,8 @@ pub struct SetScan {
     pub live: MemberSet,
     /// The live members that know what they lack.
     pub audited: MemberSet,
-    /// Whether `missing_holders` may omit objects that have changed recently.
-    pub has_pending_checks: bool,
+    /// The live members whose reports may omit objects that have changed recently.
+    pub checking: MemberSet,
     pub is_serving_clients: bool,
     pub missing_holders: BTreeMap<RegisterId, MissingHolders>,
 }
@@ -67,7 +67,9 @@ impl MaintainedReplica {
             if page.is_audited {
                 scan.audited.insert(member);
             }
-            scan.has_pending_checks |= page.has_pending_checks;
+            if page.has_pending_checks {
+                scan.checking.insert(member);
+            }
             scan.is_serving_clients |=
                 report.load.client_idle_time.is_some_and(|time| time < CLIENT_IDLE_THRESHOLD);
             for (register, missing) in page.missing_holders {

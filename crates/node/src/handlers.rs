@@ -5,8 +5,8 @@ use std::sync::Arc;
 use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
-    ChangeFaults, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary, GetGatewayLoad,
-    IsPutRunning, ListDiskStatuses, ScanIndexes, StartRepair, StartScrub,
+    ChangeFaults, ControlScrub, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary,
+    GetGatewayLoad, IsPutRunning, ListDiskStatuses, ScanIndexes, StartRepair,
 };
 use barrow_protocol::reports::DiskStatus;
 use barrow_replica::{NodeHandler, RepairListener, scan_names};
@@ -69,9 +69,16 @@ impl NodeHandler<StartRepair> for Node {
     }
 }
 
-impl NodeHandler<StartScrub> for Node {
-    async fn handle_call(self: &Arc<Self>, _: StartScrub) {
-        self.list_openings().for_each(|replica| replica.scrubber.request_pass());
+impl NodeHandler<ControlScrub> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ControlScrub) {
+        let slots = self.slots.iter().filter(|slot| call.disk.is_none_or(|id| id == slot.id));
+        for replica in slots.filter_map(|slot| slot.get_opening()) {
+            if call.is_cancellation {
+                replica.scrubber.cancel_request();
+            } else {
+                replica.scrubber.request_pass();
+            }
+        }
     }
 }
 

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use barrow_maintenance::MaintainedReplica;
 use barrow_protocol::messages::{
-    AnnounceExpansions, AssessStop, CancelShard, ChangeFaults, ClaimShard, DiscardWrongShard,
-    ExchangeStarts, FormatDisk, GetConfigSummary, GetGatewayLoad, IsPutRunning, IsUploadIdle,
-    ListChangedUploads, ListDiskStatuses, ListFiles, ListKeysAtRisk, ListMissingHolders,
-    ListOpenUploads, ListUploadProgress, ListVersions, Ping, Propose, ReadClock, ReadCopies,
-    ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest, ReadRevocations,
-    ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion, ReserveUpload,
-    RestoreRegisters, ScanClaims, ScanIndexes, StartRepair, StartScrub, StoreManifest, StoreRecord,
-    SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard, WriteRebuiltShard, WriteShard,
+    AnnounceExpansions, AssessStop, CancelShard, ChangeFaults, ClaimShard, ControlScrub,
+    DiscardWrongShard, ExchangeStarts, FormatDisk, GetConfigSummary, GetGatewayLoad, IsPutRunning,
+    IsUploadIdle, ListChangedUploads, ListDiskStatuses, ListFiles, ListKeysAtRisk,
+    ListMissingHolders, ListOpenUploads, ListUploadProgress, ListVersions, Ping, Propose,
+    ReadClock, ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest,
+    ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion,
+    ReserveUpload, RestoreRegisters, ScanClaims, ScanIndexes, StartRepair, StoreManifest,
+    StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard, WriteRebuiltShard,
+    WriteShard,
 };
 use barrow_replica::Replica;
 use barrow_rpc::Service;
@@ -31,7 +32,7 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_node_call::<ReportVersion>();
     router.add_node_call::<AnnounceExpansions>();
     router.add_node_call::<StartRepair>();
-    router.add_node_call::<StartScrub>();
+    router.add_node_call::<ControlScrub>();
     router.add_node_call::<ListDiskStatuses>();
     router.add_disk_call::<MaintainedReplica, ListKeysAtRisk>();
     router.add_disk_call::<MaintainedReplica, SummarizeSet>();

@@ -9,6 +9,7 @@
 //! | [`selection`] | The index keys that a listing covers |
 //! | [`load`] | What a set offers to a new upload |
 //! | [`reports`] | What status and the admin commands show |
+//! | [`usage`] | What each bucket stores |
 
 pub mod envelope;
 mod error;
@@ -17,6 +18,7 @@ pub mod messages;
 pub mod records;
 pub mod reports;
 pub mod selection;
+pub mod usage;
 pub mod versions;
 
 pub use error::*;

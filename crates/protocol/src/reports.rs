@@ -6,6 +6,8 @@ use barrow_disk::DiskState;
 use barrow_types::{MemberSet, ObjectKey, PartNumber, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
 
+use crate::usage::BucketUsages;
+
 /// Covers the nodes that answered.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ConfigurationStatus {
@@ -211,6 +213,7 @@ pub struct SetStatus {
     pub failing_repair_count: u64,
     pub uploads: UploadStatus,
     pub load: LoadStatus,
+    pub buckets: BucketUsages,
 }
 
 /// What placement sees of a set. Sizes and rates count the bytes of objects, not of shards.
@@ -279,6 +282,7 @@ pub struct Verification {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DiskVerification {
     pub id: String,
+    pub path: Option<String>,
     /// The parts whose shard is missing, corrupt or wrong.
     pub damaged_parts: Vec<PartNumber>,
     /// Why the disk could not be verified.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_admin::calls::{GetClusterStatus, ResetSet, StartRepair, StartScrub};
+use barrow_admin::calls::{ControlScrub, GetClusterStatus, ResetSet, StartRepair};
 use barrow_protocol::reports::{ClusterStatus, Health};
 use barrow_types::{READ_QUORUM, SetId};
 use clap::Args;
@@ -33,6 +33,18 @@ pub struct MaintenanceArguments {
     wait: bool,
 }
 
+#[derive(Args)]
+pub struct ScrubArguments {
+    #[command(flatten)]
+    maintenance: MaintenanceArguments,
+    /// Only this disk, such as store7/disk3
+    #[arg(long, value_name = "ID")]
+    disk: Option<String>,
+    /// Let a scrub that this command started continue at the pace of a scheduled one
+    #[arg(long, conflicts_with = "wait")]
+    cancel: bool,
+}
+
 pub async fn run_repair(arguments: MaintenanceArguments) -> Result<ExitCode> {
     let client = arguments.config.create_admin_client()?;
     warn_of_failures(&client.call_cluster(&StartRepair).await?);
@@ -44,14 +56,20 @@ pub async fn run_repair(arguments: MaintenanceArguments) -> Result<ExitCode> {
     print_status(&client, false).await
 }
 
-pub async fn run_scrub(arguments: MaintenanceArguments) -> Result<ExitCode> {
-    let client = arguments.config.create_admin_client()?;
-    warn_of_failures(&client.call_cluster(&StartScrub).await?);
-    if !arguments.wait {
+pub async fn run_scrub(arguments: ScrubArguments) -> Result<ExitCode> {
+    let ScrubArguments { maintenance, disk, cancel } = arguments;
+    let client = maintenance.config.create_admin_client()?;
+    let call = ControlScrub { disk, is_cancellation: cancel };
+    warn_of_failures(&client.call_cluster(&call).await?);
+    if cancel {
+        println!("Scrub continues at its scheduled pace.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    if !maintenance.wait {
         println!("Scrub has started. `barrow admin status` shows its progress.");
         return Ok(ExitCode::SUCCESS);
     }
-    wait_for_work(&client, get_scrub_progress).await?;
+    wait_for_work(&client, |status| get_scrub_progress(status, call.disk.as_deref())).await?;
     wait_for_work(&client, get_repair_progress).await?;
     print_status(&client, false).await
 }
@@ -74,7 +92,7 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
 /// Shows the result of `get_progress` until it is `None`.
 async fn wait_for_work(
     client: &AdminClient,
-    get_progress: fn(&ClusterStatus) -> Option<String>,
+    get_progress: impl Fn(&ClusterStatus) -> Option<String>,
 ) -> Result<()> {
     let spinner = ProgressBar::new_spinner();
     spinner.enable_steady_tick(MIN_POLL_INTERVAL);
@@ -110,7 +128,8 @@ fn get_repair_progress(status: &ClusterStatus) -> Option<String> {
     is_running.then(|| format!("Repair: {}", describe_repair(status)))
 }
 
-fn get_scrub_progress(status: &ClusterStatus) -> Option<String> {
-    let is_running = list_disks(status).any(|disk| disk.scrub.is_running);
+fn get_scrub_progress(status: &ClusterStatus, disk_id: Option<&str>) -> Option<String> {
+    let mut disks = list_disks(status).filter(|disk| disk_id.is_none_or(|id| id == disk.id));
+    let is_running = disks.any(|disk| disk.scrub.is_running);
     is_running.then(|| format!("Scrub: {}", describe_scrub(status)))
 }

@@ -12,6 +12,7 @@ mod problems;
 mod risks;
 mod status;
 mod stop_check;
+mod usage;
 
 use std::process::ExitCode;
 
@@ -57,6 +58,8 @@ pub enum AdminCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// Show the bytes and objects of each bucket, the largest first. Exits 2 if a set is missing
+    Usage(usage::UsageArguments),
     /// List buckets or keys from the sets that answer. Exits 2 if a set is missing
     List(listing::ListArguments),
     /// List the multipart uploads in progress, oldest first
@@ -73,8 +76,8 @@ pub enum AdminCommand {
     DeleteLost(risks::DeleteLostArguments),
     /// Look for missing shards now and rebuild them. Repair also runs by itself
     Repair(maintenance::MaintenanceArguments),
-    /// Read and check every shard of the cluster now. Scrub also runs by itself
-    Scrub(maintenance::MaintenanceArguments),
+    /// Read and check every shard of the cluster or of one disk now. Scrub also runs by itself
+    Scrub(maintenance::ScrubArguments),
     /// Revoke an access key for good, also on nodes that are down
     RevokeKey(access::RevokeKeyArguments),
     /// Return a set that has lost 5 or more disks to service, without its objects
@@ -128,6 +131,7 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
             let uploads = client.call_cluster(&ListUploads { limit }).await?;
             print_report(&uploads, report.json, objects::write_uploads)?;
         }
+        AdminCommand::Usage(arguments) => return usage::print_usage(arguments).await,
         AdminCommand::List(arguments) => return listing::print_listing(arguments).await,
         AdminCommand::AtRisk(arguments) => return risks::print_keys_at_risk(arguments).await,
         AdminCommand::DeleteLost(arguments) => return risks::delete_lost_objects(arguments).await,

@@ -50,7 +50,8 @@ pub fn write_verification(output: &mut dyn Write, verification: &Verification) -
                 format!("part {part} and {} more are missing or corrupt", others.len())
             }
         };
-        writeln!(output, "{:width$}  {outcome}", disk.id)?;
+        let path = disk.path.as_ref().map(|path| format!(" at {path}")).unwrap_or_default();
+        writeln!(output, "{:width$}{path}: {outcome}", disk.id)?;
     }
     for number in &verification.undecodable_parts {
         writeln!(output, "\nPart {number} cannot be decoded to the MD5 that its upload recorded.")?;

@@ -13,6 +13,7 @@ use barrow_disk::DiskState;
 use barrow_protocol::reports::{
     ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, LoadStatus,
 };
+use barrow_protocol::usage::BucketUsages;
 use barrow_types::READ_QUORUM;
 use console::style;
 use futures::future::{TryFutureExt, join_all};
@@ -25,6 +26,7 @@ use super::output::{
     summarize_lines,
 };
 use super::problems::{Headline, Problem, Severity, create_headline, list_problems};
+use super::usage::{describe_buckets, sum_bucket_usages};
 
 #[derive(Serialize)]
 pub struct StatusReport {
@@ -36,15 +38,18 @@ pub struct StatusReport {
     /// The bytes of objects that the sets can still take, and that they could if they were empty.
     usable_free_bytes: u64,
     usable_bytes: u64,
+    buckets: BucketUsages,
     /// The nodes whose S3 port answered.
     gateways: Vec<GatewayStatus>,
 }
 
 impl StatusReport {
-    /// The workers are most of the JSON, and `problems` has those that fail.
-    pub fn omit_workers(mut self) -> Self {
+    /// Omits the workers and the buckets of each set, which are most of the JSON. `problems` and
+    /// `buckets` summarize them.
+    pub fn omit_details(mut self) -> Self {
         let disks = self.cluster.nodes.iter_mut().flat_map(|node| &mut node.disks);
         disks.for_each(|disk| disk.workers.clear());
+        self.cluster.sets.iter_mut().for_each(|set| set.buckets.clear());
         self
     }
 }
@@ -61,7 +66,16 @@ pub async fn fetch_status(client: &AdminClient) -> Result<StatusReport> {
     let gateways: Vec<_> = gateways.into_iter().flatten().collect();
     let problems = list_problems(&cluster, &gateways);
     let headline = create_headline(cluster.health, &problems);
-    Ok(StatusReport { cluster, headline, problems, usable_free_bytes, usable_bytes, gateways })
+    let buckets = sum_bucket_usages(&cluster);
+    Ok(StatusReport {
+        cluster,
+        buckets,
+        headline,
+        problems,
+        usable_free_bytes,
+        usable_bytes,
+        gateways,
+    })
 }
 
 pub async fn print_status(client: &AdminClient, is_json: bool) -> Result<ExitCode> {
@@ -118,6 +132,10 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     let loads = list_set_loads(cluster);
     if !loads.is_empty() {
         writeln!(output, "\nLoad by set, the busiest first:{}", summarize_lines(&loads))?;
+    }
+    if !report.buckets.is_empty() {
+        let lines = summarize_lines(&describe_buckets(&report.buckets));
+        writeln!(output, "\nBuckets, the largest first{omission}:{lines}")?;
     }
     write_key_problems(output, cluster)
 }

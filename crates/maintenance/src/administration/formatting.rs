@@ -82,7 +82,7 @@ impl FormatState {
         if (!self.get_unavailable()).len() >= required_count {
             return Ok(());
         }
-        let disks = set.list_member_names(self.get_unavailable());
+        let disks = set.describe_members(self.get_unavailable());
         Err(FormatError::DisksUnavailable { set: set.id.0, required_count, disks })
     }
 }
@@ -97,7 +97,7 @@ impl Administration {
         let has_data = states.iter().any(|(_, state)| state.has_data);
         let (mut report, mut formatting) = (FormatReport::default(), Vec::new());
         for (set, state) in &states {
-            report.unavailable_disks.extend(set.list_member_names(state.get_unavailable()));
+            report.unavailable_disks.extend(set.describe_members(state.get_unavailable()));
             let formatted_count = state.formatted.len();
             if !has_data {
                 report.formatted_count += state.blank.len();
@@ -153,7 +153,7 @@ impl Administration {
             object_count = previous_status.object_count,
             "a set was reset"
         );
-        Ok(ResetReport { formatted_disks: set.list_member_names(state.blank), previous_status })
+        Ok(ResetReport { formatted_disks: set.describe_members(state.blank), previous_status })
     }
 
     /// Refreshes the map. If no set has a quorum, it learns the expansions from the disks that have
@@ -224,7 +224,7 @@ impl Administration {
         let format_disk = |&(member, incarnation)| async move {
             let call = FormatDisk { address: set.get_address(member), incarnation };
             let reply = self.cluster.call_node(set.disks[member].node, &call).await;
-            let disk = set.get_member_name(member).to_owned();
+            let disk = set.describe_member(member);
             reply
                 .and_then(|result| Ok(result?))
                 .map_err(|source| FormatError::Disk { disk, source })

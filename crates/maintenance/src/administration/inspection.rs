@@ -175,7 +175,8 @@ async fn verify_disk(
         Ok(())
     };
     let error = verified.await.err();
-    DiskVerification { id: set.get_member_name(member).to_owned(), damaged_parts, error }
+    let path = set.get_member_directory(member).map(str::to_owned);
+    DiskVerification { id: set.get_member_name(member).to_owned(), path, damaged_parts, error }
 }
 
 /// Returns the recorded holders, except those that answer with another incarnation.

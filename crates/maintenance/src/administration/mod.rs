@@ -16,7 +16,7 @@ mod uploads;
 use std::sync::Arc;
 
 use barrow_gateway::Gateway;
-use barrow_protocol::messages::{StartRepair, StartScrub};
+use barrow_protocol::messages::{ControlScrub, StartRepair};
 use barrow_set_client::{CallError, Cluster};
 use barrow_types::NodeId;
 
@@ -32,9 +32,11 @@ impl Administration {
         self.cluster.notify_all_nodes(&StartRepair).await
     }
 
-    /// Makes every disk of the cluster scrub itself from the beginning, as fast as its other work
-    /// allows. Returns the nodes that could not be told.
-    pub async fn start_scrub(&self) -> Vec<(NodeId, CallError)> {
-        self.cluster.notify_all_nodes(&StartScrub).await
+    /// Makes disks scrub themselves from the beginning, as fast as their other work allows, or
+    /// cancels that. Returns the nodes of those disks that could not be told.
+    pub async fn control_scrub(&self, call: ControlScrub) -> Vec<(NodeId, CallError)> {
+        let mut failures = self.cluster.notify_all_nodes(&call).await;
+        failures.retain(|&(node, _)| call.disk.is_none_or(|disk| disk.node == node));
+        failures
     }
 }

@@ -76,11 +76,14 @@ async fn check_set(
 }
 
 fn describe_impact(impact: StopImpact) -> Option<String> {
-    let StopImpact { audited_count, object_count, upload_count } = impact;
+    let StopImpact { audited_count, has_pending_checks, object_count, upload_count } = impact;
     if audited_count < READ_QUORUM {
         return Some(format!(
             "{audited_count} other disks have checked their files, and reads need {READ_QUORUM}"
         ));
+    }
+    if has_pending_checks {
+        return Some("the disks are still checking recent objects".to_owned());
     }
     (object_count + upload_count > 0).then(|| {
         format!(

@@ -34,7 +34,6 @@ pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
         progress,
         stored,
         checkpoint_at: Instant::now(),
-        is_paced: true,
         started_at: None,
     };
     loop {
@@ -53,8 +52,6 @@ struct Scrub {
     progress: ScrubProgress,
     stored: Option<ScrubProgress>,
     checkpoint_at: Instant,
-    /// A pass that an operator requested runs as fast as it can.
-    is_paced: bool,
     /// Of the current pass. For one that a restart has interrupted, it is an estimate.
     started_at: Option<Timestamp>,
 }
@@ -71,14 +68,14 @@ impl Scrub {
                 let interval = self.replica.config.scrub.get_interval();
                 let delay = interval.saturating_sub(now.duration_since(time));
                 if delay.is_zero() {
-                    (self.progress, self.is_paced) = (ScrubProgress::RunningAfter(None), true);
+                    self.progress = ScrubProgress::RunningAfter(None);
                 }
                 let requested = self.replica.scrubber.requested.notified();
                 timeout(delay.min(CHECKPOINT_INTERVAL), requested).await.is_ok()
             }
         };
         if is_requested {
-            (self.progress, self.is_paced) = (ScrubProgress::RunningAfter(None), false);
+            self.progress = ScrubProgress::RunningAfter(None);
             self.started_at = None;
             *self.replica.scrubber.due_at.lock() = None;
         }
@@ -88,9 +85,7 @@ impl Scrub {
 
     /// Returns whether an operator has requested a new pass.
     async fn continue_pass(&mut self, mut after: Option<UploadRef>) -> DiskResult<bool> {
-        if self.is_paced {
-            self.replica.scrubber.due_at.lock().get_or_insert_with(Instant::now);
-        }
+        self.replica.scrubber.start_schedule();
         self.replica.disk.check_serving()?;
         self.replica.scrubber.status.lock().is_running = true;
         if after.is_none() {

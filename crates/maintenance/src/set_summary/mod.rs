@@ -41,12 +41,13 @@ impl MaintainedReplica {
 
     async fn summarize_objects(&self, scan: SetScan) -> DiskResult<SetStatus> {
         let mut tally = Tally { status: create_set_status(&self.set), scan };
-        let cached_count = *self.object_count.lock();
-        if let Some((object_count, expires_at)) = cached_count
+        let cached_counts = self.cached_counts.lock().clone();
+        if let Some((object_count, buckets, expires_at)) = cached_counts
             && Instant::now() < expires_at
             && !tally.needs_names()
         {
             tally.count_unlisted_objects(object_count);
+            tally.status.buckets = buckets;
             return Ok(tally.into_status());
         }
         let started_at = Instant::now();
@@ -56,7 +57,8 @@ impl MaintainedReplica {
             .into_status();
         if status.object_count >= MIN_OBJECT_COUNT_FOR_REUSE {
             let expires_at = Instant::now() + started_at.elapsed() * REUSE_FACTOR;
-            *self.object_count.lock() = Some((status.object_count, expires_at));
+            *self.cached_counts.lock() =
+                Some((status.object_count, status.buckets.clone(), expires_at));
         }
         Ok(status)
     }
@@ -88,6 +90,9 @@ impl Tally {
     }
 
     fn count_object(&mut self, row: IndexRow) -> bool {
+        let name = ObjectName::from_index_key(&row.key).unwrap_or_default();
+        let usage = self.status.buckets.entry(name.key.bucket.clone()).or_default();
+        usage.count_object(&name, &row.summary);
         let missing = self.scan.missing_holders.remove(&row.register).unwrap_or_default();
         let live_holders = (self.scan.audited - missing.lacking).len();
         self.status.objects_by_live_holders[live_holders] += 1;
@@ -99,7 +104,7 @@ impl Tally {
             let named = &mut self.status.named_objects;
             let index = named.partition_point(|object| object.live_holders <= live_holders);
             if index < MAX_NAMED_OBJECTS {
-                let name = ObjectName::from_index_key(&row.key).unwrap_or_default().to_string();
+                let name = name.to_string();
                 named.insert(
                     index,
                     DegradedObject { name, live_holders, repair_error: missing.repair_error },
@@ -122,8 +127,8 @@ impl Tally {
         status.object_count = histogram.iter().sum();
         status.live_disk_count = scan.live.len();
         status.health = Health::from_holders(fewest_holders, (scan.live - scan.audited).len());
-        status.has_pending_checks = scan.has_pending_checks;
-        if scan.has_pending_checks {
+        status.has_pending_checks = !scan.checking.is_empty();
+        if status.has_pending_checks {
             status.health = status.health.max(Health::Degraded);
         }
         status

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use barrow_disk::DiskResult;
 use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
 use barrow_replica::DiskHandler;
-use barrow_types::{MemberSet, READ_QUORUM};
+use barrow_types::{MemberSet, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
 use crate::maintained::MaintainedReplica;
 
@@ -25,6 +25,8 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
         };
         Ok(StopImpact {
             audited_count: remaining.len(),
+            // 9 members have an object's record, and each of them reports all holders that it lacks.
+            has_pending_checks: (scan.audited - scan.checking).len() + WRITE_QUORUM <= SET_SIZE,
             object_count: scan.missing_holders.values().filter(is_affected).count(),
             upload_count,
         })

@@ -99,10 +99,15 @@ impl NodeCall for StartRepair {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct StartScrub;
+pub struct ControlScrub {
+    /// `None` selects all disks.
+    pub disk: Option<DiskId>,
+    /// Whether to return a requested pass to the scheduled pace, instead of starting one.
+    pub is_cancellation: bool,
+}
 
-impl NodeCall for StartScrub {
-    const METHOD: &str = "scrub.start";
+impl NodeCall for ControlScrub {
+    const METHOD: &str = "scrub.control";
     type Reply = ();
 }
 

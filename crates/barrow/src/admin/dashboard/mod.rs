@@ -92,7 +92,7 @@ async fn handle_request(dashboard: &Dashboard, request: Request<Incoming>) -> Re
         "/" => ("text/html", include_str!("page/index.html")),
         "/dashboard.css" => ("text/css", include_str!("page/dashboard.css")),
         "/status.json" => {
-            return encode_report(fetch_status(client).await.map(StatusReport::omit_workers));
+            return encode_report(fetch_status(client).await.map(StatusReport::omit_details));
         }
         "/uploads.json" => {
             return encode_report(

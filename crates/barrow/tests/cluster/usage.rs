@@ -1,0 +1,56 @@
+//! The bytes and objects of each bucket.
+
+use anyhow::Result;
+use barrow_client::Content;
+use barrow_testkit::wait_until;
+use serde_json::json;
+
+use crate::operations::wait_for_output;
+use crate::repair::wait_for_status;
+use crate::{BUCKET, MIB, configure_cluster, start_cluster_with};
+
+#[tokio::test]
+async fn usage_counts_current_and_noncurrent_versions_of_all_sets() -> Result<()> {
+    let builder = configure_cluster().with_nodes(6).with_disks_per_node(4);
+    let (cluster, client) = start_cluster_with(builder).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    for size in [MIB, 2 * MIB, 4 * MIB] {
+        client.put_object(BUCKET, "replaced", Content::new(size, size)).await?;
+    }
+    client.put_object(BUCKET, "deleted", Content::new(1, 5)).await?;
+    client.add_delete_marker(BUCKET, "deleted").await?;
+    let upload = client.create_upload(BUCKET, "open").await?;
+    client.upload_part(&upload, 1, Content::new(2, MIB)).await?;
+    client.create_bucket("scratch").await?;
+    for index in (0..32).chain(0..8) {
+        client.put_object("scratch", &format!("a?b/{index}"), Content::new(index, 10)).await?;
+    }
+    client.delete_object("scratch", "a?b/0").await?;
+
+    let expected = json!({
+        BUCKET: {
+            "current": {"object_count": 1, "bytes": 4 * MIB},
+            "noncurrent": {"object_count": 3, "bytes": 3 * MIB + 5},
+        },
+        "scratch": {
+            "current": {"object_count": 31, "bytes": 310},
+            "noncurrent": {"object_count": 0, "bytes": 0},
+        },
+    });
+    wait_for_status(&cluster, "status has the usage", |it| it["buckets"] == expected).await?;
+    let line = "masters: 4.2 MB in 1 objects, and 3.1 MB in 3 noncurrent versions\n";
+    wait_for_output(&cluster, "admin status", 0, line).await?;
+    wait_for_output(&cluster, "admin usage", 0, &format!("{line}scratch: 310 B in 31")).await?;
+    let series = r#"barrow_bucket_bytes{bucket="scratch",versions="current"} 310"#;
+    wait_for_output(&cluster, "admin usage --prometheus", 0, series).await?;
+
+    wait_until("the nodes export the sum", || async {
+        let metrics = cluster.get_metrics().await?;
+        assert!(metrics.0.iter().all(|(it, _)| !it.contains(BUCKET) && !it.contains("scratch")));
+        Ok(metrics.sum_values("barrow_stored_bytes") == (7 * MIB + 315) as f64)
+    })
+    .await?;
+
+    cluster.set_fault("all", "--error-rate 1").await?;
+    wait_for_output(&cluster, "admin usage", 2, "sets [0, 1] do not answer").await
+}
