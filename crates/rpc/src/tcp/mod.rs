@@ -54,6 +54,7 @@ use crate::{MAX_MESSAGE_SIZE, RpcError, Service, Stream, TlsIdentity, Transport}
 pub use self::connection::bind_listener;
 
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+const NEW_PEER_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct TcpOptions {
@@ -92,13 +93,7 @@ impl TcpTransport {
         assert!(self.service.set(service.clone()).is_ok(), "the server was already started");
         _ = connection::check_buffer_limits();
         tokio::spawn(server::accept_connections(self.clone(), listener, service));
-        // An outage may begin before the first connection to a peer.
-        let peers = self.directory.list_peers();
-        tokio::spawn(async move {
-            for peer in peers {
-                let _ = peer.endpoint.resolver.resolve_addresses().await;
-            }
-        });
+        tokio::spawn(self.clone().resolve_new_peers());
         let transport = self.clone();
         tokio::spawn(async move {
             loop {
@@ -106,6 +101,19 @@ impl TcpTransport {
                 transport.close_idle_connections(Instant::now());
             }
         });
+    }
+
+    /// Looks up each peer once, also those of later expansions, because a resolver outage may begin
+    /// before the first connection to it.
+    async fn resolve_new_peers(self: Arc<Self>) {
+        for node in (0..).map(NodeId) {
+            loop {
+                match self.directory.find_peer(node) {
+                    Ok(peer) => break drop(peer.endpoint.resolver.resolve_addresses().await),
+                    Err(_) => sleep(NEW_PEER_INTERVAL).await,
+                }
+            }
+        }
     }
 
     /// Applies to new connections, and interrupts no call or stream.

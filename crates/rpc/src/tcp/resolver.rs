@@ -61,6 +61,11 @@ impl Resolver {
         Ok(addresses)
     }
 
+    #[cfg(test)]
+    pub(super) fn has_addresses(&self) -> bool {
+        !self.addresses.lock().is_empty()
+    }
+
     async fn refresh_addresses(&self) -> io::Result<Vec<SocketAddr>> {
         (self.lookup)().await.inspect(|addresses| self.addresses.lock().clone_from(addresses))
     }

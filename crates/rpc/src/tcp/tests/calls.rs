@@ -65,3 +65,12 @@ async fn a_control_connection_expires_only_without_pending_calls() {
     assert_eq!(client.get_peer(SERVER).count_connections(), 0);
     assert_eq!(client.call(SERVER, "again".into()).await, Ok("again".into()));
 }
+
+#[tokio::test]
+async fn an_added_node_is_resolved_before_the_first_call() {
+    let server = TestServer::start(create_options());
+    let node = NodeId(server.transport.directory.list_peers().len() as u32);
+    let address = NodeAddress { host: Ipv4Addr::LOCALHOST.to_string(), port: 1 };
+    server.transport.add_node(node, "added", address);
+    wait_until(async || server.transport.get_peer(node).endpoint.resolver.has_addresses()).await;
+}
