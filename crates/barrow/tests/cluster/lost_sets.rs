@@ -151,3 +151,28 @@ async fn create_bucket_during_the_reset_of_its_home_keeps_the_settings() -> Resu
     }
     Ok(())
 }
+
+/// A key on a healthy set keeps the versioning state of the highest bucket generation that it has seen.
+#[tokio::test]
+async fn bucket_created_after_a_reset_does_not_inherit_the_versioning_of_a_deleted_one()
+-> Result<()> {
+    let site = Site::start().await?;
+    let Site { cluster, bucket, .. } = &site;
+    let key = &site.list_keys(SetId(0)).next().unwrap();
+    let [first_node, second_node, ..] = site.list_nodes(SetId(0));
+    let client = cluster.create_node_client(first_node);
+    client.set_versioning(bucket, "Enabled").await?;
+    let version_id = client.put_version(bucket, key, "old").await?;
+    client.delete_version(bucket, key, &version_id).await?;
+    client.delete_bucket(bucket).await?;
+    site.wipe_lost_set().await?;
+    site.reset_lost_set().await?;
+    cluster.wait_until_healthy().await?;
+
+    // The first gateway may still remember the value that it has committed.
+    let client = cluster.create_node_client(second_node);
+    client.create_bucket(bucket).await?;
+    client.put_object(bucket, key, "new").await?;
+    client.delete_object(bucket, key).await?;
+    Ok(client.delete_bucket(bucket).await?)
+}

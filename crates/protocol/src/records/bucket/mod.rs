@@ -76,10 +76,11 @@ impl BucketRecord {
         self.change
     }
 
-    /// Starts a new generation, unless the bucket exists.
+    /// Starts a new generation, unless the bucket exists. The reset of a set forgets its deleted
+    /// buckets, so `created` keeps the generation above those that other sets remember.
     pub fn create_bucket(&mut self, name: &str, owner: &str, created: Timestamp) -> &BucketInfo {
         self.bucket.get_or_insert_with(|| {
-            self.revision += 1;
+            self.revision = created.0.max(self.revision + 1);
             let (generation, settings) = (self.revision, BucketSettings::default());
             BucketInfo { name: name.into(), owner: owner.into(), created, generation, settings }
         })
