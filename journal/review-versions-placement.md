@@ -47,7 +47,6 @@ random history id in the key's record and in each version register, renewed by a
 
 - Activity tracking ends a key's active upload on any release of its files, also the expiry of an
   old version. Placement then undercounts that set's uploads.
-- The withdrawal of slow nodes compares a node only with the nodes of its own and earlier epochs.
 
 ## Read without a finding
 

@@ -137,6 +137,31 @@ async fn interrupted_expansion_resumes() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn expansion_survives_a_crash_of_all_nodes_after_its_decision() -> Result<()> {
+    let (mut cluster, client) =
+        start_cluster_with(configure_one_set().with_disks_per_node(6)).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    cluster.set_fault("all", "--sync-time 500ms").await?;
+    let arguments = cluster.start_expansion(4).await?;
+    wait_until("an added node has the decision", || async {
+        let logs = cluster.nodes[4..].iter().flat_map(|node| node.read_log());
+        Ok(String::from_iter(logs).contains("adopted a later map"))
+    })
+    .await?;
+    cluster.kill_nodes(0..8).await?;
+    cluster.start_nodes(0..8).await?;
+    cluster.run_command(&arguments.iter().map(String::as_str).collect::<Vec<_>>()).await?;
+    cluster.wait_until_healthy().await?;
+    let key = upload_master_to_set(&cluster, &client, 3).await?;
+    assert_eq!(list_keys(&client).await?, [key.as_str()]);
+
+    // The added set has the bucket's settings, so the overwrite keeps the master as a version.
+    client.put_version(BUCKET, &key, Content::new(2, KIB)).await?;
+    assert_eq!(client.list_versions(BUCKET, 10).await?.len(), 2);
+    Ok(())
+}
+
 /// The background tasks of an added node work on its own sets before those are in the map.
 #[tokio::test]
 async fn added_nodes_keep_running_while_a_cluster_of_two_sets_cannot_decide() -> Result<()> {

@@ -1,0 +1,96 @@
+# Review of ownership, buckets and expansion
+
+A model that wrote none of this code read it against the promises below. Each defect was then
+scheduled as a test. All but the last of those were seen to fail before their fix.
+
+## Promises examined
+
+| Source | Promise |
+|---|---|
+| P4, P9 | Any 8 holders serve a forwarded object. A store that cannot tell answers 503, not 404 |
+| Placement | One owner per key. A stale cache or a paused gateway never causes a 404 or a second owner. A reset set never serves without its forwards, buckets, revoked keys and expansions |
+| Buckets | No write is acknowledged in a deleted bucket. A live copy is current |
+| Listing | It shows every change acknowledged before it, also while keys move and the map grows |
+| Expansion | Every step can be repeated. One of two competing expansions wins. Old nodes need no new file. An active set is never formatted |
+
+## Defects
+
+| | Severity | Defect | Test |
+|---|---|---|---|
+| 1 | High (availability) | Added nodes crashed unless their expansion was listed within 3 s | `added_nodes_keep_running_while_a_cluster_of_two_sets_cannot_decide` |
+| 2 | Medium (wrong answer) | A restart during a reset lost the forwards: 404 for an intact master on a healthy set | `disks_that_restart_during_a_reset_do_not_serve_without_the_forwards` |
+| 3 | Low | Without any quorum, a reset overlooked the added sets, or was refused for good | `reset_learns_of_added_sets_from_surviving_disks` |
+| 4 | Low | A bucket's generation repeated after the reset of its home | `bucket_created_after_a_reset_does_not_inherit_the_versioning_of_a_deleted_one` |
+| 5 | Low (known) | A slow node was not compared with the nodes of later expansions | `added_nodes_count_as_peers_but_never_withdraw_all_earlier_nodes` |
+| 6 | Low | Added peers were not resolved ahead of a resolver outage | `an_added_node_is_resolved_before_the_first_call` |
+
+**1.** Bucket synchronization scans the node's own set, and `get_set` indexed the latest map, which
+lacks that set until it is listed. Two things hid the panic. The task skips a cluster of one set, from
+which every expansion test started. And a debug build loses only the task, while a release build
+aborts. `get_set` now knows the configured sets too, and every cluster test fails if a node's log has
+a panic. None of the other tests had one.
+
+**2.** A reset stores its records on blank disks and then formats them, but a disk without a label
+discards its registers when it opens. In the test 9 disks restart between the two steps, and the other
+3 are emptied before they serve.
+
+| Option | Result |
+|---|---|
+| Keep the registers of an unlabelled disk | Registers of unknown origin would vote |
+| Read the records back before formatting | Only shortens the interval |
+| `FormatDisk` names the incarnation that the sender saw | Chosen. It also voids a paused joiner's call that meets a replacement disk |
+
+**3.** The map came only from a quorum read. With the old file the reset succeeded although the added
+set was down. With the new file it failed, because no set could confirm the expansion. It now reads the
+expansion records of the surviving disks. With no survivor and the old file, nothing can tell.
+
+**4.** A reset restores only the buckets that exist, so a deleted one started again at generation 1.
+Keys on healthy sets remember the versioning of that generation: an unversioned bucket got delete
+markers, and could not be deleted. A generation is now at least the creation time. A tombstone in the
+index would need no clock, but would keep every deleted name for good. The first version of the test
+passed without a fix: the same gateway created the bucket within 1 s, skipped the prepare phase, and so
+restored the revision from its memory.
+
+**5.** Sampling the whole map, the obvious fix, is unsafe. Load balancers learn of added nodes only in
+the last step of the procedure. Until then those nodes are idle, and at peak a queue of 11 s counts as
+far slower, so every node that a balancer knows could withdraw. One faster peer must now be as old as
+the node.
+
+## Other state from the start of a node
+
+| State | After an expansion |
+|---|---|
+| `Cluster::map` | Used only for homes, the node's own disks and its own expansion |
+| Peers, idle connections, isolation, status, version reports, notifications | Read the latest map each time |
+| Admission, read credits, revocation reads | Keyed by set id on first use |
+| Observations of bucket copies | Include the number of active sets |
+| The handshake | Compares only the first map |
+| Admin commands, load balancers, Prometheus | Need the new file, as documented |
+
+## Ruled out by reading
+
+| Interleaving | Why it is safe |
+|---|---|
+| A reader follows a forward to a set that has not adopted the key, or has released it | The key was empty at some time between the two reads |
+| An invitation is reused, or a release arrives late | A forward's generation leaves the home only after its invitation has ended |
+| A forward is read from 8 disks and lost | Adoption uses only a value that a change has committed |
+| A gateway invites before the scan of a reset and adopts after it | The scan cancels the invitation |
+| A writer against DeleteBucket, with joined, replaced or cancelled changes | The epoch precedes the read of the copy, and every freeze precedes the scan |
+| A key is missed by both scans of DeleteBucket | A key never loses its history |
+| A bucket changes while a set joins or is reset | The copy is read after the set is listed, or the change cannot freeze it |
+| A set is asked for the map before it has joined, or two expansions behind | It is refused, and records are stored in the order of their numbers |
+| Competing expansions with equal layouts | Names come from hosts, so other machines conflict. The loser exits before it adopts the map |
+| A failed reset, after which old disks return | The stored records contain every acknowledged change that 7 survivors have |
+
+A crash of all nodes just after the decision was also scheduled, and the expansion resumed.
+
+## Left open, not reproduced
+
+- An added node adopts `Active` just before it stores it. If a master completes in that interval, of
+  about 1 s, and then only 8 disks of its set remain, the check of revoked keys answers 503.
+- If a home and an owner are both emptied and reset, and the owner's old disks return afterwards, they
+  claim keys that the home does not forward. Listings can then show those objects.
+- An expansion that is decided but listed nowhere is invisible in status. If its nodes are removed, the
+  next expansion must reuse their names and addresses.
+- A node that has just started and cannot read the map within 500 ms reports only the first sets.
+- The simulation runs no expansion and no reset. Defects 1 to 4 were all there.
