@@ -12,12 +12,14 @@ from collections.abc import Callable, Iterator
 from experiments import (
     BUCKET,
     EXPERIMENTS,
+    READER_LEAD_S,
     SITE_CLIENT_COUNT,
     SITE_DISK_COUNT,
     SITE_READER_COUNT,
     UPLOAD_KEY,
     Site,
     create_parser,
+    sleep_until,
 )
 
 ENDPOINT = "https://localhost:9000"
@@ -134,6 +136,7 @@ def main() -> None:
     prepare_bucket(Site(options.config, options.server_binary or options.binary), options)
     site = Site(options.config, options.binary)
     with contextlib.nullcontext() if options.direct else run_load_balancer(site, options):
+        sleep_until(options.start - READER_LEAD_S)
         arguments = ["--keep", *list_load_options(site, options), *options.bench_options]
         sys.exit(subprocess.run(site.build_command("bench", *arguments), check=False).returncode)
 

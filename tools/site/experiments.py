@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import subprocess
+import time
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,9 @@ SITE_CLIENT_COUNT = 400
 SITE_READER_COUNT = 96
 DATA_SHARD_FRACTION = 8 / 12
 KIB = 1 << 10
+# Seconds before the load at which the hosts read the layout, the faults begin, and the readers'
+# objects are uploaded. Placement would remember the rate of an upload before the caps.
+PLAN_LEAD_S, FAULT_LEAD_S, READER_LEAD_S = 24, 21, 17
 
 
 @dataclasses.dataclass(frozen=True)
@@ -102,6 +106,10 @@ class Site:
         return subprocess.run(
             self.build_command(*arguments), check=False, capture_output=True, text=True
         )
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
 
 
 def list_disks(node: dict[str, Any]) -> list[str]:

@@ -13,14 +13,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from experiments import EXPERIMENTS, Site, create_parser, list_disks
+from experiments import (
+    EXPERIMENTS,
+    FAULT_LEAD_S,
+    PLAN_LEAD_S,
+    Site,
+    create_parser,
+    list_disks,
+    sleep_until,
+)
 from faults import FaultPlan
 from samples import append_sample
 
 SAMPLE_INTERVAL_S = 10
 POLL_INTERVAL_S = 0.25
-# Seconds before the load at which the hosts read the layout, and at which the faults begin.
-PLAN_LEAD_S, FAULT_LEAD_S = 9, 4
 # A starved node runs and pauses in turn for these times.
 STARVED_RUN_S, STARVED_PAUSE_S = 0.01, 0.09
 
@@ -108,10 +114,6 @@ def start_thread(function: Any, *arguments: Any) -> threading.Thread:
     thread = threading.Thread(target=function, args=arguments, daemon=True)
     thread.start()
     return thread
-
-
-def sleep_until(unix_time: float) -> None:
-    time.sleep(max(0, unix_time - time.time()))
 
 
 def main() -> None:
