@@ -41,7 +41,7 @@ case. It passes with the new rule for winners, and omits the refusal, which only
 
 | Interleaving | Duration | Fix | Test |
 |---|---|---|---|
-| A disk's checks take over 1 s. The timeout was ignored, and it reported its outdated queue (medium) | As long as the backlog, which peak load causes | The set is at least `degraded` | Cluster: `repair::pending_checks` |
+| A disk's checks take over 1 s. The timeout was ignored, and it reported its outdated queue (medium) | As long as the backlog | The set is at least `degraded` | Cluster: `repair::pending_checks` |
 | An upload with 9 shards is published after the scan of objects and before that of uploads (low) | One status | Uploads first, then objects. `can-stop` had the same order | Simulation: `…_published_while_it_runs` |
 | A version with 9 holders is replaced, and its gateway stops before the flush (low) | Up to 12 s | Until the flush it counts for its key | Simulation: `…_has_only_committed` |
 

@@ -1,8 +1,7 @@
 //! Disks that still list their files, but cannot read or store a shard.
 
-use std::fs;
-
 use anyhow::Result;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::disks::wait_for_disk_state;
 use crate::repair::{upload_master, verify_master, wait_for_status};
@@ -15,12 +14,16 @@ async fn idle_disks_that_cannot_store_are_named_and_still_serve_reads() -> Resul
     cluster.wait_until_healthy().await?;
 
     // Unlike a change of permissions, a link to a missing directory also stops root.
-    let directories: Vec<_> =
-        cluster.list_disks()[..5].iter().map(|disk| disk.path.join("tmp")).collect();
-    for directory in &directories {
-        fs::remove_dir_all(directory)?;
-        std::os::unix::fs::symlink("missing", directory)?;
-    }
+    let get_link = |index: usize| cluster.get_directory().join(format!("link{index}"));
+    (0..5).try_for_each(|index| std::os::unix::fs::symlink("missing", get_link(index)))?;
+    // The exchange is atomic, because a node that finds no `tmp` creates it again.
+    let exchange_directories = || {
+        (0..5).try_for_each(|index| {
+            let directory = cluster.list_disks()[index].path.join("tmp");
+            renameat_with(CWD, directory, CWD, get_link(index), RenameFlags::EXCHANGE)
+        })
+    };
+    exchange_directories()?;
     wait_for_status(&cluster, "status names the 5 disks", |status| {
         let get_error = |index: usize| status["nodes"][index]["disks"][0]["error"].as_str();
         status["health"] != "healthy"
@@ -30,10 +33,7 @@ async fn idle_disks_that_cannot_store_are_named_and_still_serve_reads() -> Resul
     .await?;
     verify_master(&client, 0).await?;
 
-    for directory in &directories {
-        fs::remove_file(directory)?;
-        fs::create_dir(directory)?;
-    }
+    exchange_directories()?;
     cluster.wait_until_healthy().await
 }
 
