@@ -31,8 +31,8 @@ impl Gateway {
         key: &ObjectKey,
         id: Option<VersionId>,
     ) -> Result<OpenObject, StoreError> {
-        let (key, record) = self.locate_key(key).await?;
-        let view = key.set.read_archive(key.register, &record, id).await?;
+        let (key, mut record) = self.locate_key(key).await?;
+        let view = key.set.read_archive(key.register, &mut record, id).await?;
         let Some(Version { label, object, .. }) = record.find_version(id, &view)? else {
             let is_unique = id.is_some_and(|id| id != VersionId::Null || record.has_history());
             let absence = if is_unique { StoreError::NoSuchVersion } else { StoreError::NoSuchKey };

@@ -77,7 +77,7 @@ impl Gateway {
         for attempt in 0..MAX_VIEW_ATTEMPTS {
             let (key, mut record) = self.locate_key(name).await?;
             let read_view = async {
-                let mut view = key.set.read_archive(key.register, &record, id).await?;
+                let mut view = key.set.read_archive(key.register, &mut record, id).await?;
                 if kind != ChangeKind::Attributes
                     && id.is_some_and(|id| record.needs_previous_version(id))
                 {

@@ -30,11 +30,12 @@ pub struct ActiveUploads {
 }
 
 impl ActiveUploads {
-    /// The shard of a PutObject, which is not `is_part`, ends its reservation.
+    /// The shard of a PutObject, which is not `is_part`, ends its reservation, but not a multipart
+    /// upload of the same key.
     pub fn record_shard_start(&mut self, register: RegisterId, is_part: bool) {
         if is_part {
             self.record_activity(register, true)
-        } else {
+        } else if self.uploads.get(&register).is_some_and(|upload| !upload.has_parts) {
             self.record_upload_end(register)
         }
     }
@@ -93,10 +94,12 @@ mod tests {
         let mut active = ActiveUploads::default();
         active.record_activity(reserved, false);
         active.record_shard_start(running, true);
+        active.record_shard_start(running, false);
         active.record_shard_start(ended, true);
         active.record_upload_end(ended);
         let counts = active.count_uploads([running, receiving].into());
         assert_eq!(counts, UploadCounts { active_count: 3, reserved_count: 1 });
+        assert_eq!(active.count_uploads([receiving].into()), counts);
 
         tokio::time::advance(IDLE_TIMEOUT).await;
         let counts = active.count_uploads([receiving].into());

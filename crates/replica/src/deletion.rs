@@ -15,7 +15,9 @@ const MAX_PENDING_DELETIONS: usize = 65_536;
 
 impl DiskHandler<ReleaseFiles> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReleaseFiles) -> DiskResult<()> {
-        self.active_uploads.lock().record_upload_end(call.register);
+        if !call.has_multipart_upload {
+            self.active_uploads.lock().record_upload_end(call.register);
+        }
         for (id, retention) in call.releases {
             self.apply_retention(UploadRef { register: call.register, id }, retention).await?;
         }

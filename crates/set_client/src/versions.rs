@@ -27,21 +27,31 @@ impl SetClient {
         Ok(archived.into_version())
     }
 
-    /// Reads the register of the version `id`, unless `record` makes that unnecessary.
+    /// Reads the register of the version `id`, unless `record` makes that unnecessary. It replaces
+    /// `record` with a later value if `null` has named another version since.
     pub async fn read_archive(
         &self,
         register: RegisterId,
-        record: &KeyRecord,
+        record: &mut KeyRecord,
         id: Option<VersionId>,
     ) -> Result<ArchiveView, StoreError> {
-        let eviction_count = record.get_eviction_count();
-        let mut view = ArchiveView { eviction_count, ..ArchiveView::default() };
-        if let Some(id) = record.find_archived_upload(id) {
-            let register = UploadRef { register, id }.get_version_register();
-            let archived: VersionRecord = self.read_register(register).await?;
-            view.target = Some((id, archived.into_version()));
+        let mut target = None;
+        while let Some(upload) = record.find_archived_upload(id) {
+            // A deleted version never returns, so the second read of the record confirms it.
+            if target == Some((upload, None)) {
+                break;
+            }
+            let version_register = UploadRef { register, id: upload }.get_version_register();
+            let version =
+                self.read_register::<VersionRecord>(version_register).await?.into_version();
+            let is_final = version.is_some() || id != Some(VersionId::Null);
+            target = Some((upload, version));
+            if is_final {
+                break;
+            }
+            *record = self.read_register(register).await?;
         }
-        Ok(view)
+        Ok(ArchiveView { eviction_count: record.get_eviction_count(), target, newest: None })
     }
 
     /// Applies the deletion rule to values that 9 members have accepted.

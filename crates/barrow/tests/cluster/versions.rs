@@ -205,3 +205,21 @@ async fn delete_lost_removes_lost_versions_unless_compliance_retains_them() -> R
     assert_eq!(list_ids(&client, 1000).await?, [marker, ids.remove(0)]);
     Ok(())
 }
+
+#[tokio::test]
+async fn deleting_a_version_keeps_the_upload_of_its_key_active() -> Result<()> {
+    let (cluster, client) = start_versioned_cluster().await?;
+    // On a busy machine, an attempt can take so long that its upload becomes idle.
+    wait_until("an upload counts after a deletion", || async {
+        let ids = put_versions(&client, 1).await?;
+        let upload = client.create_upload(BUCKET, KEY).await?;
+        client.upload_part(&upload, 1, Content::new(1, SIZE)).await?;
+        wait_for_file_count(&cluster, 3).await?;
+        client.delete_version(BUCKET, KEY, &ids[0]).await?;
+        wait_for_file_count(&cluster, 1).await?;
+        let status = cluster.get_status().await?;
+        client.abort_upload(&upload).await?;
+        Ok(status["sets"][0]["load"]["active_uploads"] == 1)
+    })
+    .await
+}

@@ -25,6 +25,8 @@ impl DiskCall for IsUploadIdle {
 pub struct ReleaseFiles {
     pub register: RegisterId,
     pub releases: FileRetentions,
+    /// Whether the key still has a multipart upload, which then remains active.
+    pub has_multipart_upload: bool,
 }
 
 impl DiskCall for ReleaseFiles {

@@ -33,13 +33,21 @@ impl SetClient {
             let result = change(record, starts);
             let updates = owners.list_updates(record);
             let flush = (!updates.is_empty()).then(|| (record.get_key().clone(), updates.to_vec()));
-            Ok((result, owners.list_releases(record), flush))
+            let release = ReleaseFiles {
+                register,
+                releases: owners.list_releases(record),
+                has_multipart_upload: record
+                    .get_uploads()
+                    .iter()
+                    .any(|it| it.get_settings().is_some()),
+            };
+            Ok((result, release, flush))
         };
-        let (result, releases, flush) = self
+        let (result, release, flush) = self
             .change_register_with_fence(register, fence.cloned(), change_and_list_releases)
             .await?;
-        if !releases.is_empty() {
-            drop(self.call_members(MemberSet::ALL, &ReleaseFiles { register, releases }));
+        if !release.releases.is_empty() {
+            drop(self.call_members(MemberSet::ALL, &release));
         }
         if let Some((key, updates)) = flush {
             self.flush_updates(register, key, updates).await;
