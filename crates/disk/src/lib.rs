@@ -20,7 +20,7 @@ mod volume;
 pub use disk::Disk;
 pub use disk::activity::{ActivityRecord, UploadActivity};
 pub use disk::opening::VolumeContents;
-pub use disk::uploads::{Deletion, ShardWriter, StagedShard};
+pub use disk::uploads::{DamageRecord, Deletion, ShardWriter, StagedShard};
 pub use disk::write_meter::MeteredShard;
 pub use error::{DiskError, DiskResult};
 pub use format::{Label, ScrubProgress, ShardFooter, UploadFile, parse_upload_name};

@@ -5,6 +5,8 @@
 //! the deterministic simulation. `routes` lists every message with its handler.
 
 mod expansion;
+#[cfg(test)]
+mod golden;
 mod handlers;
 mod node;
 mod router;

@@ -35,6 +35,17 @@ impl DiskRole for MaintainedReplica {
 type CallRoute = for<'a> fn(&'a Arc<Node>, &Envelope) -> Response<BoxFuture<'a, Bytes>>;
 type StreamRoute = fn(&Node, &Envelope, Bytes, Stream) -> Response<BoxFuture<'static, ()>>;
 
+/// Receives each message with the role `H` that handles it.
+pub(crate) trait RouteTable {
+    fn add_disk_call<H: DiskRole + DiskHandler<C>, C: DiskCall>(&mut self);
+
+    fn add_node_call<C: NodeCall>(&mut self)
+    where
+        Node: NodeHandler<C>;
+
+    fn add_stream_call<H: DiskRole + StreamHandler<C>, C: StreamCall>(&mut self);
+}
+
 /// The [`Service`] of a node.
 pub struct Router {
     node: Arc<Node>,
@@ -46,8 +57,10 @@ impl Router {
     pub fn new(node: Arc<Node>) -> Self {
         Self { node, calls: BTreeMap::new(), streams: BTreeMap::new() }
     }
+}
 
-    pub(crate) fn add_disk_call<H: DiskRole + DiskHandler<C>, C: DiskCall>(&mut self) {
+impl RouteTable for Router {
+    fn add_disk_call<H: DiskRole + DiskHandler<C>, C: DiskCall>(&mut self) {
         insert_route(&mut self.calls, C::METHOD, |node, envelope| {
             let call: C = envelope.decode_message()?;
             let opening = find_addressee(node, envelope, C::ALLOWS_CATCHING_UP)?;
@@ -58,7 +71,7 @@ impl Router {
         });
     }
 
-    pub(crate) fn add_node_call<C: NodeCall>(&mut self)
+    fn add_node_call<C: NodeCall>(&mut self)
     where
         Node: NodeHandler<C>,
     {
@@ -68,7 +81,7 @@ impl Router {
         });
     }
 
-    pub(crate) fn add_stream_call<H: DiskRole + StreamHandler<C>, C: StreamCall>(&mut self) {
+    fn add_stream_call<H: DiskRole + StreamHandler<C>, C: StreamCall>(&mut self) {
         insert_route(&mut self.streams, C::METHOD, |node, envelope, payload, stream| {
             let call: C = envelope.decode_message()?;
             let opening = find_addressee(node, envelope, false)?;

@@ -18,12 +18,16 @@ use barrow_replica::Replica;
 use barrow_rpc::Service;
 
 use crate::node::Node;
-use crate::router::Router;
+use crate::router::{RouteTable, Router};
 
 /// Returns the service that answers the other nodes' requests to `node`.
 pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     let mut router = Router::new(node);
+    add_routes(&mut router);
+    Arc::new(router)
+}
 
+pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<GetConfigSummary>();
     router.add_node_call::<GetGatewayLoad>();
     router.add_node_call::<ChangeFaults>();
@@ -83,6 +87,4 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
     router.add_stream_call::<Replica, WriteShard>();
     router.add_disk_call::<Replica, StoreRecord>();
     router.add_disk_call::<Replica, ReadInventory>();
-
-    Arc::new(router)
 }

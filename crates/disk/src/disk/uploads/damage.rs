@@ -12,7 +12,7 @@ use crate::{Disk, DiskResult, IoClass};
 
 /// The registers that name the disk as a holder of an object whose files failed their last check.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct DamageRecord(BTreeSet<RegisterId>);
+pub struct DamageRecord(BTreeSet<RegisterId>);
 
 impl Versioned for DamageRecord {
     const FORMAT_NAME: &str = "damage record";

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use commit::StagedShard;
-pub(crate) use damage::DamageRecord;
+pub use damage::DamageRecord;
 pub use deletion::Deletion;
 pub use writer::ShardWriter;
 

@@ -1,0 +1,125 @@
+//! Pins the bytes of every message and record of the current cluster version.
+//!
+//! postcard names no fields, so a changed type still compiles and passes every test of one build,
+//! but another build misreads it. `docs/versions.md` has the steps to change a format.
+
+mod sampler;
+
+use std::collections::BTreeMap;
+
+use barrow_disk::{ActivityRecord, DamageRecord, Label, ScrubProgress, ShardFooter};
+use barrow_placement::ClusterMap;
+use barrow_protocol::envelope::{
+    DiskCall, DiskOutcome, MemberAddress, Message, NodeCall, Response, StreamCall, encode_request,
+};
+use barrow_protocol::messages::{Command, DiskScan, ShardReply};
+use barrow_protocol::records::{
+    BucketCopy, BucketRecord, ExpansionRecord, KeyRecord, REVOCATIONS_REGISTER, RegisterRecord,
+    RevocationRecord, VersionRecord, encode_record,
+};
+use barrow_types::encoding::{Versioned, encode_value};
+use barrow_types::version::NEWEST_VERSION;
+use barrow_types::{Manifest, RegisterId, SetId, UploadRef};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use sha2::{Digest, Sha256};
+
+use self::sampler::create_samples;
+use crate::router::RouteTable;
+use crate::routes::add_routes;
+
+const ADDRESS: Option<MemberAddress> = Some(MemberAddress { set: SetId(1), member: 2 });
+
+/// The digest of each format, by name.
+#[derive(Default)]
+struct Digests(BTreeMap<String, String>);
+
+impl Digests {
+    /// The digest covers the names of fields and variants too, because exchanging two of the same
+    /// type changes no byte of a sample.
+    fn add_format<T: DeserializeOwned>(&mut self, name: String, encode: impl Fn(&T) -> Bytes) {
+        let (samples, names) = create_samples::<T>();
+        let encoded: Vec<_> = samples.iter().map(encode).collect();
+        let digest = Sha256::digest(encode_value(&(encoded, names)));
+        assert!(self.0.insert(name, hex::encode(&digest[..16])).is_none());
+    }
+
+    fn add_request<C: Message>(&mut self, method: &str, address: Option<MemberAddress>) {
+        let encode = |call: &C| encode_request(method, address, call);
+        self.add_format(format!("call {method} request"), encode);
+    }
+
+    fn add_reply<R: Message>(&mut self, method: &str) {
+        self.add_format::<R>(format!("call {method} reply"), encode_value);
+    }
+
+    fn add_frame<T: Message>(&mut self, name: &str) {
+        self.add_format::<T>(format!("frame {name}"), encode_value);
+    }
+
+    fn add_file<R: Versioned>(&mut self) {
+        self.add_format(format!("file {} {}", R::FORMAT_NAME, R::FORMAT_VERSION), R::to_bytes);
+    }
+
+    /// Covers the record's index entries too.
+    fn add_register<R: RegisterRecord>(&mut self) {
+        let encode = |record: &R| encode_value(&encode_record(record));
+        self.add_format(format!("register {} {}", R::FORMAT_NAME, R::FORMAT_VERSION), encode);
+    }
+
+    fn add_register_id<T: DeserializeOwned>(&mut self, name: &str, get_id: fn(&T) -> RegisterId) {
+        self.add_format(format!("register id of {name}"), |input| encode_value(&get_id(input)));
+    }
+}
+
+impl RouteTable for Digests {
+    fn add_disk_call<H, C: DiskCall>(&mut self) {
+        self.add_request::<C>(C::METHOD, ADDRESS);
+        self.add_reply::<C::Reply>(C::METHOD);
+    }
+
+    fn add_node_call<C: NodeCall>(&mut self) {
+        self.add_request::<C>(C::METHOD, None);
+        self.add_reply::<C::Reply>(C::METHOD);
+    }
+
+    fn add_stream_call<H, C: StreamCall>(&mut self) {
+        self.add_request::<C>(C::METHOD, ADDRESS);
+    }
+}
+
+#[test]
+fn formats_match_the_golden_file() {
+    let mut digests = Digests::default();
+    add_routes(&mut digests);
+    digests.add_frame::<Response<DiskOutcome<()>>>("reply envelope");
+    digests.add_frame::<Command>("shard command");
+    digests.add_frame::<ShardReply>("shard reply");
+    digests.add_frame::<DiskScan>("index scan");
+
+    digests.add_file::<ActivityRecord>();
+    digests.add_file::<ClusterMap>();
+    digests.add_file::<DamageRecord>();
+    digests.add_file::<Label>();
+    digests.add_file::<Manifest>();
+    digests.add_file::<ScrubProgress>();
+    digests.add_file::<ShardFooter>();
+
+    digests.add_register::<BucketCopy>();
+    digests.add_register::<BucketRecord>();
+    digests.add_register::<ExpansionRecord>();
+    digests.add_register::<KeyRecord>();
+    digests.add_register::<RevocationRecord>();
+    digests.add_register::<VersionRecord>();
+
+    digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));
+    digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));
+    digests.add_register_id("expansion", |&number| ExpansionRecord::get_register_id(number));
+    digests.add_register_id("key", RegisterId::for_key);
+    digests.add_register_id("revocations", |()| REVOCATIONS_REGISTER);
+    digests.add_register_id("version", |upload: &UploadRef| upload.get_version_register());
+
+    let lines = digests.0.iter().map(|(name, digest)| format!("{digest}  {name}\n"));
+    let text = format!("cluster version {NEWEST_VERSION}\n{}", String::from_iter(lines));
+    expect_test::expect_file!["formats.txt"].assert_eq(&text);
+}
