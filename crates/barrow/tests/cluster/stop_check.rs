@@ -82,3 +82,14 @@ async fn lost_object_and_lost_part_do_not_prevent_a_stop() -> Result<()> {
     .await?;
     wait_for_output(&cluster, "admin can-stop node11", 0, "Yes").await
 }
+
+#[tokio::test]
+async fn paused_node_and_stalled_disk_count_as_absent() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    client.put_object(BUCKET, "object", Content::new(1, MIB)).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.set_fault("node1/disk0", "--stall").await?;
+    cluster.pause_node(0);
+    wait_for_output(&cluster, "admin can-stop node2", 0, "at least 9 of 12").await?;
+    wait_for_output(&cluster, "admin can-stop node2 node3", 1, "8 disks would remain").await
+}

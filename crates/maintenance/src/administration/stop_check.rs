@@ -9,6 +9,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Administration;
+use super::responsive::request_report;
 
 #[derive(Serialize, Deserialize)]
 pub struct StopCheck {
@@ -52,9 +53,7 @@ async fn check_set(
     let select_members = |is_selected: fn(&DiskStatus) -> bool| -> MemberSet {
         (0..SET_SIZE).filter(|&member| is_selected(disks[member])).collect()
     };
-    let serving = select_members(|disk| {
-        disk.state == DiskState::Serving && !disk.is_stalled && disk.error.is_none()
-    });
+    let serving = select_members(DiskStatus::is_working);
     let writable = serving - select_members(|disk| disk.is_full);
     // A set that is too full to take parts has no such quorum to lose.
     let (usable, state) = match writable.len() >= WRITE_QUORUM && writable != serving {
@@ -67,7 +66,10 @@ async fn check_set(
         let cause = if unusable.is_empty() { unusable } else { format!(" ({state}: {unusable})") };
         Some(format!("{usable_count} disks would remain, and writes need {WRITE_QUORUM}{cause}"))
     } else {
-        match set.call_first_member(serving, &AssessStop { stopping }).await {
+        let unresponsive =
+            select_members(|disk| disk.state != DiskState::Serving || disk.is_stalled);
+        let create_call = |members| AssessStop { members, stopping };
+        match request_report(set, serving, unresponsive, create_call).await {
             Some(impact) => describe_impact(impact),
             None => Some("no disk reports on its objects".to_owned()),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use barrow_disk::DiskResult;
 use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
 use barrow_replica::DiskHandler;
-use barrow_types::{MemberSet, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
 use crate::maintained::MaintainedReplica;
 
@@ -15,7 +15,7 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
         let count_uploads =
             |live| self.backfill.tracker.lock().count_dependent_uploads(live, call.stopping);
         let (upload_count, scan) =
-            self.scan_uploads_and_objects(MemberSet::ALL, count_uploads).await?;
+            self.scan_uploads_and_objects(call.members, count_uploads).await?;
         let remaining = scan.audited - call.stopping;
         let is_affected = |missing: &&MissingHolders| {
             // A stop changes nothing for an object that repair cannot read either.

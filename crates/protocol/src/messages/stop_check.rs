@@ -8,6 +8,8 @@ use crate::envelope::DiskCall;
 /// Counts what would have too few shards without the members `stopping`.
 #[derive(Serialize, Deserialize)]
 pub struct AssessStop {
+    /// The members to wait for. The others do not count as live.
+    pub members: MemberSet,
     pub stopping: MemberSet,
 }
 
