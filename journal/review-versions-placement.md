@@ -2,7 +2,7 @@
 
 Versioning, forwarded keys and per-set bucket copies were written at the same time by different
 people. An engineer who wrote none of them read the code where they meet. Only the first finding
-was reproduced; everything else here comes from reading.
+was reproduced. A [second review](#second-review-versions-and-garbage-collection) followed.
 
 ## Fixed: a reset could turn off versioning and object lock on every set
 
@@ -28,26 +28,6 @@ new step, and passes with it. The step also corrects a survivor's outdated copy,
 earlier bucket of the same name. Those two, the revoked keys and the expansions have no test that
 hits the interval.
 
-## Open: version registers that a key has forgotten
-
-After a reset, a key's record can be older than its version registers: with at most 3 survivors
-that lag, or when an old disk returns after the key has been written again. Sequences then repeat,
-and the record cannot tell such an orphan from its own versions.
-
-1. The key gets new versions after the reset, and evicts at least one.
-2. `delete-lost` or a lifecycle rule deletes an orphan, which decrements `noncurrent_count`.
-3. At a count of 0, ListObjectVersions omits a version that was written after the reset, even a
-   locked one. Its files stay, and a GET with its id works. Deleting the current version then
-   empties the key instead of restoring it, so the key can move and its bucket can be deleted.
-
-An orphan can also take the place of a new version with its sequence in a listing. A fix needs a
-random history id in the key's record and in each version register, renewed by a reset.
-
-## Open, minor
-
-- Activity tracking ends a key's active upload on any release of its files, also the expiry of an
-  old version. Placement then undercounts that set's uploads.
-
 ## Read without a finding
 
 | Area | What holds |
@@ -62,3 +42,70 @@ random history id in the key's record and in each version register, renewed by a
 | Added sets | Set ids from records or requests go through `fetch_set`. An unknown node is unreachable, not a panic |
 | Copies | A joining set gets buckets and revoked keys after every set has listed it. A format 1 bucket without copies is read at its home |
 | The `bucket_deletion` model | The same requests, property and two removed safeguards as at 4694984. Only names have changed |
+
+# Second review: versions and garbage collection
+
+Another engineer listed the promises and read the records, the gateway, the flush, the sweep, lifecycle,
+`delete-lost` and the reset. Each finding has a test that failed before its fix.
+
+| Promise | Findings |
+|---|---|
+| A version exists until it is deleted, and a listing shows it (P4, P5, P9) | 1, 2, 3, 7 |
+| A locked version is not deleted | 2, 3, 4, 5 |
+| A version expires after its days, and then always; one wrong clock changes neither | 5, 6 |
+| A bucket with a version is not empty | 1 |
+| Only garbage is deleted, and all of it; a GET survives an overwrite; only idle uploads expire | None |
+
+## Findings
+
+| | Interleaving | Effect | Fix |
+|---|---|---|---|
+| 1 (known) | After a reset, a version register outlives its key's record, and is deleted | Later versions vanish from listings and DeleteBucket | See below |
+| 2 | Such an orphan had been restored by deleting a marker, so its register says that it is current | Deleting it deletes the real current version despite its lock. Changing its lock or tags replaces that version's content | Only the key's record says what is current |
+| 3 | A reset loses the bucket, and an old disk returns a key that has seen versioning suspended at a higher revision | Writes replace each other as `null` versions in a bucket with object lock | A write uses whichever status keeps more |
+| 4 | A release of a legal hold is delayed, its retry succeeds, and the hold is set again | The delayed attempt releases it, with no disk fault | Changes of locks and tags use the invocation log |
+| 5 | A gateway pauses between asking for the clocks and reading the replies, or its machine is suspended | For 1 s, new requests get a time that is early by the pause, which shortens default retentions and lifetimes | A reading ages from its request, on both local clocks |
+| 6 | A DeleteObject pauses for days between reading the clock and its swap | The replaced version expires at once | Its age counts from its flush |
+| 7 | A write replaces the noncurrent `null` version between the two reads of a GET | 404 for an id that existed throughout | The absence is confirmed on the key's record |
+| 8 (known) | Files of a version are released, or a PutObject's shard arrives, while the key has a multipart upload | Placement undercounts the set's uploads | Neither ends that upload |
+
+Findings 1 to 4 and 8 are scheduled on real clusters, and 5 to 7 in the simulation.
+
+## Orphans
+
+| Option | Result |
+|---|---|
+| A random history id in key and version records | It tells orphans from a record that was lost entirely. A record that only lags has the same id as its orphans, and renewing ids at the reset misses old disks that return later |
+| Count exactly, and scan before the count reaches 0 | A restoration needs the two newest versions, and sequences still repeat |
+| **Treat orphans as older versions** | Chosen. A flag replaces the count in every decision, and only a scan that finds nothing clears it. Sequences and revisions are at least the set's time, so they do not repeat |
+
+It costs ListObjectVersions one scan for a key whose noncurrent versions have all been deleted. The
+order of orphans depends on the set's clock, but only after a reset; otherwise the counters just rise.
+
+## The simulation's clocks
+
+At 052130e without the final correction of all clocks, seeds 5 and 136 of 200 fail. Both have 3 nodes,
+and in both, two nodes were hours ahead at once (14 and 5 in seed 5), so 8 of 12 members were wrong.
+That hid no defect. But correcting all clocks meant that no seed expired anything under a wrong one.
+Now one clock starts 10 years off, a rule that would expire everything by a fast one is in force during
+the faults, and the others are corrected only if 5 members of a set have had wrong clocks.
+
+## Ruled out
+
+| Candidate | Why it is safe |
+|---|---|
+| A version is restored or replaced between the sweep's two reads | Its register keeps it until a deletion |
+| A paused writer uses an earlier status or bucket generation | A locked key has seen a later one. The other order keeps more |
+| A Complete pauses after reading the clock | Its object is dated within its own request, and the replaced version by its flush |
+| A delayed flush, eviction or release of files | Revisions order the first two, and an ended upload never returns |
+| A version moves during a listing or DeleteBucket | The scans follow its direction, and a key keeps its history |
+| A key moves to another set with versions | It is not empty while it has a version or an update |
+| A copy inherits the source's lock | It takes only headers and tags |
+| Idle times after a rollback or downtime | They are lower bounds, and 8 disks must agree |
+
+## Not fixed
+
+- A delayed change of a bucket's settings can undo a later one, because buckets have no invocation
+  log. An expiry can finish after its rule is removed. Both are documented; neither overrides a lock.
+- A listing that continues after the `null` version of an object of release 0.1.0 repeats entries
+  if a write has replaced that version between the pages. It omits none. This was not scheduled.
