@@ -103,6 +103,9 @@ def test_failed_requests_are_shown_and_are_not_ingest():
         # No disk is full, but none has room for a shard of 10 MB.
         page.set_fault("all", "--capacity=12MB")
         wait_until(lambda: page.fetch_status()["usable_bytes"] < 100_000_000)
+        # This body is received in full before it is refused.
+        with pytest.raises(ClientError, match="BadDigest"):
+            s3.put_object(Bucket=BUCKET, Key="small", Body=bytes(10**6), ContentMD5="A" * 22 + "==")
         for _ in range(3):
             put_too_large_object()
         wait_for_problem(page, "requests", "server errors", "PutObject got 507", "Delete objects")

@@ -38,7 +38,7 @@ pub(crate) struct PartTotals {
     size: u64,
     /// The bytes that arrived within [`UPLOAD_RATE_WINDOW`].
     recent_size: u64,
-    last_part_age: Option<Duration>,
+    pub(super) last_part_age: Option<Duration>,
     /// `None` if too few members have been examined.
     common_holder_count: Option<usize>,
 }

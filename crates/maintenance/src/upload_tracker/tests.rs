@@ -116,3 +116,23 @@ async fn restart_during_an_examination_voids_the_members_inventory() {
     assert_eq!(get_counts(&tracker), (11, 1));
     assert_eq!(tracker.list_due_uploads(Instant::now()), [UPLOAD]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn age_of_a_part_depends_on_the_client_clock_only_if_its_arrival_was_not_observed() {
+    // Every part is signed at time 0.
+    let get_last_part_age = |tracker: &Tracker, now_seconds: u64| {
+        let uploads = tracker.measure_uploads(MemberSet::ALL, Timestamp(now_seconds * 1000));
+        uploads[0].1.last_part_age.unwrap().as_secs()
+    };
+    let mut tracker = create_tracker();
+    assert_eq!(get_last_part_age(&tracker, 600), 600);
+
+    advance(5 * SECOND).await;
+    poll_members(&mut tracker, &[], &[UPLOAD]);
+    examine_upload(&mut tracker, &[12, 12]);
+    assert_eq!(get_last_part_age(&tracker, 605), 5, "the client's clock is behind");
+
+    advance(90 * SECOND).await;
+    examine_upload(&mut tracker, &[12, 12]);
+    assert_eq!(get_last_part_age(&tracker, 0), 90, "the client's clock is ahead");
+}

@@ -44,7 +44,8 @@ fn find_node_problem(node: &NodeStatus, gateways: &[GatewayStatus]) -> Option<Pr
     }
     gateways.iter().all(|gateway| gateway.node != node.name).then(|| {
         let cause = "its S3 port does not answer this machine, so its traffic is not counted";
-        let next_step = "Check the node's address, firewall, certificate and access keys.";
+        let next_step = "Check its entry in this machine's configuration, its firewall, and its \
+                         certificate and access keys.";
         Problem::new(Notice, &node.name, "unreachable", cause, next_step)
     })
 }

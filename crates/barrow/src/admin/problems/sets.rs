@@ -10,7 +10,7 @@ use crate::admin::status::list_disks;
 
 pub const NOT_ANSWERING: &str = "not answering";
 pub const REFUSING_WRITES: &str = "refusing writes";
-pub const GAIN_SPACE: &str = "Delete objects, abort idle uploads, or add nodes.";
+pub const GAIN_SPACE: &str = "Delete objects, abort abandoned uploads, or add nodes.";
 const RESTORE_DISKS: &str = "Bring back the set's nodes and disks, and erase none of them. If 5 \
                              are lost for good, see \"Lost set\" in the runbook.";
 
