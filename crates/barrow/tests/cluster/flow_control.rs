@@ -1,10 +1,9 @@
 //! Uploads that outlast gaps in the quorum, slow quorums, I/O errors and a lack of space.
 
 use anyhow::Result;
-use barrow_client::{BodyFault, Client, Content, Part};
+use barrow_client::{Client, Content, Part};
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::{join_all, try_join_all};
-use tokio_util::sync::CancellationToken;
 
 use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -86,27 +85,22 @@ async fn slow_quorum_disk_limits_the_bodies_in_flight() -> Result<()> {
 async fn retry_replaces_a_lost_stream_by_a_disk_that_starts_after_the_other_commits() -> Result<()>
 {
     let (cluster, _) = start_cluster().await?;
-    let (client, content) = (create_client_without_retries(&cluster)?, Content::new(1, 8 * MIB));
+    let (client, content) = (create_client_without_retries(&cluster)?, Content::new(1, PART_SIZE));
     let upload = client.create_upload(BUCKET, "master").await?;
     cluster.kill_nodes(9..12).await?;
-    let resume = CancellationToken::new();
-    let request = client
-        .build_part_request(&upload, 1, content)
-        .with_header("amz-sdk-request", "attempt=3")
-        .with_body_fault(BodyFault::Pause { offset: 7 * MIB, resume: resume.clone() });
-    let replace_disk = async {
-        wait_until("the standby streams have frames", || async {
-            Ok(get_gateway_metric(&cluster, "barrow_write_straggler_bytes").await? > 0.0)
-        })
+    cluster
+        .set_fault(&cluster.nodes[8].disks[0].id, "--straggle-rate 1 --straggle-delay 1h")
         .await?;
-        cluster.kill_node(8).await?;
-        resume.cancel();
+    let request =
+        client.build_part_request(&upload, 1, content).with_header("amz-sdk-request", "attempt=3");
+    let replace_disk = async {
         wait_until("8 disks have committed", || async {
             let files = cluster.list_disks().into_iter().flat_map(|disk| disk.list_files());
             Ok(files.filter(|(path, _)| path.extension().is_some_and(|it| it == "shard")).count()
                 == 8)
         })
         .await?;
+        cluster.kill_node(8).await?;
         cluster.start_node(9).await
     };
     let send_part = async { Ok(client.send_once(&request).await?.read_to_end().await?) };
