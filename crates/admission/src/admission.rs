@@ -112,6 +112,11 @@ impl Permit {
         self.ticket.retry_count > 0
     }
 
+    /// Records that the disks count the part in their delay. Until then the node adds it itself.
+    pub fn record_announcement(&self) {
+        self.admission.state.lock().scheduler.record_announcement(self.ticket, Instant::now());
+    }
+
     /// Gives up the permit of a request whose set turned out to have no room, and waits for another
     /// until the request's original deadline.
     pub async fn return_to_queue(self) -> Result<Self, Refusal> {

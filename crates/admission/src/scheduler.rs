@@ -14,8 +14,8 @@ use self::set_state::{MAX_URGENCY, Rank, SetState};
 use crate::refusals::RefusalHistory;
 use crate::{AdmissionStatus, Limits, Refusal, Request};
 
-/// The caller calls [`Scheduler::grant_permits`] this often while requests wait. A grant takes
-/// about as long to show in its set's delay.
+/// The caller calls [`Scheduler::grant_permits`] this often while requests wait. The shards of a
+/// PutObject take about as long to show in their set's delay.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Every request may start while its set's delay is below this.
 const BASE_DELAY_LIMIT: Duration = Duration::from_secs(4);
@@ -121,6 +121,11 @@ impl Scheduler {
         }
     }
 
+    /// Records that the delay of its set now includes the part of `ticket`, which has a permit.
+    pub(crate) fn record_announcement(&mut self, ticket: Ticket, now: Instant) {
+        self.get_set(self.granted[&ticket].set, now).unannounced_parts.remove(&ticket);
+    }
+
     pub(crate) fn record_slow_upload(&mut self, upload: UploadId, now: Instant) {
         self.slow_uploads.insert(upload, now + SLOW_UPLOAD_RETENTION);
     }
@@ -169,7 +174,7 @@ impl Scheduler {
 
     fn grant_permit(&mut self, ticket: Ticket, delay_limit: Duration, now: Instant) {
         let request = self.take_waiter(ticket, now).expect("the ticket waits");
-        self.get_set(request.set, now).record_grant(&request);
+        self.get_set(request.set, now).record_grant(ticket, &request);
         self.granted.insert(ticket, request);
         self.status.permits_in_use_peak = self.status.permits_in_use_peak.max(self.granted.len());
         self.status.granted_count += 1;
@@ -231,7 +236,9 @@ impl Scheduler {
 
     fn release_permit(&mut self, ticket: Ticket, now: Instant) -> Option<Request> {
         let request = self.granted.remove(&ticket)?;
-        self.get_set(request.set, now).permits_in_use -= 1;
+        let set = self.get_set(request.set, now);
+        set.permits_in_use -= 1;
+        set.unannounced_parts.remove(&ticket);
         Some(request)
     }
 

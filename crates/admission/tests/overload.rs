@@ -74,6 +74,7 @@ impl Model {
         while let Ok(permit) = decision {
             let delay = self.fetch_delay(node, Duration::ZERO);
             if delay <= permit.get_delay_limit() {
+                permit.record_announcement();
                 let end = Instant::now() + delay + self.part_time;
                 *self.busy_until.lock() = end;
                 sleep_until(end).await;

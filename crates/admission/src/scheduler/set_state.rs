@@ -1,6 +1,7 @@
 //! One node's requests for one set, and their order.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -29,7 +30,9 @@ pub(super) struct SetState {
     pub permits_in_use: usize,
     pub queue_depth: usize,
     pub last_active: Instant,
-    /// The size of the bodies that got a permit since `interval_start`.
+    /// The sizes of the parts that have a permit, and that their disks do not count yet.
+    pub unannounced_parts: BTreeMap<Ticket, u64>,
+    /// The size of the bodies that were unannounced at `interval_start`, or got a permit since.
     pub granted_bytes: u64,
     interval_start: Instant,
     /// The size of the waiting bodies.
@@ -53,6 +56,7 @@ impl SetState {
             permits_in_use: 0,
             queue_depth: 0,
             last_active: now,
+            unannounced_parts: BTreeMap::new(),
             granted_bytes: 0,
             interval_start: now,
             queued_bytes: 0,
@@ -71,7 +75,8 @@ impl SetState {
         if elapsed < POLL_INTERVAL {
             return;
         }
-        (self.granted_bytes, self.interval_start) = (0, now);
+        self.interval_start = now;
+        self.granted_bytes = self.unannounced_parts.values().copied().fold(0, u64::saturating_add);
         self.recent_uploads.retain(|&(_, arrival)| now < arrival + UPLOAD_RETENTION);
         // Every node has about as many requests for the set as this one.
         let request = self.latest_request.as_ref().filter(|_| self.queue_depth > 0);
@@ -121,7 +126,10 @@ impl SetState {
         self.queued_bytes = self.queued_bytes.saturating_sub(request.size);
     }
 
-    pub fn record_grant(&mut self, request: &Request) {
+    pub fn record_grant(&mut self, ticket: Ticket, request: &Request) {
+        if request.part.is_some() {
+            self.unannounced_parts.insert(ticket, request.size);
+        }
         self.permits_in_use += 1;
         self.granted_bytes = self.granted_bytes.saturating_add(request.size);
     }

@@ -36,7 +36,11 @@ impl Fixture {
         self.scheduler.submit_request(request, self.now)
     }
 
+    /// The delay includes every part that has a permit.
     fn poll_with_delay(&mut self, seconds: u64) {
+        for ticket in Vec::from_iter(self.scheduler.granted.keys().copied()) {
+            self.scheduler.record_announcement(ticket, self.now);
+        }
         *self.delay.lock() = Some(Duration::from_secs(seconds));
         self.now += REQUEUE_BACKOFF;
         self.scheduler.grant_permits(self.now);
@@ -92,6 +96,15 @@ fn requests_for_a_busy_set_hold_no_permit_and_start_as_its_delay_allows() {
     assert_eq!(fixture.get_decision(second_attempt), Some(Ok(())));
     let is_granted = first_attempts.map(|ticket| fixture.get_decision(ticket).is_some());
     assert_eq!(is_granted, [true, true, true, false, false, false, false, false]);
+}
+
+#[test]
+fn parts_count_in_the_delay_however_late_their_disks_learn_of_them() {
+    let mut fixture = Fixture::new(16, 64);
+    fixture.poll_with_delay(0);
+    let _: [Ticket; 12] = fixture.submit_parts(0, 1);
+    fixture.scheduler.grant_permits(fixture.now + 10 * POLL_INTERVAL);
+    assert_eq!(fixture.scheduler.get_status().permits_in_use, 5);
 }
 
 #[test]

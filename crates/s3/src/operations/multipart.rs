@@ -1,5 +1,7 @@
 //! CreateMultipartUpload, UploadPart, ListParts and AbortMultipartUpload.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::pin::pin;
 use std::time::UNIX_EPOCH;
 
@@ -65,7 +67,16 @@ pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response
         if !body.has_started() {
             part_request.delay_limit = permit.get_delay_limit();
         }
-        match write_part(request, upload_id, &part_request, &mut body).await {
+        let announce_part = async {
+            part_request.opened.wait().await;
+            permit.record_announcement();
+            pending::<Infallible>().await
+        };
+        let result = tokio::select! {
+            result = write_part(request, upload_id, &part_request, &mut body) => result,
+            never = announce_part => match never {},
+        };
+        match result {
             Err(error) if !body.has_started() => {
                 permit = request.renew_body_permit(permit, error).await?;
             }

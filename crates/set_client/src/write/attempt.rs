@@ -36,6 +36,7 @@ impl SetClient {
     ) -> Result<PartInfo, StoreError> {
         let mut fanout = self.open_attempt(self.create_target(upload, request, body)).await?;
         fanout.confirm_members(request.delay_limit)?;
+        let _ = request.opened.set(());
         if request.is_retry {
             fanout.add_standby_streams();
         }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_types::{PartNumber, Timestamp};
+use tokio::sync::SetOnce;
 
 /// An UploadPart or UploadPartCopy. The caller keeps it, so that it can still ask
 /// [`may_take_effect`](Self::may_take_effect) after it has cancelled the write.
@@ -15,6 +16,8 @@ pub struct PartRequest {
     pub delay_limit: Duration,
     /// Whether the client has already used an attempt, so that it may have none left after this one.
     pub is_retry: bool,
+    /// Set once the disks have accepted the attempt, before its body is read.
+    pub opened: SetOnce<()>,
     has_sent_commit: AtomicBool,
 }
 
@@ -27,6 +30,7 @@ impl PartRequest {
             signed_at,
             delay_limit: Duration::MAX,
             is_retry: false,
+            opened: SetOnce::new(),
             has_sent_commit: AtomicBool::new(false),
         }
     }
