@@ -2,7 +2,7 @@
 
 The simulation leaves out HTTP, admission, TCP, real files and a second set, and it was written
 together with the store. The audit was written separately, from the promises and the documented
-formats. [docs/promises.md](../docs/promises.md) describes it and has the commands.
+formats. [docs/testing.md](../docs/testing.md#the-audit) describes it and has the commands.
 
 ## Design
 
@@ -275,3 +275,63 @@ fsync, and it writes the bytes again first.
 | `connections_past_the_limit_are_closed_until_others_end` was replaced | No: nothing reached the refusal of a connection any more. Restored with busy connections |
 | The simulation's holder check | Weaker, and [necessarily so](holders.md#the-remaining-interval). It excuses by when a round began, so also one whose prepare replies could have shown the start. A round that begins after the recovery is not excused, and the check of status covers the rest |
 | The part model without `RestartedMembersVote` | Yes. The removed variant is now the model's real protocol, and is checked to be safe. `store_record` still applies the rule, which only counts fewer replies |
+
+## The tests of each promise
+
+Cluster tests are named by their module in `crates/barrow/tests/cluster/`.
+
+| | Promise | Audit | Cluster tests | Model checks and simulation |
+|---|---|---|---|---|
+| P1 | An acknowledged part is fsynced on 9 disks | Counts the files after each reply | `stragglers` | The simulation counts the really synced shards |
+| P2 | Retrying a part is idempotent, and the last acknowledged body wins | Every ListParts and Complete; races with a re-upload | `stragglers`, `completion` | `part_versions` model; simulated races |
+| P3 | Complete succeeds only if 9 disks each hold every listed part; otherwise nothing is published | Counts shards and manifests after each reply; compares recorded holders with files | `completion`, `repair` | `completion` model and every simulated read compare recorded holders with files |
+| P4 | An object reads back exactly while any 8 of its holders survive, with all else gone | Restarts only 8 nodes, before and after repair; all 495 losses of 4 shards | `main_job`, `reads` | Every seed ends with a read from 8 disks |
+| P5 | GET returns one whole object or not-found | Compares all received bytes, also of a broken response | `reads`, `garbage` | Every simulated read |
+| P6 | Complete against Abort ends one way | Races with Abort, another Complete and the same Complete; GET, HEAD and listing afterwards | `completion` | `completion` model; simulated races |
+| P7 | An overloaded node answers SlowDown before it reads the body | Each request gets `100 Continue` or SlowDown, never both | `s3_api::limits` | |
+| P8 | Bodies in flight, queue length and waiting time stay within their limits | Measured on the wire, and by the peak metrics | `s3_api::limits`, `isolation` | Random traffic in `crates/admission/tests` |
+| P9 | Faults never cause a wrong answer; a store that cannot tell answers 503, not 404 or `InvalidPart` | Each key is linearizable; each refusal needs a cause in the history | `catch_up`, `disks` | Register models; linearizability of every seed |
+
+| Further promise | Stated in | Checked by |
+|---|---|---|
+| An acknowledged PutObject is as durable as a completed upload | Uploads | Audit (counts the files); simulation (reads after power loss) |
+| A repeated Complete gives the same result, and replaces no newer object | Uploads | Audit; `completion` |
+| A PutObject, copy, deletion or change of a lock or tags is applied once per invocation id | Uploads | Simulation (late duplicates); `s3_api::repeats` |
+| Conditional writes and the `overwrite` right are decided atomically | S3 | Audit (conditions); `completion`, `s3_api::access` |
+| A listing shows every change acknowledged before it | Uploads | Audit, simulation; `listing` |
+| A version exists until it is deleted, a locked one is not deleted, and an expired one is | Versioning | Audit, simulation, `versions` model; `versions` |
+| One wrong clock neither ends a retention nor expires anything | Versioning | Simulation |
+| No write is acknowledged in a deleted bucket | Uploads | Audit, simulation, `bucket_deletion` model; `completion` |
+| A Put, Complete or Delete that gets 503 never takes effect; after 500 it may | Metadata | Audit, register models |
+| The same holds for a part, and a failed attempt leaves one body usable | Write path | Audit, simulation, `part_versions` model; `replaced_parts` |
+| A delayed part does not undo one that was signed later | Write path | `replaced_parts`; unit tests of `crates/protocol` |
+| Status never reports more redundancy than the disks have | Repair | Audit, simulation; `operations` |
+| Objects return to 12 holders without an operator | Repair | Audit, simulation; `repair`, `disks` |
+| Bytes that fail their checksum are never served | Repair | `reads`, `repair`, `catch_up` |
+| A message or shard that is damaged between nodes is refused, and repair never copies wrong bytes | Erasure coding | `integrity`; unit tests of `crates/rpc` |
+| Only garbage is deleted, and a slow GET survives an overwrite | Uploads | `garbage`, `completion` model; audit with a grace period of 1 s |
+| All garbage is deleted | Uploads | Simulation; `garbage` |
+| Only an idle or abandoned upload expires, whatever the clocks show | Uploads | `garbage`; simulation |
+| A damaged body or an unsupported request changes nothing | S3 | `s3_api::bad_input` |
+| Unmounted, foreign and locked disks are not written | Disk format | `disks` |
+| Status names a disk that cannot read or store within 15 s | Probes | `devices` |
+| A full set reads and deletes, and takes no upload that would get under 11 holders | Space | `full_disks` |
+| Later versions read the stored formats, unknown formats are left untouched, and upgrades are rolling | Versions | `stored_formats`, `rolling_upgrade` |
+| Formatting and a changed layout leave existing data untouched | Disk format, Configuration | `disks`, `operations` |
+| A cluster recovers from a power failure without an operator | Runbook | Simulation; audit (SIGKILL of all nodes) |
+| SIGTERM lets requests finish, and uploads survive a rolling restart | Commands, Runbook | `operations`; `tests/operations/test_haproxy.py` |
+| Reads and writes proceed without slow and stalled disks while a quorum remains | Write path, Erasure coding | `stragglers`, `reads` |
+| A slow client or set cannot keep every permit, and other requests do not wait behind parts | Admission | `s3_api::limits`; unit tests of `crates/admission` |
+| A slow reader or set blocks no other download, and downloads stay within their memory bound | Admission | `slow_readers`; `crates/admission/tests/isolation.rs` |
+| Idle connections, a low descriptor limit, an unread log and a resolver outage stop no request | Limits, Deployment | `s3_api::connections`; unit test of `crates/rpc` |
+| A node that is far slower than its peers fails its health check, and never all nodes do | Monitoring | `s3_api::health`; unit tests of `crates/s3` |
+| An isolated node fails its health check, refuses first attempts and holds retries | Admission | `isolation` |
+| The oldest uploads go first when most requests will time out | Admission | Unit tests of `crates/admission` |
+| Writes skip a node that keeps answering late | Write path | Unit tests of `crates/set_client` (the rule); `stragglers` (rebuilds do not count) |
+| The parts of open uploads count in status, and return to 12 shards | Write path | `open_uploads`, `stragglers`. The priority is not tested |
+| Every lost key is listed and can be restored; only lost objects are deleted | Runbook | `lost_objects`, `tests/clients/test_restore.py` |
+| The memory of uploads is bounded | Admission | `stragglers` (the budget), `s3_api::limits` (receive buffers). The total is measured, not tested |
+| Data needs a valid signature and the right | Security | `s3_api::access`, `operations` |
+| A revoked key works on no node, and differing configurations degrade status | Security | `s3_api::revocation`, `s3_api::configuration` |
+| A node serves only peers that have the cluster secret | Security | Unit tests of `crates/rpc` |
+| Secret files are private, and no secret is logged | Security | `setup`, `operations` |

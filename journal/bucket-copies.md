@@ -39,3 +39,36 @@ weakened variants.
 
 A write still makes one read of 12 disks for its bucket, now on its own set. The latency of small
 PutObjects was not compared.
+
+## The rules in 0.2.0
+
+A bucket's register alone decides its state, and every other set has a copy. A write reads only the
+copy on its own set, and a GET of an existing object reads none. A change of settings or a deletion:
+
+1. Freezes the register, and then the copy on every set of the current map.
+2. Commits at the register, unless someone has cancelled the change.
+3. Updates the copies.
+
+A copy that is not frozen is therefore current, and a reader whose copy is frozen or absent asks the
+register. Every 3 s, a disk of the bucket's home set supplies the copies that are missing, as after an
+upgrade or an outage. It cancels a change that has been frozen for a minute. If the home is reset, its
+buckets are restored from the copies.
+
+| Request | Sets that it needs |
+|---|---|
+| A write or a deletion in an existing bucket | The key's own |
+| HeadBucket, or CreateBucket of an existing bucket | Any one |
+| CreateBucket, and the answer `NoSuchBucket` | The bucket's home |
+| DeleteBucket, or a change of settings | All |
+
+DeleteBucket must also make sure that no object appears afterwards:
+
+| Writer | DeleteBucket |
+|---|---|
+| 1. Commit `Completing` on the key | 1. Freeze the bucket |
+| 2. Read the bucket; cancel any deletion | 2. Scan the uploads; reopen each `Completing` one |
+| 3. Publish, if its epoch still runs | 3. Scan the objects; fail if there is one |
+| | 4. Delete the bucket, unless that was cancelled |
+
+At least one side sees the other's mark and ends the other's attempt. Open multipart uploads do not
+prevent the deletion. They are aborted, and cannot be completed in a later bucket of the same name.

@@ -77,3 +77,40 @@ failed. One key takes 150 to 350 writes a second, which is far more than uploads
 
 Complete took 9, 26 and 159 ms for 100, 1,000 and 10,000 parts in its first version (8 cores, tmpfs),
 because an inventory is one directory listing per disk. It was not optimized further.
+
+## The rules in 0.2.0
+
+A key record holds the current object, the unfinished uploads, the last upload number issued,
+the results of the last 16 completed multipart uploads, and the answers of its last 16 invocations.
+Versioning describes what it adds to that.
+
+Publishing ends the upload, evaluates `If-Match` and `If-None-Match`, and replaces the object in
+one swap. It succeeds only in the epoch that the request began or joined. Anyone may end an epoch
+at any time, so a timeout chooses when that happens and never whether it is safe.
+
+UploadPart does not change the register. It reads it before the body and again after 9 disks have
+committed, so every Complete that begins after the acknowledgement sees the part.
+
+1. Begin an epoch, or join the running one if it has the same part list.
+2. Confirm that the bucket is live in the generation in which the upload was created.
+3. Read the disks' inventories, and check the listed ETags, checksums and sizes.
+4. Take the disks that have, or are still writing, every listed part. If there are fewer than 9,
+   rebuild the missing shards on the healthy disks that lack the fewest. A part is rebuilt by the
+   node that needs it, so retries through different gateways share the work.
+5. Send the manifest to those disks. A disk stores it only when it has every listed shard, and is
+   then a holder.
+6. At 9 holders, wait briefly for healthy stragglers, and publish. Disks that finish later are added
+   to the holders in the background, and repair does the rest.
+
+The work continues if the client disconnects. After a failure, the request first reopens the upload,
+and reports the failure only if no identical request has published it.
+
+| Situation | Answer |
+|---|---|
+| The same part list again, during or after the first request | The same result; a newer object is not replaced |
+| Another part list, or an UploadPart, meets a running epoch | Waits up to 3 s, then ends that epoch and proceeds |
+| A listed part is absent, differs, or has provably lost 5 shards | `InvalidPart`; the upload stays open |
+| Too few disks answer to tell | 503 |
+| The swap was sent, but its outcome is unknown | 500; a retry gives the result |
+
+Every change transfers the whole record, which is why the unfinished uploads of a key are limited.

@@ -114,4 +114,88 @@ the servers' CPU time. It is a cost per byte stored, so it lowers every ratio be
 The payload modes were first timed on a shared Zen 5 virtual machine, 3 times alternately. Barrow's
 medians were 2,554 to 3,210 MB/s and MinIO's 861 to 1,008, which gives 3.0 to 3.3 times. That is half
 of MinIO's rate on the idle machines, and we did not find the cause. The
-[documented figures](../docs/performance/cpu.md#payload-modes-and-part-sizes) are from an idle one.
+[documented figures](#payload-modes-and-part-sizes) are from an idle one.
+
+## Figures of 0.1.0, and the roofline
+
+```sh
+export BARROW_BIN=target/release/barrow MINIO_BIN=path/to/minio
+tools/rig/run.py --system barrow --profile cpu --server-cpus 0-11 --load-cpus 16-31 \
+    --load-arguments='--max-attempts 3'               # or --system minio, or --profile disk
+tools/rig/run.py --system barrow --profile cpu --variant signed \
+    --load-arguments='--max-attempts 3 --clients 1 --parts-in-flight 16 --parts 96'
+tools/rig/workloads.py --system barrow --profile cpu  # payload modes, ranges, 4 dead nodes
+cargo bench -p barrow-hashing -p barrow-erasure       # single stages
+fio --name=write --directory=DIR --rw=write --bs=4M --direct=1 --numjobs=24 --size=864M --group_reporting
+```
+
+The first table, the payload modes, part sizes and ranges use 16 CPUs for the load, and the other workloads 4.
+
+### Other workloads
+
+Commit 60302f1, on an otherwise idle virtual machine with 32 AMD EPYC Zen 3 CPUs (family 25, model 1; AVX2) and
+Linux 6.18. 64 GB of its memory were written once beforehand, because the first touch of a page faults in the host.
+No master was failed, unfinished, corrupt, unreadable or unverified in any run. Rates are in MB/s.
+
+| Workload | Barrow | MinIO | Ratio | Goal |
+|---|---|---|---|---|
+| `cpu` ingest, signed | 2,815 (2,794-2,867) | 1,993 (1,948-2,037) | 1.41 | 2.25, missed |
+| `cpu` peak RSS of a node, signed, MB | 213 (213-214) | 925 (921-955) | 0.23 | 0.5, met |
+| `cpu` read, after signed ingest | 9,569 (9,370-9,818) | 6,128 (5,693-6,192) | 1.56 | 2, missed |
+| `cpu` read, 4 nodes and their disks dead | 8,640 (8,368-8,768) | | 90% of healthy | 80%, met |
+| One client, 16 parts in flight | 2,308 (2,225-2,503) | 1,761 (1,760-1,784) | 1.31 | 1, met |
+| One GET | 2,959 (2,879-3,326) | 1,067 (1,050-1,131) | 2.77 | 1, met |
+| 40 readers of 8 MiB ranges (an earlier commit, on another Zen 3 machine with 32 CPUs) | 8,261 (8,221-8,651) | 2,693 (2,280-2,846) | 3.07 | |
+| `disk` ingest | 941 (560-1,092) | 570 (440-625) | 1.65 | 1, met |
+| `disk` read | 2,851 (2,274-2,851) | 2,795 (2,245-2,885) | 1.02 | |
+| `disk` peak RSS of a node, MB | 384 (368-385) | 858 (854-860) | 0.45 | |
+
+| Server CPU seconds per GB | Barrow | MinIO | Ratio | Goal |
+|---|---|---|---|---|
+| `cpu` ingest, signed | 4.15 (4.02-4.15) | 5.87 (5.74-6.10) | 0.71 | |
+| `cpu` read, after signed ingest | 1.23 (1.20-1.26) | 1.87 (1.84-2.01) | 0.66 | |
+| `disk` ingest | 3.58 (3.58-3.93) | 6.28 (6.21-7.46) | 0.57 | 0.33, missed |
+
+The virtual disk is shared with other tenants and erratic: the ingest ranges overlap, although Barrow was faster in
+each pair of runs. When disks are the bottleneck, few parts move at once, so MD5 runs mostly without SIMD lanes.
+
+The goal of 90% of the device's limit is **not demonstrated**. `fio` wrote 862 MB/s (781-881) with 24 jobs of direct
+4 MiB writes, which corresponds to a goodput of 575 MB/s. Barrow's median is 164% of that, so `fio` did not find the
+limit. On another Zen 3 machine, where `fio` wrote 1,473 MB/s (1,462-1,628), an earlier commit reached 85%, a miss.
+
+### Payload modes and part sizes
+
+Ingest of commit 18fa244 in MB/s, on another machine of the same type. Every master verified. The payload modes are
+from `workloads.py`, and the part sizes from `run.py`, as in `--load-arguments='--part-size 8MiB --parts 64'`.
+
+| Workload | Barrow | MinIO | Ratio |
+|---|---|---|---|
+| `unsigned` | 3,410 (3,323-3,532) | 1,997 (1,961-2,031) | 1.71 |
+| `unsigned-trailer` | 3,324 (3,264-3,367) | 1,878 (1,842-1,902) | 1.77 |
+| `signed` | 2,533 (2,475-2,578) | 1,729 (1,697-1,749) | 1.47 |
+| `signed-chunks` | 2,862 (2,845-2,894) | 1,724 (1,625-1,749) | 1.66 |
+| `signed-trailer` | 2,826 (2,621-2,887) | 1,715 (1,606-1,729) | 1.65 |
+| Unsigned parts of 5 MiB | 2,974 (2,717-3,007) | 1,210 (1,111-1,220) | 2.46 |
+| Unsigned parts of 8 MiB | 3,058 (3,040-3,173) | 1,441 (1,380-1,525) | 2.12 |
+| Unsigned parts of 64 MiB | 3,569 (3,538-3,683) | 2,153 (2,015-2,176) | 1.66 |
+
+### Roofline
+
+CPU seconds per GB of unsigned ingest on Zen 3. The kernel's floor is the time of the bare system calls, with one
+256 KiB buffer per thread that stays in cache. The measured column is from `perf record -g` during a `cpu` run.
+The floors were measured on another Zen 3 virtual machine.
+
+| Stage | Bytes per byte | Floor | Measured |
+|---|---|---|---|
+| TCP: receive the body, send and receive the shards | 1 + 2 x 1.375 | 0.39 | 1.20 |
+| Write to tmpfs | 1.5 | 0.80 | 0.82 |
+| MD5, 16 lanes | 1 | as measured | 0.23 |
+| Reed-Solomon | 1.5 | as measured | 0.09 |
+| Block checksums: computed, and verified by the disk | 2 x 1.5 | as measured | 0.18 |
+| Tasks, allocation, thread hand-offs, page faults | | 0 | 0.56 |
+| Total | | 1.69 | 3.08 |
+
+Ingest runs at 55% of this roofline, and the goal allows 2.2 s/GB. The largest gap is TCP: with 192 parts in flight,
+its copies run from memory instead of from the cache.
+
+Of a read's 1.07 s/GB, 35% is sending the response, 25% splicing the shards, 18% receiving them and 5% verifying them.

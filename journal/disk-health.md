@@ -72,3 +72,25 @@ suspect that metadata writes, which go first, kept the slow disk from finishing 
 A disk at 60% or more of its peers' rate is never excluded, and sets the pace of its set. Excluding
 it would trade up to 40% of one set's goodput for a holder of every master, and we did not measure
 where that trade is best.
+
+## The rules in 0.2.0
+
+### Write delay
+
+Flow control uses one quantity, which travels in every reply: the time in which a disk would finish
+the shards ahead of a new one. It is their bytes, from all gateways, divided by the rate at which
+shards recently became durable. Shards that later ones have overtaken, or that wait for a slow
+client, do not count. Admission limits the delay of the disks that a part waits for.
+
+### Disk health
+
+| State | Begins when | Ends when |
+|---|---|---|
+| Slow | For 0.5 s, its rate is below 87% of its peers' median and its delay exceeds theirs by 0.5 s. A disk that commits in groups must also have lost half of a group's time. Its own node decides this | Its rate recovers, or it gets no shard for 10 s |
+| Slow, as one gateway sees it | Every call during 2 s took over 0.5 s, while 9 members answer sooner | A call takes under 0.5 s |
+| Failed, hanging | It completes no I/O for 3 s, or its node does not answer for 3 s | It answers a poll, sent every 0.5 s |
+| Failed, refusing | Its node refuses connections, or the disk is not serving | Any request succeeds. Writes keep trying it |
+
+An upload skips a slow disk whose delay exceeds the median by more than 1 to 3 s, a value derived from
+the upload id. The disk thus keeps as many whole uploads as it can write. If a quorum needs slow
+disks, the upload id selects them in proportion to their rates.

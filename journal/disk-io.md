@@ -97,3 +97,30 @@ be taken by the same writer. The database instead keeps 512 KiB allocated beyond
 - A failed fsync of the register database was remembered only until the disk was reopened, after
   which recovery could read pages from the cache that the device never got. Opening the database now
   drops its cached pages.
+
+## I/O scheduling in 0.2.0
+
+Each disk has its own threads, which start on demand: at most 16 for metadata and 48 for shards. A
+disk that completes nothing for 10 s refuses new work instead of queueing it.
+
+| Class | Weight | Order |
+|---|---|---|
+| Metadata | never waits for shards | arrival |
+| Client writes | 28 | oldest shard first |
+| Client reads | 28 | arrival |
+| Repair | 4 | oldest shard first |
+| Scrub | 1 | arrival |
+
+Classes that have work share the disk's bytes by weight. Only a small window of shard transfers
+(4 transfers or 4 MiB, whichever is more) is in the device's queue. A transfer that later ones have
+overtaken leaves the window, so stragglers do not idle the disk. The window doubles while no
+transfer finishes.
+
+On a disk that forms groups, a writer collects up to 8 MiB, or 12 MiB if that completes the shard, before it writes. The shard of
+a 64 MiB part is thus one extent on the device. The writers of a disk share 288 MiB for that. When it
+is used up, a writer waits for the complete shards that are queued. If there are none, it writes its
+share of another 64 MiB, or 256 KiB if that is more, and so do the writers of a quicker disk. A waiting writer reads nothing from its socket.
+A shard of up to 2 MiB is always written at once. A disk accepts at most 4,096 writers.
+
+A read that misses the page cache is submitted to the device as a whole, whatever the kernel's
+read-ahead setting.

@@ -53,3 +53,40 @@ setting a new set gets no master.
 
 The copies of buckets first had the index prefix of the ownership claims. Only a test that resets the
 first set after an expansion found it.
+
+## The rules in 0.2.0
+
+### Joining
+
+The added nodes do the work themselves. Every step can be repeated, and any of them can finish it.
+Each set has one register per expansion number, and that on set 0 decides.
+
+| Step | Phase afterwards | If it stops here |
+|---|---|---|
+| 1. Format the new sets, once all their disks are open | | The cluster is unchanged. The nodes can be removed from the file |
+| 2. Swap set 0's register. Nodes that find another expansion there exit | Decided | The number is taken |
+| 3. Commit the expansion on every set | Listed | Listings and changes to buckets need the new sets |
+| 4. Copy the buckets and the revoked keys to the new sets | | The same |
+| 5. Mark the expansion on every set | Active | Nodes pass the mark on, and the sets take keys |
+
+### How a node learns the map
+
+The registers hold the added nodes' layouts and addresses, so a node needs no newer configuration
+file. An address in its file takes precedence. The handshake between nodes compares only the first map.
+
+| Occasion | Source |
+|---|---|
+| Every second | One of its own sets, and a random node that announces what it knows |
+| A forward or an upload id names an unknown set | Any set, before the request continues |
+| A listing | Any set, while it scans. If the map has grown, it scans again |
+| A change to a bucket, a revocation, a rise of the cluster version | Any set, after its first step |
+
+A new set has keys only after step 3, so a read of any one set finds every set that had a key when the
+read started. Whatever that read misses happened before step 4, which then copies it.
+
+### At peak
+
+In `barrow bench scenario expansion`, 12 nodes grow to 24 while 96 clients upload parts of 256 KiB to
+disks of 2.5 MB/s. In one run on a shared 32-vCPU virtual machine, the new set was active after 4.8 s,
+and goodput rose 1.94 times in the first minute and 1.98 times in the second. None of 479 masters
+failed, and all 469 listings were complete.

@@ -112,3 +112,138 @@ proportion to the group interval. Single runs:
 
 The last two do not differ by more than the noise, and half an interval finds a slow disk sooner. Ingest
 was 77% before admission used the write delay, but readers then got 2% instead of 9%.
+
+## Scenario figures of 0.1.0
+
+Current rows, marked ‡, are kept for comparison.
+
+```sh
+barrow bench scenario NAME
+```
+
+Each scenario runs 12 nodes on one machine with default settings, except a lower minimum part size.
+Clients have 3 attempts. Unless a row says otherwise, disks are capped at 10 MB/s, parts have 1 MiB,
+and 96 clients keep four times more parts in flight than there are permits, so a part takes about
+20 s. "Before" is the steady state of the same run before the fault.
+
+Every completed master read back byte-exact. No master failed, except in `overload-36x` and
+`starved-gateways`. Bold figures miss their target.
+
+A figure is from one run, and a range from three, on 8-vCPU AMD EPYC virtual machines with 32 GB.
+Rows marked † ran on a shared one with 32 vCPUs and 125 GB. Rows marked ‡ were measured with release 0.2.0,
+and the others with 0.1.0. The sweep has random faults.
+
+### Drift
+
+8 masters of 3,000 parts of 128 KiB, on disks of 5 MB/s. Each master was also read from 8 of its
+recorded holders, with the other nodes killed. At this part size the shard format allows 80% of the
+disk roofline.
+
+| Scenario | Fault | Fewest holders | Complete p99 | Share of the roofline |
+|---|---|---|---|---|
+| `drift-3` ‡ | 3% of shard writes are delayed by 2 s | 12 | 2.0 s (target 3 s) | 78% |
+| `drift-10` | 10% are | 12 | 1.78 s | 67% |
+| `drift-slow-disk` ‡ | Each disk in turn runs at 100 kB/s | 9 | **15 s** (target 10 s) | 53% |
+| `drift-restarts` | Each node in turn is killed and restarted | 9 | 9.5 s | 61% |
+
+In the last two every disk misses parts, so Complete rebuilds shards before it answers.
+
+### Permit exhaustion and failures at peak
+
+| Scenario | Fault | Result | Target |
+|---|---|---|---|
+| `slow-set` ‡ | 4 disks of one of 3 sets run at 1 MB/s | Other sets keep 99% of before; the slow set completes its masters at 19 MB/s | 90% |
+| `trickling-clients` † ‡ | 512 more connections send 1 kB/s | Other clients keep 96% | 90% |
+| `idle-clients` ‡ | 512 go idle in mid-body | 98% | 90% |
+| `vanishing-clients` | 512 disconnect in mid-body | 99.9% | 90% |
+| `stalled-disk` | One of a node's 2 disks stalls | Goodput 100%, the other disk 100%. Any node stays within 333 MB, 103 threads and 1,361 descriptors | 90%, bounded |
+| `paused-node` | SIGSTOP | Goodput 100%. Any node stays within 198 MB, 40 threads and 1,031 descriptors | 90%, bounded |
+| `killed-node` ‡ | SIGKILL | Part p99 through the other nodes is 101% of before | at most 120% |
+| `rolling-restart` ‡ | SIGTERM and restart of each node; half the part size and bandwidth | 258 s for 12 nodes, at 88% of the roofline | no master fails |
+| `rolling-restart --scale 2` † | The same at the full part size and bandwidth | 314 s, at 87% | no master fails |
+| `recovery` ‡ | 5 disks run at 1 MB/s for 20 s | Goodput is back at 90% after 5 s, and then at 97% | 10 s |
+
+### Skew and overload
+
+In `skew`, 3 nodes get three quarters of the requests, and range reads follow a Zipf distribution.
+The busiest node's queue fills to its limit of 1,024, and its health check answers 503.
+
+| Request | Part | Complete | Range read | Abort | Health check |
+|---|---|---|---|---|---|
+| p99 ‡ | 44 s | 0.79 s | 0.48 s | 0.02 s | under 0.01 s |
+
+| Scenario | Parts in flight | Masters failed | Share of the roofline (target 90%) |
+|---|---|---|---|
+| `overload-12x` ‡ | 4,608 | 0 of 288 | 92% |
+| `overload-36x`, 3 runs | 13,824 | 143, 166 and 217 of 864 | 93%, 91% and **85%** |
+
+At 36 times the permits the queues overflow, and the nodes refuse the newest uploads so that the
+others finish. Here 12 nodes and all clients share one kernel's TCP memory (`net.ipv4.tcp_mem`),
+which can run out. 248 attempts of `overload-12x`, and up to 103 of `overload-36x`, ended
+with `RequestTimeout`.
+
+### Gateways that stay in the clients' rotation
+
+| Scenario | Fault | Result |
+|---|---|---|
+| `starved-gateways-70` ‡ | 2 nodes get 70% of the CPU time that they need, and a third is dead | 89% of the roofline |
+| `starved-gateways-50` | The same with 50%, which fills their queues | 89% of the roofline; part p99 55 s |
+| `starved-gateways`, 3 runs | The same, but the 2 nodes run for only 5 ms of every 305 ms | **43 of 226, 49 of 234 and 84 of 272 masters fail** (target 0); 60-74% of the roofline |
+| `starved-gateways-haproxy` † ‡, 3 runs on a busy machine | The same behind HAProxy | No master fails; 52-82% of the roofline. The health check fails after 4.0, **6.5 and 19 s** (target 5 s) |
+| `isolated-gateways` ‡ | 2 nodes are cut off from their peers for 30 s, but not from 24 clients | **87%** and 90% of before in 2 runs (target 90%) |
+
+The first four have 192 clients and parts of 256 KiB, for which the shard format allows 89%.
+In `starved-gateways` a master fails when the 3 attempts of a part reach the 3 faulty nodes: the
+starved ones lack the CPU time even for retries.
+
+### Extreme part sizes and disk speeds
+
+3% of shard writes straggle, one disk runs at 1 MB/s and one is dead.
+
+| Scenario | Parts | Disks | Goodput (target 90%) |
+|---|---|---|---|
+| `small-parts` ‡ | 64 KiB | 5 MB/s | **64%** of the roofline. A shard of 8 KiB occupies 12 KiB, so the disks are 96% busy |
+| `slow-disks` ‡ | 8 MiB | 5 MB/s | 95% |
+| `large-parts` † | 64 MiB | 50 MB/s | 99% |
+| `fast-disks` † | 8 MiB | uncapped tmpfs | **84%**, 93% and 101% of a run without faults, in 3 runs of a few seconds; their steady rates were 150%, 172% and **81%** |
+
+`fast-disks` is bound by CPU and needs an otherwise idle machine.
+
+## Rig figures of 0.1.0
+
+Only the `overload` rows and the figures marked † are of 0.1.0.
+
+| Profile | Goodput of each run, MB/s | Median, of the roofline | Target | Most attempts per part | Median read, MB/s |
+|---|---|---|---|---|---|
+| `healthy` | 389, 387 | **96.9%** | 97%, missed | 1.00 | 569 |
+| `straggle` | 383, 383, 380 | **95.7%** | 92% | 1.00 | 576 |
+| `trickle` | 384 | **96.0%** | 95% | 1.00 | 512 |
+| `degraded-peak` | 380, 379, 380 | **95.0%** | 90% | 1.00 | 468 |
+| `overload` 4x | 385, 392, 386 | **96.5%** | 95% | 1.00 | 569 |
+| `overload` 12x | 396, 395, 396 | **98.9%** | 95% | 1.07 | 578 |
+
+In `straggle`, 3% of shard writes take 2 to 5 s longer. In `trickle`, one disk runs at 1 MB/s.
+`degraded-peak` has both faults and a dead disk, with 4 times more parts in flight than permits.
+No shard was dropped or rebuilt in `healthy`, `straggle` or `overload` †.
+
+| Profile | Part p99, s | Complete p99, s | Masters by holders at publication | Peak RSS of a node, MB | TCP memory per node, MB |
+|---|---|---|---|---|---|
+| `healthy` | 5.3 | 0.8 | 108 with 12 † | 522 | 7 † |
+| `straggle` | 5.0 | 1.3 | 98 with 12, 8 with 11, 2 with 10 † | 554 | 8 † |
+| `trickle` | 5.4 | 0.4 | 108 with 11 † | 518 | 10 † |
+| `degraded-peak` | 22.1 | 1.3 | 283 with 10, 5 with 9 † | 405 | 91 † |
+| `overload` 4x | 23.9 | 0.6 | 288 with 12 † | 411 | 94 † |
+| `overload` 12x | 58.8 | 0.05 | 864 with 12 | 421 | 270 |
+
+Latencies are medians over the runs, and memory figures are maxima. TCP memory is a twelfth of the
+machine's total, sampled once a second, and includes the clients' sockets. Both are within the
+memory bound. A disk that finishes its stragglers after publication
+becomes a holder then.
+
+AMD EPYC virtual machines. The `overload` rows are from commit 60302f1 and figures marked † from
+c2e3de5, both of release 0.1.0. The others are from 0130114.
+
+| Profiles | Machine |
+|---|---|
+| All but `overload` 12x | 8 cores and 32 GB, shared by nodes and load (`--server-cpus 0-7 --load-cpus 0-7`). Each machine first had one warm-up run, which was up to 10 points lower. |
+| `overload` 12x | 16 of 32 cores and 125 GB, with 12 cores for the nodes. |

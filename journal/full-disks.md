@@ -39,3 +39,9 @@ One run each, on 12 tmpfs disks of 32 MiB with 48 clients. All nodes were killed
 |---|---|---|
 | Objects of 12,000 bytes | 1,780 | Succeed |
 | Masters, then deletions of absent keys | 4,952 | Succeed |
+
+## The rules in 0.2.0
+
+A PutObject also fails if two disks had no room for its shards. The register database keeps 512 KiB
+allocated beyond its end, in case another program fills the file system. It reuses the space of
+deleted inline objects, but rarely returns it to the file system.

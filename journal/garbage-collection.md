@@ -43,3 +43,19 @@ rests 19 times as long as it works, which bounds it at 5% of a disk of any speed
   leaked markers.
 - A timestamp from a clock far ahead counted as recent activity until that time arrived. Idleness
   then used the distance in either direction, which let a clock that was behind abort uploads too.
+
+## The rules in 0.2.0
+
+A disk deletes the files of an upload only if a key record that 9 disks have accepted has issued the
+upload's number, and shows the upload neither unfinished nor current nor a
+noncurrent version. Within an object's upload it deletes what the manifest omits. The absence of a record permits nothing.
+
+- The gateway that commits a change tells the disks what it has released.
+- Each disk also sweeps all its files, to cover lost messages and late stragglers. A sweep that
+  finds no garbage and no idle upload sends no message.
+- A GET holds a lease on its disks. Deletion waits for leases and then for the grace period.
+
+The sweep also aborts a multipart upload that 8 disks find idle, an upload of a deleted bucket, and a
+PutObject that its gateway no longer runs. Idle time is the monotonic time for which a disk has seen
+no new attempt. It adds up across restarts, excludes downtime, and depends on no wall clock.
+Configuration has the intervals.

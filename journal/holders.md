@@ -108,3 +108,17 @@ tell whether the publication came first. Its directed phase excuses none.
   its ninth disk down. After 4 of them roll back, a reader of those 4 and the other 4 sees exactly the
   state of an unpublished upload, and must serve that too. A write-back by these 8 then outranks the
   publication, and Abort succeeds. The Complete got 500, so no acknowledged object is lost.
+
+## The footer sample in 0.2.0
+
+A footer costs a hard disk one seek, so a disk reads up to 32 per object before it becomes a holder,
+and one in later checks. For parts of 8 MiB or more, it skips the 32 while it is itself adding shards
+to the upload, because it has then made the check below. After a mismatch it reads them all. It also reads one before it first adds a
+shard to an existing directory, so the shards of another slot never hide among its own.
+
+## Why a rollback during the publishing round is tolerable
+
+A member that missed the disk's restart cannot tell that rollback from a loss just after the publication,
+and a later round must keep what that member accepted. The effect is the same too: every recorded
+holder had the files at some time during the request, status does not count the disk, and repair
+rebuilds it.

@@ -60,3 +60,21 @@ most 14 passes, and normally 2.
   polynomial to a block, and verify called the shard intact. Blocks are now compared byte by byte.
 - Renaming a wrong shard to `.corrupt` is not enough, because readers fall back to that file and its
   checksums are valid. It is truncated too, but only after 8 other shards have matched the MD5.
+
+## The rules in 0.2.0
+
+A disk's check of the blocks that it receives takes 0.034 CPU seconds per GB uploaded
+(`cargo bench -p barrow-erasure`, one Zen 5 core).
+
+A memory error before the checksum is computed leaves a *wrong* shard, whose blocks match their checksums.
+Every rebuild and `barrow admin verify` therefore compare the decoded part with its MD5, which takes about
+1.6 CPU seconds per GB of the part. A rebuild commits nothing before they match. On a mismatch, the spare
+shards locate the wrong ones, which are discarded and repaired.
+
+| Readable shards | Wrong shards that are found |
+|---|---|
+| 12 | 3, or 4 if they are not all wrong in the same stripe |
+| 11, 10, 9 | 2, 1, 1 |
+| 8 | None. The part is reported, and nothing is rebuilt or discarded |
+
+A GET and scrub check only the block checksums.

@@ -35,3 +35,11 @@ CRC32 (counted from the encoding).
 
 The digest of a part list omitted the checksums, so a repeat with a wrong one got 200. They are now in
 the digest. A list that differs only in its checksums is compared with the current object's manifest.
+
+## The rules in 0.2.0
+
+An SDK sends one `amz-sdk-invocation-id` with all attempts of a call. The swap that applies or refuses
+a PutObject, CopyObject or deletion records its answer under that id, the access key, the
+operation and the version that it names. So does the swap that changes a lock or tags. Any other
+attempt gets that answer and changes nothing, even if it began first. A
+PutObject that repeats an id with other content gets 400 `InvalidRequest`.

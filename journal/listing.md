@@ -41,3 +41,17 @@ and it turns out to be deleted, the gateway lists that prefix in that set until 
 One call per node means that one stalled disk would delay the reply for its 11 neighbours. A node
 therefore leaves out disks that take over 250 ms, and the gateway asks again, with 5 s, only for sets
 that then lack 8 replies.
+
+## The rules in 0.2.0
+
+Each disk keeps an ordered index of the live objects, uploads and buckets in its registers. A page
+takes one call per node, which asks each set for about twice its share of the page; sets that have
+more are asked again. Disks seek past a common prefix, so its cost does not depend on how many keys
+it has. Deleted keys are not in the index.
+
+| Reports from the disks of a set | Result |
+|---|---|
+| 8 have the entry from the same ballot | Listed |
+| 8 lack it | Not listed |
+| Anything else | A read of the key's register decides |
+| Fewer than 8 answer | 503, never a shorter list |

@@ -67,3 +67,74 @@ Clients spread over the 12 nodes overwrite one 4 KiB key for 5 s, without retrie
 No run livelocked, and no GET failed. The likely cause of the 500s was proposers that backed off until
 their outcome had left the log of 128 rounds, so one that has sent its change now waits at most 32
 round times.
+
+## The rules in 0.2.0
+
+**A change** prepares a ballot, applies a function to the highest accepted value, and sends the
+result. A ballot is `(counter, round_id, step)`. The counter follows the wall clock only to avoid
+rejections, and `round_id` is random. A node's next change raises `step` and skips the prepare
+phase. A node runs one proposer per register at a time, and a pre-empted proposer backs off for a
+random multiple of its round time.
+
+| Result of a change | Meaning |
+|---|---|
+| Success | Committed on 9 disks |
+| Refusal, such as a failed precondition | The unchanged value was committed on 9 disks, so no earlier proposal can still take effect |
+| 503 | No changed value was sent; the change never takes effect |
+| 500 | A changed value was sent, and any later round may commit it |
+
+A value carries a sequence number and a log of the last 128 rounds that changed it. A retry looks
+its earlier proposals up in that log. If they have left it, the answer is 500.
+
+### Catch-up
+
+A disk cannot know that it was rolled back, so it does not vote after any start until it has:
+
+1. Taken a new start number and stored it on its peers. Replies carry the start numbers that their
+   sender knows, and a quorum does not count a reply from before its sender's latest start. Nor
+   does it count one that lacks the start of another sender, which may have forgotten a start since.
+2. Merged the highest promise and the highest accepted value of every register from those peers.
+3. Stored a marker for the winning version of each part of the 64 newest open uploads. It copies
+   the markers of any other upload before it answers about that one, and status is degraded until
+   it has copied them all.
+
+| Disk | Peers with data that it needs |
+|---|---|
+| Has data | 7 to vote in reads; 8 to vote in changes and durable reads |
+| Blank: wiped, replaced, or its database was corrupt | 8 |
+
+Peers answer while they catch up themselves, so 8 disks can start together. A disk stays blank until
+its catch-up ends, across crashes. With fewer than 8 disks that have data, the set answers 503 until
+an operator resets it.
+
+A merged value below the disk's promise counts in a prepare phase but is no vote in a read, because
+the disk could not have accepted it.
+
+**Anti-entropy.** Every 2 s a voting disk compares 64 digests with its next peer and merges what
+differs. In sync, that is one call of under 1 KB and no I/O. Registers that a disk is known to lack
+make `barrow admin status` report a degraded cluster.
+
+### Limits of the guarantees
+
+- A read from 8 disks can return a change that was never acknowledged. If 4 of those disks then roll
+  back before the change spreads, and the other 4 are unreachable, later reads do not show it,
+  and a round that they run discards it for good: a Complete that got 500 can then be aborted.
+  Serving from 8 disks makes this unavoidable. Nothing is deleted on such a read.
+- A disk whose reachable peers cannot decide a part of an open upload serves all the same, because 8
+  disks must serve the completed objects. If it had lost state, it counts toward the 4 tolerated
+  losses until that part is decided, and status is degraded meanwhile. Beyond 4 such disks, a part
+  with fewer than 5 shards left looks like an attempt that was never acknowledged.
+
+### The log and the database
+
+Changes go first to the write-ahead log `registers.redb.log`, and requests that arrive during one
+fsync share the next. A frame is its length and CRC-32C (4 bytes each, little-endian), a version byte
+and the changed registers. At 64 registers or 256 KiB, before a scan and on opening, a checkpoint
+moves them into redb and truncates the log. A corrupt frame counts as a rollback. The log grows by 32 KiB
+of zeros at a time, so that most fsyncs write no file system metadata.
+
+**Corruption is never served.** Opening verifies the checksum of every page, so it takes time in
+proportion to the file's size. While the file is open, each page read is checked against a CRC in
+memory, and scrub reads the whole file. After a mismatch or an I/O error the disk stops voting and
+opens the file again. A file that fails verification is renamed to `registers.redb.corrupt`, which
+may be deleted. The disk then catches up as blank and keeps its shards.

@@ -82,3 +82,41 @@ Skipping members that are in the same situation as a lower one halved one check 
 states) but cut the largest by only a quarter (1,412,781 to 1,049,262). Two attempts with three
 losses on 12 disks did not finish in 3 minutes, so it is split into two attempts with one loss and
 one attempt with five, of which at most three precede the acknowledgement.
+
+## The safeguard that each check removes
+
+| Check | Safeguards that it depends on |
+|---|---|
+| `concurrent_changes_and_a_read_are_linearizable` | Intersecting quorums |
+| `change_that_skips_the_prepare_phase_is_linearizable` | Later steps respect promises |
+| `copies_of_a_minority_proposal_do_not_satisfy_a_read` | The copied flag |
+| `refusal_fences_an_earlier_minority_proposal` | Refusals commit; a timeout is not definite |
+| `retry_never_applies_a_change_whose_outcome_has_left_the_log` | The outcome log |
+| `reads_never_preempt_a_change` | Reads write nothing before their timeout |
+| `rolled_back_members_catch_up_before_they_vote` | Catch-up |
+| `change_survives_the_rollback_of_every_member_in_turn` | 8 peers before voting in changes |
+| `durable_read_survives_a_rollback` | 9 votes instead of 8 |
+| `blank_member_stays_blank_when_it_crashes_during_catch_up` | The blank flag |
+| `paused_proposer_does_not_count_replies_of_members_wiped_since` | Start numbers |
+| `reply_does_not_count_after_the_start_that_voids_it_was_erased` | A reply must know the starts of the other senders |
+| `erased_start_number_is_not_used_again` | The nonce in a start number |
+| `member_does_not_reply_with_a_start_number_that_few_peers_know` | A disk that learns of a higher number of its own takes a new one |
+| `garbage_collection_never_deletes_files_that_are_published_later` | Absence never permits deletion |
+| `deletion_follows_the_manifest_that_was_published` | The record names the manifest's hash |
+| `complete_against_abort_ends_one_way` | Publication is a conditional swap |
+| `complete_fails_only_after_its_epoch_has_ended` | A failing Complete ends its epoch |
+| `holders_of_another_manifest_are_not_recorded` | Holders are added only under the published hash |
+| `holders_that_started_again_are_not_recorded` | Start numbers in manifest replies; acceptors reject outdated ones |
+| `write_is_never_acknowledged_in_a_deleted_bucket` | The order of both sides' steps |
+| `paused_attempt_never_outranks_its_acknowledged_retry` | Uncommitted versions count |
+| `failed_replacement_leaves_one_body_usable` | A replacement wins by markers; 9 commits come first; a reader stores missing markers |
+| `attempt_committed_on_few_disks_never_hides_the_acknowledged_one` | 5 commits win; only winners get markers; 9 votes instead of 8 |
+| `acknowledged_part_never_looks_absent_after_successive_rollbacks` | Markers; start numbers in commit replies and marker retries; 8 peers before a commit counts |
+
+The register checks use sets of 3 and 4 members and up to 3 clients. The checks of parts and start
+numbers use 12 disks that act in 4 groups. They are exhaustive within those bounds only.
+
+The `ownership` model in `crates/protocol/tests/model` runs the production records through
+concurrent transfers, PutObjects, sweeps, reads, listings, rollbacks and resets, and then removes 15
+safeguards in turn. The simulation moves keys under random faults, and the
+`placement` cluster tests cover the rest.

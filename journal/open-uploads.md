@@ -32,3 +32,14 @@ The first version also counted shards that were being written. Repair keeps open
 object before it finds too few sources, so 112 of 120 lost objects were listed as lost, and 116 of 130
 were deleted. My first guess, a stale opinion of failed members, was wrong. Now a listing ignores
 writers, and a deletion waits for those that are running and then checks again.
+
+## Backfill in 0.2.0
+
+Backfill returns the parts of open uploads to 12 shards. Every 5 s, the first healthy member of a set
+asks the members which uploads have changed, and takes the inventories of those. After a member's
+restart it takes them all again. It also rechecks 8 idle uploads each time, to find missing files.
+
+If fewer than 9 live disks hold every part so far, it rebuilds the fewest shards that give 9 at the
+clients' priority, as Complete would otherwise have to. It rebuilds the others within repair's share
+of the disks, weakest part first. While clients saturate the set, only parts with at most 9 shards get
+more, and slow disks get none.

@@ -34,3 +34,10 @@ One run each, on ext4 loop devices of an idle set.
 | `tmp/`, `uploads/` or the directories in it immutable | 2.8 s |
 | `mount -o remount,abort` | 2.8 s |
 | `fsfreeze` | 9.5 s |
+
+## The rules in 0.2.0
+
+| Probe | Steps | If it fails |
+|---|---|---|
+| Read | Read the label with `O_DIRECT` | The disk is no live holder. After an error it is `failed` |
+| Write | Stage one block, read it back and rename it to `uploads/probe`; create a directory in some of `uploads/<xx>`. Skipped while shards are written without errors | Status is `degraded`. The disk still serves reads |

@@ -48,3 +48,24 @@ Raising the minimum delay to 2 s on the `cpu` profile changed nothing beyond noi
 The first version discarded a shard for the whole window when one block was bad. Five shards with one bad block
 each, in different stripes, then made readable data unreadable. A window that fails because of bad shards is now
 retried stripe by stripe. A cluster test corrupts all 12 shards and reads the object back.
+
+## The rules in 0.2.0
+
+A GET is cut into windows of 16 stripes: 8 MiB of the object, and 1 MiB from each of 8 disks. On disks
+that read under 400 MB/s, the windows of a fast client then double up to 64 MiB, or one part. A disk
+runs one such read at a time, and small reads do not queue behind the others.
+
+| Situation | Behaviour |
+|---|---|
+| Healthy | Only the data shards that overlap the range are read. Nothing is decoded or copied. |
+| A disk is known to be slow or dead | It is skipped, and the window is decoded from 8 others. It is still used if fewer than 8 others answer. |
+| A disk is being refilled | It is skipped in the same way, if 9 others are not writing. |
+| A reply is late | After 20 ms plus 3 times the latency of the other replies, parity is read too. The read that loses is cancelled. |
+| A block is corrupt or missing | It is decoded from parity, and the shard is reported for repair. Each stripe needs 8 intact blocks; they need not come from the same disks. |
+| Fewer than 8 disks answer | Before the first byte, the answer is 503. Later the node retries for 20 s and then breaks the connection. |
+| The key is overwritten or deleted | A lease keeps the files until the GET ends (`read.lease_duration`). |
+
+A GET holds the window that it is sending, and reads two windows ahead. Windows shrink for a slow
+client, after one that took over 8 s, and when their memory budget is short. A node caches up to 64 MiB of manifests.
+
+Rebuilding a shard uses the same windows, of up to 32 MiB while the set has no clients. Each window is read once, however many shards are rebuilt from it.

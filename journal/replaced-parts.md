@@ -51,3 +51,25 @@ refusal and its retry; in that second, the close of the first cancels it.
 
 In the two interleavings, Complete now accepts the acknowledged body in 3 of 3 variants, and the
 delayed request replaced it in 0 of 4 trials.
+
+## The rules for the winner in 0.2.0
+
+Complete and ListParts read the inventory of every member that answers, at least 8. They examine
+each part's attempts from the highest version down:
+
+| Attempt | Evidence | Conclusion |
+|---|---|---|
+| Replacement | No marker is known; or 8 members lack one, and under 8 are known to have a shard | It was never acknowledged, even if 4 of them have lost state. The next one is examined. |
+| Replacement | Otherwise | It wins, and has had 9 shards. If under 5 markers are known, the reader stores them on 8 members before it answers. |
+| First | 5 members have committed it, or one has a marker for it | It wins. |
+| First | 8 members lack it, or have committed another first attempt | The next one is examined. |
+| First | Neither, which is possible only while a member is silent | The answer is 503, unless the attempt has the same content as the winner below it. |
+
+Backfill protects only winners, so a readable replacement wins with a single marker.
+A winner with fewer than 8 known shards yields to a readable attempt with the same content.
+
+A disk that catches up stores a marker for each winner, so an acknowledged attempt stays visible
+while disks lose their state one after another. An undecided attempt gets no marker. Commit and Mark
+replies carry start numbers, and the gateway does not count a reply from
+before its disk's latest start, because that disk may have caught up before the attempt won. It
+asks once more for each commit whose reply a start has voided.

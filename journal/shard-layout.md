@@ -102,3 +102,78 @@ of 8,000 masters takes 3 or more seeks each. The options were:
 
 Without the stored list, a restart would have made a disk count for an object that it knew to be
 damaged. The whole pass then took 6,792 device reads, of which 1,784 were in the first 15 s.
+
+## The rules in 0.2.0
+
+While most recent fsyncs of shards take over 15 ms, as on a hard disk, a disk takes both steps for a
+*group* of shards, so that the file system writes its journal twice
+per group and not twice per shard. Files under 64 KiB join no group.
+
+| Phase of a group | Ends when | Timeout, in units of the last group's fsync time |
+|---|---|---|
+| Collect written files | They total 128 MiB (24 MiB while clients read), or as much as the disk's writers hold in memory | 4, and at most 1 s |
+| Pause transfers, unless the last group's writes took longer than its fsync | The running writes have joined | 1 |
+| Fsync all files | | 4 |
+| Rename those that commit at once, and fsync their directories | | 1 |
+
+After a timeout of the last two phases, transfers and the next group proceed beside them.
+If one fsync of a step fails, every shard in that step fails, because the device may have dropped
+any of their data.
+
+A failed fsync is never repeated. After a failed file fsync the file is removed. After a failed
+directory fsync the new entries are removed, or hidden if that fails too. A process fsyncs a
+directory before it first reports entries that an earlier process created.
+
+A manifest is stored only if a fresh listing of the directory has every shard that it names.
+
+## Further figures on hard disks
+
+Values are medians and ranges, and bold ones miss their target. Reads were timed for up to 25 s. The
+systems did not run alternately, and most runs shared the machine with another.
+
+These single runs are of builds from before admission used the disks' write delay, and before reads of
+whole shards:
+
+| Case | Ingest | Cold read |
+|---|---|---|
+| Default | 84% | 71% |
+| `--file-system ext4` | 75% | 55% |
+
+A run lasts 10 s of a real drive and includes Complete and the start, at which admission knows no rate. In between, a disk transfers
+about 95% of the time: a group of 15 shards takes 630 ms, and its
+two journal writes 35 ms. Such a flush keeps reads waiting, so groups are smaller while clients read.
+
+Parts of 8 MiB ran with 78% of the CPUs idle, and `--maintenance` with 16 parts per master and none idle.
+
+### A cold start
+
+```sh
+tools/rig/cold_start.py
+```
+
+One disk with 240,000 shards of 160 objects, a tenth of a full disk, is mounted again and its node is
+started. Each seek takes at least 8 ms, and the disk runs in real time. One run, on XFS:
+
+| The disk | After | Device reads | At ten times the shards |
+|---|---|---|---|
+| Serves | 0.5 s | 43 | Only the register database grows, and it is read sequentially |
+| Counts in status | 15.8 s | 1,784 | The same 15 s, and a read of each register |
+| Has finished its inventory pass | 102 s | 6,792 | About 15 minutes and 55,000 reads, extrapolated |
+
+A pass stops loading the inodes of shards after 100,000, which is an estimated 130 MB of kernel memory.
+
+### Power loss
+
+```sh
+tools/rig/power_loss.py --file-system xfs --cuts 50
+```
+
+The script drops the write caches of all 12 disks during uploads, mounts them again, counts the shard
+files of each acknowledged part, and reads back every acknowledged part and object.
+
+| Case | Cuts | Acknowledged parts; objects | Result |
+|---|---|---|---|
+| XFS | 50 | 449; 554 | All intact |
+| ext4 | 50 | 445; 407 | All intact |
+| XFS, `--ignore-flushes` | 1 | 11; 15 | Caught: a part had no shard files |
+| XFS, a build without the directory fsync of a commit | 1 | 11; 11 | Caught: a part had 1 shard file |

@@ -64,3 +64,67 @@ With 4 KiB objects, that cut a node's peak RSS from 180 to 52 MB. The gain in PU
   classic ones do, which would use up the margin that masks state loss on 4 disks.
 - **Sending the manifest with the last frame of a PutObject** would save one round of 6, about 10%. It
   needs a second way of becoming a holder, and masters gain nothing from it.
+
+## Figures of 0.1.0
+
+Both systems run 12 nodes with one tmpfs disk each, 8+4, with default settings. MinIO is
+RELEASE.2025-01-20T14-49-07Z. Every read and listing is verified.
+
+### Small objects
+
+```sh
+BARROW_BIN=target/release/barrow tools/rig/run.py --system barrow --profile small \
+    --load-arguments='--max-attempts 3' --server-cpus 0-11 --load-cpus 12-15
+```
+
+96 clients write and read 28,800 objects of 4 KiB, or 9,600 of 1 MiB. The servers share 12 vCPUs of an
+otherwise idle AMD EPYC Zen 3 virtual machine, and the clients have 4 others. Figures are the median and
+range of 3 alternating runs, with Barrow at commit 60302f1. No object was failed, corrupt or unverified.
+
+| Metric | Barrow | MinIO | Ratio |
+|---|---|---|---|
+| PUT/s, 4 KiB | 3,011 (2,882-3,038) | 1,111 (1,084-1,162) | 2.71 |
+| GET/s, 4 KiB | 13,468 (12,209-13,646) | 1,896 (1,773-1,924) | 7.10 |
+| PUT/s, 1 MiB | 1,159 (1,104-1,211) | 474 (473-497) | 2.44 |
+| GET/s, 1 MiB | 3,511 (3,257-3,645) | 1,060 (968-1,121) | 3.31 |
+| Peak RSS of a node with 4 KiB, MB | 66 (60-82) | 407 (403-420) | 0.16 |
+| Peak RSS of a node with 1 MiB, MB | 109 (107-119) | 896 (759-956) | 0.12 |
+
+CPU limits these rates. On hard disks, fsyncs do: a small PUT waits for three register writes in
+sequence, and one above 12 KiB also for its shard file and manifest.
+
+### Many parts and many keys
+
+```sh
+barrow bench metadata --config cluster.toml --parts 100,1000
+```
+
+Servers and client share one AMD EPYC virtual machine of 8 vCPUs, whose speed varies by about 15%.
+One run each, not alternated. Writes and deletes use 96 connections.
+
+| Step | Barrow | MinIO |
+|---|---|---|
+| Complete 100 parts of 5 MiB | 8 ms | 36 ms |
+| Complete 1,000 parts | 31 ms | 404 ms |
+| Complete 10,000 parts (`--parts 10000 --part-size 16KiB`) | 165-178 ms (3 runs) | not run |
+| ListParts, 1,000 parts | 18 ms | 220 ms |
+| ListParts, 10,000 parts in 10 pages | 685-779 ms (3 runs) | not run |
+| List 100,000 keys | 1.9 s | 7.9 s |
+| List their 100 common prefixes | 7 ms | 104 ms |
+| Put 100,000 keys | 70 s | 157 s |
+| Delete 100,000 keys | 40 s | 173 s |
+| Put one key 1,000 times | 3.6 s | 8.5 s |
+| Delete the empty bucket | 21 ms | 21 ms |
+
+Parts of 16 KiB need `s3.min_part_size = "1KiB"`. Each page of ListParts reads the whole inventory of
+its upload.
+
+### Listing and the number of sets
+
+Every page consults every disk, with one call per node. Here all disks share the same 8 vCPUs, so the
+times show the total work, which a real cluster spreads over its nodes.
+
+| Cluster | Page of 1,000 keys | 100 common prefixes | DeleteBucket |
+|---|---|---|---|
+| 12 disks, 1 set | 19 ms | 7 ms | 21 ms |
+| 5,760 disks on 48 nodes, 480 sets (`--keys 20000`) | 182 ms | 399 ms | 816 ms |

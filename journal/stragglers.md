@@ -105,3 +105,16 @@ written in one job.
   open after the retry.
 
 The gain of the first two was not measured by itself; the slower forms were never built.
+
+## The rules in 0.2.0
+
+Only a stream to a slow or hanging disk is dropped: once half of the budget is in use, or after 20 s.
+Saturation therefore causes backpressure and never a dropped shard, which would cost 8 reads.
+
+A client's retry may be its last attempt, so it also has a **standby stream** to each disk that it skips
+or cannot reach. Such a stream queues its frames within the budget, and sends them only if the quorum
+loses another disk. It waits up to 20 s for its own disk to return.
+
+A disk **hedges** a straggling write: it writes the shard to a second file from memory, and keeps
+whichever file is durable first. It does so only when it has spare capacity or Complete waits for
+that shard, for shards of up to 2 MiB, and at most 8 at a time.

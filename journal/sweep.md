@@ -56,3 +56,37 @@ minimum 0%. 16 cases are under 85%, 71 masters fail in 5 cases, and Complete's p
 The guess was 60 to 90 s per case. The mean is 129 s, because the parts in flight must drain after the
 50 s of load, and because a store below its roofline drains them slowly. 100 seeds in 10 minutes need
 `--jobs 24`.
+
+## The targets in 0.2.0
+
+| Target | Met if | Applies |
+|---|---|---|
+| `integrity` | Every completed master reads back | Always |
+| `goodput` | Verified bytes are 85% of the roofline, from the first request to each set's last Complete | Always; 80% outside the standard mode |
+| `failures` | No master fails | Under 100 s in flight |
+| `redundancy` | Disks that stayed within 10% of the normal speed have every shard 2 s after the last Complete. Repair may have supplied some, so see `shards.rebuilt` too | Without restarts, which lose stragglers |
+| `complete` | Complete's p99 is under 10 s | Standard mode |
+| median | The median case reaches 95% | Standard mode, with `--count` |
+
+### How `barrow bench` loads and counts
+
+Each client follows boto3's defaults: `Expect: 100-continue` with a wait of 1 s, 3 attempts, a random
+backoff of up to 1 s and then 2 s, and a socket timeout of 60 s. Attempts are numbered in the
+`amz-sdk-request` header. A part that exhausts its attempts
+aborts its master. Attempts rotate through the endpoints as behind a load balancer, and a retry goes
+to another endpoint. `SO_SNDBUF` is 256 KiB, so waiting parts do not fill the kernel's TCP memory.
+
+`--balance-sets` pins the clients evenly to the sets of a cluster with `placement.sample_count = 1`.
+Percentiles are accurate to 0.5%. A truncated master counts in `seconds_per_gb` if it ran at least as long
+as the median master. Verification reads 32 masters at a time.
+
+## Notes on the seeds from 5001
+
+The first 24 ran again with hedged writes, which raised their median from 90% to 91%.
+
+- The lowest cases have moving faults. Once more than 3 disks have missed parts of a master, Complete
+  rebuilds shards at 9 transfers each.
+- 207 masters failed in seeds 5095 and 5016, where a quorum needed a disk with 5 to 21% errors. Parts
+  had spent attempts on `SlowDown`, and then got 500.
+- Seeds 5077 and 5083 failed 22 masters with `SlowDown`. Their bytes in flight take 97 to 100 s to write.
+- Seed 5083 reached 124%, so the roofline of a moving dead disk can be too low.

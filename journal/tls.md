@@ -55,3 +55,24 @@ cipher suite, with key updates and with each byte of a record damaged.
 | `pread` instead of a pipe for shard reads | | 2.18 to 2.37 (2.24-2.44) | No |
 | Shard sockets of 1 MiB | 3.83 to 3.95 (3.90-4.08) | | No, but 6 to 8% less on a busy Zen 5 |
 | Client sockets of 1 MiB | 3.83 to 4.07 (3.91-4.10) | | No |
+
+## Roofline
+
+CPU seconds per GB, from `perf record -g` of one run each with `--parts 8`. An uploaded byte passes the cipher
+3.75 times: once from the client, and twice for each of the 1.375 shard bytes that go to other nodes. A byte that
+is read passes it 2.83 times.
+
+| Stage | Ingest | Without TLS | Read | Without TLS |
+|---|---|---|---|---|
+| TCP | 1.22 | 1.20 | 0.86 | 0.67 |
+| Files on tmpfs | 0.87 | 0.82 | 0.29 | 0.16 |
+| AES-GCM | 0.58 | | 0.46 | |
+| Copies in user space | 0.25 | 0.03 | 0.20 | |
+| MD5, Reed-Solomon and block checksums | 0.44 | 0.50 | 0.05 | 0.05 |
+| Handshakes | 0.07 | | | |
+| Tasks, allocation, hand-offs, page faults | 0.75 | 0.53 | 0.27 | 0.19 |
+| Total | 4.18 | 3.08 | 2.13 | 1.07 |
+
+The goals allow 3.0 s/GB for ingest and 1.5 for reads. TCP, the files, the cipher and the hashes alone take 3.1
+and 1.7. Reads lose the most, because an encrypted shard cannot go from the page cache to the socket by reference.
+Kernel TLS with a network card that encrypts would restore that, but the test kernel has no TLS.
