@@ -1,4 +1,4 @@
-//! A short run of the audit. `docs/promises.md` has the command for the long one.
+//! A short run of the audit. `docs/testing.md` has the command for the long one.
 
 use std::path::Path;
 use std::time::Duration;

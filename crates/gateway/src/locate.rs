@@ -1,4 +1,17 @@
-//! The step from a key to the set that owns it. `docs/placement.md` explains why it is safe.
+//! The step from a key to the set that owns it.
+//!
+//! A writer that finds the forward's set released takes the key back to the home. The remembered
+//! invocations travel with the key. Everything else stays in each set's record, so upload numbers
+//! never repeat there, and a disk's deletion rule reads only its own set.
+//!
+//! A set stops being the owner only by a swap of its own record. That record is thus authoritative:
+//!
+//! - If the home fails or is silent for 1 s, a reader asks the other sets, in rounds of growing
+//!   size. Any 8 holders serve an object, with everything else gone. If no set claims the key, the
+//!   answer is 503.
+//! - A cached owner that no longer owns the key sends the gateway to the home, never to 404.
+//! - A listing may see a key on two sets. Each row was current when it was scanned, so it returns
+//!   either.
 
 use std::time::Duration;
 

@@ -1,8 +1,53 @@
 //! Deterministic simulation of a cluster under faults.
 //!
-//! [`run_seed`] runs the real `barrow-store` and `barrow-disk` code on one thread, with modelled
-//! time, drives and network (`world`). In each round, clients (`workload`) race with `faults`; then
-//! the cluster must converge. The seed decides everything, so a failure repeats exactly.
+//! [`run_seed`] runs `barrow-node` and all crates below it on one thread, with modelled time,
+//! drives and network (`world`). In each round, clients (`workload`) race with `faults`; then the
+//! cluster must converge. The seed decides everything, so a failure repeats exactly.
+//!
+//! A seed chooses 1 to 3 sets on 3 to 18 nodes, with up to 8 disks per node. Bodies pass the real
+//! `admission`, mostly with limits so low that they wait and are refused. A seed takes about half a
+//! CPU second.
+//!
+//! # Faults
+//!
+//! - Processes: Crashes, also in the middle of a disk job; pauses; clock jumps of up to a day.
+//! - Network: Delay, reordering and loss; two-way and one-way partitions.
+//! - Power: One node or all. Each unsynced page, file size and directory entry is kept or lost
+//!   separately.
+//! - Drives: Latency, stalls and errors, on every set. A failed fsync may lose its data, and the
+//!   next one succeeds.
+//! - State loss: Wipes and rollbacks of up to 4 disks of each set at a time, and of up to all 12 in
+//!   turn. Rollbacks between manifest and publication, and during the publishing round.
+//!
+//! # Checks
+//!
+//! - At the start: A node executes calls and streams for its own disks, and refuses those for every
+//!   other set and member.
+//! - Each body: Bodies in flight, queue length and waiting time stay within their limits.
+//! - Each acknowledged part and Complete: 9 drives have each had all the shards synced at one time
+//!   during the request.
+//! - Each read: Every byte. Each recorded holder has synced the published files, or had all of them
+//!   when it lost state and recovered during the round that recorded it or later.
+//! - Each read that finds such a holder: Status is not healthy.
+//! - Each `ObjectLost`: The object is current, under 8 copies of a shard (or none of the manifest)
+//!   lasted through the read, and state losses explain that.
+//! - Each ListParts: It shows the last acknowledged bodies, except those lost outside the fault
+//!   model.
+//! - Each race of Complete with Abort, another Complete or a new part: At most one side succeeds.
+//! - After the faults: Each key's history is linearizable, refusals included.
+//! - Within 20 simulated minutes: Every drive has exactly the files of its set's live objects, no
+//!   permit is in use, and status is healthy. An object that lost more shards than the code
+//!   tolerates is reported.
+//! - At the end: After a power loss, 8 disks of a set serve its objects with every other disk gone.
+//!
+//! With `--versions`, clients instead add, lock, delete and list the versions of one key under the
+//! same faults, and one node's clock starts 10 years off. Each acknowledged version must exist
+//! until it is deleted, although a rule would expire it by that clock, and must return to 12
+//! holders. A shorter rule must then remove all but the locked ones, with their files. The audit
+//! has a round with the same checks of replies.
+//!
+//! Checks find a key's drives through `World::find_set`, which asks a gateway. The HTTP layer and
+//! the TCP transport are outside the simulation; the cluster tests and the audit cover them.
 
 mod addressing;
 #[cfg(test)]

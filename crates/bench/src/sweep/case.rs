@@ -1,4 +1,14 @@
 //! A load and its faults, drawn from a seed.
+//!
+//! - Load: 0.5 to 12 times the permits for 50 s, or 180 s under overload. Parts of 128 KiB to 16
+//!   MiB. Masters of 16 to 128 parts, or as long as the run.
+//! - Disks: 1 or 2 sets, with 0.5 to 4 MB/s per node.
+//! - A bad disk: One or two of: 1 to 100% speed; 0.02 to 5 s latency; 2 to 80% of writes 0.5 to 15
+//!   s late; 0.1 to 30% errors. Or stalled, or dead.
+//! - `--mode standard`: 1 to 3 bad disks per set, which may move or flap. Up to 2 nodes are killed
+//!   for 1 to 8 s. The bytes in flight take under 100 s to write.
+//! - `--mode overload`: The same faults, and 100 to 250 s in flight.
+//! - `--mode many-bad-disks`: 4 or 5 constantly bad disks per set, and up to 250 s in flight.
 
 use std::fmt;
 use std::ops::Range;

@@ -1,5 +1,13 @@
-//! What a set could write in a case if it knew all faults in advance. docs/benchmark.md states the
-//! model. All rates are in shards per second.
+//! What a set could write in a case if it knew all faults in advance. All rates are in shards
+//! per second.
+//!
+//! The modelled store buffers nothing:
+//!
+//! - In each second, a set writes parts as fast as it can give each 9 shards, and no faster than
+//!   its slowest normal disk. A shard takes whole blocks of 4 KiB. Without 9 disks the rate is 0.
+//! - A delay costs no bandwidth, but only as many shards as there are permits can wait at once.
+//! - Each master has the 9 holders that miss the fewest of its shards. A part that one of them
+//!   missed costs 8 reads and a write, first from idle bandwidth and then from ingest.
 
 use barrow_erasure::PartLayout;
 use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};

@@ -1,4 +1,24 @@
 //! Decides which of the members that stored a manifest may be recorded as its holders.
+//!
+//! Complete, PutObject and repair record a disk as a holder by the same rules:
+//!
+//! - The disk has stored the manifest whose hash the record has, because two identical Completes
+//!   can choose different attempts of a part, and one would add its disks to the other's object.
+//! - The disk has not started again since, because a rolled-back disk keeps its incarnation but not
+//!   its files.
+//! - Every listed shard has the right size, and its footer names this upload, part and shard index,
+//!   because a truncated file, or one from another slot, has the right name.
+//! - The disk checks its files again when a record first names it. Without this rule, any other
+//!   loss before the publication would wait for the next inventory pass.
+//!
+//! The reply to a manifest carries start numbers. The round that records holders omits those whose
+//! later start its prepare phase reveals, and a disk that knows of a still later start rejects it.
+//! The gateway's own disks, which miss starts while it is paused, never accept first. If fewer than
+//! 9 remain, Complete begins a new epoch and rebuilds shards, and PutObject answers 503.
+//!
+//! A disk that is rolled back during that round can still be recorded. After a catch-up, a disk
+//! therefore counts in status only once it has checked its files for every upload that was open
+//! then and is published now.
 
 use barrow_consensus::{StartVector, Tally};
 use barrow_types::{
