@@ -94,11 +94,11 @@ fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Prob
         }
         DiskState::Serving if disk.repair.pending_objects > 0 => {
             let (count, size) = (disk.repair.pending_objects, disk.repair.pending_bytes);
-            let cause = format!("it lacks {count} objects, {}", format_bytes(size));
+            let cause = format!("objects to restore: {count}, with {}", format_bytes(size));
             (Notice, "repairing", cause, "None. Repair runs by itself.")
         }
         DiskState::Serving if disk.lagging_registers > 0 => {
-            let cause = format!("it is behind its set in {} keys", disk.lagging_registers);
+            let cause = format!("keys to copy from its set: {}", disk.lagging_registers);
             (Notice, "behind", cause, "None. It copies them by itself.")
         }
         DiskState::Serving => return None,

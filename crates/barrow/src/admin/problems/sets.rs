@@ -73,7 +73,7 @@ fn find_data_problem(set: &SetStatus) -> Option<Problem> {
             (Warning, "unknown", cause, "Wait, and stop no other node.")
         }
         _ if set.failing_repair_count > 0 => {
-            let cause = format!("{} holders cannot be restored", set.failing_repair_count);
+            let cause = format!("holders that cannot be restored: {}", set.failing_repair_count);
             let next_step = "`barrow admin verify BUCKET/KEY` lists an object's damaged shards.";
             (Warning, "repair failing", cause, next_step)
         }
