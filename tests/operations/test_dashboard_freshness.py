@@ -72,6 +72,6 @@ def test_report_moves_to_another_node_when_its_node_is_paused():
                 page.wait_for_text("#health", "at risk")
                 page.wait_for_text(".problem", "node0", "down")
                 page.wait_for_text("#risks .risk", "masters/master")
-                assert page.browser.title.startswith("Barrow: at risk")
+                wait_until(lambda: page.browser.title.startswith("Barrow: at risk"))
                 check_header_expired(page, paused_at)
                 assert status.communicate()[0].startswith("Health")

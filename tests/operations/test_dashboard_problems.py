@@ -48,7 +48,7 @@ def test_each_bad_disk_is_listed_with_its_path_cause_and_next_step():
 
         page.set_fault("node2/disk0", "--error-rate=1")
         wait_for_problem(page, "node2/disk0", "failed", paths[2], "Replace the disk")
-        assert page.get_texts("#health") == ["degraded"]
+        wait_until(lambda: page.get_texts("#health") == ["degraded"])
 
         for index in (3, 4):
             os.kill(nodes[index]["pid"], signal.SIGKILL)
