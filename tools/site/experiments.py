@@ -73,7 +73,7 @@ EXPERIMENTS = {
     "wave": Experiment("16-160", 185, faults=dataclasses.replace(DEGRADED, replacement_second=20)),
     "random": Experiment("24-72", 210, duration_seconds=160, warmup_seconds=60, faults=RANDOM),
     # The operator adds nodes, restarts them or cuts their power meanwhile.
-    "operations": Experiment("16-48", 420, duration_seconds=330, disk_bytes_per_s=1_500_000),
+    "operations": Experiment("16-48", 370, duration_seconds=285, disk_bytes_per_s=1_500_000),
     # Light enough for four nodes on one machine.
     "scaling": Experiment(
         "16-96",
