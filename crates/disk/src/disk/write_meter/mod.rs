@@ -65,6 +65,9 @@ pub(crate) struct WriteMeter {
     /// Exponentially weighted sums of the samples.
     sampled_bytes: f64,
     sampled_seconds: f64,
+    /// The rate until the first sample: one of the largest shards per second, if that is more than
+    /// [`INITIAL_BYTES_PER_SECOND`]. A single large shard would leave the disk idle after it.
+    assumed_rate: f64,
     /// The most bytes that become durable at once, or 0 if shards do so one by one.
     group_bytes: u64,
 }
@@ -79,6 +82,7 @@ impl WriteMeter {
             busy_time: Duration::ZERO,
             sampled_bytes: 0.0,
             sampled_seconds: 0.0,
+            assumed_rate: INITIAL_BYTES_PER_SECOND,
             group_bytes: 0,
         }
     }
@@ -89,7 +93,7 @@ impl WriteMeter {
 
     fn get_sampled_rate(&self) -> f64 {
         match self.sampled_bytes {
-            0.0 => INITIAL_BYTES_PER_SECOND,
+            0.0 => self.assumed_rate,
             bytes => bytes / self.sampled_seconds,
         }
     }
@@ -130,6 +134,7 @@ impl WriteMeter {
     }
 
     fn add_shard(&mut self, length: u64, now: Instant) -> u64 {
+        self.assumed_rate = self.assumed_rate.max(length.min(MAX_COUNTED_BYTES) as f64);
         self.next_id += 1;
         self.shards.push(Shard {
             id: self.next_id,

@@ -125,3 +125,12 @@ fn huge_shard_is_measured_while_it_is_written() {
     fixture.meter.record_append(id, 5_000_000, fixture.now);
     fixture.assert_estimate(MAX_COUNTED_BYTES as f64 / 50e6, 50.0);
 }
+
+#[test]
+fn disk_without_a_sample_is_assumed_to_write_one_large_shard_per_second() {
+    let mut fixture = Fixture::new();
+    for _ in 0..4 {
+        fixture.meter.add_shard(8_000_000, fixture.now);
+    }
+    fixture.assert_estimate(4.0, 8.0);
+}
