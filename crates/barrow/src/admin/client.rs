@@ -106,7 +106,8 @@ impl AdminClient {
         let request = Request::new(C::METHOD, format!("{PATH_PREFIX}{}", C::NAME))
             .with_body(Bytes::from(serde_json::to_vec(call)?));
         match timeout(C::TIMEOUT, self.send_request(node, &request)).await {
-            Ok(Ok(response)) => serde_json::from_slice(&response.body).context("invalid reply"),
+            Ok(Ok(response)) => serde_json::from_slice(&response.body)
+                .context("invalid reply; the node may run another version than this command"),
             Ok(Err(Error::Service { message, .. })) if !message.is_empty() => Err(anyhow!(message)),
             Ok(Err(error)) => Err(anyhow!(error.to_string())),
             Err(_) => Err(anyhow!("no reply within {:?}", C::TIMEOUT)),

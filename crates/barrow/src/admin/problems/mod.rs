@@ -76,8 +76,8 @@ pub fn list_problems(cluster: &ClusterStatus, gateways: &[GatewayStatus]) -> Vec
 
 fn list_configuration_problems(status: &ConfigurationStatus) -> impl Iterator<Item = Problem> {
     let differences = list_configuration_differences(status).into_iter().map(|cause| {
-        let next_step = "Copy the right file and its secrets to these nodes. Reload them for \
-                         access_keys, and restart them for another section.";
+        let next_step = "Copy the right file and its secrets to these nodes. Reload them for a key \
+                         or secret, and restart them for any other setting.";
         Problem::new(Severity::Warning, "configuration", "differs", cause, next_step)
     });
     differences.chain(list_configured_revoked_keys(status).into_iter().map(|cause| {
