@@ -43,14 +43,14 @@ impl Request {
             operation,
             CreateMultipartUpload | CompleteMultipartUpload | AbortMultipartUpload
         ) {
-            self.run_unless_isolated(self.wait_for_write_quorum()).await??;
+            self.run_unless_isolated(self.wait_for_write_quorum(self.arrival)).await??;
         }
         self.check_revocations().await?;
         Ok(Some(permit))
     }
 
     /// A prompt error would let a gap of seconds use up a client's attempts, and fail its upload.
-    async fn wait_for_write_quorum(&self) -> Result<()> {
+    async fn wait_for_write_quorum(&self, start: Instant) -> Result<()> {
         let timeout = SHORT_QUEUE_TIMEOUT.min(self.service.pools.bodies.get_queue_timeout());
         let set = self.guess_set();
         // The first check is no wait, so it may outlast a very short timeout.
@@ -62,8 +62,18 @@ impl Request {
                 error = next_error;
             }
         };
-        let result = timeout_at(self.arrival + timeout, check_again).await;
+        let result = timeout_at(start + timeout, check_again).await;
         result.map_err(|_| ErrorCode::SlowDown.with_message(S3Error::from(error).message))
+    }
+
+    /// Returns whether the key's set lacked a write quorum, and has regained it within the timeout.
+    pub async fn wait_for_outage_end(&self) -> bool {
+        let wait = async {
+            let Err(error) = self.guess_set().check_write_quorum().await else { return false };
+            tracing::warn!(%error, "a request waits for its set to regain a quorum");
+            self.wait_for_write_quorum(Instant::now()).await.is_ok()
+        };
+        self.run_unless_isolated(wait).await.unwrap_or(false)
     }
 
     /// Waits until the key's set can serve a GetObject of `size` bytes without delaying others.

@@ -49,6 +49,33 @@ async fn requests_wait_for_a_quorum_without_a_permit_and_use_one_attempt() -> Re
 }
 
 #[tokio::test]
+async fn complete_resumes_after_it_has_lost_its_quorum() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let (client, content) = (create_client_without_retries(&cluster)?, Content::new(1, PART_SIZE));
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let parts = [client.upload_part(&upload, 1, content).await?];
+    cluster.kill_nodes(9..12).await?;
+    // Each of the steps of Complete now waits for this disk.
+    cluster.set_fault(&cluster.nodes[8].disks[0].id, "--latency 2s").await?;
+    let count_appends = || get_gateway_metric(&cluster, "barrow_register_log_appends_total");
+    let append_count = count_appends().await?;
+    let interrupt_quorum = async {
+        wait_until("Complete has begun", || async { Ok(count_appends().await? > append_count) })
+            .await?;
+        cluster.kill_node(8).await?;
+        wait_until("Complete waits", || async {
+            Ok(cluster.nodes[0].read_log()?.contains("waits for its set to regain a quorum"))
+        })
+        .await?;
+        cluster.start_node(8).await
+    };
+    let complete = async { Ok(client.complete_upload(&upload, &parts).await?) };
+    tokio::try_join!(complete, interrupt_quorum)?;
+    client.verify_object(BUCKET, "master", content).await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn requests_without_a_quorum_get_slow_down_with_the_cause() -> Result<()> {
     let builder = configure_cluster().with_setting("admission.queue_timeout", "1s");
     let (cluster, _) = start_cluster_with(builder).await?;

@@ -2,6 +2,8 @@
 
 use barrow_config::Right;
 use barrow_gateway::CompleteRequest;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::PublishedObject;
 use barrow_types::ChecksumAlgorithm;
 use http::HeaderMap;
 
@@ -19,6 +21,8 @@ use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::Response;
+
+const MAX_OUTAGE_COUNT: usize = 16;
 
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;
@@ -43,7 +47,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         parts,
     };
     respond_detached(request, |request| async move {
-        let object = request.get_gateway().complete_upload(completion).await;
+        let object = complete_across_outages(&request, completion).await;
         let object = object.map_err(|error| guard.explain_error(error.into()))?;
         let mut xml = XmlWriter::new("CompleteMultipartUploadResult");
         xml.add_element("Location", location);
@@ -53,6 +57,27 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         Ok(Document { xml, versions: vec![(VERSION_HEADER, omit_null_version(object.version))] })
     })
     .await
+}
+
+/// Repeats a Complete that a gap in the quorum has interrupted. One that rebuilds shards can last
+/// through more gaps than its client has attempts, and each repetition keeps the rebuilt shards.
+async fn complete_across_outages(
+    request: &Request,
+    completion: CompleteRequest,
+) -> Result<PublishedObject, StoreError> {
+    let (mut outage_count, mut may_take_effect) = (0, false);
+    loop {
+        let error = match request.get_gateway().complete_upload(completion.clone()).await {
+            Ok(object) => return Ok(object),
+            Err(error) => error,
+        };
+        may_take_effect |= error == StoreError::OutcomeUnknown;
+        let may_pass = matches!(error, StoreError::OutcomeUnknown | StoreError::NoQuorum { .. });
+        if !may_pass || outage_count == MAX_OUTAGE_COUNT || !request.wait_for_outage_end().await {
+            return Err(if may_take_effect { StoreError::OutcomeUnknown } else { error });
+        }
+        outage_count += 1;
+    }
 }
 
 /// Removes `x-amz-checksum-ALGORITHM`, which here describes the object and not the request's body.
