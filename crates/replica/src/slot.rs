@@ -136,7 +136,8 @@ impl<O: Opening> DiskSlot<O> {
     async fn open_disk(&self) -> Result<Disk, ClosedDisk> {
         let _transition = self.transition.lock().await;
         let Cluster { map, config, environment, .. } = &*self.cluster;
-        let mut label = match self.io.inspect_volume().await? {
+        let contents = self.io.inspect_volume().await?;
+        let mut label = match contents.clone() {
             VolumeContents::Labelled(label) => match self.find_label_conflict(&label) {
                 Some(conflict) => return Err(ClosedDisk::new(DiskState::Foreign, conflict)),
                 None => label,
@@ -167,7 +168,7 @@ impl<O: Opening> DiskSlot<O> {
             .merge_version(label.cluster_version)
             .map_err(|error| ClosedDisk::new(DiskState::Foreign, error))?;
         label.cluster_version = versions.get_cluster_version();
-        Ok(Disk::open(self.io.clone(), environment.clone(), label).await?)
+        Ok(Disk::open(self.io.clone(), environment.clone(), label, &contents).await?)
     }
 
     fn find_label_conflict(&self, label: &Label) -> Option<String> {

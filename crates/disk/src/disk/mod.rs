@@ -71,9 +71,18 @@ pub(crate) struct OpenDisk {
 impl Disk {
     /// Opens a volume that either has a label with the identity of `label`, which replaces it, or
     /// is blank and gets it from [`Self::write_label`]. Any earlier opening must have been closed.
-    pub async fn open(io: DiskIo, environment: Environment, label: Label) -> DiskResult<Self> {
+    /// Fails unless the locked volume still has the `expected_contents` that the caller inspected.
+    pub async fn open(
+        io: DiskIo,
+        environment: Environment,
+        label: Label,
+        expected_contents: &VolumeContents,
+    ) -> DiskResult<Self> {
         let root_lock = io.run_job(IoClass::Metadata, lock_volume).await?;
         let is_labelled = match io.inspect_volume().await? {
+            contents if contents != *expected_contents => {
+                return Err(DiskError::Io("the disk changed while it was being opened".into()));
+            }
             VolumeContents::Labelled(stored) if stored.has_same_identity(&label) => true,
             VolumeContents::Blank { .. } => false,
             _ => return Err(DiskError::NotServing(DiskState::Foreign)),

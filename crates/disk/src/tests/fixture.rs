@@ -1,13 +1,14 @@
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use barrow_erasure::{PartEncoder, PartIdentity};
 use barrow_runtime::Environment;
 use barrow_types::*;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::*;
@@ -21,6 +22,8 @@ pub struct Interceptor {
     inner: Arc<dyn FileSystem>,
     pub directory_sync_count: AtomicUsize,
     pub fails_directory_syncs: AtomicBool,
+    /// The next directory fsync takes this, blocks until the sender is dropped, and fails.
+    pub directory_sync_blocker: Mutex<Option<mpsc::Receiver<()>>>,
     pub fails_removals: AtomicBool,
     /// Makes the device return zeros, while the page cache still has the data.
     pub has_erased_device: AtomicBool,
@@ -56,6 +59,8 @@ fn fail_if(flag: &AtomicBool) -> io::Result<()> {
 impl FileSystem for Interceptor {
     fn sync_directory(&self, path: &str) -> io::Result<()> {
         self.directory_sync_count.fetch_add(1, Ordering::SeqCst);
+        let blocker = self.directory_sync_blocker.lock().take();
+        blocker.map_or(Ok(()), |receiver| receiver.recv().map_err(io::Error::other))?;
         fail_if(&self.fails_directory_syncs)?;
         self.inner.sync_directory(path)
     }
@@ -112,8 +117,13 @@ pub fn create_label() -> Label {
     }
 }
 
+pub async fn try_open_disk(io: &DiskIo) -> DiskResult<Disk> {
+    let contents = io.inspect_volume().await?;
+    Disk::open(io.clone(), Environment::from_system(), create_label(), &contents).await
+}
+
 pub async fn open_disk(io: &DiskIo) -> Disk {
-    Disk::open(io.clone(), Environment::from_system(), create_label()).await.unwrap()
+    try_open_disk(io).await.unwrap()
 }
 
 /// Returns a part of [`UPLOAD`] and the fixture's shard of it.
@@ -150,6 +160,7 @@ impl Fixture {
             inner: volume.file_system,
             directory_sync_count: AtomicUsize::default(),
             fails_directory_syncs: AtomicBool::default(),
+            directory_sync_blocker: Mutex::default(),
             fails_removals: AtomicBool::default(),
             has_erased_device: AtomicBool::default(),
         });

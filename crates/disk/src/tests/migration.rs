@@ -5,7 +5,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
-use barrow_runtime::Environment;
 use barrow_types::encoding::Versioned;
 use barrow_types::version::ClusterVersion;
 use barrow_types::{ManifestHash, ObjectKey, PartInfo, v1};
@@ -63,10 +62,6 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
         false => [(path.clone(), fs::read(path).unwrap())].into(),
     };
     paths.flat_map(read_path).collect()
-}
-
-async fn open_again(fixture: &Fixture) -> DiskResult<Disk> {
-    Disk::open(fixture.io.clone(), Environment::from_system(), create_label()).await
 }
 
 #[tokio::test]
@@ -154,7 +149,7 @@ async fn disk_with_a_file_of_an_unknown_version_is_refused_and_unchanged() {
             matches!(&contents, Ok(VolumeContents::Unknown(text)) if text.contains(expected_reason)),
             "expected {expected_reason:?}, got {contents:?}"
         );
-        let error = open_again(&fixture).await.err();
+        let error = try_open_disk(&fixture.io).await.err();
         assert_eq!(error, Some(DiskError::NotServing(DiskState::Foreign)));
         assert!(read_files(fixture.root.path()) == expected_files, "{expected_reason}");
     }
@@ -168,7 +163,7 @@ async fn one_damaged_redb_version_byte_is_corruption() {
     let mut contents = fs::read(&path).unwrap();
     contents[64] ^= 1;
     fs::write(path, contents).unwrap();
-    assert!(open_again(&fixture).await.unwrap().is_blank());
+    assert!(try_open_disk(&fixture.io).await.unwrap().is_blank());
 }
 
 #[tokio::test]
@@ -183,14 +178,14 @@ async fn registers_open_only_after_the_migrated_label_is_durable() {
 
     let expected_database = fs::read(&database).unwrap();
     fixture.interceptor.fails_directory_syncs.store(true, Ordering::SeqCst);
-    assert!(open_again(&fixture).await.is_err());
+    assert!(try_open_disk(&fixture.io).await.is_err());
     assert!(fs::read(&database).unwrap() == expected_database);
     fixture.interceptor.fails_directory_syncs.store(false, Ordering::SeqCst);
 
     // What a crash before the rename leaves.
     fs::write(&label, &v1_label).unwrap();
     fs::write(temporary, "torn").unwrap();
-    assert!(!open_again(&fixture).await.unwrap().is_blank());
+    assert!(!try_open_disk(&fixture.io).await.unwrap().is_blank());
     let migrated = fs::read(&label).unwrap();
     assert_eq!(decode_sealed(&migrated), Ok(create_label()));
     assert!(decode_sealed::<format::v1::Label>(&migrated).is_err());

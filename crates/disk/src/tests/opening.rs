@@ -1,8 +1,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use barrow_runtime::Environment;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::fixture::*;
 use crate::*;
@@ -65,8 +66,7 @@ async fn disk_with_a_corrupt_label_is_blank_and_keeps_its_shards() {
 }
 
 async fn open_as_second_volume(path: &Path) -> DiskResult<Disk> {
-    let io = DiskIo::new(Volume::from_directory(path));
-    Disk::open(io, Environment::from_system(), create_label()).await
+    try_open_disk(&DiskIo::new(Volume::from_directory(path))).await
 }
 
 fn list_modification_times(directory: &Path) -> Vec<(PathBuf, SystemTime)> {
@@ -109,4 +109,48 @@ async fn reopening_locks_a_replaced_directory() {
     fs::create_dir(fixture.root.path()).unwrap();
     fixture.reopen_disk().await;
     assert_eq!(open_as_second_volume(fixture.root.path()).await.err(), Some(DiskError::Locked));
+}
+
+/// Exchanges the two directories, as unmounting one disk and mounting another does.
+fn exchange_directories(first: &Path, second: &Path) {
+    renameat_with(CWD, first, CWD, second, RenameFlags::EXCHANGE).unwrap();
+}
+
+#[tokio::test]
+async fn failed_registers_are_not_reopened_in_an_unmounted_directory() {
+    let (fixture, mount_point) = (Fixture::new().await, tempfile::tempdir().unwrap());
+    exchange_directories(fixture.root.path(), mount_point.path());
+
+    let registers = fixture.disk.get_registers();
+    assert!(registers.verify_file().await.is_err());
+    assert!(registers.reopen_if_failed().await.is_err());
+    assert_eq!(list_modification_times(fixture.root.path()), []);
+}
+
+#[tokio::test]
+async fn disk_that_takes_the_path_of_an_open_one_is_not_written() {
+    let (fixture, other) = (Fixture::new().await, Fixture::new().await);
+    let part = fixture.commit_part(1, 1, 100).await.unwrap();
+    other.commit_part(1, 1, 100).await.unwrap();
+    exchange_directories(fixture.root.path(), other.root.path());
+
+    assert!(fixture.commit_part(2, 1, 100).await.is_err());
+    assert!(fixture.disk.discard_shard(UPLOAD, &part).await.is_err());
+    assert!(fixture.disk.delete_upload(UPLOAD, Duration::ZERO).await.is_err());
+    exchange_directories(fixture.root.path(), other.root.path());
+    assert_eq!(other.get_inventory().await.committed, [part]);
+    assert_eq!(other.count_temporary_files(), 0);
+}
+
+#[tokio::test]
+async fn disk_that_is_unmounted_after_its_inspection_is_not_opened() {
+    let (fixture, mount_point) = (Fixture::new().await, tempfile::tempdir().unwrap());
+    fixture.disk.close().await;
+    let contents = fixture.io.inspect_volume().await.unwrap();
+    exchange_directories(fixture.root.path(), mount_point.path());
+
+    let opening =
+        Disk::open(fixture.io.clone(), Environment::from_system(), create_label(), &contents);
+    assert!(opening.await.is_err());
+    assert_eq!(list_modification_times(fixture.root.path()), []);
 }

@@ -118,6 +118,42 @@ async fn failed_directory_sync_never_becomes_a_commit() {
 }
 
 #[tokio::test]
+async fn late_failure_of_an_earlier_opening_removes_no_shard_that_is_reported() {
+    let mut fixture = Fixture::new().await;
+    let first = fixture.commit_part(1, 1, 100).await.unwrap();
+    let (second, shard) = encode_part(2, 1, 100);
+    let staged = fixture.stage_shard(&second, &shard).await.unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    *fixture.interceptor.directory_sync_blocker.lock() = Some(receiver);
+    let blocked_commit = tokio::spawn(staged.commit());
+    wait_until(|| fixture.interceptor.directory_sync_blocker.lock().is_none()).await;
+
+    fixture.reopen_disk().await;
+    let expected = [first, fixture.commit_part(2, 1, 100).await.unwrap()];
+    drop(sender);
+    assert!(blocked_commit.await.unwrap().is_err());
+    assert_eq!(fixture.get_inventory().await.committed, expected);
+}
+
+#[tokio::test]
+async fn discarding_a_shard_fsyncs_its_directory() {
+    let fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 1, 100).await.unwrap();
+    fixture.interceptor.directory_sync_count.store(0, SeqCst);
+    fixture.disk.discard_shard(UPLOAD, &part).await.unwrap();
+    assert_eq!(fixture.interceptor.directory_sync_count.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn wrong_shard_is_unreadable_although_its_discarding_fails_after_the_rename() {
+    let fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 1, 100).await.unwrap();
+    fixture.interceptor.fails_directory_syncs.store(true, SeqCst);
+    assert!(fixture.disk.discard_wrong_shard(UPLOAD, &part, 0..1, [0; 32]).await.is_err());
+    assert!(fixture.disk.read_shard(UPLOAD, &part, 0..1, IoClass::Client).await.is_err());
+}
+
+#[tokio::test]
 async fn markers_survive_reopening_and_are_not_shards() {
     let mut fixture = Fixture::new().await;
     let (part, _) = encode_part(4, 9, 100);

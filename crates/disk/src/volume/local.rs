@@ -43,16 +43,36 @@ impl LocalFileSystem {
     pub fn new(root: PathBuf) -> Self {
         Self { root, root_lock: Mutex::default() }
     }
+
+    /// Fails if the root is no longer the directory that is locked. The path then leads to a bare
+    /// mount point or to another disk, which the disk's periodic check may not have noticed yet.
+    fn resolve_for_writing(&self, path: &str) -> io::Result<PathBuf> {
+        let lock = self.root_lock.lock().upgrade();
+        if let Some(lock) = lock
+            && lock.file_id != get_file_id(&fs::metadata(&self.root)?)
+        {
+            return Err(io::Error::other("the disk was unmounted or replaced"));
+        }
+        Ok(self.root.join(path))
+    }
+}
+
+fn get_file_id(metadata: &fs::Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
 }
 
 impl FileSystem for LocalFileSystem {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        let path = match mode {
+            OpenMode::Read => self.root.join(path),
+            OpenMode::Create | OpenMode::ReadWrite => self.resolve_for_writing(path)?,
+        };
         let file = fs::OpenOptions::new()
             .read(mode != OpenMode::Create)
             .write(mode != OpenMode::Read)
             .create(mode != OpenMode::Read)
             .truncate(mode == OpenMode::Create)
-            .open(self.root.join(path))?;
+            .open(path)?;
         let file = LocalFile { file, requested_direct_io: Once::new() };
         if mode == OpenMode::ReadWrite {
             // After a failed fsync, also by an earlier process, the page cache may hold clean pages
@@ -68,15 +88,15 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
-        fs::rename(self.root.join(source), self.root.join(destination))
+        fs::rename(self.root.join(source), self.resolve_for_writing(destination)?)
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        fs::remove_file(self.resolve_for_writing(path)?)
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        fs::create_dir(self.root.join(path))
+        fs::create_dir(self.resolve_for_writing(path)?)
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
@@ -86,11 +106,11 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(path))?.sync_all()
+        fs::File::open(self.resolve_for_writing(path)?)?.sync_all()
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
-        fs::remove_dir(self.root.join(path))
+        fs::remove_dir(self.resolve_for_writing(path)?)
     }
 
     fn get_space(&self) -> io::Result<Space> {
@@ -109,8 +129,7 @@ impl FileSystem for LocalFileSystem {
     /// The `flock` is on the directory, because wiping the disk would unlink a lock file.
     fn lock_root(&self) -> io::Result<RootLock> {
         let directory = fs::File::open(&self.root)?;
-        let metadata = directory.metadata()?;
-        let file_id = (metadata.dev(), metadata.ino());
+        let file_id = get_file_id(&directory.metadata()?);
         if let Some(lock) = self.root_lock.lock().upgrade().filter(|lock| lock.file_id == file_id) {
             return Ok(lock);
         }

@@ -57,7 +57,8 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Returns whether a file system is mounted at the root.
     fn is_mount_point(&self) -> io::Result<bool>;
     /// Locks the root against every other volume, in any process, and writes nothing. Fails with
-    /// [`io::ErrorKind::WouldBlock`] if another volume has the lock.
+    /// [`io::ErrorKind::WouldBlock`] if another volume has the lock. While it is held, changes fail
+    /// if another directory has taken the root's path.
     fn lock_root(&self) -> io::Result<RootLock>;
 }
 

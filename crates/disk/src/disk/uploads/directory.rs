@@ -193,6 +193,8 @@ impl DirectoryAccess<'_> {
     }
 
     pub fn remove_file(&self, file: &UploadFile) -> DiskResult<()> {
+        // A job can outlast its opening, and the next opening may have reported the file.
+        self.disk.check_open()?;
         remove_if_present(self.file_system, &file.get_path(self.directory.upload))?;
         let mut state = self.directory.state.lock();
         state.unsynced.remove(file);
@@ -258,7 +260,7 @@ impl DirectoryAccess<'_> {
         self.file_system.sync_directory(&get_prefix_path(prefix))
     }
 
-    fn sync_entries(&self) -> std::io::Result<()> {
+    pub fn sync_entries(&self) -> std::io::Result<()> {
         self.file_system.sync_directory(&get_upload_path(self.directory.upload))
     }
 }

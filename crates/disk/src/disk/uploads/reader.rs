@@ -116,6 +116,8 @@ impl DirectoryAccess<'_> {
         });
         self.record_change();
         self.load_files()?;
+        // Otherwise a power loss could restore the shards, and no audit reads their blocks.
+        ignore_error(ErrorKind::NotFound, self.sync_entries())?;
         Ok(renames?)
     }
 }

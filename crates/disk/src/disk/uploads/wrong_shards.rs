@@ -24,14 +24,17 @@ impl Disk {
         if Sha256::digest(stored)[..] == expected_sha256 {
             return Ok(());
         }
-        self.discard_shard(upload, part).await?;
-        let path = UploadFile::Corrupt(part.clone()).get_path(upload);
+        let part = part.clone();
         self.access_directory(upload, move |access| {
             let file_system = access.file_system;
-            if ignore_error(ErrorKind::NotFound, file_system.get_file_size(&path))?.is_some() {
-                file_system.open_file(&path, OpenMode::Create)?.sync_data()?;
+            // Truncation comes first, because a crash after the rename would leave the blocks readable.
+            for kind in [UploadFile::Shard, UploadFile::Corrupt] {
+                let path = kind(part.clone()).get_path(upload);
+                if ignore_error(ErrorKind::NotFound, file_system.get_file_size(&path))?.is_some() {
+                    file_system.open_file(&path, OpenMode::Create)?.sync_data()?;
+                }
             }
-            Ok(())
+            access.discard_shards(&[part])
         })
         .await
     }
