@@ -208,3 +208,41 @@ async fn wiped_disk_copies_the_markers_of_an_old_upload_before_it_answers_about_
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn unreadable_directory_of_an_open_upload_does_not_stop_eight_disks() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "open").await?;
+    client.upload_part(&upload, 1, "content").await?;
+    let disk = &cluster.nodes[0].disks[0];
+    let find_shard = || {
+        let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+        paths.find(|path| path.extension().is_some_and(|actual| actual == "shard"))
+    };
+    wait_until("disk 0 has its shard", || async { Ok(find_shard().is_some()) }).await?;
+    let directory = find_shard().unwrap().parent().unwrap().to_owned();
+    let master = Content::new(1, 900 * KIB);
+    client.upload_object(BUCKET, "master", master, 300 * KIB).await?;
+    cluster.wait_until_healthy().await?;
+
+    cluster.kill_nodes(0..12).await?;
+    // Listing a regular file fails, as listing a directory on a bad sector does.
+    fs::remove_dir_all(&directory)?;
+    fs::write(&directory, "")?;
+    cluster.start_nodes(0..8).await?;
+    let client = cluster.create_node_client(1);
+    wait_until("8 disks serve the completed object", || async {
+        Ok(client.verify_object(BUCKET, "master", master).await.map(|()| true)?)
+    })
+    .await?;
+    let error = client.list_parts(&upload).await.unwrap_err();
+    assert_eq!(error.get_status(), Some(StatusCode::SERVICE_UNAVAILABLE), "{error}");
+
+    cluster.start_nodes(8..12).await?;
+    wait_for_disk_state(&cluster, 0, "serving", "").await?;
+    assert_ne!(cluster.get_status().await?["health"], "healthy");
+    fs::remove_file(&directory)?;
+    cluster.wait_until_healthy().await?;
+    assert_eq!(client.list_parts(&upload).await?.len(), 1);
+    Ok(())
+}

@@ -4,7 +4,8 @@
 //! look absent, although never more than 4 had lost it at a time.
 //!
 //! Abandoned uploads must not delay a start, so only the newest are copied before the disk serves.
-//! It answers nothing about another until it has copied that one, on demand or in the background.
+//! It answers nothing about another, or about one whose copy failed, until it has copied that one,
+//! on demand or in the background.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -26,7 +27,7 @@ const UPLOAD_CONCURRENCY: usize = 8;
 const IMMEDIATE_UPLOAD_COUNT: usize = 64;
 /// The deferred uploads that one run of anti-entropy copies.
 const DEFERRED_BATCH_SIZE: usize = 2048;
-/// An I/O error repeats one upload, because a catch-up that starts again would meet another.
+/// An I/O error repeats one upload, because its failure ends the copy of the others.
 const ATTEMPTS_PER_UPLOAD: usize = 5;
 
 impl Replica {
@@ -47,7 +48,11 @@ impl Replica {
                 .extend(uploads.iter().map(|&upload| (upload, peers.required_count)));
         });
         uploads.truncate(IMMEDIATE_UPLOAD_COUNT);
-        self.copy_markers_of(peers, uploads).await
+        if let Err(error) = self.copy_markers_of(peers, uploads).await {
+            // One unreadable directory, here or on a peer, must not keep every object offline.
+            tracing::debug!(%error, "the markers of some uploads stay deferred");
+        }
+        Ok(())
     }
 
     /// Must precede every answer that depends on the markers of `upload`.
