@@ -1,0 +1,57 @@
+# Review of group commit and recovery
+
+A model that wrote none of this code read `crates/disk` and a replica's catch-up against the promises.
+It found six defects. Five are fixed, and none of the six loses an acknowledged object by itself.
+
+## What was promised
+
+| Promise | Read in |
+|---|---|
+| P1, P3: a disk reports a shard, marker or manifest only once it is durable; one failed fsync fails its group | `disk/uploads` |
+| P9: a register reply is durable; a corrupt page is never served; a disk catches up before it votes, and stays blank until then | `registers`, `replica/catch_up` |
+| P4: 8 disks serve an object after a restart; a power failure needs no operator | `replica/catch_up`, `slot.rs` |
+| Unmounted, foreign and locked disks are not written; disks of 0.1.0 open; a full set starts | `disk/opening`, `volume`, `space.rs` |
+
+## Defects
+
+| Interleaving | Severity | Fix | Test |
+|---|---|---|---|
+| The directory of an open upload is unreadable on one disk. Its catch-up fails for good. With 8 disks left, the other 7 need its inventory, so every object gets 503. A full file system that refuses a marker does the same to its own disk | Medium | The upload stays deferred, and status degraded | `catch_up::unreadable_directory_…` |
+| A disk is unmounted lazily, as the runbook says, or another takes its path. Until the next check, failed registers are recreated in that directory, and shards are committed, discarded and deleted there | Medium | Every change and directory fsync compares the root's inode with the locked one | `failed_registers_are_not_reopened_…`, `disk_that_takes_the_path_…` |
+| A disk is unmounted between its inspection and its opening. The bare mount point opens as blank, with the old incarnation | Low | The contents must be the same under the lock | `disk_that_is_unmounted_after_its_inspection_…` |
+| A directory fsync hangs, the disk is reopened and acknowledges the same shard, and the fsync fails. The old job removes the shard | Low | A closed opening removes nothing | `late_failure_of_an_earlier_opening_…` |
+| A corrupt shard is renamed without an fsync, and a power loss restores it until the next scrub. A wrong shard was renamed before it was truncated | Low | Truncate, rename, fsync | `discarding_a_shard_fsyncs_…`, `wrong_shard_is_unreadable_…` |
+| A file system has no free block when its label must be rewritten, as in an upgrade. The disk is `failed` until it has one | Low | Not fixed, and found by reading only | |
+
+The tests failed on the earlier code, except two: the third defect's needs the new parameter, and
+that of the wrong shard needs the new fsync as its point of failure. Only the first defect runs on a
+cluster. The others need a window of microseconds or one blocked call, so they use one real directory.
+
+| Option | Why not, or why |
+|---|---|
+| Resolve every path from the locked descriptor | It has no window at all, but the periodic check must still see the path. The comparison leaves the time between two system calls, and costs one `stat` per change, which was not measured |
+| Closing a disk waits for its jobs | A dead device would block its replacement |
+| Overwrite the label in place on a full disk | A torn label makes the disk blank |
+
+## Ruled out, by reading
+
+- A file joins a group only after its last write, and each file gets its own fsync through the handle
+  that wrote it. There is no `syncfs`, and no other caller can consume its error.
+- A kill between a rename and its fsync: the first listing of each opening fsyncs. Only status reads
+  unsynced names, and a power loss is followed by an inventory pass. Repair stores the manifest again.
+- A kill between a log append or a checkpoint and its fsync: opening commits and truncates before it answers.
+- A failed fsync of the log is repeated together with its write. One of the database ends the vote,
+  and the next opening drops the page cache.
+- A torn frame, a crash between checkpoint and truncation, an old log beside a blank database: replay
+  only moves forward, and the blank flag is not in the log.
+- A cached register against a checkpoint, and digests against a stored start: both are updated before any reply.
+- Deletion against a commit: both hold the directory's lock, and the sweep finds a late shard.
+- A crash between catch-up and the label: the disk is blank again, with a new incarnation.
+
+## Left
+
+- A failed fsync of a parent directory, or of entries from an earlier opening, is repeated by the next
+  caller. That is safe on ext4 and XFS, where a failed journal write stops the file system. The
+  simulation loses no entries in a failed directory fsync, so it could not show otherwise.
+- A read error in `scrub`, `activity`, `damage` or a register file keeps the whole disk `failed`.
+- Reads still follow the path for up to a second after a swap. Block checksums name the shard index.
