@@ -32,7 +32,7 @@ mod history;
 mod run;
 
 pub use check::{Report, check_history};
-pub use run::{RunOptions, record_history};
+pub use run::{RunOptions, SoakOptions, record_history, run_soak};
 
 // The audit states these itself, so that a change of the product's constants cannot weaken it.
 const SHARD_COUNT: usize = 12;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_testkit::DiskSnapshot;
+use barrow_testkit::{Cluster, DiskSnapshot, wait_until};
 use fastrand::Rng;
 use tokio::time::{sleep, timeout};
 
@@ -43,7 +43,7 @@ const FAULTS: [Fault; 10] = [
     Wipe,
     RollBack,
 ];
-const DISK_FAULTS: [&str; 7] = [
+pub const DISK_FAULTS: [&str; 7] = [
     "--stall",
     "--error-rate 0.05",
     "--error-rate 1",
@@ -88,12 +88,7 @@ impl<'a> FaultRound<'a> {
             }
             self.inject_fault(fault, &snapshots).await?;
             network.set_blocked_links([]);
-            // The command only warns of a node that it cannot reach.
-            barrow_testkit::wait_until("the disk faults are cleared", || async {
-                let output = cluster.try_command(&["fault", "clear", "--disk", "all"]).await?;
-                Ok(output.status.success() && output.stderr.is_empty())
-            })
-            .await?;
+            clear_disk_faults(cluster).await?;
             recorder.record_fault("none".to_owned());
             sample_holders(self.session).await;
         }
@@ -137,11 +132,8 @@ impl<'a> FaultRound<'a> {
                 return Ok(());
             }
             Partition | OneWayPartition => {
-                let is_outbound = self.random.bool();
-                network.set_blocked_links(list_links().filter(|(source, target)| {
-                    nodes.contains(source) != nodes.contains(target)
-                        && (fault == Partition || nodes.contains(source) == is_outbound)
-                }));
+                let is_outbound = (fault == OneWayPartition).then_some(self.random.bool());
+                network.set_blocked_links(list_partition_links(&nodes, is_outbound));
             }
             BrokenLinks => self.break_links(0.12),
             DiskFaults => self.set_disk_faults(node_count).await,
@@ -204,6 +196,26 @@ impl<'a> FaultRound<'a> {
             self.session.recorder.record_event(&Event::Status(status));
         }
     }
+}
+
+pub async fn clear_disk_faults(cluster: &Cluster) -> Result<()> {
+    // The command only warns of a node that it cannot reach.
+    wait_until("the disk faults are cleared", || async {
+        let output = cluster.try_command(&["fault", "clear", "--disk", "all"]).await?;
+        Ok(output.status.success() && output.stderr.is_empty())
+    })
+    .await
+}
+
+/// Returns the links between `nodes` and the others, in both directions if `is_outbound` is `None`.
+pub fn list_partition_links(
+    nodes: &Nodes,
+    is_outbound: Option<bool>,
+) -> impl Iterator<Item = (usize, usize)> {
+    list_links().filter(move |(source, target)| {
+        nodes.contains(source) != nodes.contains(target)
+            && is_outbound.is_none_or(|is_outbound| nodes.contains(source) == is_outbound)
+    })
 }
 
 fn list_links() -> impl Iterator<Item = (usize, usize)> {

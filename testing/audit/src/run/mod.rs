@@ -12,6 +12,7 @@ mod recovery;
 mod requests;
 mod session;
 mod shard_loss;
+mod soak;
 mod stale_parts;
 mod versions;
 mod workload;
@@ -31,6 +32,7 @@ use self::faults::FaultRound;
 use self::masters::Masters;
 use self::recorder::Recorder;
 use self::session::Session;
+pub use self::soak::{SoakOptions, run_soak};
 use self::workload::Workload;
 
 #[derive(Args)]
