@@ -22,9 +22,11 @@ impl DiskHandler<ScanClaims> for Replica {
 impl DiskHandler<RestoreRegisters> for Replica {
     async fn handle_call(self: &Arc<Self>, call: RestoreRegisters) -> DiskResult<()> {
         let registers = self.disk.get_registers();
-        if !registers.is_blank() {
-            return Err(DiskError::InvalidArgument("only a blank disk restores registers".into()));
+        if !registers.is_blank() || self.disk.get_incarnation() != call.incarnation {
+            let reason =
+                "only a blank disk that has stayed open during the reset restores registers";
+            return Err(DiskError::InvalidArgument(reason.into()));
         }
-        registers.merge_copies(call.0).await
+        registers.merge_copies(call.states).await
     }
 }

@@ -78,6 +78,11 @@ impl FormatState {
         !(self.blank | self.formatted)
     }
 
+    fn to_lost_set(&self, set: SetClient) -> LostSet {
+        let blank_incarnations = self.blank_incarnations.clone();
+        LostSet { set, survivors: self.formatted, blank_incarnations }
+    }
+
     fn require_disks(&self, set: &SetClient, required_count: usize) -> Result<(), FormatError> {
         if (!self.get_unavailable()).len() >= required_count {
             return Ok(());
@@ -137,7 +142,7 @@ impl Administration {
             return Err(FormatError::SetNotLost { set: set.id.0, formatted_count });
         }
         let previous_status = self.get_set_status(set, state.formatted, MemberSet::EMPTY).await;
-        let target = LostSet { set: set.clone(), survivors: state.formatted };
+        let target = state.to_lost_set(set.clone());
         let lost = self.list_lost_sets().await;
         let restoration = async {
             self.restore_ownership(&target, &lost).await?;
@@ -161,8 +166,7 @@ impl Administration {
     async fn refresh_map_without_quorum(&self) -> Result<(), StoreError> {
         let Err(error) = self.cluster.refresh_map().await else { return Ok(()) };
         for set in self.cluster.list_possible_sets() {
-            let survivors = self.read_format_state(&set, 0).await.unwrap_or_default().formatted;
-            let lost = LostSet { set, survivors };
+            let lost = self.read_format_state(&set, 0).await.unwrap_or_default().to_lost_set(set);
             self.cluster
                 .learn_expansions(|id| lost.read_surviving_record(id).map_ok(|it| it.1))
                 .await?;
@@ -172,8 +176,8 @@ impl Administration {
 
     async fn list_lost_sets(&self) -> Vec<LostSet> {
         let find_lost_set = async |set: SetClient| {
-            let survivors = self.read_format_state(&set, SET_SIZE).await.ok()?.formatted;
-            (survivors.len() < READ_QUORUM).then_some(LostSet { set, survivors })
+            let state = self.read_format_state(&set, SET_SIZE).await.ok()?;
+            (state.formatted.len() < READ_QUORUM).then(|| state.to_lost_set(set))
         };
         join_all(self.cluster.list_sets().into_iter().map(find_lost_set))
             .await

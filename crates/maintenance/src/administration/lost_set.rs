@@ -11,7 +11,7 @@ use barrow_protocol::messages::{DiskScan, ReadCopies, RestoreRegisters, ScanClai
 use barrow_protocol::records::{RegisterRecord, decode_record, encode_record};
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{MemberIndex, MemberSet, RegisterId};
+use barrow_types::{Incarnation, MemberIndex, MemberSet, RegisterId};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -25,6 +25,7 @@ pub(super) const RESTORE_BATCH_LENGTH: usize = 64;
 pub(super) struct LostSet {
     pub set: SetClient,
     pub survivors: MemberSet,
+    pub blank_incarnations: Vec<(MemberIndex, Incarnation)>,
 }
 
 impl Administration {
@@ -71,8 +72,10 @@ impl LostSet {
         &self,
         states: Vec<(RegisterId, AcceptorState)>,
     ) -> Result<(), StoreError> {
-        let replies = self.set.call_members(!self.survivors, &RestoreRegisters(states));
-        self.require_all(replies.map(|(_, reply)| reply).collect::<Vec<_>>().await).map(drop)
+        let calls = self.blank_incarnations.iter().map(|&(member, incarnation)| {
+            self.set.call_member(member, &RestoreRegisters { incarnation, states: states.clone() })
+        });
+        self.require_all(join_all(calls).await).map(drop)
     }
 
     fn require_all<T>(&self, replies: Vec<Result<T, CallError>>) -> Result<Vec<T>, StoreError> {

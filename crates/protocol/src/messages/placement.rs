@@ -2,7 +2,7 @@
 
 use barrow_consensus::AcceptorState;
 use barrow_disk::STALL_THRESHOLD;
-use barrow_types::RegisterId;
+use barrow_types::{Incarnation, RegisterId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -66,7 +66,11 @@ impl DiskCall for ScanClaims {
 
 /// Stores registers on a blank disk of a lost set, before it is formatted. Any other disk refuses.
 #[derive(Serialize, Deserialize)]
-pub struct RestoreRegisters(pub Vec<(RegisterId, AcceptorState)>);
+pub struct RestoreRegisters {
+    /// The disk that the reset found. A late call must not reach one that has replaced it since.
+    pub incarnation: Incarnation,
+    pub states: Vec<(RegisterId, AcceptorState)>,
+}
 
 impl DiskCall for RestoreRegisters {
     const METHOD: &str = "placement.restore_registers";

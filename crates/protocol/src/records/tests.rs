@@ -7,8 +7,8 @@ use barrow_types::{
 use super::bucket::{BucketChange, BucketCopy, BucketRecord};
 use super::conditions::{ETagPattern, WriteConditions};
 use super::key::{
-    FileRetention, KeyError, KeyRecord, MAX_UPLOADS_PER_KEY, MultipartSettings, PartListDigest,
-    PublishedObject, UploadKind,
+    FileRetention, Forward, Generation, KeyError, KeyRecord, MAX_UPLOADS_PER_KEY,
+    MultipartSettings, Ownership, PartListDigest, PublishedObject, Transfer, UploadKind,
 };
 
 const DIGEST: PartListDigest = PartListDigest([1; 32]);
@@ -167,4 +167,20 @@ fn reset_register_recovers_from_a_copy_but_keeps_a_newer_bucket() {
     reset.restore_from(&copy);
     assert_eq!(reset.get_bucket(), Some(&newer));
     assert!(copy.merge_record(&reset));
+}
+
+/// A reset that was paused renews the forward after another has let the set serve again.
+#[test]
+fn key_has_one_owner_after_a_late_renewal_of_its_forward() {
+    let (mut home, mut other) = (KeyRecord::default(), KeyRecord::default());
+    let create_forward = |number| Forward { set: SetId(1), generation: Generation(number) };
+    other.invite_key(&ObjectKey::new("bucket", "key"), SetId(0), Generation(1));
+    home.transfer_key(&Transfer::FromHome(Ownership::Initial), Some(create_forward(1)));
+    let handover = home.get_handover().unwrap();
+
+    assert!(home.renew_forward(create_forward(2)));
+    let release = other.release_key(create_forward(2)).unwrap();
+    home.transfer_key(&Transfer::FromOtherSet(release), None);
+    other.adopt_key(&handover);
+    assert_eq!((home.is_owner(true), other.is_owner(false)), (true, false));
 }

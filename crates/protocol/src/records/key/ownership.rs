@@ -126,7 +126,8 @@ impl KeyRecord {
         } else if self.is_owner(false) {
             return None;
         }
-        self.placement.invitation.take_if(|invitation| *invitation == generation);
+        // A late `renew_forward` may have replaced the generation that a gateway is about to adopt.
+        self.placement.invitation = None;
         let was_adopted = self.get_ownership() == Ownership::Released(generation);
         Some(Release { forward, invocations: was_adopted.then(|| self.invocations.clone()) })
     }
