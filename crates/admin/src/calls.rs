@@ -201,6 +201,16 @@ impl AdminCall for GetLayout {
     type Reply = Layout;
 }
 
+/// Unlike [`GetLayout`], fails if the node cannot confirm that it knows of every set.
+#[derive(Serialize, Deserialize)]
+pub struct ListSets;
+
+impl AdminCall for ListSets {
+    const NAME: &str = "sets";
+    const METHOD: Method = Method::GET;
+    type Reply = Vec<SetId>;
+}
+
 /// Returns one page of the keys of `bucket`, or all buckets if that is empty, from the sets that
 /// answer.
 #[derive(Serialize, Deserialize)]

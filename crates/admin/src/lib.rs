@@ -52,6 +52,7 @@ impl AdminHandler for AdminApi {
                 | GetClusterStatus::NAME
                 | CheckStop::NAME
                 | GetTrafficHistory::NAME
+                | ListSets::NAME
                 | ListUploads::NAME,
             ) => AdminAccess::Monitor,
             Some(
@@ -122,6 +123,10 @@ impl AdminApi {
                 encode_reply::<GetTrafficHistory>(self.traffic.list_samples(decode_call(body)?))
             }
             GetLayout::NAME => encode_reply::<GetLayout>(self.get_layout().await),
+            ListSets::NAME => {
+                self.node.cluster.refresh_map().await?;
+                encode_reply::<ListSets>(self.node.cluster.get_map().list_sets().collect())
+            }
             ListAvailable::NAME => encode_reply::<ListAvailable>(
                 listing::list_available(&self.node.gateway, decode_call(body)?).await?,
             ),

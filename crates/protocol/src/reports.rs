@@ -63,7 +63,7 @@ pub enum Health {
     /// A disk is out of service or full, an object lacks holders, or the nodes' configurations
     /// differ. One more disk may be lost.
     Degraded,
-    /// Too many disks are still checking their files to tell.
+    /// Too many disks are still checking their files to tell, or the cluster map cannot be read.
     #[default]
     Unknown,
     /// An object or upload has fewer than 9 live holders, or a set has fewer than 9 live disks.

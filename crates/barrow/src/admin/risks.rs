@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use barrow_admin::calls::{DeleteLostObject, GetLayout, ListKeysAtRisk};
+use barrow_admin::calls::{DeleteLostObject, ListKeysAtRisk, ListSets};
 use barrow_maintenance::LostObjectDeletion;
 use barrow_protocol::messages::RiskCursor;
 use barrow_protocol::reports::Availability;
@@ -75,8 +75,11 @@ impl Counts {
 pub async fn print_keys_at_risk(arguments: AtRiskArguments) -> Result<ExitCode> {
     let client = arguments.report.config.create_admin_client()?;
     let mut report = RiskReport::default();
-    let map = client.call_cluster(&GetLayout).await?.map;
-    let listings = stream::iter(map.list_sets()).map(|set| list_set(&client, set));
+    let sets = client.call_cluster(&ListSets).await.unwrap_or_else(|error| {
+        report.errors.push(format!("sets that the configuration lacks are not listed: {error:#}"));
+        client.map.list_sets().collect()
+    });
+    let listings = stream::iter(sets).map(|set| list_set(&client, set));
     let mut listings = listings.buffered(CALL_CONCURRENCY);
     while let Some(listing) = listings.next().await {
         report.objects.extend(listing.objects);

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::Result;
-use barrow_admin::calls::GetClusterStatus;
+use anyhow::{Context, Result, ensure};
+use barrow_admin::calls::{GetClusterStatus, ListSets};
 use barrow_protocol::reports::{ClusterStatus, Health};
 use barrow_protocol::usage::{BucketUsages, ObjectTotals, Usage};
 use clap::Args;
@@ -35,7 +35,8 @@ struct UsageReport {
 pub async fn print_usage(
     UsageArguments { report, prometheus }: UsageArguments,
 ) -> Result<ExitCode> {
-    let status = report.config.create_admin_client()?.call_cluster(&GetClusterStatus).await?;
+    let client = report.config.create_admin_client()?;
+    let status = client.call_cluster(&GetClusterStatus).await?;
     let unavailable = status.sets.iter().filter(|set| !set.has_answered);
     let usage = UsageReport {
         buckets: sum_bucket_usages(&status),
@@ -43,6 +44,9 @@ pub async fn print_usage(
     };
     print_report(&usage, report.json, if prometheus { write_metrics } else { write_usage })?;
     if usage.unavailable_sets.is_empty() {
+        let sets = client.call_cluster(&ListSets).await.context("added sets may not be counted")?;
+        let (counted, total) = (status.sets.len(), sets.len());
+        ensure!(counted >= total, "only {counted} of {total} sets are counted; repeat the command");
         return Ok(ExitCode::SUCCESS);
     }
     eprintln!("warning: sets {:?} do not answer, and are not counted", usage.unavailable_sets);

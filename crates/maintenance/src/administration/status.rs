@@ -1,6 +1,7 @@
 //! The status of the whole cluster.
 
 use barrow_disk::DiskState;
+use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{ListDiskStatuses, SummarizeSet};
 use barrow_protocol::reports::{
     ClusterStatus, DiskStatus, Health, HolderHistogram, NodeStatus, RepairStatus, SetStatus,
@@ -15,11 +16,23 @@ use crate::set_summary::create_set_status;
 
 impl Administration {
     pub async fn get_cluster_status(&self) -> ClusterStatus {
-        self.cluster.attempt_map_refresh().await;
-        // The map may grow in between, so the sets come first.
-        let clients = self.cluster.list_sets();
-        let nodes =
-            join_all(self.cluster.get_map().list_nodes().map(|node| self.get_node_status(node)));
+        let is_map_current = self.cluster.attempt_map_refresh().await;
+        let map = self.cluster.get_map();
+        let status = self.get_map_status(&map).await;
+        if is_map_current || status.health >= Health::Unknown {
+            return status;
+        }
+        // The known sets have quorums, so they can tell whether there are others.
+        if self.cluster.refresh_map().await.is_err() {
+            return ClusterStatus { health: Health::Unknown, ..status };
+        }
+        let latest = self.cluster.get_map();
+        if latest.epoch == map.epoch { status } else { self.get_map_status(&latest).await }
+    }
+
+    async fn get_map_status(&self, map: &ClusterMap) -> ClusterStatus {
+        let clients: Vec<_> = map.list_sets().map(|id| self.cluster.get_set(id)).collect();
+        let nodes = join_all(map.list_nodes().map(|node| self.get_node_status(node)));
         let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
         let get_set_status = |set| {
             let disks = SetClient::clone(set).disks;

@@ -3,6 +3,7 @@
 //! A new set takes keys only after every set has committed its expansion. A read of any one set
 //! therefore finds every set that had a key when the read started.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub(super) struct View {
     pub active_set_count: usize,
     /// In the order of their numbers. All are active, except that the last may be only listed.
     pub expansions: Vec<ExpansionRecord>,
+    /// The sets that are known to need no other set to tell that they are active.
+    pub confirmed_sets: BTreeSet<SetId>,
 }
 
 impl Cluster {
@@ -38,8 +41,9 @@ impl Cluster {
     }
 
     /// Like [`Self::refresh_map`], for a report that must also work while no set has a quorum.
-    pub async fn attempt_map_refresh(&self) {
-        _ = tokio::time::timeout(REPORT_REFRESH_TIMEOUT, self.refresh_map()).await;
+    /// Returns false if the map may still lack sets.
+    pub async fn attempt_map_refresh(&self) -> bool {
+        matches!(tokio::time::timeout(REPORT_REFRESH_TIMEOUT, self.refresh_map()).await, Ok(Ok(())))
     }
 
     /// Returns the sets of the view, and the configured ones that it lacks. After a restart, those
@@ -94,6 +98,16 @@ impl Cluster {
             if set.read_durable_register::<ExpansionRecord>(id).await?.phase < record.phase {
                 set.change_register(id, merge_record).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Returns once the active `set` has committed that it is active, which must precede its first
+    /// key. Otherwise 8 of its disks alone could not check a request against the revoked keys.
+    pub async fn confirm_activation(&self, set: &SetClient) -> Result<(), StoreError> {
+        if !self.view.read().confirmed_sets.contains(&set.id) {
+            self.store_expansions(set).await?;
+            self.view.write().confirmed_sets.insert(set.id);
         }
         Ok(())
     }

@@ -67,7 +67,8 @@ impl Cluster {
         let initial_map = Arc::new(map.get_initial_map());
         let active_set_count = initial_map.list_sets().len();
         let sets = configured_sets[..active_set_count].to_vec();
-        let view = View { map: initial_map, sets, active_set_count, expansions: Vec::new() };
+        let (expansions, confirmed_sets) = (Vec::new(), initial_map.list_sets().collect());
+        let view = View { map: initial_map, sets, active_set_count, expansions, confirmed_sets };
         Self {
             node,
             map,
