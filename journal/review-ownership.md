@@ -94,3 +94,40 @@ A crash of all nodes just after the decision was also scheduled, and the expansi
   next expansion must reuse their names and addresses.
 - A node that has just started and cannot read the map within 500 ms reports only the first sets.
 - The simulation runs no expansion and no reset. Defects 1 to 4 were all there.
+
+## Second review
+
+Another model that wrote none of this code repeated the review, and decided the open cases. The
+simulation now runs an expansion and a reset in three scheduled tests (`expansion_tests.rs`), because
+these defects need single messages to be late. Each test below failed before its fix.
+
+| | Severity | Defect | Test |
+|---|---|---|---|
+| 7 | High (data loss, rare) | A late `RestoreRegisters` of a failed reset reached a later replacement disk. With a fast clock its old forward outranked a master written after the reset: 404 | `late_records_of_a_failed_reset_do_not_reach_a_replacement_disk` |
+| 8 | Medium (two owners, very rare) | A paused reset renewed a forward between a transfer and its adoption. The release of the new generation left the old invitation standing | `key_has_one_owner_after_a_late_renewal_of_its_forward`, on the records only |
+| 9 | Medium (P4, open case 1) | An added set took a master before it had stored `Active`, so its 8 disks alone answered 503 for good | `eight_disks_serve_a_master_although_their_set_was_activated_late` |
+| 10 | Medium (open case 4) | Status was healthy while an added set had 7 disks, if its node had an outdated map | `status_of_a_node_with_an_outdated_map_does_not_miss_a_lost_set` |
+
+**7.** The call now names the disk's incarnation, as `FormatDisk` does. The first version of the test
+passed without the fix: it restarted the node, whose old connection then delivered nothing.
+
+**8.** A release now ends any invitation. At worst a late one sends a new upload to the key's home.
+
+**9.** Storing `Active` before adopting it is not enough: with two added sets, a node can read it from
+one and place a key on the other. A further phase would work, but changes the record and every reader.
+Instead each node makes sure once per set, before its first invitation, that the set has stored it.
+
+**10.** Reporting `unknown` after every refresh slower than 500 ms would raise false alarms at peak. If
+the known sets turn out to have quorums, status now finishes the refresh. `at-risk` and `usage` had the
+same gap, and now confirm the list of sets. That part has no test of its own.
+
+| Other open case | Decision |
+|---|---|
+| Old disks return after the reset of both a home and an owner | Outside the fault model: the owner must lose all 9 copies of its claim, and the home its quorum. Not fixed, and now among the limits in `docs/promises.md` |
+| A decided expansion that is listed nowhere | Its sets have no keys, so status omits nothing that is stored. `cluster expand` shows why it waits |
+
+Not reproduced: if a reset formats enough disks for a quorum but not all, the others stay blank, in the
+same incarnation, until they have caught up. A late call of an earlier reset could reach them then.
+
+Nothing was found in DeleteBucket, the bucket copies, the new settings, listings, or the code that
+indexes by set or node.

@@ -53,6 +53,8 @@ mod addressing;
 #[cfg(test)]
 mod clock_tests;
 mod convergence;
+#[cfg(test)]
+mod expansion_tests;
 mod faults;
 mod files;
 mod holders;
@@ -102,6 +104,14 @@ pub fn run_version_seed(seed: u64) -> Result<Report> {
 }
 
 fn run_in_world<T>(seed: u64, run: impl AsyncFnOnce(&Workload<'_>) -> Result<T>) -> Result<T> {
+    start_and_run_world(seed, World::start_cluster, run)
+}
+
+fn start_and_run_world<T>(
+    seed: u64,
+    start_world: fn(u64) -> Result<World>,
+    run: impl AsyncFnOnce(&Workload<'_>) -> Result<T>,
+) -> Result<T> {
     let runtime = Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
@@ -109,7 +119,7 @@ fn run_in_world<T>(seed: u64, run: impl AsyncFnOnce(&Workload<'_>) -> Result<T>)
         .unhandled_panic(UnhandledPanic::ShutdownRuntime)
         .build()?;
     runtime.block_on(async {
-        let world = &World::start_cluster(seed)?;
+        let world = &start_world(seed)?;
         let workload = &Workload::new(world);
         tokio::select! {
             biased;

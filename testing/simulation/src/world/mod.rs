@@ -18,7 +18,7 @@ use barrow_admission::Limits;
 use barrow_config::StoreConfig;
 use barrow_disk::DiskState;
 use barrow_node::{Node, create_service};
-use barrow_placement::ClusterMap;
+use barrow_placement::{AddedNode, ClusterMap, Expansion};
 use barrow_protocol::reports::DiskStatus;
 use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
@@ -62,6 +62,11 @@ impl World {
         let random = Random::from_seed(seed);
         let (node_count, disks_per_node) = random.choose_item(&LAYOUTS);
         let map = ClusterMap::new_uniform(ClusterId([1; 16]), node_count, disks_per_node)?;
+        Ok(Self::start_with_map(random, map))
+    }
+
+    /// The nodes that `map` has beyond its first epoch join the cluster as one expansion.
+    pub fn start_with_map(random: Random, map: ClusterMap) -> Self {
         let network = Network::new(random.clone());
         let create_set =
             |id| DriveSet::new(id, *map.get_members(id), &random, network.publications.clone());
@@ -82,7 +87,7 @@ impl World {
             random,
         };
         world.nodes.iter().for_each(|&node| world.start_node(node));
-        Ok(world)
+        world
     }
 
     /// Returns the set that stores the upload `id` of `key`. Every check finds drives through this.
@@ -143,9 +148,12 @@ impl World {
         }
         let process = Process::new(node, self.random.clone(), self.start);
         let volumes = self.list_drives(node).map(|it| it.mount_volume(process.clone())).collect();
+        let initial_map = Arc::new(self.map.get_initial_map());
+        let added_nodes = &self.nodes[initial_map.list_nodes().len()..];
+        let is_added = added_nodes.contains(&node);
         let options = ClusterOptions {
             node,
-            map: self.map.clone(),
+            map: if is_added { self.map.clone() } else { initial_map },
             config: self.config.clone(),
             environment: Environment::new(Arc::new(process.clone())),
             transport: self.network.create_transport(node, process.clone()),
@@ -159,6 +167,15 @@ impl World {
         };
         self.network.endpoints.lock().insert(node, endpoint);
         started.start_background_tasks();
+        if is_added {
+            let describe_node = |&node| AddedNode {
+                layout: self.map.get_node(node).clone(),
+                host: String::new(),
+                rpc_port: 0,
+            };
+            let expansion = Expansion { nodes: added_nodes.iter().map(describe_node).collect() };
+            started.cluster.environment.spawn_task(started.clone().join_cluster(expansion));
+        }
     }
 
     /// Kills the process of `node`. Its unsynced writes stay in the page cache.

@@ -29,6 +29,9 @@ const MAX_RESET_DELAY: Duration = Duration::from_secs(30);
 const STORE_MANIFEST_PREFIX: &[u8] = b"\x17complete.store_manifest";
 const STREAM_WINDOW_FRAMES: usize = 2;
 
+/// Returns how much longer a call of the node takes to arrive, if it is delayed.
+type DelayRule = Box<dyn Fn(NodeId, &Envelope) -> Option<Duration> + Send>;
+
 /// The default value is a healthy network.
 #[derive(Default)]
 pub struct NetworkFaults {
@@ -40,6 +43,7 @@ pub struct NetworkFaults {
     pub failing_method: Option<(NodeId, &'static str)>,
     /// Every call of these methods takes this much longer to arrive.
     pub method_delays: BTreeMap<&'static str, Duration>,
+    pub delay_rule: Option<DelayRule>,
 }
 
 /// The latest process of a node, which may be dead.
@@ -182,6 +186,8 @@ impl Transport for NodeTransport {
             return std::future::ready(Err(RpcError::Disconnected)).boxed();
         }
         let delay = faults.method_delays.iter().find(|(it, _)| has_method(it)).map(|(_, &it)| it);
+        let apply_rule = |rule: &DelayRule| rule(self.node, &Envelope::from_bytes(&request).ok()?);
+        let delay = delay.or(faults.delay_rule.as_ref().and_then(apply_rule));
         drop(faults);
         let publication = self.network.publications.observe_request(self.node, &request);
         let connection = self.connect_to(node);
