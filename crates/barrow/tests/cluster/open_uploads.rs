@@ -9,7 +9,7 @@ use barrow_testkit::{Cluster, wait_until};
 use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
 
-fn list_shards(cluster: &Cluster) -> Vec<std::path::PathBuf> {
+pub fn list_shards(cluster: &Cluster) -> Vec<std::path::PathBuf> {
     let paths = cluster.list_disks().into_iter().flat_map(|disk| disk.list_files());
     let paths = paths.map(|(path, _)| path);
     paths.filter(|path| path.extension().is_some_and(|actual| actual == "shard")).collect()
@@ -87,4 +87,21 @@ async fn removed_shards_are_rebuilt_and_a_lost_part_is_named() -> Result<()> {
     assert!(listing.contains(&upload.id) && listing.contains("Uploads: 1 lost"), "{listing}");
     client.abort_upload(&upload).await?;
     cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn part_with_four_live_shards_is_at_risk_while_three_disks_are_down() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    wait_until("12 shards exist", || async { Ok(list_shards(&cluster).len() == 12) }).await?;
+    // Leaves the files of a part that was acknowledged with 9 shards, 2 of them rolled back.
+    cluster.kill_nodes(0..12).await?;
+    list_shards(&cluster)[..5].iter().try_for_each(fs::remove_file)?;
+    cluster.start_nodes(0..9).await?;
+    wait_for_status(&cluster, "the part counts with 4 holders", |status| {
+        status["uploads_by_live_holders"][4] == 1 && status["health"] == "at_risk"
+    })
+    .await?;
+    Ok(())
 }

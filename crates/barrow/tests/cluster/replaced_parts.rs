@@ -99,17 +99,23 @@ async fn paused_gateway_does_not_replace_a_part_with_one_that_has_lost_its_shard
     complete_listed_part(&cluster, &upload).await
 }
 
+/// Returns an upload whose part was sent twice, and the 12 markers of the replacement.
+async fn upload_two_bodies(cluster: &Cluster, client: &Client) -> Result<(Upload, Vec<PathBuf>)> {
+    let upload = client.create_upload(BUCKET, "master").await?;
+    for seed in [1, 2] {
+        let known_shards = list_files(cluster, "shard");
+        client.upload_part(&upload, 1, Content::new(seed, PART_SIZE)).await?;
+        wait_for_new_files(cluster, "shard", &known_shards).await?;
+    }
+    Ok((upload, wait_for_new_files(cluster, "marker", &[]).await?))
+}
+
 #[tokio::test]
 async fn replacement_with_one_marker_is_repaired_before_an_outage_lets_it_win() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
-    let upload = client.create_upload(BUCKET, "master").await?;
-    for seed in [1, 2] {
-        let known_shards = list_files(&cluster, "shard");
-        client.upload_part(&upload, 1, Content::new(seed, PART_SIZE)).await?;
-        wait_for_new_files(&cluster, "shard", &known_shards).await?;
-    }
+    let (upload, markers) = upload_two_bodies(&cluster, &client).await?;
     // Leaves the files of a gateway that was killed after its first marker.
-    wait_for_new_files(&cluster, "marker", &[]).await?[1..].iter().try_for_each(fs::remove_file)?;
+    markers[1..].iter().try_for_each(fs::remove_file)?;
     replace_six_disks(&cluster, &upload).await?;
 
     cluster.kill_nodes(8..12).await?;
@@ -118,6 +124,28 @@ async fn replacement_with_one_marker_is_repaired_before_an_outage_lets_it_win() 
         .await?;
     cluster.start_nodes(8..12).await?;
     complete_listed_part(&cluster, &upload).await
+}
+
+#[tokio::test]
+async fn replacement_whose_only_marker_was_offline_does_not_win_without_its_shards() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let (upload, markers) = upload_two_bodies(&cluster, &client).await?;
+    // Leaves the files of a gateway that was killed after its first marker. Backfill cannot see it.
+    cluster.kill_nodes(0..12).await?;
+    markers[1..].iter().try_for_each(fs::remove_file)?;
+    cluster.start_nodes(1..12).await?;
+    replace_six_disks(&cluster, &upload).await?;
+    let client = cluster.create_node_client(1);
+    let first = get_listed_part(&client, &upload).await?;
+
+    cluster.kill_nodes(8..12).await?;
+    cluster.start_node(0).await?;
+    wait_for_status(&cluster, "8 disks serve", |it| it["sets"][0]["live_disk_count"] == 8).await?;
+    let listed = get_listed_part(&client, &upload).await;
+    cluster.start_nodes(8..12).await?;
+    complete_listed_part(&cluster, &upload).await?;
+    assert!(listed.ok().is_none_or(|part| part.etag == first.etag));
+    Ok(())
 }
 
 async fn send_signed_at(

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use barrow_client::Content;
+use barrow_testkit::Network;
 
+use crate::open_uploads::list_shards;
 use crate::operations::{run_command, wait_for_output};
 use crate::repair::wait_for_status;
 use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -92,4 +94,21 @@ async fn paused_node_and_stalled_disk_count_as_absent() -> Result<()> {
     cluster.pause_node(0);
     wait_for_output(&cluster, "admin can-stop node2", 0, "at least 9 of 12").await?;
     wait_for_output(&cluster, "admin can-stop node2 node3", 1, "8 disks would remain").await
+}
+
+#[tokio::test]
+async fn part_that_was_acknowledged_since_the_last_check_prevents_a_stop() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    cluster.wait_until_healthy().await?;
+    let client = cluster.create_node_client(5);
+    let upload = client.create_upload(BUCKET, "open").await?;
+    wait_for_output(&cluster, "admin can-stop node1 node2", 0, "Yes").await?;
+
+    network.set_blocked_links((9..12).map(|node| (5, node)));
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    let (exit_code, output) = run_command(&cluster, "admin can-stop node1 node2").await?;
+    assert!(exit_code == 1 || list_shards(&cluster).len() > 9, "{output}");
+    network.set_blocked_links([]);
+    wait_for_output(&cluster, "admin can-stop node1 node2", 0, "Yes").await
 }

@@ -28,6 +28,9 @@ pub const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const EXAMINATION_CONCURRENCY: usize = 16;
 /// How long a poll waits for the examinations that are due. They continue afterwards.
 const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(2);
+const FORCED_EXAMINATION_INTERVAL: Duration = Duration::from_millis(100);
+/// With [`EXAMINATION_TIMEOUT`] and the scan, it fits in the timeout of a call.
+const FORCED_EXAMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each poll also examines this many unchanged uploads, to find files that have disappeared.
 const AUDITS_PER_POLL: usize = 8;
 
@@ -92,6 +95,24 @@ impl MaintainedReplica {
         Ok(live)
     }
 
+    /// Polls `members`, examines every upload that has changed before `time` even if it is not due,
+    /// and returns the members that answered.
+    pub(crate) async fn examine_changes_before(
+        &self,
+        members: MemberSet,
+        time: Instant,
+    ) -> DiskResult<MemberSet> {
+        let live = self.poll_changes(members).await?;
+        let examine_changes = async {
+            while self.backfill.tracker.lock().schedule_changes_before(time) {
+                self.backfill.examination_requested.notify_one();
+                sleep(FORCED_EXAMINATION_INTERVAL).await;
+            }
+        };
+        let _ = timeout(FORCED_EXAMINATION_TIMEOUT, examine_changes).await;
+        Ok(live)
+    }
+
     /// Describes the open uploads of the set of `disk`, as of [`Self::refresh_uploads`].
     pub(crate) fn list_upload_redundancies(&self, live: MemberSet) -> Vec<UploadRedundancy> {
         self.backfill.tracker.lock().list_redundancies(live)
@@ -110,8 +131,10 @@ impl MaintainedReplica {
         let (respondents, parts) = match record.find_upload(upload.id) {
             Some(open) if open.get_settings().is_none() => (MemberSet::ALL, Vec::new()),
             _ => {
-                let ResolvedParts { respondents, parts, .. } =
+                let ResolvedParts { respondents, mut parts, undecided, .. } =
                     self.set.resolve_parts(upload).await?;
+                // These may have been acknowledged. They have too few shards for a rebuild.
+                parts.extend(undecided);
                 (respondents.get_members(), parts.into_values().collect())
             }
         };

@@ -6,16 +6,19 @@ use barrow_disk::DiskResult;
 use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
 use barrow_replica::DiskHandler;
 use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+use tokio::time::Instant;
 
 use crate::maintained::MaintainedReplica;
 
 /// It reads only the repair queues and the upload tracker, so it is fast for any number of objects.
 impl DiskHandler<AssessStop> for MaintainedReplica {
     async fn handle_call(self: &Arc<Self>, call: AssessStop) -> DiskResult<StopImpact> {
-        let count_uploads =
-            |live| self.backfill.tracker.lock().count_dependent_uploads(live, call.stopping);
-        let (upload_count, scan) =
-            self.scan_uploads_and_objects(call.members, count_uploads).await?;
+        let started_at = Instant::now();
+        let members = self.examine_changes_before(call.members, started_at).await?;
+        let count_uploads = |live| {
+            self.backfill.tracker.lock().count_dependent_uploads(live, call.stopping, started_at)
+        };
+        let (upload_count, scan) = self.scan_uploads_and_objects(members, count_uploads).await?;
         let remaining = scan.audited - call.stopping;
         let is_affected = |missing: &&MissingHolders| {
             // A stop changes nothing for an object that repair cannot read either.

@@ -7,7 +7,8 @@
 //! The first attempt of a part has nothing to hide, so its committed shards are its votes. With
 //! fewer than 12 inventories it can be undecided. The votes of a later attempt are its markers,
 //! which its gateway stores after 9 commits. It therefore hides an earlier body only once it is
-//! readable itself, and it is never undecided: one marker shows that it may win.
+//! readable itself. With under 5 markers it wins while 8 shards are known. Otherwise silent members
+//! can leave it undecided: backfill may never have seen its markers, nor replaced its lost shards.
 //!
 //! Catch-up also stores markers, which keep a winner from looking absent after members lose their
 //! state one after another. Only winners get those: otherwise catch-up could multiply a single
@@ -18,7 +19,7 @@ mod staleness;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use barrow_disk::Inventory;
 use barrow_types::{
@@ -50,8 +51,9 @@ pub struct ResolvedPart {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Resolution {
     pub winners: BTreeMap<PartNumber, ResolvedPart>,
-    /// Parts whose winner depends on a member that did not answer.
-    pub undecided: BTreeSet<PartNumber>,
+    /// Parts whose winner depends on a member that did not answer, each with the attempt that may
+    /// have won. That has under 8 holders.
+    pub undecided: BTreeMap<PartNumber, ResolvedPart>,
     /// Winners with under 5 markers. A reader stores those before it answers, so that no later
     /// reader sees the previous body again.
     pub unsettled: Vec<PartInfo>,
@@ -72,10 +74,18 @@ impl<'a> Evidence<'a> {
         Self { info, holders, pending, committers, markers }
     }
 
+    fn to_resolved_part(&self) -> ResolvedPart {
+        ResolvedPart { info: self.info.clone(), holders: self.holders, pending: self.pending }
+    }
+
+    fn is_unsettled(&self) -> bool {
+        needs_markers(self.info.version) && self.markers.len() < WINNING_VOTE_COUNT
+    }
+
     fn can_win(&self, silent: MemberSet) -> bool {
         if needs_markers(self.info.version) {
-            // With few markers, a later reader that misses some members lets it win. So it wins at
-            // once while it is readable, and backfill keeps it so.
+            // With few markers, a later reader that misses some members cannot rule it out. So it
+            // wins at once while it is readable, and backfill keeps it so.
             !self.markers.is_empty()
                 && ((self.markers | silent).len() >= WINNING_VOTE_COUNT
                     || self.holders.len() >= READ_QUORUM)
@@ -109,15 +119,19 @@ impl<'a> Attempts<'a> {
         self.all.iter().rfind(|attempt| attempt.can_win(self.silent))
     }
 
-    fn is_undecided(&self) -> bool {
+    /// Returns an attempt that silent members may show to have won or not.
+    fn find_undecided(&self) -> Option<&'a Evidence<'a>> {
         let winner = self.find_winner();
         let mut higher = self.all.iter().rev().take_while(|it| !it.can_win(self.silent));
-        higher.any(|attempt| attempt.is_undecided(winner, self.silent))
+        // Settling an unreadable replacement could hide a usable body for good.
+        let is_unreadable = |it| self.select_readable(it).holders.len() < READ_QUORUM;
+        (higher.find(|attempt| attempt.is_undecided(winner, self.silent)))
+            .or(winner.filter(|&it| it.is_unsettled() && is_unreadable(it)))
     }
 
     /// Returns the attempt with the content of `winner` that is most certain to be readable, so
     /// that a retry that lost its gateway in mid-commit does not cost the part its shards.
-    fn select_readable(&self, winner: &'a Evidence<'a>) -> ResolvedPart {
+    fn select_readable(&self, winner: &'a Evidence<'a>) -> &'a Evidence<'a> {
         let equal = self.all.iter().filter(|it| has_same_content(it.info, winner.info));
         let readable = equal.max_by_key(|it| {
             let is_readable = |members: MemberSet| members.len() >= READ_QUORUM;
@@ -127,8 +141,7 @@ impl<'a> Attempts<'a> {
                 it.can_win(self.silent),
             )
         });
-        let &Evidence { info, holders, pending, .. } = readable.unwrap_or(winner);
-        ResolvedPart { info: info.clone(), holders, pending }
+        readable.unwrap_or(winner)
     }
 }
 
@@ -180,11 +193,11 @@ pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution
     let mut resolution = Resolution::default();
     for attempts in split_by_part(&evidence, find_silent(inventories)) {
         let number = attempts.all[0].info.number;
-        if attempts.is_undecided() {
-            resolution.undecided.insert(number);
+        if let Some(attempt) = attempts.find_undecided() {
+            resolution.undecided.insert(number, attempt.to_resolved_part());
         } else if let Some(winner) = attempts.find_winner() {
-            resolution.winners.insert(number, attempts.select_readable(winner));
-            if needs_markers(winner.info.version) && winner.markers.len() < WINNING_VOTE_COUNT {
+            resolution.winners.insert(number, attempts.select_readable(winner).to_resolved_part());
+            if winner.is_unsettled() {
                 resolution.unsettled.push(winner.info.clone());
             }
         }
@@ -199,8 +212,8 @@ pub fn select_markers(
     own: &Inventory,
 ) -> (Vec<PartInfo>, bool) {
     let evidence = collect_evidence(inventories);
-    let (undecided, decided): (Vec<_>, Vec<_>) =
-        split_by_part(&evidence, find_silent(inventories)).partition(Attempts::is_undecided);
+    let (undecided, decided): (Vec<_>, Vec<_>) = split_by_part(&evidence, find_silent(inventories))
+        .partition(|it| it.find_undecided().is_some());
     let has_vote = |part: &PartInfo| {
         own.markers.binary_search(part).is_ok()
             || !needs_markers(part.version) && own.committed.binary_search(part).is_ok()

@@ -65,23 +65,37 @@ fn create_replacement(index: u32, content: u8, second: u64) -> PartInfo {
 }
 
 #[test]
-fn replacement_wins_by_its_markers_and_is_never_undecided() {
+fn replacement_wins_by_its_markers_or_with_one_marker_and_eight_shards() {
     for (marker_count, shard_count, respondent_count, is_replaced) in [
-        (0, 12, 12, false),
-        (0, 12, 8, false),
-        (4, 7, 12, false),
-        (1, 8, 12, true),
-        (4, 5, 11, true),
-        (1, 1, 8, true),
-        (5, 5, 12, true),
+        (0, 12, 12, Ok(false)),
+        (0, 12, 8, Ok(false)),
+        (4, 7, 12, Ok(false)),
+        (3, 7, 11, Ok(false)),
+        (1, 8, 12, Ok(true)),
+        (4, 12, 11, Ok(true)),
+        (1, 12, 8, Ok(true)),
+        (5, 5, 12, Ok(true)),
+        (5, 5, 8, Ok(true)),
+        (4, 7, 11, Err(())),
+        (1, 1, 8, Err(())),
     ] {
         let mut set = Set::default();
         set.commit_attempt(FIRST_COUNTER, b'a', 0..12);
         set.commit_replacement(0, b'b', 0, 0..marker_count);
         set.0[shard_count..].iter_mut().for_each(|inventory| inventory.committed.truncate(1));
-        let expected = if is_replaced { MIN_REPLACEMENT_COUNTER } else { FIRST_COUNTER };
-        assert_eq!(set.resolve_counter(0..respondent_count), Ok(Some(expected)));
+        let expected =
+            is_replaced.map(|it| Some(if it { MIN_REPLACEMENT_COUNTER } else { FIRST_COUNTER }));
+        assert_eq!(set.resolve_counter(0..respondent_count), expected);
     }
+}
+
+#[test]
+fn unsettled_retry_with_few_shards_leaves_its_readable_equal_decided() {
+    let mut set = Set::default();
+    set.commit_attempt(FIRST_COUNTER, b'a', 0..12);
+    let retry = set.commit_attempt(MIN_REPLACEMENT_COUNTER, b'a', 0..6);
+    set.0[0].markers.push(retry);
+    assert_eq!(set.resolve_counter(0..8), Ok(Some(FIRST_COUNTER)));
 }
 
 #[test]

@@ -380,7 +380,7 @@ impl State {
     }
 
     /// Any 8 serving disks must choose the acknowledged attempt, or a later one that was committed
-    /// on 9 disks. They may be undecided only if under 8 of them have the acknowledged attempt.
+    /// on 9 disks. They may be undecided only if under 8 of them have one of those attempts.
     fn is_safe(&self, protocol: Protocol) -> bool {
         let Some(acknowledged) = self.acknowledged_attempt else { return true };
         let silent = self.select_members(Status::CatchingUp);
@@ -392,12 +392,15 @@ impl State {
                     self.attempts[winner].committed.len() >= WRITE_QUORUM
                 }
                 Some(winner) => winner == acknowledged,
-                None => {
+                None => resolution.undecided.get(&PART).is_some_and(|part| {
+                    let index = get_attempt_index(&part.info);
+                    let may_have_won = index > acknowledged
+                        && self.attempts[index].committed.len() >= WRITE_QUORUM;
+                    let attempt = if may_have_won { index } else { acknowledged };
                     let holders = list_groups(quorum)
-                        .filter(|&group| self.groups[group].committed[acknowledged].is_some());
-                    resolution.undecided.contains(&PART)
-                        && holders.map(|group| GROUP_SIZES[group]).sum::<usize>() < READ_QUORUM
-                }
+                        .filter(|&group| self.groups[group].committed[attempt].is_some());
+                    holders.map(|group| GROUP_SIZES[group]).sum::<usize>() < READ_QUORUM
+                }),
             }
         })
     }

@@ -1,6 +1,6 @@
 //! Reads the members' inventories of an upload, for Complete, ListParts and backfill.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
@@ -25,8 +25,8 @@ pub struct ResolvedParts {
     pub respondents: Holders,
     /// The winning attempt of each decided part.
     pub parts: BTreeMap<PartNumber, ResolvedPart>,
-    /// Parts that may or may not exist.
-    undecided: BTreeSet<PartNumber>,
+    /// For each other part, the attempt that may or may not have won.
+    pub undecided: BTreeMap<PartNumber, ResolvedPart>,
     set: SetId,
 }
 
@@ -36,7 +36,7 @@ impl ResolvedParts {
         &self,
         numbers: impl IntoIterator<Item = PartNumber>,
     ) -> Result<(), StoreError> {
-        if numbers.into_iter().all(|number| !self.undecided.contains(&number)) {
+        if numbers.into_iter().all(|number| !self.undecided.contains_key(&number)) {
             return Ok(());
         }
         // Only the inventories of all members are certain to decide a part.
@@ -55,7 +55,9 @@ impl SetClient {
         // A part is also undecided for a moment while its members commit. One that the first
         // inventories showed to be absent is newer than this call, and can stay absent.
         let mut second = self.read_inventories(upload, false).await?;
-        second.undecided.retain(|it| first.undecided.contains(it) || first.parts.contains_key(it));
+        second
+            .undecided
+            .retain(|it, _| first.undecided.contains_key(it) || first.parts.contains_key(it));
         Ok(second)
     }
 
