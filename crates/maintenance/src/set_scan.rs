@@ -108,16 +108,21 @@ impl MaintainedReplica {
     }
 
     async fn check_interrupted_upload(&self, upload: UploadRef) -> Option<()> {
-        let is_published =
-            |record: &KeyRecord| record.get_object().is_some_and(|it| it.upload_id == upload.id);
         let committed: KeyRecord = self.set.read_register(upload.register).await.ok()?;
-        if is_published(&committed) {
-            self.read_local_record(upload.register).await.ok().filter(is_published)?;
-            self.repair_queue.add_check(upload.register, Check::Record);
+        let unfinished = committed.find_upload(upload.id);
+        // The version need not be current any more.
+        if unfinished.is_none() && self.set.read_version(upload).await.ok()?.is_some() {
+            if self.read_local_record(upload.register).await.ok()?.find_held_id(upload.id).is_none()
+            {
+                self.read_local_version(upload).await.ok()?.into_version()?;
+            }
+            for register in upload.list_registers() {
+                self.repair_queue.add_check(register, Check::Record);
+            }
             self.repair_queue.flush_checks().await;
         }
         // A later epoch begins with a prepare phase that reveals this disk's start.
-        if committed.find_upload(upload.id).is_none_or(|it| it.get_running_epoch().is_none()) {
+        if unfinished.is_none_or(|it| it.get_running_epoch().is_none()) {
             self.backlog.lock().interrupted_uploads.remove(&upload);
         }
         Some(())

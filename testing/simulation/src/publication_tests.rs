@@ -43,6 +43,30 @@ pub async fn empty_disks_without_repair(world: &World, set: &DriveSet) -> Result
     .await
 }
 
+/// Runs `publish`. `member` is rolled back during its publishing round, and misses the record.
+pub async fn roll_back_during_publication<T>(
+    world: &World,
+    set: &DriveSet,
+    member: usize,
+    publish: impl Future<Output = T>,
+) -> T {
+    // Otherwise anti-entropy delivers the record before Complete returns.
+    let stop_anti_entropy = async {
+        while !set.state_losses.lock().iter().any(|loss| loss.recovery.is_some()) {
+            sleep(POLL_INTERVAL).await;
+        }
+        let node = set.get_node(member);
+        world.network.faults.lock().failing_method = Some((node, ListVersions::METHOD));
+        std::future::pending().await
+    };
+    let fault = inject_fault(world, Fault::RollbackDuringPublication, set, member, FAULT_DURATION);
+    tokio::select! {
+        biased;
+        ((), result) = futures::future::join(fault, publish) => result,
+        never = stop_anti_entropy => never,
+    }
+}
+
 #[test]
 fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result<()> {
     let count_checks = |seed| {
@@ -54,26 +78,11 @@ fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result
             let ReadOutcome::Found(object) = workload.head_object(key).await? else { return Ok(0) };
             let set = world.find_set(key, object.upload_id);
             let member = world.random.generate_in(..SET_SIZE);
-            let fault = Fault::RollbackDuringPublication;
             let publish = async {
                 workload.upload_master(key).await?;
                 workload.check_status_of_object(key).await
             };
-            // Otherwise anti-entropy delivers the record before Complete returns.
-            let stop_anti_entropy = async {
-                while !set.state_losses.lock().iter().any(|loss| loss.recovery.is_some()) {
-                    sleep(POLL_INTERVAL).await;
-                }
-                let node = set.get_node(member);
-                world.network.faults.lock().failing_method = Some((node, ListVersions::METHOD));
-                std::future::pending().await
-            };
-            let fault = inject_fault(world, fault, set, member, FAULT_DURATION);
-            tokio::select! {
-                biased;
-                ((), result) = futures::future::join(fault, publish) => result?,
-                () = stop_anti_entropy => {}
-            }
+            roll_back_during_publication(world, set, member, publish).await?;
             Ok(workload.statistics.take().get(STATUS_EVENT).copied().unwrap_or(0))
         })
     };

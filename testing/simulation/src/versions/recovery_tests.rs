@@ -6,12 +6,14 @@ use barrow_protocol::records::{
     DeleteRequest, Deletion, KeyRecord, VersionRecord, VersionUpdate, WritePolicy,
 };
 use barrow_protocol::reports::Health;
-use barrow_types::{ManifestHash, ObjectData, ObjectKey, UploadRef};
+use barrow_types::{ManifestHash, ObjectData, ObjectKey, SET_SIZE, UploadRef};
+use rayon::prelude::*;
 
 use super::clients::VersionClients;
 use super::{start_clients, wait_for_state};
 use crate::convergence::{get_status, wait_until};
-use crate::publication_tests::empty_disks_without_repair;
+use crate::files::read_object_paths;
+use crate::publication_tests::{empty_disks_without_repair, roll_back_during_publication};
 use crate::run_in_world;
 use crate::workload::Workload;
 
@@ -49,6 +51,50 @@ fn status_shows_a_degraded_version_that_a_gateway_has_only_committed() -> Result
             }
         }
     })
+}
+
+#[test]
+fn status_shows_a_holder_that_was_rolled_back_before_its_version_was_replaced() -> Result<()> {
+    let count_checks = |seed| {
+        run_in_world(seed, async |workload| {
+            let (world, clients) = (workload.world, &put_sharded_object(workload).await?);
+            let get_gateway = |node| world.get_endpoint(node).node.gateway.clone();
+            let (key, _) = get_gateway(world.nodes[0]).locate_key(&clients.key).await?;
+            let set = &world.sets[key.set.id.0 as usize];
+            let member = world.random.generate_in(..SET_SIZE);
+            let publish_and_replace = async {
+                // The fault may fail either request.
+                if clients.put_object(false).await.is_err() {
+                    return Ok(0);
+                }
+                // A node that cannot reach the member replaces the version.
+                let links = world.network.faults.lock().cut_links.clone();
+                let Some(&(node, _)) = links.iter().rfind(|it| it.1 == set.get_node(member)) else {
+                    return Ok(0);
+                };
+                let gateway = get_gateway(node);
+                let object = gateway.get_object_info(&clients.key).await?;
+                let ObjectData::Sharded { manifest, holders, .. } = object.data else {
+                    return Ok(0);
+                };
+                let upload = UploadRef::new(&clients.key, object.upload_id);
+                let paths = read_object_paths(set, upload, manifest)?;
+                let (key, _) = gateway.locate_key(&clients.key).await?;
+                if key.set.change_register(key.register, add_marker).await.is_err() {
+                    return Ok(0);
+                }
+                let health = get_status(world).await?.health;
+                let drive = &set.drives[member];
+                let lacks_files = !paths.iter().all(|path| drive.has_synced_since_state_loss(path));
+                ensure!(health != Health::Healthy || !lacks_files, "member {member} lacks files");
+                Ok(u64::from(lacks_files && holders.get_members().contains(member)))
+            };
+            roll_back_during_publication(world, set, member, publish_and_replace).await
+        })
+    };
+    let check_count: u64 = (0..60).into_par_iter().map(count_checks).sum::<Result<_>>()?;
+    assert!(check_count > 0, "no seed recorded the member that was rolled back");
+    Ok(())
 }
 
 #[test]
