@@ -108,8 +108,8 @@ pub fn check_object_loss(
     );
 }
 
-/// A part may have fewer than 8 shards only if its outcome was unknown, or if fewer than 8 of its
-/// holders survived until a healthy status counted it.
+/// A part may have fewer than 8 shards only if no attempt of it was acknowledged, or if fewer than 8
+/// of its holders survived until a healthy status counted it.
 pub fn check_upload_loss(
     events: &[Event],
     calls: &[&Call],
@@ -117,7 +117,11 @@ pub fn check_upload_loss(
     upload_id: &str,
     report: &mut Report,
 ) {
-    let is_part = |call: &&&Call| matches!(&call.request, Request::UploadPart { upload_id: id, .. } if id == upload_id);
+    let get_number = |call: &Call| match &call.request {
+        Request::UploadPart { upload_id: id, number, .. } if id == upload_id => Some(*number),
+        _ => None,
+    };
+    let is_part = |call: &&&Call| get_number(call).is_some();
     let explains_loss = |call: &&Call| {
         let counted_period = call.end + PART_GRACE_PERIOD..time;
         let was_repaired = events.iter().any(|event| {
@@ -125,8 +129,11 @@ pub fn check_upload_loss(
         });
         let lost_nodes = list_state_losses(events, &(call.start..time));
         let mut holders = call.files.iter().flat_map(|files| &files.part_holders);
+        // Beside an acknowledged attempt, another one wins only after 9 commits.
+        let may_lack_shards = lost_nodes.len() > WRITE_QUORUM - READ_QUORUM
+            || !calls.iter().any(|it| it.is_success() && get_number(it) == get_number(call));
         !was_repaired
-            && (call.is_outcome_unknown()
+            && (call.is_outcome_unknown() && may_lack_shards
                 || holders.any(|holders| (holders - &lost_nodes).len() < READ_QUORUM))
     };
     let is_explained = calls.iter().filter(is_part).any(explains_loss);
