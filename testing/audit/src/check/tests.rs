@@ -322,6 +322,10 @@ fn open_upload_may_lose_a_part_only_with_its_holders() {
     let history = HistoryBuilder::default().with_files(build_part(1), 11);
     add_loss(history.with_state_loss(0..4)).assert_valid();
     add_loss(history.with_state_loss(0..3)).assert_violation("a part is lost only");
-    add_loss(history.with_error(build_part(2), "InternalError")).assert_valid();
-    add_loss(history.with_error(build_part(2), "SlowDown")).assert_violation("a part is lost only");
+    let replaced = history.with_error(build_part(2), "InternalError");
+    add_loss(replaced.with_state_loss(0..2)).assert_valid();
+    add_loss(replaced.with_state_loss(0..1)).assert_violation("a part is lost only");
+    let fail_first_attempt = |code| HistoryBuilder::default().with_error(build_part(1), code);
+    add_loss(fail_first_attempt("InternalError")).assert_valid();
+    add_loss(fail_first_attempt("SlowDown")).assert_violation("a part is lost only");
 }
