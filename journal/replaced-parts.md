@@ -60,6 +60,7 @@ each part's attempts from the highest version down:
 | Attempt | Evidence | Conclusion |
 |---|---|---|
 | Replacement | No marker is known; or 8 members lack one, and under 8 are known to have a shard | It was never acknowledged, even if 4 of them have lost state. The next one is examined. |
+| Replacement | Otherwise, if under 5 markers and under 8 shards of its content are known | The answer is 503; see [review-holders.md](review-holders.md). |
 | Replacement | Otherwise | It wins, and has had 9 shards. If under 5 markers are known, the reader stores them on 8 members before it answers. |
 | First | 5 members have committed it, or one has a marker for it | It wins. |
 | First | 8 members lack it, or have committed another first attempt | The next one is examined. |

@@ -87,3 +87,30 @@ call them lost, but the audit knew only lost objects. It now aborts such an uplo
 - Up to 4 members that miss every start can still store a paused gateway's marker. It wins only while
   other members are silent.
 - UploadPart's last read uses 8 disks, so it shares the documented limit of such reads.
+
+## The second review
+
+Another reviewer found two new defects, and reproduced two of the cases above. Each test fails on the
+earlier code. None of the four affects the bytes of a completed object.
+
+| Interleaving | Fix | Test |
+|---|---|---|
+| The third case above, without a pause: a replacement's only marker is on a disk that is down while 6 others are replaced. It then wins in an outage of 4, and both bodies get `InvalidPart` (medium) | With under 5 markers and under 8 known shards it is undecided | `replacement_whose_only_marker_was_offline_…` |
+| New: a part has 4 live shards while 3 disks are down. It is undecided, so status omitted it and said `degraded` (low) | Undecided parts count with their known shards | `part_with_four_live_shards_…` |
+| New: `can-stop` missed a part that was acknowledged within 4 s of the upload's last examination, and said yes (low) | It first examines every changed upload, and says no if that takes too long | `part_that_was_acknowledged_since_…` |
+| The second case above: status was healthy (low) | The check follows the version, current or not | Simulation: `…_before_its_version_was_replaced` |
+
+A fence cannot prevent the first, because that marker was stored in time. Such a reader cannot tell the
+eroded attempt from an acknowledged one, so P9 requires 503. The part model forbade that answer while 8
+disks have the earlier body. It now permits it only for a later attempt with 9 commits, of which the
+reader sees under 8. That attempt won before, but Complete could not use it either.
+
+- **The long pass** (first case) is real by reading, and neither scheduled nor fixed. It needs a durable
+  record, written before the disk votes, that its checks are unfinished. The limits now state it.
+- **UploadPart's last read** (fourth case) goes wrong only if a reopening that got 500 is read and then
+  disappears, which is the documented limit. The object still has the ETags that its Complete listed.
+- **Standby streams** pass the same checks as any stream that opens late. A commit that is requested
+  again is reported from the disk's files, so a disk that has lost it answers `NotFound`.
+- `can-stop` learns of uploads from one member's index, which can lag a Create by about 6 s. Not scheduled.
+- The audit excused a lost upload by any part with an unknown outcome, even a failed replacement. Beside
+  an acknowledged attempt, that now needs 2 state losses. The other changed tests were as strict as before.
