@@ -1,5 +1,6 @@
 //! One opening of the database file. Everything here blocks.
 
+use std::collections::BTreeMap;
 use std::ops::{Bound, RangeInclusive};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -195,7 +196,7 @@ impl Database {
         Ok(state)
     }
 
-    /// Whether scans, which see only redb, would miss a durable change. Does not block.
+    /// Whether index scans, which see only redb, would miss a durable change. Does not block.
     pub fn has_logged_changes(&self) -> bool {
         !self.memory.lock().logged.is_empty()
     }
@@ -223,6 +224,8 @@ impl Database {
         })
     }
 
+    /// Includes the log. Anti-entropy calls this whenever a change is under way, and a checkpoint
+    /// each time would delay the next changes.
     pub fn list_versions(
         &self,
         ranges: &[RangeInclusive<RegisterKey>],
@@ -230,22 +233,25 @@ impl Database {
         limit: usize,
     ) -> DiskResult<Vec<(RegisterId, RegisterVersion)>> {
         let after = after.map(encode_key);
+        // The log is read first, because a checkpoint moves its registers into redb.
+        let logged = self.memory.lock().list_logged_versions();
         self.read_snapshot(|snapshot| {
             let table = snapshot.open_table(REGISTER_TABLE)?;
-            let mut versions = Vec::new();
+            let mut versions = BTreeMap::new();
             for range in ranges {
                 let start = match &after {
                     Some(after) if after >= range.end() => continue,
                     Some(after) if after >= range.start() => Bound::Excluded(after),
                     _ => Bound::Included(range.start()),
                 };
-                let rows = table.range((start, Bound::Included(range.end())))?;
-                for row in rows.take(limit - versions.len()) {
+                let bounds = (start, Bound::Included(range.end()));
+                for row in table.range(bounds)?.take(limit.saturating_sub(versions.len())) {
                     let (key, value) = row?;
-                    versions.push((decode_key(*key.value()), decode_version(value.value())?));
+                    versions.insert(*key.value(), decode_version(value.value())?);
                 }
+                versions.extend(logged.range::<RegisterKey, _>(bounds));
             }
-            Ok(versions)
+            Ok(versions.into_iter().take(limit).map(|(key, it)| (decode_key(key), it)).collect())
         })
     }
 

@@ -11,6 +11,7 @@ use barrow_consensus::AcceptorState;
 use barrow_types::encoding::{DecodeError, Versioned};
 use serde::{Deserialize, Serialize};
 
+use super::digests::RegisterVersion;
 use super::format::RegisterKey;
 
 /// Bytes of registers that are kept after a read.
@@ -61,6 +62,10 @@ pub(super) struct MemoryTable {
 impl MemoryTable {
     pub fn find_register(&self, key: &RegisterKey) -> Option<AcceptorState> {
         self.logged.get(key).or_else(|| self.cached.get(key)).cloned()
+    }
+
+    pub fn list_logged_versions(&self) -> BTreeMap<RegisterKey, RegisterVersion> {
+        self.logged.iter().map(|(key, state)| (*key, state.into())).collect()
     }
 
     /// Keeps `state`, which was read from redb, unless a checkpoint has finished since the read

@@ -304,7 +304,7 @@ impl Registers {
         limit: usize,
     ) -> DiskResult<Vec<(RegisterId, RegisterVersion)>> {
         let ranges = group.list_differing_ranges(&self.get_range_digests(group), peer_digests);
-        self.run_scan(move |database| database.list_versions(&ranges, after, limit)).await
+        self.run_read(move |database| database.list_versions(&ranges, after, limit)).await
     }
 
     /// Returns the registers for which `peer_versions` has a higher promise or proposal.

@@ -247,3 +247,18 @@ async fn verification_finds_a_zeroed_truncated_or_removed_file() {
         assert!(registers.is_blank());
     }
 }
+
+#[tokio::test]
+async fn peer_lists_its_logged_changes_without_a_checkpoint() {
+    let (_directory, peer) = create_voting_registers(300, 10).await;
+    list_rows(&peer).await;
+    // Half of these replace a register in redb, and half are new.
+    for index in 280..320 {
+        let proposal = create_proposal(2, &format!("{index:05}"), 10);
+        peer.handle_request(create_id(index), Request::Accept(proposal)).await.unwrap();
+    }
+    let (_directory, registers) = create_voting_registers(0, 0).await;
+    assert_eq!(merge_peer(&registers, &peer).await, 320);
+    assert_eq!(registers.get_group_digests(), peer.get_group_digests());
+    assert!(peer.get_database().has_logged_changes());
+}
