@@ -95,7 +95,7 @@ instead of 88%, and `drift-slow-disk` 15 s at 53%.
 - **A restart loses the disk's queue** of 4 to 8 s, and repair then takes its 12%.
 - **Under overload, surviving parts use their third attempt**, so one failed stream ends a master. Two
   cases in which parts failed with 500 gave 13% and 16%; the other overload cases gave 75% and 88%.
-  A spare stream for a last attempt, or a second write after a failed fsync, was not tried.
+  [Standby streams](#last-attempts) came later.
 
 ## Hard disks
 
@@ -247,3 +247,99 @@ c2e3de5, both of release 0.1.0. The others are from 0130114.
 |---|---|
 | All but `overload` 12x | 8 cores and 32 GB, shared by nodes and load (`--server-cpus 0-7 --load-cpus 0-7`). Each machine first had one warm-up run, which was up to 10 points lower. |
 | `overload` 12x | 16 of 32 cores and 125 GB, with 12 cores for the nodes. |
+
+## Starved sets
+
+The figures from here on come from release builds on the same machine, at a load average of 100 to 900.
+
+`placement-wave` had fallen from 69% to 58%. The guesses were placement's new load signal and the missing
+hedges. Goodput per set and 10 s showed something else: 5 of 24 sets ran at 0 to 47% for 50 s, with 7 to 9
+masters each. A set counted as overloaded when its queue was long for its recent grants, and the rank of
+such a request was `Some(age)`, which sorts behind the `None` of every other set. So a set that fell behind
+once got nothing until its requests returned as retries. The model has one set, and could not show it.
+
+| Build | Goodput | Set with the most bytes | `SlowDown` | Most masters on a set |
+|---|---|---|---|---|
+| Before | 54, 65% | 88, 85% | 455, 637 | 10, 12 |
+| **Overload from the disks' rate; one urgency for all sets** | 67, 75, 66, 65% | 95, 97, 97, 96% | 0 | 10, 9, 9, 9 |
+| Also: rates within 40% count as equal in placement | 61% | 94% | | 12 |
+| Also: an I/O window of 0.25 s | 61% | 96% | | 10 |
+
+Goodput varies with the sizes that share a set, so the third column is the one to compare. The short window cut
+Create's median from 5.1 to 1.8 s and Complete's from 3.9 to 1.6 s, but Create took 0.3 s in a run without it
+when the CPUs were free. It was not kept: it acts only below 16 MB/s, and would limit disks with high latency.
+
+`placement-steady` then still had a p99 time per GB of 2.4 times the median, because Create and Complete took
+6 s of a short master. Whenever anti-entropy met a change in progress, listing the versions forced a checkpoint,
+and the next change had to extend the log behind the queued shards. The listing now reads the log instead:
+
+| One run each; the first at a higher load | Goodput | Create, Complete p50 | p99 over the median | For 56 parts or more |
+|---|---|---|---|---|
+| Before | 91.5% | 6.4 s, 5.9 s | 2.42 | 1.35 |
+| **No checkpoint for anti-entropy** | 92.4% | 3.1 s, 3.0 s | 1.82 | 1.24 |
+
+Three runs of 40 s on one set showed no difference in the number of checkpoints, which index scans force too.
+Each Complete also costs its set about 0.4 s, probably for the 32 footers that it reads of parts below 8 MiB.
+
+## The order of retries
+
+Seeds 5018, 5077 and 5083 failed with `SlowDown`. Their goodput is 80 to 90% of the roofline, so their parts
+in flight really take 110 to 120 s. With third attempts in the order of their uploads' age, the newest upload
+fails from 110 s, although three attempts last 150 s. Means of 6 to 12 seeds of the model, with 16 clients:
+
+| Order | Failed at 120 s | 256 s, one master each | 250 s, endless masters | 250 s, masters of 64 parts |
+|---|---|---|---|---|
+| Before | 4.2 | 75% | 86% | 41% |
+| Retries by deadline, until overload or a refused third attempt | 0 | 18% | 67% | 27% |
+| Retries by wait and seniority in equal parts; no overload state | 0 | 70% | 76% | 43% |
+| The same without rule 6 | 0 | 70% | 75% | 70% |
+| Overload from the disks' rate at 2 timeouts, without rule 6 | 2.8 | 77% | 87% | 75% |
+| At 3 timeouts, with rule 6 | 0 | 75% | 92% | 48% |
+| At 3 timeouts, without it | 0 | 75% | 87% | 75% |
+| The same; in overload, third attempts by seniority alone | 2.0 | 69% | 88% | 81% |
+| The same, with hysteresis from 3.5 to 1 timeouts | 5.5 | 72% | 89% | 82% |
+| **The same; in overload, 65% seniority** | 0.8 | 78% | 89% | 79% |
+
+Rule 6 had been measured only with endless masters. Once the older uploads end, all that remain are postponed
+and have the same limit, so the nodes disagree on which to finish. It is removed; a30ced1 is the commit. The
+65% keeps 96 clients with 600 s in flight at 90%; 48 clients had 78% with equal parts. Three dead disks and one of 1 MB/s,
+with 16 masters, went from 74% to 88, 94 and 95% on a cluster.
+
+A node also forgot a grant after 100 ms, whether or not the disks had seen its Open. That is the likely cause
+of the one run in which a test saw 9 permits in use instead of 5 to 8: a unit test shows the surplus grants, but the cluster
+run was not reproduced. Parts now count until they are open. A body that then takes over 1 s to arrive still stops counting.
+
+## Last attempts
+
+The guess for seeds 5095 and 5016 was that the disk with errors needed a second write. The logs showed that it
+was mostly out of service, because its register database failed, and three other causes:
+
+1. A part that skips slow and absent disks has no spare stream when another disk dies.
+2. A disk that starts during an attempt voids the earlier commit replies, which left 4 to 6 of 9.
+3. A Complete that rebuilds shards outlasts several gaps in the quorum, and each cost an attempt.
+
+| Failed masters, and share of the roofline | 5016 | 5018 | 5083 | 5095 |
+|---|---|---|---|---|
+| Before | 36, 62% | 2, 80% | 49, 78% | 260, 0% |
+| Standby streams for retries, at a load of 500 | | | 45, 81% | |
+| Also: voided commits are requested again, and retries go by wait and seniority | 0, 76% | 0, 89% | 0, 100% | 184, 12%; 131, 28% |
+| Also: Complete resumes after a gap | | | | 41, 37% |
+
+The three changes of the third row were not measured separately. Not built:
+
+- **Sending a retry to the slow disks at once** would lengthen the queue of a slow disk that a quorum needs.
+- **Rewriting a shard after a failed fsync** does not help a disk that is out of service.
+- **Rebuilding the ninth shard** needs 8 commits, which a replacement does not have while it stages.
+
+In 5095 a dead disk moves every 7 s, and the disk with 0.19 s of latency did not catch up within 50 s after
+its turn. The set thus has 8 disks for a second at each move, and a part that loses two streams still fails.
+Seed 5077 failed no master before or after. The new seeds 6001 to 6008 failed none of 734, at 69 to 97% of the
+roofline and 92% in the median; all but the last two ran before Complete resumed.
+
+## A cold start
+
+At the assumed 1 MB/s, one shard of a 64 MiB part exceeds the delay limit. With 32 such parts and disks of
+50 MB/s, the first round took 6.4 and 6.6 s, and a second one 5.7 s. Assuming one shard per second admits 5
+parts, and the first round takes 5.7 s twice. They take 42 s on a disk of 1 MB/s, within a client's timeout.
+By calculation that is 2 of the 5 points that `hdd` had lost. The rig itself could not confirm it, because
+the CPUs had no idle time: 60, 68, 70 and 79% with the change, and 71, 72, 76 and 79% without.

@@ -40,7 +40,8 @@ before admission was based on the write delay and before hedged writes were remo
 | Most masters on one set | 13, 14 | | 9, 9, 9, 10 | 11, 13 |
 
 - **The simultaneous start fell from 69% to 58% between the two builds, and the p99 rose from 1.7 to
-  2.5.** Placement itself changed only in taking the backlog from the write delay. Not diagnosed.
+  2.5.** Placement itself changed only in taking the backlog from the write delay. The cause was in
+  admission, which [starved whole sets](flow-control.md#starved-sets).
 - Steady goodput is the same with 2, 4 and 24 samples, so the remaining 7% is probably not imbalance.
   The guess is register and manifest writes on disks of 500 kB/s; masters of 5 parts reach only 55%,
   although CPU also limited that run.
