@@ -109,3 +109,38 @@ the faults, and the others are corrected only if 5 members of a set have had wro
   log. An expiry can finish after its rule is removed. Both are documented; neither overrides a lock.
 - A listing that continues after the `null` version of an object of release 0.1.0 repeats entries
   if a write has replaced that version between the pages. It omits none. This was not scheduled.
+
+# Third review: repeated requests and expiry
+
+A third engineer read the same code against the same promises, and decided the cases that the second
+review had left. Each finding has a test that failed before its fix: 1 to 3 on real clusters, and 4 to 6
+in the simulation.
+
+| | Interleaving | Effect | Fix |
+|---|---|---|---|
+| 1 (known) | A delayed attempt of a change of settings follows its retry and a later change | A removed expiry rule returns, versioning is suspended again, or a default retention shrinks | The bucket's record logs 16 invocations, and refusals too |
+| 2 | A delayed DeleteBucket follows its retry and a CreateBucket | The new bucket is deleted with its settings and open uploads, if it has no object | The same log, which outlives the bucket |
+| 3 | The release of a legal hold is refused for an absent or deleted key. A held version is written, and a delayed attempt arrives | The hold is released, because the refusal needed no swap and was not logged | The refusal is a swap |
+| 4 (partly known) | An expiry pauses after it has read its rule. The rule is removed, and then the version's hold is released | A version is deleted that was never both unlocked and under a rule. Every pass tried every locked version | The lock is read before the rule |
+| 5 | A change of rules gets 500 with 8 accepts, and another set reads it | Objects expire by a value that can still disappear | Garbage collection reads buckets durably |
+| 6 (known) | A write replaces the `null` version of an object of release 0.1.0 between two pages | Entries repeat | The marker of a key with a history is always a unique id |
+
+Finding 5 also applied to the abort of a deleted bucket's uploads, which has the same fix but no test.
+
+## Left as it is
+
+- An expiry of a version that was due and unlocked under its rule can still finish after the rule is
+  removed. Fencing it needs a write to every key. A legal hold does stop it.
+- Finding 4 returns if a hold is set between the reads of the lock and the rule, and is released after the
+  rule's removal. The version was then due and unlocked before, unless the rule was absent at that
+  moment too. A revision of the rules in the key's record would close that, but one that returns after a
+  reset could block expiry for good.
+- A DeleteBucket that finds an object records nothing, because that would freeze a bucket in use. Its
+  delayed attempt can delete the bucket once it is empty.
+
+## The simulation's clocks
+
+The correction of the other clocks is as strict as the promise: it happens only after two or more nodes
+were wrong, and only after the checks against early expiry. But a restart or a clock jump ended the
+offset of 10 years, so those seeds expired nothing under it. The offset is now set again after the
+faults. The seeds lock only by legal holds; retention under a wrong clock has one test, without faults.

@@ -1,7 +1,7 @@
 //! DeleteBucket. `buckets` describes the handshake that keeps writes out of a deleted bucket.
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketChange, IndexedUpload, KeyRecord};
+use barrow_protocol::records::{BucketChange, IndexedUpload, InvocationId, KeyRecord};
 use barrow_types::ObjectKey;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -15,12 +15,16 @@ const KEY_CONCURRENCY: usize = 32;
 
 impl Gateway {
     /// Deletes a bucket without objects, and aborts its multipart uploads. Needs every set.
-    pub async fn delete_bucket(&self, name: &str) -> Result<(), StoreError> {
+    pub async fn delete_bucket(
+        &self,
+        name: &str,
+        invocation: Option<InvocationId>,
+    ) -> Result<(), StoreError> {
         for _ in 0..MAX_DELETION_ATTEMPTS {
             // Refusing a bucket that is in use must not disturb its writers.
             self.get_bucket(name).await?;
             self.check_bucket_empty(name).await?;
-            if self.attempt_deletion(name).await? {
+            if self.attempt_deletion(name, invocation).await? {
                 return Ok(());
             }
             tokio::time::sleep(self.environment.generate_jitter(MAX_CHANGE_BACKOFF)).await;
@@ -29,13 +33,20 @@ impl Gateway {
     }
 
     /// Returns false if another request has ended the attempt.
-    async fn attempt_deletion(&self, name: &str) -> Result<bool, StoreError> {
+    async fn attempt_deletion(
+        &self,
+        name: &str,
+        invocation: Option<InvocationId>,
+    ) -> Result<bool, StoreError> {
         let mut uploads = Vec::new();
         let decision = async {
             uploads = self.fence_writers(name).await?;
-            Ok::<_, StoreError>(None)
+            Ok(Ok(None))
         };
-        if !self.attempt_bucket_change(name, BucketChange::Deletion, |_| decision).await? {
+        if !self
+            .attempt_bucket_change(name, BucketChange::Deletion, invocation, |_| decision)
+            .await?
+        {
             return Ok(false);
         }
         // Garbage collection aborts the uploads that this misses.

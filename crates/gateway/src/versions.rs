@@ -19,7 +19,7 @@ const VIEW_BACKOFF_STEP: Duration = Duration::from_millis(10);
 /// What a change of one version does besides its swap.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ChangeKind {
-    /// A refusal needs no swap.
+    /// The swap logs a refusal.
     Attributes,
     /// The previous version may become current. The swap logs a refusal.
     Deletion,
@@ -89,7 +89,7 @@ impl Gateway {
             let (policy, view) = (&policy?, &view?);
             let swap = |record: &mut KeyRecord| change(record, policy, view);
             let result = match swap(&mut record) {
-                Err(error) if kind != ChangeKind::Deletion => Err(error),
+                Err(error) if kind == ChangeKind::Expiry => Err(error),
                 _ if view.target.is_none() && view.newest.is_none() => {
                     self.change_key(name, swap).await?.1
                 }

@@ -4,10 +4,13 @@
 //! commits. A copy that is not frozen is therefore current. A reader whose copy is frozen or absent
 //! asks the register.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketChange, BucketCopy, BucketInfo, BucketRecord};
+use barrow_protocol::records::{
+    BucketChange, BucketCopy, BucketError, BucketInfo, BucketRecord, InvocationId,
+};
 use barrow_set_client::SetClient;
 use barrow_types::{RegisterId, SetId};
 use futures::future::{join_all, try_join_all};
@@ -63,36 +66,42 @@ impl Gateway {
     }
 
     /// Freezes the bucket on every set, and replaces it by the result of `decide`, where `None`
-    /// deletes it. Returns false if another request has ended the change first.
-    pub(crate) async fn attempt_bucket_change<E: From<StoreError>, F>(
+    /// deletes it. Returns false if another request has ended the change first. An `invocation` that
+    /// has an answer gets it again.
+    pub(crate) async fn attempt_bucket_change<F>(
         &self,
         name: &str,
         change: BucketChange,
+        invocation: Option<InvocationId>,
         decide: impl FnOnce(BucketInfo) -> F,
-    ) -> Result<bool, E>
+    ) -> Result<bool, StoreError>
     where
-        F: Future<Output = Result<Option<BucketInfo>, E>>,
+        F: Future<Output = Result<Result<Option<BucketInfo>, BucketError>, StoreError>>,
     {
-        let frozen = self.change_bucket(name, |record| record.begin_change(change)).await?;
-        let frozen = frozen.ok_or(StoreError::NoSuchBucket)?;
+        // Recording an answer ends the revision, so no other attempt can finish it.
+        let begin_change = |record: &mut BucketRecord| match record.find_answer(invocation) {
+            Some(answer) => Break(answer),
+            None => Continue(record.begin_change(change)),
+        };
+        let frozen = match self.change_bucket(name, begin_change).await? {
+            Break(answer) => return Ok(answer.map(|()| true)?),
+            Continue(frozen) => frozen.ok_or(StoreError::NoSuchBucket)?,
+        };
         let bucket = frozen.get_bucket().cloned().ok_or(StoreError::NoSuchBucket)?;
-        let (decision, result) = match self.freeze_copies(name, &frozen).await {
-            Ok(true) => match decide(bucket).await {
-                Ok(decision) => (Some(decision), Ok(())),
-                Err(error) => (None, Err(error)),
-            },
-            outcome => (None, outcome.map(drop).map_err(E::from)),
+        let decision = match self.freeze_copies(name, &frozen).await {
+            Ok(true) => decide(bucket).await.map(Some),
+            outcome => outcome.map(|_| None),
         };
         let end_change = |record: &mut BucketRecord| {
-            let revision = frozen.get_revision();
-            let is_finished = decision.clone().is_some_and(|it| record.finish_change(revision, it));
+            let (revision, decision) = (frozen.get_revision(), decision.clone().ok().flatten());
+            let answer = decision.and_then(|it| record.answer_change(revision, invocation, it));
             record.cancel_change(revision);
-            is_finished
+            answer
         };
         // If this fails, a writer or the synchronization cancels the change.
         let ending = self.change_bucket_and_copies(name, end_change).await;
-        result?;
-        Ok(ending?)
+        decision?;
+        Ok(ending?.transpose()?.is_some())
     }
 
     /// Commits `change`, and sends the record to the sets that take it in time.

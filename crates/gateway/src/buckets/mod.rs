@@ -9,7 +9,9 @@ pub(crate) mod copies;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketChange, BucketInfo, BucketRecord, BucketSettings};
+use barrow_protocol::records::{
+    BucketChange, BucketError, BucketInfo, BucketRecord, BucketSettings, InvocationId,
+};
 use barrow_set_client::SetClient;
 use barrow_types::RegisterId;
 
@@ -67,6 +69,11 @@ impl Gateway {
         self.extract_bucket(name, &self.read_bucket_through_any_set(name).await?)
     }
 
+    /// Like [`Self::get_bucket`], but the answer survives state loss, so it can justify a deletion.
+    pub async fn get_durable_bucket(&self, name: &str) -> Result<BucketInfo, StoreError> {
+        self.extract_bucket(name, &self.read_durable_bucket_through_any_set(name).await?)
+    }
+
     /// Like [`Self::get_bucket`], but asks only the set of `key` if the bucket exists.
     pub async fn get_key_bucket(&self, key: &LocatedKey) -> Result<BucketInfo, StoreError> {
         let name = &key.name.bucket;
@@ -76,21 +83,22 @@ impl Gateway {
     /// Applies `change` to the current settings, which stay as they are if it fails. It may be
     /// called more than once. After success, [`Self::confirm_bucket`] returns the result on every
     /// node. Needs every set.
-    pub async fn change_bucket_settings<E: From<StoreError> + Send>(
+    pub async fn change_bucket_settings(
         &self,
         name: &str,
-        change: impl Fn(&mut BucketSettings) -> Result<(), E> + Send + Sync,
-    ) -> Result<(), E> {
+        invocation: Option<InvocationId>,
+        change: impl Fn(&mut BucketSettings) -> Result<(), BucketError> + Send + Sync,
+    ) -> Result<(), StoreError> {
         let decide = |mut bucket: BucketInfo| {
-            std::future::ready(change(&mut bucket.settings).map(|()| Some(bucket)))
+            std::future::ready(Ok(change(&mut bucket.settings).map(|()| Some(bucket))))
         };
         for _ in 0..MAX_SETTINGS_ATTEMPTS {
-            if self.attempt_bucket_change(name, BucketChange::Settings, decide).await? {
+            if self.attempt_bucket_change(name, BucketChange::Settings, invocation, decide).await? {
                 return Ok(());
             }
             tokio::time::sleep(self.environment.generate_jitter(MAX_CHANGE_BACKOFF)).await;
         }
-        Err(StoreError::Contended.into())
+        Err(StoreError::Contended)
     }
 
     /// Keeps a request to a misspelled bucket from creating a key register, which is never removed.

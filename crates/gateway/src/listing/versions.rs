@@ -191,10 +191,9 @@ impl Gateway {
             // `null` names another version than an orphan that was written under that id.
             let is_null = null_sequence == Some(label.sequence);
             let id = if is_null { VersionId::Null } else { label.get_unique_id() };
-            let marker = if label.sequence == 0 { id } else { label.get_unique_id() };
             ListedVersion {
                 id,
-                marker,
+                marker: label.get_unique_id(),
                 is_latest: label == latest,
                 modified: label.modified,
                 object,

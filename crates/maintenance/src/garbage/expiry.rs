@@ -99,7 +99,7 @@ impl MaintainedReplica {
         name: &str,
         generation: BucketGeneration,
     ) -> Result<bool, StoreError> {
-        match self.gateway.get_bucket(name).await {
+        match self.gateway.get_durable_bucket(name).await {
             Err(StoreError::NoSuchBucket) => Ok(true),
             bucket => Ok(bucket?.generation != generation),
         }

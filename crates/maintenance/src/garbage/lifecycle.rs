@@ -207,6 +207,14 @@ impl MaintainedReplica {
         expiry: Expiry,
         now: Timestamp,
     ) -> Result<(), SweepError> {
+        // The lock is read first, because it may be released right after the rule is removed.
+        if let (Expirable::NoncurrentVersion(_), Expiry::Version(request)) = (item, &expiry)
+            && let Some(ExpectedVersion { label, .. }) = request.expected
+            && let Some(version) = self.set.read_version(UploadRef::new(key, label.upload)).await?
+            && version.object.is_some_and(|it| !it.attributes.lock.permits_deletion(now, false))
+        {
+            return Ok(());
+        }
         // A pass can take hours, and must not outlive a rule that has been removed.
         let rules = self.find_bucket(&key.bucket).await?.map(|bucket| bucket.settings.lifecycle);
         let day = self.config.garbage.lifecycle_day;
@@ -221,7 +229,7 @@ impl MaintainedReplica {
         let kind = match expiry {
             Expiry::Version(request) => {
                 let result = self.gateway.delete_object(key, &request, None).await;
-                // Every pass tries a locked version again.
+                // The version has changed since it was read.
                 if matches!(result, Err(StoreError::Locked | StoreError::PreconditionFailed)) {
                     return Ok(());
                 }
@@ -247,7 +255,7 @@ impl MaintainedReplica {
     }
 
     async fn find_bucket(&self, name: &str) -> Result<Option<BucketInfo>, StoreError> {
-        match self.gateway.get_bucket(name).await {
+        match self.gateway.get_durable_bucket(name).await {
             Err(StoreError::NoSuchBucket) => Ok(None),
             result => result.map(Some),
         }

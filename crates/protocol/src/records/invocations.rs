@@ -1,4 +1,4 @@
-//! The answers that a key gave to its last SDK calls, so that each call is applied at most once.
+//! The answers that a key or bucket gave to its last SDK calls, so that each is applied at most once.
 //!
 //! An SDK sends the same `amz-sdk-invocation-id` with every attempt of one call. Without this log,
 //! an attempt that a proxy has delayed would undo what the client did after the retry succeeded.
@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 
 use super::key::{Deletion, KeyError, PublishedObject};
 
-/// How many invocations a key remembers.
+/// How many invocations a key or a bucket remembers.
 pub const INVOCATION_LOG_LENGTH: usize = 16;
 
 /// What a request has done to a key.
@@ -46,25 +46,49 @@ impl InvocationId {
 
 /// The final answers. A retryable error is not one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum LoggedAnswer {
+pub(super) enum LoggedAnswer {
     Applied(Effect),
     Locked,
     PreconditionFailed,
     NoSuchKey,
+    NoSuchVersion,
+    DeleteMarker { version: VersionId, is_named: bool },
 }
 
 /// Oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct InvocationLog(VecDeque<(InvocationId, LoggedAnswer)>);
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct InvocationLog<A = LoggedAnswer>(VecDeque<(InvocationId, A)>);
+
+impl<A> Default for InvocationLog<A> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<A> InvocationLog<A> {
+    pub fn find_entry(&self, id: InvocationId) -> Option<&A> {
+        self.0.iter().find(|(other, _)| *other == id).map(|(_, answer)| answer)
+    }
+
+    pub fn add_entry(&mut self, id: InvocationId, answer: A) {
+        if self.0.len() >= INVOCATION_LOG_LENGTH {
+            self.0.pop_front();
+        }
+        self.0.push_back((id, answer));
+    }
+}
 
 impl InvocationLog {
     pub fn find_answer(&self, id: InvocationId) -> Option<Answer> {
-        let (_, answer) = self.0.iter().find(|(other, _)| *other == id)?;
-        Some(match answer {
+        Some(match self.find_entry(id)? {
             LoggedAnswer::Applied(effect) => Ok(effect.clone()),
             LoggedAnswer::Locked => Err(KeyError::Locked),
             LoggedAnswer::PreconditionFailed => Err(KeyError::PreconditionFailed),
             LoggedAnswer::NoSuchKey => Err(KeyError::NoSuchKey),
+            LoggedAnswer::NoSuchVersion => Err(KeyError::NoSuchVersion),
+            &LoggedAnswer::DeleteMarker { version, is_named } => {
+                Err(KeyError::DeleteMarker { version, is_named })
+            }
         })
     }
 
@@ -75,11 +99,12 @@ impl InvocationLog {
             Err(KeyError::Locked) => LoggedAnswer::Locked,
             Err(KeyError::PreconditionFailed) => LoggedAnswer::PreconditionFailed,
             Err(KeyError::NoSuchKey) => LoggedAnswer::NoSuchKey,
+            Err(KeyError::NoSuchVersion) => LoggedAnswer::NoSuchVersion,
+            &Err(KeyError::DeleteMarker { version, is_named }) => {
+                LoggedAnswer::DeleteMarker { version, is_named }
+            }
             Err(_) => return,
         };
-        if self.0.len() >= INVOCATION_LOG_LENGTH {
-            self.0.pop_front();
-        }
-        self.0.push_back((id, answer));
+        self.add_entry(id, answer);
     }
 }

@@ -10,6 +10,7 @@ use super::settings::OWNERSHIPS;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::document::parse_document;
+use crate::protocol::invocation::compute_bucket_invocation_id;
 use crate::protocol::query::parse_count;
 use crate::protocol::tags::{MAX_BUCKET_TAG_COUNT, Tags, parse_tag_set};
 use crate::protocol::target::check_bucket_name;
@@ -69,8 +70,8 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
     }
     if request.parse_flag("x-amz-bucket-object-lock-enabled")? {
         request.require_right(&request.target, Right::Configure)?;
-        settings.set_versioning(true)?;
-        settings.set_object_lock(Default::default())?;
+        settings.set_versioning(true).map_err(StoreError::from)?;
+        settings.set_object_lock(Default::default()).map_err(StoreError::from)?;
     }
     let bucket = match request.require_right(&request.target, Right::Manage) {
         Ok(()) => {
@@ -120,7 +121,8 @@ pub async fn head_bucket(request: &Request) -> Result<Response> {
 }
 
 pub async fn delete_bucket(request: &Request) -> Result<Response> {
-    request.get_gateway().delete_bucket(&request.target.bucket).await?;
+    let invocation = compute_bucket_invocation_id(&request.access_key.id, &request.head, &[]);
+    request.get_gateway().delete_bucket(&request.target.bucket, invocation).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketSettings, Expiration, LifecycleRule};
 use http::StatusCode;
 
+use super::settings::change_settings;
 use crate::error::{ErrorCode, Result};
 use crate::payload::Payload;
 use crate::protocol::document::{Element, Field, parse_document};
@@ -32,21 +32,22 @@ pub async fn get_lifecycle(request: &Request) -> Result<Response> {
 }
 
 pub async fn put_lifecycle(request: &Request, payload: Payload) -> Result<Response> {
-    store_rules(request, parse_rules(&payload.read_document(request).await?)?).await?;
+    let document = payload.read_document(request).await?;
+    store_rules(request, &document, parse_rules(&document)?).await?;
     Ok(Response::default())
 }
 
 pub async fn delete_lifecycle(request: &Request) -> Result<Response> {
-    store_rules(request, Vec::new()).await?;
+    store_rules(request, &[], Vec::new()).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 
-async fn store_rules(request: &Request, rules: Vec<LifecycleRule>) -> Result<(), StoreError> {
+async fn store_rules(request: &Request, document: &[u8], rules: Vec<LifecycleRule>) -> Result<()> {
     let replace_rules = |settings: &mut BucketSettings| {
         settings.lifecycle.clone_from(&rules);
         Ok(())
     };
-    request.get_gateway().change_bucket_settings(&request.target.bucket, replace_rules).await
+    change_settings(request, document, replace_rules).await
 }
 
 fn parse_rules(document: &[u8]) -> Result<Vec<LifecycleRule>> {

@@ -7,6 +7,7 @@ use barrow_protocol::records::{
 };
 use barrow_types::{ObjectKey, ObjectLock, Retention, RetentionMode};
 
+use super::settings::change_settings;
 use super::tagging::change_attributes;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
@@ -45,13 +46,13 @@ pub async fn get_configuration(request: &Request) -> Result<Response> {
 }
 
 pub async fn put_configuration(request: &Request, payload: Payload) -> Result<Response> {
-    let root = parse_document(&payload.read_document(request).await?)?;
+    let document = payload.read_document(request).await?;
+    let root = parse_document(&document)?;
     let [state, rule] = root.split_fields(["ObjectLockEnabled", "Rule"])?;
     state.get_choice([("Enabled", ())])?;
     let default = rule.find_element()?.map(parse_default_retention);
     let lock = ObjectLockSettings { default_retention: default.transpose()? };
-    let gateway = request.get_gateway();
-    gateway.change_bucket_settings(&request.target.bucket, |it| it.set_object_lock(lock)).await?;
+    change_settings(request, &document, |it| it.set_object_lock(lock)).await?;
     Ok(Response::default())
 }
 

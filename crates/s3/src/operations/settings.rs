@@ -1,6 +1,6 @@
 //! The CORS rules, tags, public access block and object ownership of a bucket.
 
-use barrow_protocol::records::{BucketSettings, ObjectOwnership, PublicAccessBlock};
+use barrow_protocol::records::{BucketError, BucketSettings, ObjectOwnership, PublicAccessBlock};
 use http::StatusCode;
 
 use crate::error::{ErrorCode, Result, S3Error};
@@ -8,6 +8,7 @@ use crate::operation::StoredSetting::{self, *};
 use crate::payload::Payload;
 use crate::protocol::cors::{format_rules, parse_rules};
 use crate::protocol::document::{get_choice_name, parse_document};
+use crate::protocol::invocation::compute_bucket_invocation_id;
 use crate::protocol::tags::{MAX_BUCKET_TAG_COUNT, format_tagging, parse_tagging};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
@@ -52,12 +53,12 @@ pub async fn put_setting(
         AccessBlock => source.public_access_block = Some(parse_access_block(&document)?),
         Ownership => source.object_ownership = Some(parse_ownership(&document)?),
     }
-    replace_setting(request, setting, &source).await?;
+    replace_setting(request, &document, setting, &source).await?;
     Ok(respond_with_status(if setting == Tags { StatusCode::NO_CONTENT } else { StatusCode::OK }))
 }
 
 pub async fn delete_setting(request: &Request, setting: StoredSetting) -> Result<Response> {
-    replace_setting(request, setting, &BucketSettings::default()).await?;
+    replace_setting(request, &[], setting, &BucketSettings::default()).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 
@@ -65,9 +66,23 @@ pub fn create_absence_error(code: ErrorCode) -> S3Error {
     code.with_message("The bucket does not have this configuration.")
 }
 
+/// Applies `change`, which `document` describes, to the request's bucket once per invocation.
+pub async fn change_settings(
+    request: &Request,
+    document: &[u8],
+    change: impl Fn(&mut BucketSettings) -> Result<(), BucketError> + Send + Sync,
+) -> Result<()> {
+    let invocation = compute_bucket_invocation_id(&request.access_key.id, &request.head, document);
+    Ok(request
+        .get_gateway()
+        .change_bucket_settings(&request.target.bucket, invocation, change)
+        .await?)
+}
+
 /// Gives `setting` of the request's bucket the value that it has in `source`.
 async fn replace_setting(
     request: &Request,
+    document: &[u8],
     setting: StoredSetting,
     source: &BucketSettings,
 ) -> Result<()> {
@@ -80,7 +95,7 @@ async fn replace_setting(
         }
         Ok(())
     };
-    request.get_gateway().change_bucket_settings(&request.target.bucket, replace).await
+    change_settings(request, document, replace).await
 }
 
 fn parse_access_block(document: &[u8]) -> Result<PublicAccessBlock> {

@@ -2,6 +2,7 @@
 
 use barrow_protocol::records::VersioningStatus;
 
+use super::settings::change_settings;
 use crate::error::{Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::document::parse_document;
@@ -22,7 +23,8 @@ pub async fn get_versioning(request: &Request) -> Result<Response> {
 }
 
 pub async fn put_versioning(request: &Request, payload: Payload) -> Result<Response> {
-    let root = parse_document(&payload.read_document(request).await?)?;
+    let document = payload.read_document(request).await?;
+    let root = parse_document(&document)?;
     let [status, mfa_delete, documented_mfa_delete] =
         root.split_fields(["Status", "MfaDelete", "MFADelete"])?;
     let mfa_values = [mfa_delete.find_token()?, documented_mfa_delete.find_token()?];
@@ -30,9 +32,6 @@ pub async fn put_versioning(request: &Request, payload: Payload) -> Result<Respo
         return Err(S3Error::from_unsupported("MfaDelete"));
     }
     let is_enabled = status.get_choice([("Enabled", true), ("Suspended", false)])?;
-    let gateway = request.get_gateway();
-    gateway
-        .change_bucket_settings(&request.target.bucket, |it| it.set_versioning(is_enabled))
-        .await?;
+    change_settings(request, &document, |it| it.set_versioning(is_enabled)).await?;
     Ok(Response::default())
 }

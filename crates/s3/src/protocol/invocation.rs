@@ -18,3 +18,14 @@ pub fn compute_invocation_id(
     let operation = (head.method.as_str(), head.headers.join_values("x-amz-copy-source"));
     (!id.is_empty()).then(|| InvocationId::from_identity(&(access_key_id, operation, version, id)))
 }
+
+/// Like [`compute_invocation_id`], for a change of a bucket. The same id with another subresource or
+/// `document` is a different invocation.
+pub fn compute_bucket_invocation_id(
+    access_key_id: &str,
+    head: &Parts,
+    document: &[u8],
+) -> Option<InvocationId> {
+    let id = compute_invocation_id(access_key_id, head, None)?;
+    Some(InvocationId::from_identity(&(id, head.uri.query(), document)))
+}

@@ -59,7 +59,7 @@ async fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Resu
     let default =
         DefaultRetention { mode: RetentionMode::Compliance, period: RetentionPeriod::Days(1) };
     let lock = ObjectLockSettings { default_retention: Some(default) };
-    gateway.change_bucket_settings(bucket, |settings| settings.set_object_lock(lock)).await?;
+    gateway.change_bucket_settings(bucket, None, |settings| settings.set_object_lock(lock)).await?;
     let version = put_object("locked").await?;
     let deletion = &DeleteRequest { version, bypasses_governance: true, ..Default::default() };
 

@@ -4,6 +4,10 @@ mod clients;
 #[cfg(test)]
 mod clock_tests;
 #[cfg(test)]
+mod expiry_tests;
+#[cfg(test)]
+mod listing_tests;
+#[cfg(test)]
 mod pause_tests;
 #[cfg(test)]
 mod recovery_tests;
@@ -37,13 +41,16 @@ pub async fn run_version_rounds(workload: &Workload<'_>) -> Result<Report> {
     // No version is that old, except by the one clock that is years off.
     set_rules(clients, vec![create_rule(UNREACHED_AGE_DAYS)]).await?;
     let wrong_node = world.random.choose_item(&world.nodes);
-    world.set_wrong_clock(wrong_node, world.random.choose_item(&[-3650, 3650]) * DAY_MS);
+    let wrong_offset_ms = world.random.choose_item(&[-3650, 3650]) * DAY_MS;
+    world.set_wrong_clock(wrong_node, wrong_offset_ms);
     let window = Duration::from_secs(world.random.choose_item(&[2, 8, 30]));
     let faults = async {
         let faults = timeout(FAULT_PHASE_TIMEOUT, faults::inject_faults(world, window));
         faults.await.context("a member that lost state never served again")
     };
     workload.count_event("faults", futures::try_join!(clients.run_clients(window), faults)?.1);
+    // A restart or a clock jump of that node has ended its offset.
+    world.set_wrong_clock(wrong_node, wrong_offset_ms);
     wait_for_state(clients, "all versions have 12 holders", |_| true).await?;
 
     if world.may_have_wrong_set_clock() {
@@ -69,8 +76,10 @@ pub async fn run_version_rounds(workload: &Workload<'_>) -> Result<Report> {
     wait_until("the empty bucket is deleted", async || {
         let name = clients.key.bucket.clone();
         Ok(
-            match send_request(world, async move |it| it.node.gateway.delete_bucket(&name).await)
-                .await
+            match send_request(world, async move |it| {
+                it.node.gateway.delete_bucket(&name, None).await
+            })
+            .await
             {
                 Err(StoreError::NoSuchBucket) => Ok(()),
                 result => result.map_err(Into::into),
@@ -86,8 +95,8 @@ async fn start_clients<'a>(workload: &'a Workload<'a>) -> Result<VersionClients<
     let (world, key) = (workload.world, workload.keys[0].clone());
     let node = world.get_endpoint(world.nodes[0]).node;
     let mut settings = BucketSettings::default();
-    settings.set_versioning(true)?;
-    settings.set_object_lock(Default::default())?;
+    settings.set_versioning(true).map_err(StoreError::from)?;
+    settings.set_object_lock(Default::default()).map_err(StoreError::from)?;
     let format_cluster =
         async || Ok(node.administration.format_cluster().await.map_err(Into::into));
     wait_until("the cluster is formatted", format_cluster).await?;
@@ -118,7 +127,7 @@ async fn set_rules(clients: &VersionClients<'_>, rules: Vec<LifecycleRule>) -> R
                 settings.lifecycle.clone_from(&rules);
                 Ok(())
             };
-            connection.node.gateway.change_bucket_settings(&name, replace_rules).await
+            connection.node.gateway.change_bucket_settings(&name, None, replace_rules).await
         });
         Ok(change.await.map_err(Into::into))
     })

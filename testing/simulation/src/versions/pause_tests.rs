@@ -18,8 +18,14 @@ use crate::world::{LIFECYCLE_DAY, World};
 /// A healthy round of calls takes up to 8 ms.
 const PAUSE_OFFSETS_MS: std::ops::Range<u64> = 0..12;
 
+/// Returns the first seed whose cluster `is_suitable`.
+pub(super) fn find_seed(is_suitable: fn(&World) -> bool) -> Result<u64> {
+    let check_seed = |seed| run_in_world(seed, async |it| Ok(is_suitable(it.world)));
+    (0..).find(|&seed| check_seed(seed).unwrap_or(true)).context("no seed")
+}
+
 /// Stores an object through the last node, which no test pauses.
-async fn put_object(world: &World, key: &ObjectKey) -> Result<()> {
+pub(super) async fn put_object(world: &World, key: &ObjectKey) -> Result<()> {
     let request = PutRequest {
         key: key.clone(),
         attributes: Default::default(),
@@ -98,15 +104,15 @@ fn delayed_delete_marker_does_not_shorten_the_life_of_the_version_that_it_replac
 #[test]
 fn null_version_is_found_while_a_write_replaces_it() -> Result<()> {
     // A write needs more than 3 nodes while one is paused.
-    let has_spare_node = |&seed: &u64| run_in_world(seed, async |it| Ok(it.world.nodes.len() > 3));
-    let seed = (0..).find(|seed| has_spare_node(seed).unwrap_or(true)).context("no seed")?;
-    run_in_world(seed, async |workload| {
+    run_in_world(find_seed(|world| world.nodes.len() > 3)?, async |workload| {
         let world = workload.world;
         start_clients(workload).await?;
         let (endpoint, key) = (world.get_endpoint(world.nodes[0]), ObjectKey::new("nulls", "key"));
         let gateway = &endpoint.node.gateway;
         let set_versioning = async |is_enabled| {
-            gateway.change_bucket_settings(&key.bucket, |it| it.set_versioning(is_enabled)).await
+            gateway
+                .change_bucket_settings(&key.bucket, None, |it| it.set_versioning(is_enabled))
+                .await
         };
         gateway.create_bucket(&key.bucket, "owner").await?;
         put_object(world, &key).await?;

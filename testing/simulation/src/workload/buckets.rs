@@ -26,7 +26,7 @@ impl Workload<'_> {
             self.wait_for_race().await;
             let (call, name) = (self.advance_tick(), key.bucket.clone());
             let result = send_request(self.world, async move |connection| {
-                connection.node.gateway.delete_bucket(&name).await
+                connection.node.gateway.delete_bucket(&name, None).await
             })
             .await;
             self.record_reply(key, Effect::DeleteBucket, call, result.as_ref().err());

@@ -5,6 +5,7 @@
 mod access;
 pub mod audit_log;
 mod bad_input;
+mod bucket_repeats;
 mod configuration;
 mod connections;
 mod health;

@@ -8,7 +8,7 @@ use super::access::add_render_key;
 use super::{build_request, get_code, start_small_cluster};
 use crate::{BUCKET, KIB};
 
-const INVOCATION_HEADER: &str = "amz-sdk-invocation-id";
+pub(super) const INVOCATION_HEADER: &str = "amz-sdk-invocation-id";
 /// Of an inline object and of a sharded one.
 const OBJECT_SIZES: [u64; 2] = [100, 300 * KIB];
 
@@ -158,6 +158,26 @@ async fn repeated_release_of_a_legal_hold_does_not_undo_a_later_hold() -> Result
         client.set_legal_hold(BUCKET, "object", &id, true).await?;
         assert_eq!(client.send(&release).await?.get_header("x-amz-version-id"), Some(&*id));
         assert_eq!(get_code(client.delete_version(BUCKET, "object", &id).await), "AccessDenied");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn refused_release_of_a_legal_hold_is_not_applied_by_a_later_attempt() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    client.add_delete_marker(BUCKET, "deleted").await?;
+    for key in ["absent", "deleted"] {
+        let release = build_request(Method::PUT, key)
+            .with_query("legal-hold", "")
+            .with_header(INVOCATION_HEADER, key)
+            .with_body("<LegalHold><Status>OFF</Status></LegalHold>");
+        let refusal = client.send(&release).await.unwrap_err();
+        let id = client.put_version(BUCKET, key, "held").await?;
+        client.set_legal_hold(BUCKET, key, &id, true).await?;
+        assert_eq!(get_code(client.send(&release).await), refusal.get_code(), "{key}");
+        assert_eq!(get_code(client.delete_version(BUCKET, key, &id).await), "AccessDenied");
     }
     Ok(())
 }

@@ -56,7 +56,7 @@ impl BucketRecord {
         let identify = |bucket: &BucketInfo| (bucket.generation, bucket.created);
         let identity = self.get_bucket().map(identify);
         if identity.is_none() || identity == copy.0.get_bucket().map(identify) {
-            self.bucket.clone_from(&copy.0.bucket);
+            self.clone_from(&copy.0);
         }
         (self.revision, self.change) = (copy.0.revision + 1, None);
     }

@@ -16,6 +16,8 @@ pub use self::cors::CorsRule;
 pub use self::lifecycle::*;
 pub use self::settings::*;
 pub use self::versioning::*;
+use super::invocations::{InvocationId, InvocationLog};
+use crate::error::StoreError;
 
 /// Distinguishes a bucket from earlier buckets of the same name.
 pub type BucketGeneration = u64;
@@ -27,6 +29,18 @@ pub type BucketRevision = u64;
 pub enum BucketChange {
     Deletion,
     Settings,
+}
+
+/// Why a bucket refuses a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BucketError {
+    ObjectLockNeedsVersioning,
+}
+
+impl From<BucketError> for StoreError {
+    fn from(BucketError::ObjectLockNeedsVersioning: BucketError) -> Self {
+        Self::ObjectLockNeedsVersioning
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,6 +65,8 @@ pub struct BucketRecord {
     revision: BucketRevision,
     bucket: Option<BucketInfo>,
     change: Option<BucketChange>,
+    /// It outlives the bucket, so that a delayed request spares a later one of the same name.
+    invocations: InvocationLog<Result<(), BucketError>>,
 }
 
 impl Versioned for BucketRecord {
@@ -118,8 +134,31 @@ impl BucketRecord {
     pub fn finish_change(&mut self, revision: BucketRevision, bucket: Option<BucketInfo>) -> bool {
         let is_current = self.change.is_some() && self.revision == revision;
         if is_current {
-            *self = Self { revision: revision + 1, bucket, change: None };
+            (self.revision, self.bucket, self.change) = (revision + 1, bucket, None);
         }
         is_current
+    }
+
+    /// Like [`Self::finish_change`], but also remembers the answer to `invocation`. A refusal leaves
+    /// the bucket as it is.
+    pub fn answer_change(
+        &mut self,
+        revision: BucketRevision,
+        invocation: Option<InvocationId>,
+        decision: Result<Option<BucketInfo>, BucketError>,
+    ) -> Option<Result<(), BucketError>> {
+        let answer = decision.as_ref().map(drop).map_err(|&error| error);
+        if !self.finish_change(revision, decision.unwrap_or_else(|_| self.bucket.clone())) {
+            return None;
+        }
+        if let Some(id) = invocation {
+            self.invocations.add_entry(id, answer);
+        }
+        Some(answer)
+    }
+
+    /// Returns the answer that `invocation` got, if it is one of the last.
+    pub fn find_answer(&self, invocation: Option<InvocationId>) -> Option<Result<(), BucketError>> {
+        self.invocations.find_entry(invocation?).copied()
     }
 }

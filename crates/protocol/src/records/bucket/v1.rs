@@ -27,7 +27,7 @@ impl Versioned for BucketRecord {
 impl From<BucketRecord> for super::BucketRecord {
     fn from(BucketRecord { last_number, bucket, deletion }: BucketRecord) -> Self {
         let change = deletion.map(|_| super::BucketChange::Deletion);
-        Self { revision: last_number, bucket: bucket.map(Into::into), change }
+        Self { revision: last_number, bucket: bucket.map(Into::into), change, ..Self::default() }
     }
 }
 

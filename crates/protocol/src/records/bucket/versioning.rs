@@ -3,8 +3,7 @@
 use barrow_types::{Retention, RetentionMode, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::BucketSettings;
-use crate::error::StoreError;
+use super::{BucketError, BucketSettings};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -59,9 +58,9 @@ pub struct ObjectLockSettings {
 
 impl BucketSettings {
     /// Enables or suspends versioning. A bucket with object lock cannot suspend it.
-    pub fn set_versioning(&mut self, is_enabled: bool) -> Result<(), StoreError> {
+    pub fn set_versioning(&mut self, is_enabled: bool) -> Result<(), BucketError> {
         if !is_enabled && self.object_lock.is_some() {
-            return Err(StoreError::ObjectLockNeedsVersioning);
+            return Err(BucketError::ObjectLockNeedsVersioning);
         }
         let status =
             if is_enabled { VersioningStatus::Enabled } else { VersioningStatus::Suspended };
@@ -72,9 +71,9 @@ impl BucketSettings {
     }
 
     /// Object lock can never be disabled again.
-    pub fn set_object_lock(&mut self, settings: ObjectLockSettings) -> Result<(), StoreError> {
+    pub fn set_object_lock(&mut self, settings: ObjectLockSettings) -> Result<(), BucketError> {
         if self.versioning.status != VersioningStatus::Enabled {
-            return Err(StoreError::ObjectLockNeedsVersioning);
+            return Err(BucketError::ObjectLockNeedsVersioning);
         }
         self.object_lock = Some(settings);
         Ok(())

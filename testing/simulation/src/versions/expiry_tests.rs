@@ -1,0 +1,84 @@
+//! A version expires only under a rule that was durable while the version was unlocked.
+
+use anyhow::{Context, Result, ensure};
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{BucketSettings, LifecycleRule};
+use barrow_types::{ObjectKey, RegisterId};
+use tokio::time::sleep;
+
+use super::pause_tests::{find_seed, put_object};
+use super::{create_rule, set_rules, start_clients};
+use crate::convergence::wait_until;
+use crate::run_in_world;
+use crate::world::{DriveFaults, LIFECYCLE_DAY};
+
+/// Enough that a pass is still running when the test sees its first deletion.
+const HELD_VERSION_COUNT: usize = 64;
+
+#[test]
+fn paused_expiry_spares_a_version_that_is_released_after_its_rule_is_removed() -> Result<()> {
+    run_in_world(find_seed(|world| world.nodes.len() == 12)?, async |workload| {
+        let (world, clients) = (workload.world, &start_clients(workload).await?);
+        for index in 0..HELD_VERSION_COUNT + 2 {
+            clients.put_object(index < HELD_VERSION_COUNT).await?;
+        }
+        let ids: Vec<_> = clients.list_versions().await?.iter().map(|it| it.id).collect();
+        let (unlocked, held) = (ids[1], &ids[2..]);
+        let set = &world.sets[world.get_home(&clients.key).0 as usize];
+        let coordinator = world.get_endpoint(set.get_node(0)).process;
+        let gateway = world.get_endpoint(set.get_node(1)).node.gateway.clone();
+        sleep(2 * LIFECYCLE_DAY).await;
+        set_rules(clients, vec![LifecycleRule { expiration: None, ..create_rule(1) }]).await?;
+        while gateway.open_version(&clients.key, Some(unlocked)).await.is_ok() {}
+
+        coordinator.pause();
+        set_rules(clients, Vec::new()).await?;
+        for &id in held {
+            super::release_hold(clients, id).await?;
+        }
+        coordinator.resume();
+        sleep(LIFECYCLE_DAY).await;
+        for &id in held {
+            gateway.open_version(&clients.key, Some(id)).await.context("a version has expired")?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn rule_that_only_eight_disks_have_accepted_expires_nothing() -> Result<()> {
+    run_in_world(find_seed(|world| world.sets.len() > 1)?, async |workload| {
+        let world = workload.world;
+        start_clients(workload).await?;
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let home = gateway.get_home_set(RegisterId::for_bucket("rules")).id;
+        let mut keys = (0..).map(|index| ObjectKey::new("rules", format!("key-{index}")));
+        let key = keys.find(|key| world.get_home(key) != home).context("no key")?;
+        gateway.create_bucket(&key.bucket, "owner").await?;
+        put_object(world, &key).await?;
+
+        let set_error_rate = |error_rate| {
+            for drive in &world.sets[home.0 as usize].drives[8..] {
+                drive.set_faults(DriveFaults { error_rate, ..Default::default() });
+            }
+        };
+        // This runs just before the swap that stores the rule.
+        let add_rule = |settings: &mut BucketSettings| {
+            settings.lifecycle = vec![create_rule(1)];
+            set_error_rate(1.0);
+            Ok(())
+        };
+        let result = gateway.change_bucket_settings(&key.bucket, None, add_rule).await;
+        assert_eq!(result, Err(StoreError::OutcomeUnknown));
+        ensure!(!gateway.get_bucket(&key.bucket).await?.settings.lifecycle.is_empty());
+        sleep(2 * LIFECYCLE_DAY).await;
+        gateway.open_object(&key).await.context("the object has expired")?;
+
+        set_error_rate(0.0);
+        wait_until("the object expires", async || {
+            let is_expired = gateway.open_object(&key).await.err() == Some(StoreError::NoSuchKey);
+            Ok(is_expired.then_some(()).context("it exists"))
+        })
+        .await
+    })
+}
