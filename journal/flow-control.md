@@ -323,7 +323,7 @@ was mostly out of service, because its register database failed, and three other
 | Before | 36, 62% | 2, 80% | 49, 78% | 260, 0% |
 | Standby streams for retries, at a load of 500 | | | 45, 81% | |
 | Also: voided commits are requested again, and retries go by wait and seniority | 0, 76% | 0, 89% | 0, 100% | 184, 12%; 131, 28% |
-| Also: Complete resumes after a gap | | | | 41, 37% |
+| Also: Complete resumes after a gap, and the other changes on this page | 0, 90% | 0, 89% | 0, 116% | 41, 37% |
 
 The three changes of the third row were not measured separately. Not built:
 
@@ -343,3 +343,4 @@ At the assumed 1 MB/s, one shard of a 64 MiB part exceeds the delay limit. With 
 parts, and the first round takes 5.7 s twice. They take 42 s on a disk of 1 MB/s, within a client's timeout.
 By calculation that is 2 of the 5 points that `hdd` had lost. The rig itself could not confirm it, because
 the CPUs had no idle time: 60, 68, 70 and 79% with the change, and 71, 72, 76 and 79% without.
+With 11 to 15% of the CPUs idle it gave 74 and 76%, so the rest of that loss is not explained.
