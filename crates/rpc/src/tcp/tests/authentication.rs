@@ -70,7 +70,7 @@ async fn a_client_without_the_secret_gets_no_reply() {
     socket.read_exact(&mut reply).await.unwrap();
 
     // The only proof that such a client has is the server's own.
-    let empty_call = [0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0, 0];
+    let empty_call = crate::tcp::prefix::encode_prefix(0, &[]);
     socket.write_all(&[&reply[hello.len()..][..32], &empty_call].concat()).await.unwrap();
     assert!(socket.read_u8().await.is_err());
 }
