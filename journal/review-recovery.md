@@ -1,7 +1,7 @@
 # Review of group commit and recovery
 
 A model that wrote none of this code read `crates/disk` and a replica's catch-up against the promises.
-It found six defects. Five are fixed, and none of the six loses an acknowledged object by itself.
+It found six defects. It fixed five, and none of the six loses an acknowledged object by itself.
 
 ## What was promised
 
@@ -21,7 +21,7 @@ It found six defects. Five are fixed, and none of the six loses an acknowledged 
 | A disk is unmounted between its inspection and its opening. The bare mount point opens as blank, with the old incarnation | Low | The contents must be the same under the lock | `disk_that_is_unmounted_after_its_inspection_…` |
 | A directory fsync hangs, the disk is reopened and acknowledges the same shard, and the fsync fails. The old job removes the shard | Low | A closed opening removes nothing | `late_failure_of_an_earlier_opening_…` |
 | A corrupt shard is renamed without an fsync, and a power loss restores it until the next scrub. A wrong shard was renamed before it was truncated | Low | Truncate, rename, fsync | `discarding_a_shard_fsyncs_…`, `wrong_shard_is_unreadable_…` |
-| A file system has no free block when its label must be rewritten, as in an upgrade. The disk is `failed` until it has one | Low | Not fixed, and found by reading only | |
+| A file system has no free block when its label must be rewritten, as in an upgrade. The disk is `failed` until it has one | Low | Fixed in the second review | |
 
 The tests failed on the earlier code, except two: the third defect's needs the new parameter, and
 that of the wrong shard needs the new fsync as its point of failure. Only the first defect runs on a
@@ -55,3 +55,38 @@ cluster. The others need a window of microseconds or one blocked call, so they u
   simulation loses no entries in a failed directory fsync, so it could not show otherwise.
 - A read error in `scrub`, `activity`, `damage` or a register file keeps the whole disk `failed`.
 - Reads still follow the path for up to a second after a swap. Block checksums name the shard index.
+
+## Second review
+
+Another model read the same code, with the listing of register versions that skips the checkpoint.
+It found one new defect, of medium severity, and fixed the one that was left. Neither loses data.
+Both ran on 12 nodes with 20 objects of 0.1.0, each disk a tmpfs of 24 MiB that another program filled.
+
+| Interleaving | Before | After |
+|---|---|---|
+| No free block, or neither a block nor an inode, at the upgrade | The first GET got 503 | 20 objects read and deleted |
+| New: a checkpoint truncates the log, which frees its preallocated blocks. A program that keeps writing takes them before `fallocate` does, and the next append ends the disk's vote | All 12 logs lost their blocks, all 12 databases failed, and the second DELETE got 507 | The logs lose their blocks, no database fails, and 20 objects are deleted |
+
+The label now takes the log's preallocated blocks and the previous token's inode. A batch that the
+log has no space for becomes a checkpoint. `disk_without_a_free_block_…` fails without either change
+to the blocks. It uses the injected capacity, because a mount needs privileges, and that has no inodes.
+
+| Option | Why not |
+|---|---|
+| Append the new label to the old file, which is read from its end | The last block may have no room for a cluster map |
+| Serve with the old label | 0.1.0 would open a disk that has newer records |
+| Zero the log instead of truncating it | It adds a write to every checkpoint, and a torn one can leave an inline object that looks like a frame |
+
+Ruled out by reading: a listing that races with a checkpoint returns versions at least as new as at
+its start, and a page that the log extends is cut at a key that redb's rows have reached.
+
+Left, by reading only:
+
+- A program that keeps writing can also take the blocks that are freed for the label, or that redb
+  frees when it shrinks. On ext4, blocks that root has used beyond the users' limit have that effect too.
+- A running disk does not take the log's blocks for its label, because the log is in use. A later
+  rolling upgrade therefore raises the cluster version only once that disk has a free block.
+
+Of four changed tests, `a_client_without_the_secret_gets_no_reply` had become weaker: its call was shorter
+than the checksummed prefix, so no server could answer it. It now fails if the server accepts its own proof.
+RFC 9325, section 4.4, says SHOULD of the record limit, as the TLS 1.2 tests assume.

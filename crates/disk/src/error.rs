@@ -50,11 +50,15 @@ impl From<DecodeError> for DiskError {
     }
 }
 
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 impl From<io::Error> for DiskError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::NotFound => Self::NotFound,
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ if is_out_of_space(&error) => Self::Full,
             io::ErrorKind::UnexpectedEof => Self::Corrupt("a truncated file".into()),
             _ if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
                 Self::Overloaded

@@ -21,7 +21,6 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::probe::{Probes, probe_reads};
-use crate::disk::opening::label::update_label;
 use crate::disk::opening::{lock_volume, prepare_volume, read_root_record};
 use crate::disk::temporary::TemporaryFiles;
 use crate::disk::uploads::Uploads;
@@ -92,10 +91,7 @@ impl Disk {
         let current_label = label.clone();
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
             probe_reads(file_system)?;
-            prepare_volume(file_system, &token, is_labelled)?;
-            if is_labelled {
-                update_label(file_system, &current_label)?;
-            }
+            prepare_volume(file_system, &token, is_labelled.then_some(&current_label))?;
             Ok((token, file_system.get_space()?))
         });
         let (token, space) = preparation.await?;

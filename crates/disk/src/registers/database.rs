@@ -20,6 +20,7 @@ use super::format::{
 };
 use super::log::{LogFrame, MemoryTable, RegisterMap};
 use super::{check_register_formats, create_corruption_error};
+use crate::error::is_out_of_space;
 use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
 
@@ -274,13 +275,15 @@ impl Database {
             let logged_count = self.memory.lock().logged.len();
             let is_log_full = logged_count >= MAX_LOGGED_REGISTERS
                 || self.log_offset.load(Ordering::Acquire) >= MAX_LOG_SIZE;
+            let frame = LogFrame(updates);
             if member_state != self.get_member_state()
                 || is_log_full
-                || (needs_checkpoint && logged_count + updates.len() > 0)
+                || (needs_checkpoint && logged_count + frame.0.len() > 0)
+                || (!frame.0.is_empty() && !self.try_append_to_log(&frame)?)
             {
-                self.write_checkpoint(updates, &member_state)?;
-            } else if !updates.is_empty() {
-                self.append_to_log(LogFrame(updates))?;
+                self.write_checkpoint(frame.0, &member_state)?;
+            } else {
+                self.memory.lock().logged.extend(frame.0);
             }
 
             // A peer that sees its start in `member_state` relies on the digests being as new.
@@ -291,18 +294,23 @@ impl Database {
         })
     }
 
-    fn append_to_log(&self, frame: LogFrame) -> DiskResult<()> {
+    /// Returns `false` if the file system is full, and a checkpoint must follow. Each truncation frees
+    /// the log's blocks for another program to take, whereas redb reuses its pages.
+    fn try_append_to_log(&self, frame: &LogFrame) -> DiskResult<bool> {
         let mut bytes = frame.encode_with_header();
         let offset = self.log_offset.fetch_add(bytes.len() as u64, Ordering::AcqRel);
         let padded_size = (offset + bytes.len() as u64).next_multiple_of(LOG_GROWTH_BYTES);
         if padded_size > offset.next_multiple_of(LOG_GROWTH_BYTES) {
             bytes.resize((padded_size - offset) as usize, 0);
         }
-        self.file
-            .access_log(|log| log.write_all_at(&bytes, offset).and_then(|()| log.sync_data()))?;
-        metrics::counter!("barrow_register_log_appends_total").increment(1);
-        self.memory.lock().logged.extend(frame.0);
-        Ok(())
+        let is_appended = self.file.access_log(|log| {
+            match log.write_all_at(&bytes, offset).and_then(|()| log.sync_data()) {
+                Err(error) if is_out_of_space(&error) => Ok(false),
+                result => result.map(|()| true),
+            }
+        })?;
+        metrics::counter!("barrow_register_log_appends_total").increment(is_appended.into());
+        Ok(is_appended)
     }
 
     /// Commits the logged registers, `updates` and `member_state` to redb, and empties the log.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use redb::TableDefinition;
 use serde::{Deserialize, Serialize};
 
-pub(super) const LOG_PATH: &str = "registers.redb.log";
+pub(crate) const LOG_PATH: &str = "registers.redb.log";
 /// The latest database that was found corrupt. Nothing reads it.
 pub(super) const CORRUPT_DATABASE_PATH: &str = "registers.redb.corrupt";
 

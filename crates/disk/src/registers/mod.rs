@@ -33,6 +33,7 @@ use database::Database;
 pub use database::ScanStep;
 pub use digests::{DigestGroup, Digests, RegisterVersion};
 pub use format::IndexRow;
+pub(crate) use format::LOG_PATH;
 use writer::Writer;
 
 /// Notifications that a subscriber may fall behind by.

@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use barrow_consensus::{Ballot, IndexEntry, Payload, Proposal};
 use tempfile::TempDir;
 
-use super::format::{CORRUPT_DATABASE_PATH, LOG_PATH};
+use super::format::CORRUPT_DATABASE_PATH;
 use super::*;
 use crate::Volume;
 use crate::format::DATABASE_PATH;

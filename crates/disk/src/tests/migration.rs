@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
+use barrow_consensus::{Ballot, Request};
 use barrow_types::encoding::Versioned;
 use barrow_types::version::ClusterVersion;
 use barrow_types::{ManifestHash, ObjectKey, PartInfo, v1};
@@ -53,6 +54,11 @@ async fn commit_with_footer<F: Versioned>(
 fn create_v1_footer(part: &PartInfo) -> format::v1::ShardFooter {
     let shard_index = part.version.get_shard_index(create_label().member);
     format::v1::ShardFooter { upload: UPLOAD, part: convert_to_v1(part), shard_index }
+}
+
+fn encode_v1_label() -> Vec<u8> {
+    let Label { disk, member, incarnation, cluster_map, .. } = create_label();
+    encode_sealed(&format::v1::Label { disk, member, incarnation, cluster_map })
 }
 
 fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -170,8 +176,7 @@ async fn one_damaged_redb_version_byte_is_corruption() {
 async fn registers_open_only_after_the_migrated_label_is_durable() {
     let fixture = Fixture::new().await;
     fixture.disk.close().await;
-    let Label { disk, member, incarnation, cluster_map, .. } = create_label();
-    let v1_label = encode_sealed(&format::v1::Label { disk, member, incarnation, cluster_map });
+    let v1_label = encode_v1_label();
     let [label, database, temporary] =
         ["label", "registers.redb", "tmp/label"].map(|name| fixture.root.path().join(name));
     fs::write(&label, &v1_label).unwrap();
@@ -189,6 +194,30 @@ async fn registers_open_only_after_the_migrated_label_is_durable() {
     let migrated = fs::read(&label).unwrap();
     assert_eq!(decode_sealed(&migrated), Ok(create_label()));
     assert!(decode_sealed::<format::v1::Label>(&migrated).is_err());
+}
+
+#[tokio::test]
+async fn disk_without_a_free_block_migrates_its_label_and_votes() {
+    let mut fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 1, 100).await.unwrap();
+    let label_path = fixture.root.path().join("label");
+    fs::write(&label_path, encode_v1_label()).unwrap();
+    let used_bytes = read_files(fixture.root.path()).values().map(|file| file.len() as u64).sum();
+    fixture.set_faults(Faults { capacity: Some(used_bytes), ..Faults::default() });
+    fixture.disk.check_volume().await.unwrap();
+    assert_eq!(fixture.disk.get_report().space.available_bytes, 0);
+
+    fixture.reopen_disk().await;
+    assert_eq!(fs::read(label_path).unwrap(), encode_sealed(&create_label()));
+    assert_eq!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Client).await, Ok(true));
+
+    // The log has lost its preallocated blocks, and cannot grow.
+    let ballot = Ballot::new(1, 0);
+    let registers = fixture.disk.get_registers();
+    registers.handle_request(UPLOAD.register, Request::Prepare(ballot)).await.unwrap();
+    fixture.reopen_disk().await;
+    let state = fixture.disk.get_registers().read_local(UPLOAD.register).await.unwrap();
+    assert_eq!(state.promised, ballot);
 }
 
 #[tokio::test]

@@ -250,6 +250,10 @@ impl File for LocalFile {
         self.file.set_len(size).and_then(|()| self.reserve_growth(size))
     }
 
+    fn release_preallocation(&self) -> io::Result<()> {
+        self.file.set_len(self.get_size()?)
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.file.sync_data()
     }

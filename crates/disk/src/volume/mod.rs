@@ -73,6 +73,12 @@ pub trait File: Send + Sync + 'static {
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
 
+    /// Frees the blocks that the file keeps allocated beyond its end, until it is opened or resized
+    /// again. Nothing may write to the file meanwhile.
+    fn release_preallocation(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Reads `length` bytes that are to be sent to another node.
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
         let mut buffer = vec![0; length];

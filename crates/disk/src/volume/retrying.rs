@@ -115,6 +115,10 @@ impl File for RetryingFile {
         add_path(&self.path, retry_operation(|| self.file.set_size(size)))
     }
 
+    fn release_preallocation(&self) -> io::Result<()> {
+        add_path(&self.path, retry_operation(|| self.file.release_preallocation()))
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         add_path(&self.path, self.file.sync_data())
     }

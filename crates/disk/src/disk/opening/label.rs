@@ -7,7 +7,8 @@ use barrow_types::version::ClusterVersion;
 
 use crate::files::read_record_file;
 use crate::format::{LABEL_FILE, Label, TEMPORARY_DIRECTORY, encode_sealed};
-use crate::{Disk, DiskResult, FileSystem, IoClass, OpenMode};
+use crate::registers::LOG_PATH;
+use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
 impl Label {
     /// Returns whether `other` labels the same disk, possibly with another map or cluster version.
@@ -18,7 +19,7 @@ impl Label {
 
 /// Makes the label file durably equal to `label`, in the current format. A crash leaves either the
 /// previous file or the new one.
-pub(crate) fn update_label(file_system: &dyn FileSystem, label: &Label) -> DiskResult<()> {
+fn update_label(file_system: &dyn FileSystem, label: &Label) -> DiskResult<()> {
     let contents = encode_sealed(label);
     if read_record_file(file_system, LABEL_FILE)? != contents {
         let temporary_path = format!("{TEMPORARY_DIRECTORY}/{LABEL_FILE}");
@@ -29,6 +30,21 @@ pub(crate) fn update_label(file_system: &dyn FileSystem, label: &Label) -> DiskR
     }
     // An equal file may come from an attempt that failed here.
     Ok(file_system.sync_directory("")?)
+}
+
+/// Like [`update_label`], but also works without a free block: the label then takes some of the
+/// blocks that the register log has preallocated. The registers must be closed.
+pub(super) fn update_label_at_opening(
+    file_system: &dyn FileSystem,
+    label: &Label,
+) -> DiskResult<()> {
+    match update_label(file_system, label) {
+        Err(DiskError::Full) => {
+            file_system.open_file(LOG_PATH, OpenMode::ReadWrite)?.release_preallocation()?;
+            update_label(file_system, label)
+        }
+        result => result,
+    }
 }
 
 impl Disk {

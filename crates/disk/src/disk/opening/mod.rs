@@ -4,12 +4,13 @@
 //! only once it has been formatted or has caught up, so starting a node with a wrong configuration
 //! binds no empty disk to it.
 
-pub(crate) mod label;
+mod label;
 
 use std::io::ErrorKind;
 
 use barrow_types::encoding::{DecodeError, Versioned};
 
+use self::label::update_label_at_opening;
 use crate::disk::uploads::DamageRecord;
 use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
 use crate::format::DATABASE_PATH;
@@ -86,14 +87,15 @@ pub fn lock_volume(file_system: &dyn FileSystem) -> DiskResult<RootLock> {
     ignore_error(ErrorKind::WouldBlock, file_system.lock_root())?.ok_or(DiskError::Locked)
 }
 
-/// Removes what earlier openings left, and creates the file `token`.
+/// Removes what earlier openings left, stores `label` and creates the file `token`. A blank disk
+/// gets no `label`.
 pub fn prepare_volume(
     file_system: &dyn FileSystem,
     token: &str,
-    is_labelled: bool,
+    label: Option<&Label>,
 ) -> DiskResult<()> {
     let names = file_system.list_directory("")?;
-    if !is_labelled || !names.iter().any(|name| name == UPLOADS_DIRECTORY) {
+    if label.is_none() || !names.iter().any(|name| name == UPLOADS_DIRECTORY) {
         // Registers of unknown origin, or without the part versions beside them, must not vote.
         set_registers_aside(file_system, &names)?;
         file_system.sync_directory("")?;
@@ -101,12 +103,16 @@ pub fn prepare_volume(
     for name in names.iter().filter(|name| name.starts_with(TOKEN_PREFIX)) {
         remove_if_present(file_system, name)?;
     }
-    file_system.open_file(token, OpenMode::Create)?;
     create_if_missing(file_system, UPLOADS_DIRECTORY)?;
     create_if_missing(file_system, TEMPORARY_DIRECTORY)?;
     for name in file_system.list_directory(TEMPORARY_DIRECTORY)? {
         remove_if_present(file_system, &format!("{TEMPORARY_DIRECTORY}/{name}"))?;
     }
+    // Without a free inode, the new label needs that of the previous token.
+    if let Some(label) = label {
+        update_label_at_opening(file_system, label)?;
+    }
+    file_system.open_file(token, OpenMode::Create)?;
     Ok(file_system.sync_directory("")?)
 }
 

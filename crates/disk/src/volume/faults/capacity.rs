@@ -48,6 +48,13 @@ impl Usage {
         }
     }
 
+    /// The released bytes are free until the next measurement, as if another program then took them.
+    pub fn release_preallocation(&mut self, path: &str) {
+        let file = self.resized_files.entry(path.to_owned()).or_default();
+        self.used_bytes =
+            self.used_bytes.saturating_sub(std::mem::take(&mut file.preallocated_bytes));
+    }
+
     /// Accounts for a write to `range` of a file that has `file_size` bytes.
     pub fn charge_write(
         &mut self,

@@ -148,6 +148,12 @@ impl File for FaultyFile {
         file.set_size(size)
     }
 
+    fn release_preallocation(&self) -> io::Result<()> {
+        self.begin_operation(Operation::Lookup)?.release_preallocation()?;
+        self.injector.state.lock().usage.release_preallocation(&self.path);
+        Ok(())
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.begin_operation(Operation::Sync)?.sync_data()
     }
