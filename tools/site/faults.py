@@ -34,7 +34,6 @@ class Condition:
             f"--straggle-rate={self.straggle_rate}",
             f"--straggle-delay={self.straggle_seconds * 1000:.0f}ms",
             f"--error-rate={self.error_rate}",
-            f"--stall={json.dumps(self.is_stalled)}",
         ]
 
 
@@ -120,7 +119,13 @@ class FaultPlan:
             if member is not None and disks[member] == disk:
                 is_lost = fault.kind == "constant" and fault.condition == DEAD
                 condition = fault.condition if is_lost or not is_released else Condition()
-        if is_released:
-            return Condition(error_rate=condition.error_rate).list_options(UNCAPPED_BYTES_PER_S)
         ratio = SLOW_SET_RATIO if disk in self.slow_set_disks else 1
-        return condition.list_options(self.experiment.disk_bytes_per_s // ratio)
+        bytes_per_s = self.experiment.disk_bytes_per_s // ratio
+        if is_released:
+            condition = Condition(error_rate=condition.error_rate)
+            bytes_per_s = UNCAPPED_BYTES_PER_S
+        options = condition.list_options(bytes_per_s)
+        # Only random faults stall a disk. 0.1.0 runs the others, and its `--stall` takes no value.
+        if self.experiment.faults.random_disk_count:
+            options.append(f"--stall={json.dumps(condition.is_stalled)}")
+        return options

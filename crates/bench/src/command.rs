@@ -39,6 +39,9 @@ pub struct BenchArguments {
     /// UTC time before which not to verify, so that the reads disturb no other machine's uploads
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
     verify_at: Option<SystemTime>,
+    /// Do not read back the masters that ended during --warmup, and leave them in the bucket
+    #[arg(long, requires = "warmup")]
+    skip_warmup_verification: bool,
     /// Write the full recording to this file, for `barrow bench merge`
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -129,6 +132,10 @@ async fn run_load(arguments: BenchArguments) -> Result<ExitCode> {
         wait_for_uploads().await;
         if let Some(time) = arguments.verify_at {
             tokio::time::sleep(time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+        }
+        if let Some(warmup) = arguments.report.warmup.filter(|_| arguments.skip_warmup_verification)
+        {
+            load.forget_masters_before(warmup);
         }
         let recording =
             show_progress("Verifying", || state.get_verified_bytes(), load.verify_masters())

@@ -182,6 +182,13 @@ impl Load {
         Ok(masters.len())
     }
 
+    /// Forgets the masters that completed within `time` of the start. Failed ones still count.
+    pub fn forget_masters_before(&self, time: Duration) {
+        self.state.recording.lock().masters.retain(|master| {
+            master.outcome != Outcome::Completed || master.end_seconds >= time.as_secs_f64()
+        });
+    }
+
     /// Deletes the objects of this run, except the corrupt and unreadable ones, which are evidence.
     pub async fn delete_objects(&self, recording: &Recording) -> Result<()> {
         // A Complete whose reply was lost may have published a failed master.
