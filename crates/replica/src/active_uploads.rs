@@ -10,6 +10,9 @@ use tokio::time::Instant;
 
 /// An upload without a shard for this long is idle. At peak a part waits 11 s for its permit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A gateway compares fresh counts with a queue that it has measured earlier, so an upload stays
+/// reserved for this long after its first shard.
+const START_DURATION: Duration = Duration::from_secs(2);
 /// A set that was avoided as slow gets one upload again after this long, which measures it anew.
 const RATE_LIFETIME: Duration = Duration::from_mins(2);
 /// The weight of the newest part in the moving average of the time per byte.
@@ -17,7 +20,7 @@ const RATE_WEIGHT: f64 = 1.0 / 16.0;
 
 struct ActiveUpload {
     last_activity: Instant,
-    has_parts: bool,
+    first_shard: Option<Instant>,
 }
 
 /// Only multipart uploads are recorded. A PutObject counts while its shard arrives, and its rate
@@ -35,7 +38,7 @@ impl ActiveUploads {
     pub fn record_shard_start(&mut self, register: RegisterId, is_part: bool) {
         if is_part {
             self.record_activity(register, true)
-        } else if self.uploads.get(&register).is_some_and(|upload| !upload.has_parts) {
+        } else if self.uploads.get(&register).is_some_and(|upload| upload.first_shard.is_none()) {
             self.record_upload_end(register)
         }
     }
@@ -57,8 +60,11 @@ impl ActiveUploads {
         self.uploads.remove(&register);
     }
 
-    pub fn record_activity(&mut self, register: RegisterId, has_parts: bool) {
-        let upload = ActiveUpload { last_activity: Instant::now(), has_parts };
+    pub fn record_activity(&mut self, register: RegisterId, is_shard: bool) {
+        let now = Instant::now();
+        let first_shard = self.uploads.get(&register).and_then(|upload| upload.first_shard);
+        let first_shard = first_shard.or(is_shard.then_some(now));
+        let upload = ActiveUpload { last_activity: now, first_shard };
         if self.uploads.insert(register, upload).is_none() {
             self.remove_idle_uploads();
         }
@@ -68,9 +74,12 @@ impl ActiveUploads {
     pub fn count_uploads(&mut self, mut receiving: BTreeSet<RegisterId>) -> UploadCounts {
         self.remove_idle_uploads();
         receiving.retain(|register| !self.uploads.contains_key(register));
+        let is_reserved = |upload: &&ActiveUpload| {
+            upload.first_shard.is_none_or(|time| time.elapsed() < START_DURATION)
+        };
         UploadCounts {
             active_count: (self.uploads.len() + receiving.len()) as u32,
-            reserved_count: self.uploads.values().filter(|it| !it.has_parts).count() as u32,
+            reserved_count: self.uploads.values().filter(is_reserved).count() as u32,
         }
     }
 
@@ -97,6 +106,11 @@ mod tests {
         active.record_shard_start(running, false);
         active.record_shard_start(ended, true);
         active.record_upload_end(ended);
+        let counts = active.count_uploads(BTreeSet::new());
+        assert_eq!(counts, UploadCounts { active_count: 2, reserved_count: 2 });
+
+        tokio::time::advance(START_DURATION).await;
+        active.record_shard_start(running, true);
         let counts = active.count_uploads([running, receiving].into());
         assert_eq!(counts, UploadCounts { active_count: 3, reserved_count: 1 });
         assert_eq!(active.count_uploads([receiving].into()), counts);

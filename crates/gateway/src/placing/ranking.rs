@@ -12,7 +12,7 @@ const LOW_FREE_FRACTION: f64 = 0.15;
 const MIN_SPARE_SPACE_FACTOR: f64 = 0.75;
 /// Disks that would drain their queues in this time have bandwidth to spare.
 const MAX_SPARE_BACKLOG: Duration = Duration::from_millis(250);
-/// Uploads that have not sent a part yet are missing from the queues, so only this many may be.
+/// Uploads that are only starting are missing from the queues, so only this many may be.
 const MAX_SPARE_RESERVATIONS: u32 = 2;
 /// A set that is this many times slower than another has no bandwidth to spare, even if it is idle.
 const MAX_SPARE_SLOWDOWN: f64 = 4.0;

@@ -14,7 +14,7 @@ use crate::envelope::DiskCall;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadCounts {
     pub active_count: u32,
-    /// Those of the active uploads that have been placed but have not sent a part yet.
+    /// Those of the active uploads that may not show in the disk's queue yet.
     pub reserved_count: u32,
 }
 
