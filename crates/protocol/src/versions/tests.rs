@@ -71,12 +71,17 @@ fn replacement_wins_by_its_markers_or_with_one_marker_and_eight_shards() {
         (0, 12, 8, Ok(false)),
         (4, 7, 12, Ok(false)),
         (3, 7, 11, Ok(false)),
+        (1, 7, 9, Ok(false)),
         (1, 8, 12, Ok(true)),
+        (4, 8, 11, Ok(true)),
         (4, 12, 11, Ok(true)),
         (1, 12, 8, Ok(true)),
         (5, 5, 12, Ok(true)),
         (5, 5, 8, Ok(true)),
         (4, 7, 11, Err(())),
+        (4, 5, 11, Err(())),
+        (2, 7, 9, Err(())),
+        (1, 7, 8, Err(())),
         (1, 1, 8, Err(())),
     ] {
         let mut set = Set::default();

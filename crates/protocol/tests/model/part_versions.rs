@@ -379,8 +379,15 @@ impl State {
         }
     }
 
+    fn count_members(&self, members: MemberSet, condition: impl Fn(&Group) -> bool) -> usize {
+        let groups = list_groups(members).filter(|&group| condition(&self.groups[group]));
+        groups.map(|group| GROUP_SIZES[group]).sum()
+    }
+
     /// Any 8 serving disks must choose the acknowledged attempt, or a later one that was committed
-    /// on 9 disks. They may be undecided only if under 8 of them have one of those attempts.
+    /// on 9 disks. They may be undecided only if under 8 of them have the acknowledged attempt, or
+    /// under 8 have such a later one, for which they have 1 to 4 markers and silent disks could have
+    /// the rest of 5. So an attempt without a marker never blocks Complete, nor any with 12 replies.
     fn is_safe(&self, protocol: Protocol) -> bool {
         let Some(acknowledged) = self.acknowledged_attempt else { return true };
         let silent = self.select_members(Status::CatchingUp);
@@ -394,12 +401,16 @@ impl State {
                 Some(winner) => winner == acknowledged,
                 None => resolution.undecided.get(&PART).is_some_and(|part| {
                     let index = get_attempt_index(&part.info);
+                    let marker_count =
+                        self.count_members(quorum, |group| group.markers[index].is_some());
+                    let unmarked_count = quorum.len() - marker_count;
                     let may_have_won = index > acknowledged
-                        && self.attempts[index].committed.len() >= WRITE_QUORUM;
+                        && self.attempts[index].committed.len() >= WRITE_QUORUM
+                        && (1..=TOLERATED_LOSS_COUNT).contains(&marker_count)
+                        && unmarked_count < READ_QUORUM;
                     let attempt = if may_have_won { index } else { acknowledged };
-                    let holders = list_groups(quorum)
-                        .filter(|&group| self.groups[group].committed[attempt].is_some());
-                    holders.map(|group| GROUP_SIZES[group]).sum::<usize>() < READ_QUORUM
+                    self.count_members(quorum, |group| group.committed[attempt].is_some())
+                        < READ_QUORUM
                 }),
             }
         })
