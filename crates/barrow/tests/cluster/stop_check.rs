@@ -112,3 +112,21 @@ async fn part_that_was_acknowledged_since_the_last_check_prevents_a_stop() -> Re
     network.set_blocked_links([]);
     wait_for_output(&cluster, "admin can-stop node1 node2", 0, "Yes").await
 }
+
+#[tokio::test]
+async fn upload_whose_create_the_reporting_disk_has_missed_prevents_a_stop() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    cluster.wait_until_healthy().await?;
+    let client = cluster.create_node_client(5);
+    wait_for_output(&cluster, "admin can-stop node6 node7", 0, "Yes").await?;
+
+    // The first member reports on the set.
+    network.set_blocked_links((0..3).map(|node| (5, node)));
+    let upload = client.create_upload(BUCKET, "open").await?;
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    let (exit_code, output) = run_command(&cluster, "admin can-stop node6 node7").await?;
+    assert!(exit_code == 1 || list_shards(&cluster).len() > 9, "{output}");
+    network.set_blocked_links([]);
+    wait_for_output(&cluster, "admin can-stop node6 node7", 0, "Yes").await
+}

@@ -17,7 +17,7 @@ pub struct AssessStop {
 pub struct StopImpact {
     /// The other members that complete I/O and know which objects they lack.
     pub audited_count: usize,
-    /// Whether so many members are still checking changed objects that one may be omitted.
+    /// Whether an object or an upload that has changed recently may be omitted.
     pub has_pending_checks: bool,
     /// The objects that are known to lack holders, and would have fewer than 8.
     pub object_count: usize,
