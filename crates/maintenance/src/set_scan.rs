@@ -100,7 +100,7 @@ impl MaintainedReplica {
     /// Returns whether the disk has compared its files with every object that was being published
     /// while it caught up. Such an object can record the disk for files that a rollback has taken,
     /// and the disk would not report that before its own copy of the register has the object.
-    async fn check_interrupted_uploads(&self) -> bool {
+    pub(crate) async fn check_interrupted_uploads(&self) -> bool {
         let uploads = self.backlog.lock().interrupted_uploads.clone();
         let checks = stream::iter(uploads).map(|upload| self.check_interrupted_upload(upload));
         let results: Vec<_> = checks.buffer_unordered(READ_CONCURRENCY).collect().await;

@@ -24,6 +24,9 @@ pub struct Backlog {
     pub deferred_uploads: BTreeMap<UploadRef, usize>,
     /// Uploads that were open at the catch-up, and may have a receipt from before it.
     pub interrupted_uploads: BTreeSet<UploadRef>,
+    /// Whether the checks of the previous opening were finished. `None` until the disk has cleared
+    /// its checked flag, which precedes its first vote.
+    pub was_checked: Option<bool>,
     /// The starts that the disk knew when it chose its own start number.
     pub start: StartVector,
     /// Whether it has stored `start` on enough peers, and merged them, to count in a write quorum.

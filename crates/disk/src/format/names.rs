@@ -13,6 +13,8 @@ pub const DATABASE_PATH: &str = "registers.redb";
 /// Starts the name of an empty file that identifies the current opening of the disk.
 pub const TOKEN_PREFIX: &str = "opened-";
 pub const ACTIVITY_FILE: &str = "activity";
+/// An empty file. It exists while [`DAMAGE_FILE`] covers every state loss before the last start.
+pub const CHECKED_FILE: &str = "checked";
 pub const DAMAGE_FILE: &str = "damage";
 pub const SCRUB_FILE: &str = "scrub";
 pub const TEMPORARY_DIRECTORY: &str = "tmp";
@@ -31,6 +33,7 @@ pub fn is_root_name(name: &str) -> bool {
     let names = [
         LABEL_FILE,
         ACTIVITY_FILE,
+        CHECKED_FILE,
         DAMAGE_FILE,
         SCRUB_FILE,
         TEMPORARY_DIRECTORY,

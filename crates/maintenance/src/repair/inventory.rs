@@ -4,7 +4,7 @@
 //! checked when a record first names the disk as a holder. An [inventory pass](super::pass) checks
 //! all registers and files, after each start and then periodically.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_disk::DiskResult;
@@ -29,7 +29,13 @@ pub(crate) async fn collect_changes(replica: &MaintainedReplica) {
                 if replica.repair_queue.is_clear(register)
                     && is_known_healthy(replica, register) => {}
             Ok(register) => replica.repair_queue.add_check(register, Check::Record),
-            Err(RecvError::Lagged(_)) => replica.repair_queue.invalidate_entries(),
+            Err(RecvError::Lagged(_)) => {
+                // A missed change may have replaced a copied record whose files are unchecked.
+                if replica.is_serving() && !replica.repair_queue.is_complete() {
+                    replica.backlog.lock().was_checked = Some(false);
+                }
+                replica.repair_queue.invalidate_entries();
+            }
             Err(RecvError::Closed) => return,
         }
     }
@@ -78,17 +84,41 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
     }
 }
 
+/// Sets the disk's checked flag once its damage record has everything that a rollback before this
+/// opening can have taken. Without the flag, the next opening counts only after a whole pass.
+pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
+    let queue = &replica.repair_queue;
+    loop {
+        sleep(BATCH_DELAY).await;
+        if !queue.is_complete() {
+            continue;
+        }
+        replica.check_interrupted_uploads().await;
+        if !replica.backlog.lock().interrupted_uploads.is_empty() {
+            continue;
+        }
+        queue.flush_checks().await;
+        if queue.has_stored_all_results() && replica.disk.set_checked_flag().await.is_ok() {
+            return;
+        }
+    }
+}
+
 async fn run_pending_checks(replica: &MaintainedReplica) {
     let mut checks = replica.repair_queue.take_checks();
+    let has_failed = &AtomicBool::new(false);
     let run_check = |(register, check)| async move {
         match check_register(replica, register, check, &AtomicU64::default()).await {
             Ok(result) => replica.repair_queue.record_check_result(register, check, result),
-            Err(_) => replica.repair_queue.add_check(register, check),
+            Err(_) => {
+                has_failed.store(true, Relaxed);
+                replica.repair_queue.add_check(register, check);
+            }
         }
     };
     let registers = std::mem::take(&mut checks.registers);
     stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, run_check).await;
-    replica.repair_queue.finish_checks();
+    replica.repair_queue.finish_checks(has_failed.load(Relaxed));
     if let Some(registers) = replica.repair_queue.get_unstored_damage()
         && replica.disk.store_damaged_objects(registers).await.is_ok()
     {

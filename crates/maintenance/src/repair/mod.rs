@@ -12,7 +12,7 @@ pub(crate) mod rounds;
 
 use std::sync::Arc;
 
-use self::inventory::{collect_changes, maintain_queue};
+use self::inventory::{collect_changes, maintain_queue, set_flag_when_checked};
 use self::pass::run_passes;
 use self::rounds::run_rounds;
 use crate::maintained::MaintainedReplica;
@@ -24,6 +24,7 @@ pub async fn run_repair(replica: Arc<MaintainedReplica>) {
         collect_changes(&replica),
         maintain_queue(&replica),
         run_passes(&replica),
+        set_flag_when_checked(&replica),
         run_rounds(&replica),
     );
 }

@@ -117,10 +117,15 @@ impl Pass<'_> {
 
     /// Once the pass is long and its sample has shown no new damage, completes the queue from the
     /// registers, the damage record, and the files of objects that catch-up has copied. The disk
-    /// then knows as much as it did before its restart.
+    /// then knows as much as it did before its restart, provided that it had finished these checks
+    /// after its previous start.
     async fn count_disk_early(&self) -> DiskResult<()> {
         let queue = &self.replica.repair_queue;
-        let is_trusted = || !self.has_found_damage.load(Relaxed) && queue.is_damage_recorded();
+        let is_trusted = || {
+            !self.has_found_damage.load(Relaxed)
+                && queue.is_damage_recorded()
+                && self.replica.backlog.lock().was_checked == Some(true)
+        };
         sleep(LONG_PASS_DURATION).await;
         if !queue.is_complete() && is_trusted() {
             self.visit_objects(|register| async move { queue.add_check(register, Check::Holders) })

@@ -77,6 +77,8 @@ struct RepairQueueState {
     entries: BTreeMap<RegisterId, Entry>,
     checks: PendingChecks,
     has_running_checks: bool,
+    /// Whether the last batch of checks has left some to be repeated.
+    has_failed_checks: bool,
     /// Inventory passes are numbered by the request that they answer.
     requested_pass: u64,
     finished_pass: u64,
@@ -147,8 +149,9 @@ impl RepairQueue {
         std::mem::take(&mut state.checks)
     }
 
-    pub(crate) fn finish_checks(&self) {
-        self.state.lock().has_running_checks = false;
+    pub(crate) fn finish_checks(&self, has_failed: bool) {
+        let mut state = self.state.lock();
+        (state.has_running_checks, state.has_failed_checks) = (false, has_failed);
     }
 
     /// Returns whether `register` has no entry, and no running check can add one for an older value.
@@ -220,6 +223,12 @@ impl RepairQueue {
 
     pub(crate) fn confirm_stored_damage(&self) {
         self.state.lock().has_unstored_damage = false;
+    }
+
+    /// Returns whether the damage record has the result of every check that was flushed.
+    pub(crate) fn has_stored_all_results(&self) -> bool {
+        let state = self.state.lock();
+        !state.has_failed_checks && !state.has_unstored_damage
     }
 
     /// Returns whether the disk holds every object that has no entry.

@@ -82,6 +82,11 @@ impl Replica {
         }
 
         self.copy_markers(Peers { members, ..peers }).await?;
+        // An accepted change erases the evidence that a record was copied, and needs a file check.
+        if self.update_backlog(|it| it.was_checked.is_none()) {
+            let was_checked = self.disk.clear_checked_flag().await?;
+            self.update_backlog(|it| it.was_checked = Some(was_checked));
+        }
         Ok(registers.start_voting().await?)
     }
 

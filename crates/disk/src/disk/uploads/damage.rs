@@ -1,14 +1,16 @@
 //! The record that lets a disk remember, across a restart, which of its objects are damaged.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 
 use barrow_types::RegisterId;
 use barrow_types::encoding::Versioned;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::opening::read_root_record;
-use crate::format::{DAMAGE_FILE, encode_sealed};
-use crate::{Disk, DiskResult, IoClass};
+use crate::files::ignore_error;
+use crate::format::{CHECKED_FILE, DAMAGE_FILE, encode_sealed};
+use crate::{Disk, DiskResult, IoClass, OpenMode};
 
 /// The registers that name the disk as a holder of an object whose files failed their last check.
 #[derive(Default, Serialize, Deserialize)]
@@ -32,6 +34,27 @@ impl Disk {
         self.run_job(IoClass::Metadata, move |disk, file_system| {
             disk.check_token(file_system)?;
             disk.replace_file(file_system, DAMAGE_FILE, &encode_sealed(&DamageRecord(registers)))?;
+            Ok(file_system.sync_directory("")?)
+        })
+        .await
+    }
+
+    /// Durably removes the checked flag, and returns whether it was set. That takes no free space.
+    pub async fn clear_checked_flag(&self) -> DiskResult<bool> {
+        self.run_job(IoClass::Metadata, |disk, file_system| {
+            disk.check_token(file_system)?;
+            let removal = ignore_error(ErrorKind::NotFound, file_system.remove_file(CHECKED_FILE))?;
+            file_system.sync_directory("")?;
+            Ok(removal.is_some())
+        })
+        .await
+    }
+
+    /// Records that the damage record includes every object that the disk lost before this opening.
+    pub async fn set_checked_flag(&self) -> DiskResult<()> {
+        self.run_job(IoClass::Metadata, |disk, file_system| {
+            disk.check_token(file_system)?;
+            file_system.open_file(CHECKED_FILE, OpenMode::Create)?;
             Ok(file_system.sync_directory("")?)
         })
         .await
