@@ -114,3 +114,23 @@ reader sees under 8. That attempt won before, but Complete could not use it eith
 - `can-stop` learns of uploads from one member's index, which can lag a Create by about 6 s. Not scheduled.
 - The audit excused a lost upload by any part with an unknown outcome, even a failed replacement. Beside
   an acknowledged attempt, that now needs 2 state losses. The other changed tests were as strict as before.
+
+## The third review
+
+A third reviewer found no new defect, also in the resumed Complete and in the deferred markers. It
+scheduled and fixed the two cases that the second had left. Both are low, and each test fails without its fix.
+
+| Interleaving | Fix | Test |
+|---|---|---|
+| A rolled-back disk copies a record, accepts a change of it, and is reopened before its check. Its long pass counted it for the lost file | It removes the file `checked` before it votes, and creates it once its checks are stored. Without that file it counts only after a whole pass | `rolled_back_disk_that_is_reopened_…` |
+| The member that answers `can-stop` has missed a Create, and says yes for a part with 9 shards | It first compares its open uploads with those of 4 members, and says no while it lacks one | `upload_whose_create_the_reporting_disk_…` |
+
+A flag in the damage record would need free space before the first vote, which a removal does not. A
+permanent flag on each copied register would make a replaced disk check every file at every start. The
+chosen flag costs a whole pass after two starts in quick succession, and after the upgrade from 0.1. A disk
+that misses change notifications during its first checks waits for the whole pass too, which has no test.
+
+The part model had become weaker than the rule. It permitted 503 for any later attempt with 9 commits and
+under 8 visible shards, even without a marker or with 12 replies, where it would block Complete for good.
+It now also requires 1 to 4 visible markers, and enough silent members for 5. The unit test of replacements
+has gained five rows at the thresholds of shards and markers.
