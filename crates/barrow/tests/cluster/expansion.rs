@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::process::Output;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use barrow_client::{Client, Content};
 use barrow_config::Config;
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
@@ -104,6 +104,33 @@ async fn added_sets_take_masters_that_a_node_with_the_old_file_serves() -> Resul
         Ok(client.verify_object(BUCKET, &second_key, get_content()).await.map(|()| true)?)
     };
     wait_until("the added set serves its master alone", is_served).await
+}
+
+#[tokio::test]
+async fn reports_with_the_old_file_include_the_added_set_or_fail() -> Result<()> {
+    let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
+    let old_path = cluster.config_path.with_file_name("old.toml");
+    fs::copy(&cluster.config_path, &old_path)?;
+    cluster.expand_cluster(4).await?;
+    upload_master_to_set(&cluster, &client, 1).await?;
+    let wait_for_report = async |arguments: &str, exit_code, expected: &str| {
+        wait_until(&format!("`{arguments}` prints {expected:?}"), || async {
+            let Output { status, stdout, stderr } = run_with_config(&old_path, arguments).await?;
+            let text = String::from_utf8([stdout, stderr].concat())?;
+            ensure!(text.contains(expected), "the output is {text:?}");
+            Ok(status.code() == Some(exit_code))
+        })
+        .await
+    };
+    wait_for_report("admin usage", 0, "in 1 objects").await?;
+    cluster.kill_nodes(4..8).await?;
+    wait_for_report("admin at-risk", 2, "set 1 is not listed").await?;
+
+    // These nodes forget the added set, and their 6 disks are too few to read the map.
+    cluster.kill_nodes(0..4).await?;
+    cluster.start_nodes(0..2).await?;
+    wait_for_report("admin at-risk", 2, "sets that the configuration lacks are not listed").await?;
+    wait_for_report("admin usage", 2, "added sets may not be counted").await
 }
 
 #[tokio::test]
