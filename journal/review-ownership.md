@@ -131,3 +131,38 @@ same incarnation, until they have caught up. A late call of an earlier reset cou
 
 Nothing was found in DeleteBucket, the bucket copies, the new settings, listings, or the code that
 indexes by set or node.
+
+## Third review
+
+A third model that wrote none of this code found two defects of one kind: after a reset, a single disk
+could hold a ballot that no quorum had promised. A write that missed this disk was acknowledged with a
+lower ballot, and the old record replaced it once the disk returned. Both need a reset and a wrong clock.
+Each simulation test failed with a 404 for an acknowledged master before its fix.
+
+| | Severity | Source of the ballot | Test |
+|---|---|---|---|
+| 11 | High (data loss, very rare) | A failed reset, by a late call to a disk that is still blank (the second review's open case) | `late_records_on_a_disk_that_a_reset_left_blank_do_not_replace_a_later_write` |
+| | | The same without a late call: the failed reset had reached only one disk | `records_that_a_failed_reset_left_on_one_disk_do_not_replace_a_later_write` |
+| 12 | High (data loss, very rare) | A survivor's own record, if the formatted disks catch up from each other without it | `record_of_a_survivor_does_not_replace_a_write_after_the_reset` |
+
+| Option for 11 | Result |
+|---|---|
+| Ballots without the clock | An old disk that returns would outrank the corrected records |
+| A token for each reset, which clears the blank disks | Needs a way to clear an open database, and a swap of tokens against competing resets |
+| A prepare phase on all blank disks | Chosen. Four calls per batch instead of one |
+
+For **12**, the blank disks now copy the survivors before they are formatted. A lower bound for all
+ballots of a set would also cover old disks, but changes the stored state of every member. The copy
+first added a defect: a failed reset left an outdated claim on the blank disks, and with its survivor
+lost, the next reset did not correct it. A reset now scans all 12 disks
+(`claim_that_a_failed_reset_copied_from_a_survivor_does_not_make_a_second_owner`).
+
+`at-risk` and `usage` now have a test, `reports_with_the_old_file_include_the_added_set_or_fail`.
+Nothing was found in DeleteBucket, the bucket copies, listings or expansion.
+
+Two cases remain, both found by reading and both with a wrong clock:
+
+- An old disk that the reset never saw returns with a higher ballot. It is among the limits in
+  `docs/promises.md`.
+- A failed reset leaves a forward on one disk, the other blank disks restart, and a paused gateway
+  releases the key before the next reset, which therefore does not correct that register.

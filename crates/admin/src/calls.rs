@@ -178,6 +178,7 @@ pub struct ResetSet {
 
 impl AdminCall for ResetSet {
     const NAME: &str = "reset-set";
+    const TIMEOUT: Duration = Duration::from_hours(1);
     type Reply = ResetReport;
 }
 

@@ -242,9 +242,9 @@ impl AdminApi {
 
 fn convert_format_error(error: FormatError) -> S3Error {
     let code = match error {
-        FormatError::DisksUnavailable { .. } | FormatError::Disk { .. } => {
-            ErrorCode::ServiceUnavailable
-        }
+        FormatError::DisksUnavailable { .. }
+        | FormatError::SurvivorsNotMerged { .. }
+        | FormatError::Disk { .. } => ErrorCode::ServiceUnavailable,
         _ => ErrorCode::InvalidRequest,
     };
     code.with_message(error.to_string())

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use barrow_disk::{DiskError, DiskResult};
-use barrow_protocol::messages::{DiskScan, RestoreRegisters, ScanClaims};
+use barrow_consensus::Ballot;
+use barrow_disk::{DiskError, DiskResult, DiskState};
+use barrow_protocol::messages::{DiskScan, MergeSurvivor, RestoreRegisters, ScanClaims};
 use barrow_protocol::selection::Selection;
+use barrow_types::SET_SIZE;
 
 use crate::handler::DiskHandler;
 use crate::index_scan::scan_names;
@@ -19,14 +21,29 @@ impl DiskHandler<ScanClaims> for Replica {
     }
 }
 
+impl DiskHandler<MergeSurvivor> for Replica {
+    async fn handle_call(self: &Arc<Self>, MergeSurvivor(peer): MergeSurvivor) -> DiskResult<()> {
+        if peer >= SET_SIZE {
+            return Err(DiskError::InvalidArgument(format!("a set has no member {peer}")));
+        }
+        self.compare_with_peer(peer).await.map_err(|error| {
+            tracing::warn!(disk = self.get_name(), peer, %error, "cannot merge a surviving disk");
+            DiskError::NotServing(DiskState::Blank)
+        })
+    }
+}
+
 impl DiskHandler<RestoreRegisters> for Replica {
-    async fn handle_call(self: &Arc<Self>, call: RestoreRegisters) -> DiskResult<()> {
+    async fn handle_call(self: &Arc<Self>, call: RestoreRegisters) -> DiskResult<Ballot> {
         let registers = self.disk.get_registers();
         if !registers.is_blank() || self.disk.get_incarnation() != call.incarnation {
             let reason =
                 "only a blank disk that has stayed open during the reset restores registers";
             return Err(DiskError::InvalidArgument(reason.into()));
         }
-        registers.merge_copies(call.states).await
+        let ids = call.states.iter().map(|&(id, _)| id).collect();
+        registers.merge_copies(call.states).await?;
+        let states = registers.read_copies(ids, usize::MAX).await?;
+        Ok(states.iter().map(|(_, state)| state.promised).max().unwrap_or_default())
     }
 }

@@ -1,6 +1,7 @@
 //! Late messages during an expansion and a reset. Set 0 is the first set, and set 1 is added.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,11 +11,16 @@ use barrow_node::Node;
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{DiskCall, Envelope, NodeCall};
 use barrow_protocol::messages::{
-    AnnounceExpansions, ListVersions, Propose, ReadVote, RestoreRegisters,
+    AnnounceExpansions, ExchangeStarts, FormatDisk, ListVersions, Propose, ReadVote,
+    RestoreRegisters, ScanClaims,
 };
-use barrow_protocol::records::{DeleteRequest, ExpansionPhase, ExpansionRecord, decode_record};
+use barrow_protocol::records::{
+    DeleteRequest, ExpansionPhase, ExpansionRecord, KeyRecord, decode_record,
+};
 use barrow_protocol::reports::Health;
-use barrow_types::{ClusterId, NodeId, ObjectKey, READ_QUORUM, SET_SIZE, SetId, UploadId};
+use barrow_types::{
+    ClusterId, MemberIndex, NodeId, ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, SetId, UploadId,
+};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::convergence::wait_until;
@@ -28,6 +34,12 @@ const ADDED_SET: SetId = SetId(1);
 const ENDLESS_DELAY: Duration = Duration::from_hours(24);
 const SETTLING_TIME: Duration = Duration::from_mins(1);
 const MAX_PLACEMENT_ATTEMPTS: usize = 8;
+const CLOCK_OFFSET_MS: i64 = 12 * 60_000;
+const RESTORE_DELAY: Duration = Duration::from_mins(10);
+/// The node whose reset fails, and the one that repeats it.
+const FIRST_NODE: NodeId = NodeId(SET_SIZE as u32);
+const SECOND_NODE: NodeId = NodeId(SET_SIZE as u32 + 1);
+const LAST_MEMBER: MemberIndex = SET_SIZE - 1;
 
 /// Runs `test` with a key of an existing bucket, once node 0 has learned that set 1 is active.
 fn run_after_expansion(
@@ -162,46 +174,180 @@ fn status_of_a_node_with_an_outdated_map_does_not_miss_a_lost_set() -> Result<()
     })
 }
 
+/// Returns the member to which `call` carries records of the reset that fails.
+fn find_restored_member(sender: NodeId, call: &Envelope) -> Option<MemberIndex> {
+    let is_match = sender == FIRST_NODE && call.method == RestoreRegisters::METHOD;
+    let RestoreRegisters { states, .. } = is_match.then(|| call.decode_message().ok())??;
+    let has_record = states.iter().any(|(_, state)| !state.accepted.value.payload.body.is_empty());
+    has_record.then_some(call.address?.member)
+}
+
+fn delay_restoration(sender: NodeId, call: &Envelope) -> Option<Duration> {
+    find_restored_member(sender, call).map(|_| RESTORE_DELAY)
+}
+
+/// Forwards `key`, empties its home, and runs a reset with a fast clock, which must fail. Returns
+/// when the calls with [`RESTORE_DELAY`] arrive.
+async fn run_failing_reset(world: &World, key: &ObjectKey) -> Result<Instant> {
+    upload_master_to_set(world, key, ADDED_SET).await?;
+    (0..SET_SIZE).for_each(|member| world.sets[0].replace_files(member, Snapshot::new_empty()));
+    sleep(SETTLING_TIME).await;
+    world.set_wrong_clock(FIRST_NODE, CLOCK_OFFSET_MS);
+    let arrival = Instant::now() + RESTORE_DELAY;
+    let result = get_node(world, FIRST_NODE).administration.reset_set(FIRST_SET).await;
+    ensure!(result.is_err(), "the reset succeeded without its records");
+    world.set_wrong_clock(FIRST_NODE, 0);
+    Ok(arrival)
+}
+
+/// Replaces the forwarded master by one on the home of `key`, which an old forward would hide.
+async fn replace_master_on_home(world: &World, key: &ObjectKey) -> Result<UploadId> {
+    sleep(SETTLING_TIME).await;
+    let gateway = get_node(world, NodeId(0)).gateway.clone();
+    gateway.delete_object(key, &DeleteRequest::default(), None).await?;
+    let other_key = |number| ObjectKey::new(&key.bucket, format!("other{number}"));
+    for number in 0..MAX_PLACEMENT_ATTEMPTS {
+        gateway.create_upload(&other_key(number), Default::default(), None, "client").await?;
+    }
+    upload_master_to_set(world, key, FIRST_SET).await
+}
+
 #[test]
 fn late_records_of_a_failed_reset_do_not_reach_a_replacement_disk() -> Result<()> {
-    const RESTORE_DELAY: Duration = Duration::from_mins(10);
-    const CLOCK_OFFSET_MS: i64 = 12 * 60_000;
     /// Keeps the replacement disk blank until the late call has arrived.
     const CATCH_UP_DELAY: Duration = Duration::from_secs(8);
-    const FIRST_NODE: NodeId = NodeId(SET_SIZE as u32);
-    const SECOND_NODE: NodeId = NodeId(SET_SIZE as u32 + 1);
-    let delay_restoration = |sender, call: &Envelope| {
-        (sender == FIRST_NODE && call.method == RestoreRegisters::METHOD).then_some(RESTORE_DELAY)
-    };
     run_after_expansion(delay_restoration, async |world, key| {
-        upload_master_to_set(world, key, ADDED_SET).await?;
-        let empty_disk = |member| world.sets[0].replace_files(member, Snapshot::new_empty());
-        (0..SET_SIZE).for_each(empty_disk);
+        let arrival = run_failing_reset(world, key).await?;
+        // These disks have none of the promises of the failed reset.
+        (0..SET_SIZE).for_each(|member| world.sets[0].replace_files(member, Snapshot::new_empty()));
         sleep(SETTLING_TIME).await;
-        world.set_wrong_clock(FIRST_NODE, CLOCK_OFFSET_MS);
-        let arrival = Instant::now() + RESTORE_DELAY;
-        let result = get_node(world, FIRST_NODE).administration.reset_set(FIRST_SET).await;
-        ensure!(result.is_err(), "the reset succeeded without its records");
-        world.set_wrong_clock(FIRST_NODE, 0);
         get_node(world, SECOND_NODE).administration.reset_set(FIRST_SET).await?;
-        sleep(SETTLING_TIME).await;
-
-        // The key returns to its home, which the late forward would undo.
-        let gateway = get_node(world, NodeId(0)).gateway.clone();
-        gateway.delete_object(key, &DeleteRequest::default(), None).await?;
-        let other_key = |number| ObjectKey::new(&key.bucket, format!("other{number}"));
-        for number in 0..MAX_PLACEMENT_ATTEMPTS {
-            gateway.create_upload(&other_key(number), Default::default(), None, "client").await?;
-        }
-        let id = upload_master_to_set(world, key, FIRST_SET).await?;
+        let id = replace_master_on_home(world, key).await?;
 
         sleep_until(arrival - CATCH_UP_DELAY * 3 / 4).await;
         world.network.faults.lock().method_delays.insert(ListVersions::METHOD, CATCH_UP_DELAY);
         // The node keeps running, so that its connections deliver the late call.
-        empty_disk(SET_SIZE - 1);
+        world.sets[0].replace_files(LAST_MEMBER, Snapshot::new_empty());
         sleep(CATCH_UP_DELAY).await;
         world.network.faults.lock().method_delays.clear();
         sleep(SETTLING_TIME).await;
         check_object(world, SECOND_NODE, key, id).await
+    })
+}
+
+/// From the first `FormatDisk` on, keeps the last member from exchanging registers with its peers.
+fn isolate_last_member(world: &World, is_last_member_formatted: bool) {
+    let (last_node, is_isolated) = (world.sets[0].get_node(LAST_MEMBER), AtomicBool::new(false));
+    let delay_rule = move |sender, call: &Envelope| {
+        let is_delayed = match call.method {
+            ExchangeStarts::METHOD if is_isolated.load(Ordering::SeqCst) => {
+                sender == last_node || call.address?.member == LAST_MEMBER
+            }
+            FormatDisk::METHOD => {
+                is_isolated.store(true, Ordering::SeqCst);
+                let FormatDisk { address, .. } = call.decode_message().ok()?;
+                address.member == LAST_MEMBER && !is_last_member_formatted
+            }
+            _ => false,
+        };
+        is_delayed.then_some(ENDLESS_DELAY)
+    };
+    world.network.faults.lock().delay_rule = Some(Box::new(delay_rule));
+}
+
+/// Repeats a failed reset, and writes while the last member exchanges no registers with its peers.
+fn check_write_after_repeated_reset(
+    delay_rule: fn(NodeId, &Envelope) -> Option<Duration>,
+    is_last_member_formatted: bool,
+) -> Result<()> {
+    run_after_expansion(delay_rule, async |world, key| {
+        let arrival = run_failing_reset(world, key).await?;
+        // A blank disk discards its registers when it restarts.
+        for node in (0..LAST_MEMBER).map(|member| world.sets[0].get_node(member)) {
+            world.kill_node(node);
+            world.start_node(node);
+        }
+        sleep(SETTLING_TIME).await;
+        isolate_last_member(world, is_last_member_formatted);
+        let result = get_node(world, SECOND_NODE).administration.reset_set(FIRST_SET).await;
+        ensure!(result.is_ok() == is_last_member_formatted, "the reset returned {result:?}");
+        let id = replace_master_on_home(world, key).await?;
+
+        sleep_until(arrival + SETTLING_TIME).await;
+        world.network.faults.lock().delay_rule = None;
+        sleep(2 * SETTLING_TIME).await;
+        check_object(world, SECOND_NODE, key, id).await
+    })
+}
+
+#[test]
+fn late_records_on_a_disk_that_a_reset_left_blank_do_not_replace_a_later_write() -> Result<()> {
+    check_write_after_repeated_reset(delay_restoration, false)
+}
+
+#[test]
+fn records_that_a_failed_reset_left_on_one_disk_do_not_replace_a_later_write() -> Result<()> {
+    let reach_only_last_member = |sender, call: &Envelope| {
+        (find_restored_member(sender, call)? != LAST_MEMBER).then_some(ENDLESS_DELAY)
+    };
+    check_write_after_repeated_reset(reach_only_last_member, true)
+}
+
+#[test]
+fn record_of_a_survivor_does_not_replace_a_write_after_the_reset() -> Result<()> {
+    run_after_expansion(
+        |_, _| None,
+        async |world, key| {
+            replace_master_on_home(world, key).await?;
+            world.set_wrong_clock(FIRST_NODE, CLOCK_OFFSET_MS);
+            let gateway = get_node(world, FIRST_NODE).gateway.clone();
+            gateway.delete_object(key, &DeleteRequest::default(), None).await?;
+            world.set_wrong_clock(FIRST_NODE, 0);
+            sleep(SETTLING_TIME).await;
+            let empty_disk = |member| world.sets[0].replace_files(member, Snapshot::new_empty());
+            (0..LAST_MEMBER).for_each(empty_disk);
+            sleep(SETTLING_TIME).await;
+            isolate_last_member(world, true);
+            // The survivor cannot catch up, so it does not vote.
+            world.kill_node(world.sets[0].get_node(LAST_MEMBER));
+            world.start_node(world.sets[0].get_node(LAST_MEMBER));
+            sleep(SETTLING_TIME).await;
+            get_node(world, SECOND_NODE).administration.reset_set(FIRST_SET).await?;
+            sleep(SETTLING_TIME).await;
+            let id = upload_master_to_set(world, key, ADDED_SET).await?;
+
+            world.network.faults.lock().delay_rule = None;
+            sleep(2 * SETTLING_TIME).await;
+            check_object(world, SECOND_NODE, key, id).await
+        },
+    )
+}
+
+#[test]
+fn claim_that_a_failed_reset_copied_from_a_survivor_does_not_make_a_second_owner() -> Result<()> {
+    let delay_scans = |sender, call: &Envelope| {
+        (sender == FIRST_NODE && call.method == ScanClaims::METHOD).then_some(ENDLESS_DELAY)
+    };
+    run_after_expansion(delay_scans, async |world, key| {
+        let set = &world.sets[1];
+        upload_master_to_set(world, key, ADDED_SET).await?;
+        sleep(SETTLING_TIME).await;
+        let outdated_files = set.drives[LAST_MEMBER].take_snapshot(1.0);
+        replace_master_on_home(world, key).await?;
+        (0..LAST_MEMBER).for_each(|member| set.replace_files(member, Snapshot::new_empty()));
+        set.replace_files(LAST_MEMBER, outdated_files);
+        sleep(SETTLING_TIME).await;
+        let result = get_node(world, FIRST_NODE).administration.reset_set(ADDED_SET).await;
+        ensure!(result.is_err(), "the reset succeeded without its scans");
+        set.replace_files(LAST_MEMBER, Snapshot::new_empty());
+        sleep(SETTLING_TIME).await;
+
+        let node = get_node(world, SECOND_NODE);
+        node.administration.reset_set(ADDED_SET).await?;
+        sleep(SETTLING_TIME).await;
+        let record: KeyRecord =
+            node.cluster.get_set(ADDED_SET).read_register(RegisterId::for_key(key)).await?;
+        ensure!(!record.is_owner(false), "set 1 owns a key that has returned to its home");
+        Ok(())
     })
 }

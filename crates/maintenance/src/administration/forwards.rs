@@ -13,7 +13,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Administration;
-use super::lost_set::{LostSet, RESTORE_BATCH_LENGTH, scan_member};
+use super::lost_set::{LostSet, RESTORE_BATCH_LENGTH, replace_record, scan_member};
 
 const KEY_CONCURRENCY: usize = 64;
 
@@ -69,7 +69,7 @@ impl Administration {
                     }
                     (Correction::Claim, _) => record.restore_claim(None),
                 }
-                Ok::<_, StoreError>((id, self.replace_record(state, &record)))
+                Ok::<_, StoreError>((id, replace_record(state, &record)))
             };
             target.store_states(try_join_all(batch.iter().map(correct_register)).await?).await?;
         }
@@ -94,9 +94,9 @@ impl Administration {
 }
 
 impl LostSet {
-    /// Returns the keys of `home`, or of any home, that some survivor claims.
+    /// Returns the keys of `home`, or of any home, that some disk claims.
     async fn list_claims(&self, home: Option<SetId>) -> Result<BTreeSet<RegisterId>, StoreError> {
-        let rows = self.scan_survivors(format_claim_scope(home).into()).await?;
+        let rows = self.scan_members(format_claim_scope(home).into()).await?;
         Ok(rows.into_iter().map(|row| row.register).collect())
     }
 

@@ -1,13 +1,17 @@
 //! Reads and corrects the registers of a set that has no quorum.
 //!
-//! A corrected record goes to the blank disks before they are formatted, with a higher ballot than
-//! any survivor has. Every later quorum includes one of those disks.
+//! Every later quorum includes one of the disks that are blank now. Before they are formatted, they
+//! therefore copy the survivors' registers, and promise a corrected record's ballot before any disk
+//! gets that record. A later change then takes precedence whatever the clocks, even over a record
+//! that only one disk has.
 
 use barrow_consensus::{AcceptorState, Ballot};
 use barrow_disk::DiskState;
 use barrow_disk::registers::IndexRow;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{DiskScan, ReadCopies, RestoreRegisters, ScanClaims};
+use barrow_protocol::messages::{
+    DiskScan, MergeSurvivor, ReadCopies, RestoreRegisters, ScanClaims,
+};
 use barrow_protocol::records::{RegisterRecord, decode_record, encode_record};
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, SetClient};
@@ -15,8 +19,6 @@ use barrow_types::{Incarnation, MemberIndex, MemberSet, RegisterId};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
-
-use super::Administration;
 
 /// Registers that one call stores on a blank disk.
 pub(super) const RESTORE_BATCH_LENGTH: usize = 64;
@@ -28,26 +30,20 @@ pub(super) struct LostSet {
     pub blank_incarnations: Vec<(MemberIndex, Incarnation)>,
 }
 
-impl Administration {
-    /// Returns a state with `record` that takes precedence over the survivors' `state`.
-    pub(super) fn replace_record(
-        &self,
-        mut state: AcceptorState,
-        record: &impl RegisterRecord,
-    ) -> AcceptorState {
-        let environment = &self.cluster.environment;
-        let counter = state.promised.counter.max(environment.get_unix_time_ms()) + 1;
-        state.promised = Ballot::new(counter, environment.generate_u64());
-        state.accepted.ballot = state.promised;
-        state.accepted.value.payload = encode_record(record);
-        state
-    }
+/// Returns the survivors' `state` with `record`, for [`LostSet::store_states`].
+pub(super) fn replace_record(
+    mut state: AcceptorState,
+    record: &impl RegisterRecord,
+) -> AcceptorState {
+    state.accepted.value.payload = encode_record(record);
+    state
 }
 
 impl LostSet {
-    /// Returns the index rows of all survivors whose keys start with `prefix`.
-    pub async fn scan_survivors(&self, prefix: Bytes) -> Result<Vec<IndexRow>, StoreError> {
-        let scans = self.survivors.iter().map(|member| scan_member(&self.set, member, &prefix));
+    /// Returns the index rows of all disks whose keys start with `prefix`. A blank disk may have
+    /// copied them from a survivor that has been lost since.
+    pub async fn scan_members(&self, prefix: Bytes) -> Result<Vec<IndexRow>, StoreError> {
+        let scans = MemberSet::ALL.iter().map(|member| scan_member(&self.set, member, &prefix));
         let scans = self.require_all(join_all(scans).await)?;
         Ok(scans.into_iter().flat_map(|(rows, _)| rows).collect())
     }
@@ -67,15 +63,51 @@ impl LostSet {
         Ok((state, record))
     }
 
-    /// Stores `states` on every blank disk.
+    /// Copies the registers of every survivor to every blank disk.
+    pub async fn merge_survivors(&self) -> Result<(), StoreError> {
+        for survivor in self.survivors.iter() {
+            let replies = self.set.call_members(!self.survivors, &MergeSurvivor(survivor));
+            self.require_all(replies.map(|(_, reply)| reply).collect::<Vec<_>>().await)?;
+        }
+        Ok(())
+    }
+
+    /// Stores the values of `states` on every blank disk, with a ballot above those of the survivors
+    /// and of every failed reset.
     pub async fn store_states(
         &self,
-        states: Vec<(RegisterId, AcceptorState)>,
+        mut states: Vec<(RegisterId, AcceptorState)>,
     ) -> Result<(), StoreError> {
+        let create_promises = |promised| {
+            let promise = AcceptorState { promised, ..AcceptorState::default() };
+            states.iter().map(|&(id, _)| (id, promise.clone())).collect()
+        };
+        let highest = states.iter().map(|(_, state)| state.promised).max().unwrap_or_default();
+        let highest = self.send_states(create_promises(highest)).await?;
+        // The clock also outranks an old disk that returns after the reset.
+        let environment = &self.set.environment;
+        let counter = highest.counter.max(environment.get_unix_time_ms()) + 1;
+        let ballot = Ballot::new(counter, environment.generate_u64());
+        self.send_states(create_promises(ballot)).await?;
+        // A blank disk forgets its promise when it restarts. This call proves that all had theirs at
+        // the same time, so another reset cannot have finished before one of them arrived.
+        self.send_states(Vec::new()).await?;
+        for (_, state) in &mut states {
+            (state.promised, state.accepted.ballot) = (ballot, ballot);
+        }
+        self.send_states(states).await.map(drop)
+    }
+
+    /// Merges `states` into every blank disk, and returns their highest promise in those registers.
+    async fn send_states(
+        &self,
+        states: Vec<(RegisterId, AcceptorState)>,
+    ) -> Result<Ballot, StoreError> {
         let calls = self.blank_incarnations.iter().map(|&(member, incarnation)| {
             self.set.call_member(member, &RestoreRegisters { incarnation, states: states.clone() })
         });
-        self.require_all(join_all(calls).await).map(drop)
+        let replies = self.require_all(join_all(calls).await)?;
+        Ok(replies.iter().map(|reply| reply.value).max().unwrap_or_default())
     }
 
     fn require_all<T>(&self, replies: Vec<Result<T, CallError>>) -> Result<Vec<T>, StoreError> {

@@ -15,7 +15,7 @@ use barrow_types::RegisterId;
 use futures::future::try_join_all;
 
 use super::Administration;
-use super::lost_set::{LostSet, RESTORE_BATCH_LENGTH};
+use super::lost_set::{LostSet, RESTORE_BATCH_LENGTH, replace_record};
 
 impl Administration {
     /// Stores the records on the blank disks of `target`. `lost` are all lost sets, including
@@ -37,12 +37,12 @@ impl Administration {
         // An empty list would replace that of an old disk which returns later.
         if !key_ids.is_empty() {
             let add_keys = |record: &mut RevocationRecord| record.key_ids.extend(key_ids);
-            states.push(self.correct_record(target, REVOCATIONS_REGISTER, add_keys).await?);
+            states.push(target.correct_record(REVOCATIONS_REGISTER, add_keys).await?);
         }
         for (number, expansion) in (1..).zip(self.cluster.list_expansions()) {
             let id = ExpansionRecord::get_register_id(number);
             let merge = |record: &mut ExpansionRecord| record.merge_record(&expansion);
-            states.push(self.correct_record(target, id, merge).await?);
+            states.push(target.correct_record(id, merge).await?);
         }
         target.store_states(states).await?;
 
@@ -50,7 +50,7 @@ impl Administration {
         let mut names = self.gateway.list_bucket_names(&live_ids, &live_ids).await?;
         // A survivor may still have a bucket that has been deleted.
         for scope in [BUCKET_SCOPE, BUCKET_COPY_SCOPE] {
-            let rows = target.scan_survivors(scope.into()).await?;
+            let rows = target.scan_members(scope.into()).await?;
             names.extend(rows.iter().map(|row| parse_indexed_key(&row.key[scope.len()..])));
         }
         for batch in Vec::from_iter(names).chunks(RESTORE_BATCH_LENGTH) {
@@ -79,7 +79,7 @@ impl Administration {
         }
         if home.id != target.set.id {
             let merge = |copy: &mut BucketCopy| _ = copy.merge_record(latest.get_record());
-            return self.correct_record(target, copy_id, merge).await;
+            return target.correct_record(copy_id, merge).await;
         }
         let restore = |record: &mut BucketRecord| {
             if record.is_behind(&latest) {
@@ -88,18 +88,19 @@ impl Administration {
                 record.restore_from(&latest);
             }
         };
-        self.correct_record(target, id, restore).await
+        target.correct_record(id, restore).await
     }
+}
 
+impl LostSet {
     /// Applies `change` to the survivors' record, and returns the state for the blank disks.
     async fn correct_record<R: RegisterRecord>(
         &self,
-        target: &LostSet,
         id: RegisterId,
         change: impl FnOnce(&mut R),
     ) -> Result<(RegisterId, AcceptorState), StoreError> {
-        let (state, mut record) = target.read_surviving_record(id).await?;
+        let (state, mut record) = self.read_surviving_record(id).await?;
         change(&mut record);
-        Ok((id, self.replace_record(state, &record)))
+        Ok((id, replace_record(state, &record)))
     }
 }

@@ -1,8 +1,8 @@
 //! The load of a set, and the keys that it owns for other sets.
 
-use barrow_consensus::AcceptorState;
+use barrow_consensus::{AcceptorState, Ballot};
 use barrow_disk::STALL_THRESHOLD;
-use barrow_types::{Incarnation, RegisterId};
+use barrow_types::{Incarnation, MemberIndex, RegisterId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -64,7 +64,20 @@ impl DiskCall for ScanClaims {
     type Reply = DiskScan;
 }
 
+/// Makes a blank disk of a lost set copy the registers of this member, before it is formatted.
+#[derive(Serialize, Deserialize)]
+pub struct MergeSurvivor(pub MemberIndex);
+
+impl DiskCall for MergeSurvivor {
+    const METHOD: &str = "placement.merge_survivor";
+    /// A repeated call copies only what the disk still lacks.
+    const TIMEOUT: Duration = Duration::from_mins(10);
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = ();
+}
+
 /// Stores registers on a blank disk of a lost set, before it is formatted. Any other disk refuses.
+/// Returns the highest ballot that the disk has promised in any of these registers.
 #[derive(Serialize, Deserialize)]
 pub struct RestoreRegisters {
     /// The disk that the reset found. A late call must not reach one that has replaced it since.
@@ -75,5 +88,5 @@ pub struct RestoreRegisters {
 impl DiskCall for RestoreRegisters {
     const METHOD: &str = "placement.restore_registers";
     const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = ();
+    type Reply = Ballot;
 }

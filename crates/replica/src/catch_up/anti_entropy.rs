@@ -50,7 +50,7 @@ impl Replica {
         }
     }
 
-    async fn compare_with_peer(&self, peer: MemberIndex) -> Result<(), CallError> {
+    pub(crate) async fn compare_with_peer(&self, peer: MemberIndex) -> Result<(), CallError> {
         let summary = self.set.call_member(peer, &ExchangeStarts(StartVector::default())).await?;
         self.merge_peer(peer, summary.value).await
     }
