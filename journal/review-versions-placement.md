@@ -144,3 +144,25 @@ The correction of the other clocks is as strict as the promise: it happens only 
 were wrong, and only after the checks against early expiry. But a restart or a clock jump ended the
 offset of 10 years, so those seeds expired nothing under it. The offset is now set again after the
 faults. The seeds lock only by legal holds; retention under a wrong clock has one test, without faults.
+
+# Fourth review: what changes while an expiry pauses
+
+A fourth engineer read the third review's fixes, the key's record, lifecycle, the sweep and the listing.
+Both findings have a simulation test that failed before the fix.
+
+| | Interleaving | Effect | Fix |
+|---|---|---|---|
+| 1 (known) | An expiry pauses after it has read the lock. A hold is set, the rule is removed, and the hold is released | The version is deleted, although it was locked until the rule's removal | The key counts the changes of its noncurrent versions' locks, and the swap confirms the count that was read durably before the rule |
+| 2 | An expiry of a current object pauses after it has read its rule. The rule is removed, and versioning is suspended | Its delete marker replaces the `null` version for good. Under the rule it would have kept it | The swap confirms the versioning state that was read with the rule |
+
+Both combined a rule from one time with a state from another. Now the lock and the versioning state of
+the swap are those at the read of the rule.
+
+| Option for finding 1 | Result |
+|---|---|
+| Read the rule, the lock and the rule again | Misses a pause after the last read |
+| Compare the lock's value in the swap | Misses a hold that is off, on and off again, which the test uses |
+| Compare the key's last revision | Concurrent expiries and writes of one key would refuse each other |
+| **Count the changes of locks** | Chosen. The count is read from the record, so none that returns after a reset can block expiry. A change of another version's lock during an expiry defers it to the next pass |
+
+An expiry can still finish after its rule is removed, with exactly the effect that it had under the rule.

@@ -12,9 +12,9 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::DiskScan;
 use barrow_protocol::records::{
     ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ALL_UPLOADS_SCOPE, BucketInfo, DeleteRequest,
-    ExpectedVersion, Expirable, HistorySummary, LifecycleRule, ObjectSummary, VersionSummary,
-    decode_summary, format_history_scope, format_object_scope, format_upload_scope,
-    format_version_scope, parse_indexed_key,
+    ExpectedVersion, Expirable, HistorySummary, KeyRecord, LifecycleRule, ObjectSummary,
+    VersionLabel, VersionSummary, WritePolicy, decode_summary, format_history_scope,
+    format_object_scope, format_upload_scope, format_version_scope, parse_indexed_key,
 };
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::scan_names;
@@ -52,7 +52,7 @@ impl Scope {
 }
 
 enum Expiry {
-    Version(DeleteRequest),
+    Version { label: VersionLabel, replaced: Option<Timestamp> },
     Upload(RegisterId, UploadId),
 }
 
@@ -138,21 +138,7 @@ impl MaintainedReplica {
     ) -> DiskResult<Vec<(Expirable, Expiry)>> {
         let is_expired =
             |item| rule.is_expired(&key.key, item, now, self.config.garbage.lifecycle_day);
-        let expire_version = |item, label, replaced| {
-            let must_be_only_version = matches!(item, Expirable::OnlyDeleteMarker(_));
-            let expected = ExpectedVersion { label, replaced, must_be_only_version };
-            // A current object expires as if a client deleted it.
-            let is_named = !matches!(item, Expirable::CurrentObject(_));
-            let version = is_named.then(|| expected.label.get_unique_id());
-            (
-                item,
-                Expiry::Version(DeleteRequest {
-                    version,
-                    expected: Some(expected),
-                    ..Default::default()
-                }),
-            )
-        };
+        let expire_version = |item, label, replaced| (item, Expiry::Version { label, replaced });
         let mut candidates = Vec::new();
         match scope {
             Scope::Objects => {
@@ -208,17 +194,24 @@ impl MaintainedReplica {
         now: Timestamp,
     ) -> Result<(), SweepError> {
         // The lock is read first, because it may be released right after the rule is removed.
-        if let (Expirable::NoncurrentVersion(_), Expiry::Version(request)) = (item, &expiry)
-            && let Some(ExpectedVersion { label, .. }) = request.expected
-            && let Some(version) = self.set.read_version(UploadRef::new(key, label.upload)).await?
-            && version.object.is_some_and(|it| !it.attributes.lock.permits_deletion(now, false))
-        {
-            return Ok(());
+        let mut lock_change_count = 0;
+        if let Expiry::Version { label, .. } = expiry {
+            let (register, id) = (RegisterId::for_key(key), Some(label.get_unique_id()));
+            let mut record: KeyRecord = self.set.read_durable_register(register).await?;
+            lock_change_count = record.get_lock_change_count();
+            let view = self.set.read_archive(register, &mut record, id).await?;
+            let version = record.find_version(id, &view).map_err(StoreError::from)?;
+            if let Expirable::NoncurrentVersion(_) = item
+                && let Some(object) = version.and_then(|it| it.object)
+                && !object.attributes.lock.permits_deletion(now, false)
+            {
+                return Ok(());
+            }
         }
         // A pass can take hours, and must not outlive a rule that has been removed.
-        let rules = self.find_bucket(&key.bucket).await?.map(|bucket| bucket.settings.lifecycle);
+        let Some(bucket) = self.find_bucket(&key.bucket).await? else { return Ok(()) };
         let day = self.config.garbage.lifecycle_day;
-        let mut rules = rules.iter().flatten();
+        let mut rules = bucket.settings.lifecycle.iter();
         let Some(rule) = rules.find(|rule| rule.is_expired(&key.key, item, now, day)) else {
             return Ok(());
         };
@@ -227,13 +220,26 @@ impl MaintainedReplica {
             ..AuditedDeletion::new(operation, key)
         };
         let kind = match expiry {
-            Expiry::Version(request) => {
+            Expiry::Version { label, replaced } => {
+                // A current object expires as if a client deleted it.
+                let is_named = !matches!(item, Expirable::CurrentObject(_));
+                let request = DeleteRequest {
+                    version: is_named.then(|| label.get_unique_id()),
+                    expected: Some(ExpectedVersion {
+                        label,
+                        replaced,
+                        must_be_only_version: matches!(item, Expirable::OnlyDeleteMarker(_)),
+                        lock_change_count,
+                        versioning: WritePolicy::new(&bucket, now).state,
+                    }),
+                    ..Default::default()
+                };
                 let result = self.gateway.delete_object(key, &request, None).await;
-                // The version has changed since it was read.
+                // The state has changed since it was read. The next pass decides again.
                 if matches!(result, Err(StoreError::Locked | StoreError::PreconditionFailed)) {
                     return Ok(());
                 }
-                let version = request.expected.map(|it| it.label.get_version_id());
+                let version = Some(label.get_version_id());
                 AuditedDeletion { version, ..create_audit("ExpireObject") }
                     .record_deletion(&result);
                 result?;

@@ -163,7 +163,13 @@ impl State {
                 let label = self.initial[index];
                 let target = self.find_expected(label);
                 let replaced = Some(INITIAL_TIME);
-                let expected = ExpectedVersion { label, replaced, must_be_only_version: false };
+                let expected = ExpectedVersion {
+                    label,
+                    replaced,
+                    must_be_only_version: false,
+                    lock_change_count: self.key.get_lock_change_count(),
+                    versioning: policy.state,
+                };
                 let request = DeleteRequest {
                     version: Some(label.get_version_id()),
                     expected: (operation == Expire(index)).then_some(expected),

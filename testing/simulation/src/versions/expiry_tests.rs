@@ -1,9 +1,11 @@
 //! A version expires only under a rule that was durable while the version was unlocked.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketSettings, LifecycleRule};
-use barrow_types::{ObjectKey, RegisterId};
+use barrow_protocol::records::{AttributeChange, BucketSettings, LifecycleRule};
+use barrow_types::{ObjectKey, RegisterId, VersionId};
 use tokio::time::sleep;
 
 use super::pause_tests::{find_seed, put_object};
@@ -14,6 +16,8 @@ use crate::world::{DriveFaults, LIFECYCLE_DAY};
 
 /// Enough that a pass is still running when the test sees its first deletion.
 const HELD_VERSION_COUNT: usize = 64;
+/// More than a pass expires at a time.
+const DUE_VERSION_COUNT: usize = 24;
 
 #[test]
 fn paused_expiry_spares_a_version_that_is_released_after_its_rule_is_removed() -> Result<()> {
@@ -43,6 +47,95 @@ fn paused_expiry_spares_a_version_that_is_released_after_its_rule_is_removed() -
         }
         Ok(())
     })
+}
+
+#[test]
+fn paused_expiry_spares_a_version_that_is_held_until_its_rule_is_removed() -> Result<()> {
+    run_in_world(find_seed(|world| world.nodes.len() == 12)?, async |workload| {
+        let (world, clients) = (workload.world, &start_clients(workload).await?);
+        for _ in 0..=DUE_VERSION_COUNT {
+            clients.put_object(false).await?;
+        }
+        let ids: Vec<_> = clients.list_versions().await?.iter().map(|it| it.id).collect();
+        let set = &world.sets[world.get_home(&clients.key).0 as usize];
+        let coordinator = world.get_endpoint(set.get_node(0)).process;
+        let gateway = world.get_endpoint(set.get_node(1)).node.gateway.clone();
+        let set_hold = async |id, is_held| {
+            let change = AttributeChange::LegalHold(is_held);
+            gateway.change_attributes(&clients.key, Some(id), &change, None).await
+        };
+        // The locks then have the same value before and after the pause.
+        for &id in &ids {
+            set_hold(id, false).await?;
+        }
+        sleep(2 * LIFECYCLE_DAY).await;
+        set_rules(clients, vec![LifecycleRule { expiration: None, ..create_rule(1) }]).await?;
+        while gateway.open_version(&clients.key, Some(ids[1])).await.is_ok() {}
+
+        coordinator.pause();
+        let mut held = Vec::new();
+        for &id in &ids[1..] {
+            match set_hold(id, true).await {
+                Err(StoreError::NoSuchVersion) => {}
+                result => held.push(result.map(|_| id)?),
+            }
+        }
+        ensure!(!held.is_empty(), "the pass ended before the pause");
+        set_rules(clients, Vec::new()).await?;
+        for &id in &held {
+            set_hold(id, false).await?;
+        }
+        coordinator.resume();
+        sleep(LIFECYCLE_DAY).await;
+        for id in held {
+            gateway.open_version(&clients.key, Some(id)).await.context("a version has expired")?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn paused_expiry_keeps_a_null_version_if_versioning_is_suspended_after_its_rule_is_removed()
+-> Result<()> {
+    let seed = find_seed(|world| world.nodes.len() == 12 && world.sets.len() == 1)?;
+    let run_with_pause = |offset| {
+        run_in_world(seed, async |workload| {
+            let (world, set) = (workload.world, &workload.world.sets[0]);
+            start_clients(workload).await?;
+            let coordinator = world.get_endpoint(set.get_node(0)).process;
+            let gateway = world.get_endpoint(set.get_node(1)).node.gateway.clone();
+            let configure_bucket = async |is_versioning_enabled, rules: &[LifecycleRule]| {
+                let change = |settings: &mut BucketSettings| {
+                    settings.lifecycle = rules.to_vec();
+                    settings.set_versioning(is_versioning_enabled)
+                };
+                gateway.change_bucket_settings("nulls", None, change).await
+            };
+            let create_key = |index| ObjectKey::new("nulls", format!("key-{index:02}"));
+            let keys: Vec<_> = (0..DUE_VERSION_COUNT).map(create_key).collect();
+            gateway.create_bucket("nulls", "owner").await?;
+            for key in &keys {
+                put_object(world, key).await?;
+            }
+            sleep(2 * LIFECYCLE_DAY).await;
+            let rule = LifecycleRule { noncurrent_days: None, ..create_rule(1) };
+            configure_bucket(true, &[rule]).await?;
+            while gateway.open_object(&keys[0]).await.is_ok() {}
+
+            sleep(offset).await;
+            coordinator.pause();
+            configure_bucket(true, &[]).await?;
+            configure_bucket(false, &[]).await?;
+            coordinator.resume();
+            sleep(LIFECYCLE_DAY).await;
+            for key in &keys {
+                let lookup = gateway.open_version(key, Some(VersionId::Null)).await;
+                lookup.with_context(|| format!("{key} is deleted after a pause at {offset:?}"))?;
+            }
+            Ok(())
+        })
+    };
+    (0..40).step_by(5).map(Duration::from_millis).try_for_each(run_with_pause)
 }
 
 #[test]

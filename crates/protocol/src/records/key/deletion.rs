@@ -7,7 +7,7 @@ use super::history::ArchiveView;
 use super::{CompletionEpoch, KeyError, KeyRecord};
 use crate::records::bucket::VersioningStatus;
 use crate::records::conditions::WriteConditions;
-use crate::records::version::{Version, VersionLabel, WritePolicy};
+use crate::records::version::{Version, VersionLabel, VersioningState, WritePolicy};
 
 /// The default value is a plain DeleteObject.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -27,6 +27,11 @@ pub struct ExpectedVersion {
     pub label: VersionLabel,
     pub replaced: Option<Timestamp>,
     pub must_be_only_version: bool,
+    /// [`KeyRecord::get_lock_change_count`] before the rule was read. The version may otherwise have
+    /// been locked until the rule's removal.
+    pub lock_change_count: u64,
+    /// Read together with the rule. A later suspension would make the expiry delete a null version.
+    pub versioning: VersioningState,
 }
 
 /// The answer to a deletion.
@@ -58,7 +63,7 @@ impl KeyRecord {
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
         let target = self.find_version(request.version, view)?;
-        self.check_expectation(request, target.as_ref(), view)?;
+        self.check_expectation(request, target.as_ref(), policy, view)?;
         let status = self.adopt_policy(policy);
         let keeps_versions = status != VersioningStatus::Unversioned
             || self.history.as_ref().is_some_and(|history| history.may_have_noncurrent());
@@ -89,13 +94,17 @@ impl KeyRecord {
         &self,
         request: &DeleteRequest,
         target: Option<&Version>,
+        policy: &WritePolicy,
         view: &ArchiveView,
     ) -> Result<(), KeyError> {
         if let Some(object) = target.and_then(|version| version.object.as_ref()) {
             request.conditions.check_etag(Some(&object.etag))?;
         }
         let Some(expected) = request.expected else { return Ok(()) };
-        if target.is_none_or(|it| (it.label, it.replaced) != (expected.label, expected.replaced)) {
+        if target.is_none_or(|it| (it.label, it.replaced) != (expected.label, expected.replaced))
+            || self.get_lock_change_count() != expected.lock_change_count
+            || policy.state != expected.versioning
+        {
             return Err(KeyError::PreconditionFailed);
         }
         match self.history.as_ref().filter(|_| expected.must_be_only_version) {

@@ -38,6 +38,8 @@ pub(super) struct History {
     pub null_label: Option<VersionLabel>,
     /// Whether the current version has been noncurrent, so that it has or may get a register.
     pub is_current_restored: bool,
+    /// How often the lock of a noncurrent version has been changed.
+    pub lock_change_count: u64,
     last_revision: u64,
     /// In ascending revision, at most one for each version.
     updates: Vec<VersionUpdate>,

@@ -54,6 +54,10 @@ impl KeyRecord {
         self.history.as_deref().map_or(0, History::get_eviction_count)
     }
 
+    pub fn get_lock_change_count(&self) -> u64 {
+        self.history.as_deref().map_or(0, |history| history.lock_change_count)
+    }
+
     /// Forgets the update with `revision`, which 9 disks must have accepted in its own register.
     pub fn evict_update(&mut self, revision: u64) {
         if let Some(history) = &mut self.history {
@@ -133,7 +137,10 @@ impl KeyRecord {
         // A writer that still believes versioning to be off must not replace a locked null version.
         self.adopt_policy(policy);
         match &mut self.history {
-            Some(history) if version.replaced.is_some() => history.add_update(label, Some(version)),
+            Some(history) if version.replaced.is_some() => {
+                history.lock_change_count += u64::from(!matches!(change, AttributeChange::Tags(_)));
+                history.add_update(label, Some(version));
+            }
             _ => self.object = version.object,
         }
         Ok(label)
