@@ -15,8 +15,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const START_DURATION: Duration = Duration::from_secs(2);
 /// A set that was avoided as slow gets one upload again after this long, which measures it anew.
 const RATE_LIFETIME: Duration = Duration::from_mins(2);
-/// The weight of the newest part in the moving average of the time per byte.
-const RATE_WEIGHT: f64 = 1.0 / 16.0;
+/// The parts that the moving average of the time per byte spans.
+const AVERAGED_PART_COUNT: u32 = 16;
 
 struct ActiveUpload {
     last_activity: Instant,
@@ -30,6 +30,8 @@ pub struct ActiveUploads {
     uploads: BTreeMap<RegisterId, ActiveUpload>,
     /// Seconds per byte, and when they were last measured.
     pub write_cost: Option<(f64, Instant)>,
+    /// The parts since `write_cost` last expired.
+    measured_count: u32,
 }
 
 impl ActiveUploads {
@@ -50,10 +52,19 @@ impl ActiveUploads {
             upload.last_activity = now;
         }
         if let Some(rate) = report.load.write_rate {
-            let cost = 1.0 / rate.bytes_per_second.max(1) as f64;
-            let previous = self.get_recent_write_cost().unwrap_or(cost);
-            self.write_cost = Some((previous + (cost - previous) * RATE_WEIGHT, now));
+            self.record_write_cost(1.0 / rate.bytes_per_second.max(1) as f64);
         }
+    }
+
+    /// An idle disk's first estimates can be several times too fast, and each later one includes
+    /// their transfers. So the average starts only once they are past.
+    fn record_write_cost(&mut self, cost: f64) {
+        let previous = self.get_recent_write_cost();
+        self.measured_count = previous.map_or(1, |_| self.measured_count.saturating_add(1));
+        let previous =
+            previous.filter(|_| self.measured_count > AVERAGED_PART_COUNT).unwrap_or(cost);
+        let average = previous + (cost - previous) / f64::from(AVERAGED_PART_COUNT);
+        self.write_cost = Some((average, Instant::now()));
     }
 
     pub fn record_upload_end(&mut self, register: RegisterId) {
@@ -96,6 +107,18 @@ impl ActiveUploads {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn first_cost_does_not_bias_the_average_and_a_later_outlier_is_damped() {
+        let mut active = ActiveUploads::default();
+        active.record_write_cost(0.0);
+        for _ in 1..AVERAGED_PART_COUNT {
+            active.record_write_cost(16.0);
+            assert_eq!(active.get_recent_write_cost(), Some(16.0));
+        }
+        active.record_write_cost(0.0);
+        assert_eq!(active.get_recent_write_cost(), Some(15.0));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn uploads_count_from_their_reservation_until_they_end_or_idle() {
