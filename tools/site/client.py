@@ -43,11 +43,11 @@ def wait_until(description: str, deadline: float, condition: Callable[[], bool])
 
 def send_bucket_request(site: Site, query: str, *curl_options: str) -> bool:
     secret = (site.config_path.parent / "secrets/admin.key").read_text().strip()
-    node = site.nodes[0]
-    command = ["curl", "--silent", "--fail", "--noproxy", "*", "--cacert", str(site.ca_path)]
+    command = ["curl", "--silent", "--fail", "--noproxy", "*"]
+    command += ["--cacert", str(site.ca_path)] if site.ca_path else []
     command += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{site.admin_key_id}:{secret}"]
     command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", *curl_options]
-    url = f"https://{node['host']}:{node.get('s3_port', 9000)}/{BUCKET}{query}"
+    url = site.format_url(site.nodes[0], BUCKET + query)
     return subprocess.run([*command, url], check=False, stdout=subprocess.DEVNULL).returncode == 0
 
 

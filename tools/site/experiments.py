@@ -16,6 +16,7 @@ SITE_CLIENT_COUNT = 400
 SITE_READER_COUNT = 96
 DATA_SHARD_FRACTION = 8 / 12
 KIB = 1 << 10
+DEFAULT_S3_PORT = 9000
 # Seconds before the load at which the hosts read the layout, the faults begin, and the readers'
 # objects are uploaded. Placement would remember the rate of an upload before the caps.
 PLAN_LEAD_S, FAULT_LEAD_S, READER_LEAD_S = 24, 21, 17
@@ -74,7 +75,7 @@ EXPERIMENTS = {
     "random": Experiment("24-72", 210, duration_seconds=160, warmup_seconds=60, faults=RANDOM),
     # The operator adds nodes, restarts them or cuts their power meanwhile.
     "operations": Experiment("16-48", 370, duration_seconds=285, disk_bytes_per_s=1_500_000),
-    # Light enough for four nodes on one machine.
+    # Light enough for five nodes on one machine.
     "scaling": Experiment(
         "16-96",
         135,
@@ -97,7 +98,11 @@ class Site:
         self.nodes: list[dict[str, Any]] = config["nodes"]
         self.admin_key_id: str = config["access_keys"][0]["id"]
         self.disk_count = sum(len(node["disks"]) for node in self.nodes)
-        self.ca_path = config_path.parent / "tls/ca.crt"
+        self.ca_path = config_path.parent / "tls/ca.crt" if "tls" in config else None
+
+    def format_url(self, node: dict[str, Any], path: str) -> str:
+        scheme = "https" if self.ca_path else "http"
+        return f"{scheme}://{node['host']}:{node.get('s3_port', DEFAULT_S3_PORT)}/{path}"
 
     def build_command(self, *arguments: str) -> list[str]:
         return [self.binary, *arguments, f"--config={self.config_path}"]

@@ -23,7 +23,8 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--binary", default="barrow", help="the build that the nodes will run")
     options, init_options = parser.parse_known_args()
-    command = [options.binary, "cluster", "init", f"--dir={options.dir}", "--tls-names=localhost"]
+    command = [options.binary, "cluster", "init", f"--dir={options.dir}"]
+    command += [] if "--no-tls" in init_options else ["--tls-names=localhost"]
     subprocess.run([*command, *(f"--set={it}" for it in SETTINGS), *init_options], check=True)
     secret_path = options.dir / f"secrets/{UPLOAD_KEY}.key"
     secret_path.touch(mode=0o600)

@@ -11,7 +11,8 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-DEFAULT_S3_PORT = 9000
+from experiments import Site
+
 SCRAPE_TIMEOUT_S = 2
 # Indexes into /proc/PID/stat, counted from the field after the command name.
 USER_TIME, SYSTEM_TIME, THREAD_COUNT, RESIDENT_PAGES = 11, 12, 17, 21
@@ -30,13 +31,13 @@ def read_process_usage(pid: int) -> Sample:
     }
 
 
-def scrape_metrics(node: dict[str, Any], ca_path: Path) -> Sample:
+def scrape_metrics(site: Site, node: dict[str, Any]) -> Sample:
     """Return each counter and gauge of `node`, summed over its labels."""
     opener = urllib.request.build_opener(
         urllib.request.ProxyHandler({}),
-        urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_path)),
+        urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=site.ca_path)),
     )
-    url = f"https://{node['host']}:{node.get('s3_port', DEFAULT_S3_PORT)}/_barrow/metrics"
+    url = site.format_url(node, "_barrow/metrics")
     with opener.open(url, timeout=SCRAPE_TIMEOUT_S) as reply:
         lines = reply.read().decode().splitlines()
     totals: Sample = defaultdict(float)
@@ -48,8 +49,8 @@ def scrape_metrics(node: dict[str, Any], ca_path: Path) -> Sample:
     return totals
 
 
-def append_sample(path: Path, node: dict[str, Any], pid: int, ca_path: Path) -> None:
-    sample = {"time": time.time()} | read_process_usage(pid) | scrape_metrics(node, ca_path)
+def append_sample(path: Path, site: Site, node: dict[str, Any], pid: int) -> None:
+    sample = {"time": time.time()} | read_process_usage(pid) | scrape_metrics(site, node)
     with path.open("a") as file:
         print(json.dumps(sample), file=file)
 

@@ -87,7 +87,7 @@ class Node:
             # A node that is down has no sample.
             with contextlib.suppress(OSError):
                 path = self.get_output_path("jsonl")
-                append_sample(path, self.config, self.process.pid, self.site.ca_path)
+                append_sample(path, self.site, self.config, self.process.pid)
 
     def follow_plan(self, plan: FaultPlan) -> None:
         if self.name == plan.lost_node:
