@@ -16,7 +16,7 @@ pub struct SetLoad {
     pub uploads: UploadCounts,
     /// The member that `uploads` comes from. Gateways use the first live one, so they agree on it.
     pub counting_member: MemberIndex,
-    /// `None` if the set has written no part since its nodes started.
+    /// `None` if the set has written only a few parts since its nodes started.
     pub bytes_per_second: Option<u64>,
     /// Whether the set has written a part lately.
     pub is_rate_recent: bool,

@@ -15,8 +15,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const START_DURATION: Duration = Duration::from_secs(2);
 /// A set that was avoided as slow gets one upload again after this long, which measures it anew.
 const RATE_LIFETIME: Duration = Duration::from_mins(2);
-/// The parts that the moving average of the time per byte spans.
-const AVERAGED_PART_COUNT: u32 = 16;
+/// The weight of the newest part in the moving average of the time per byte.
+const RATE_WEIGHT: f64 = 1.0 / 16.0;
+/// A disk's estimates for its first parts can be several times too fast, and are ignored.
+const IGNORED_PART_COUNT: u32 = 8;
 
 struct ActiveUpload {
     last_activity: Instant,
@@ -30,8 +32,7 @@ pub struct ActiveUploads {
     uploads: BTreeMap<RegisterId, ActiveUpload>,
     /// Seconds per byte, and when they were last measured.
     pub write_cost: Option<(f64, Instant)>,
-    /// The parts since `write_cost` last expired.
-    measured_count: u32,
+    ignored_count: u32,
 }
 
 impl ActiveUploads {
@@ -56,15 +57,13 @@ impl ActiveUploads {
         }
     }
 
-    /// An idle disk's first estimates can be several times too fast, and each later one includes
-    /// their transfers. So the average starts only once they are past.
     fn record_write_cost(&mut self, cost: f64) {
-        let previous = self.get_recent_write_cost();
-        self.measured_count = previous.map_or(1, |_| self.measured_count.saturating_add(1));
-        let previous =
-            previous.filter(|_| self.measured_count > AVERAGED_PART_COUNT).unwrap_or(cost);
-        let average = previous + (cost - previous) / f64::from(AVERAGED_PART_COUNT);
-        self.write_cost = Some((average, Instant::now()));
+        if self.ignored_count < IGNORED_PART_COUNT {
+            self.ignored_count += 1;
+            return;
+        }
+        let previous = self.write_cost.map_or(cost, |(previous, _)| previous);
+        self.write_cost = Some((previous + (cost - previous) * RATE_WEIGHT, Instant::now()));
     }
 
     pub fn record_upload_end(&mut self, register: RegisterId) {
@@ -99,8 +98,8 @@ impl ActiveUploads {
         self.uploads.retain(|_, upload| now < upload.last_activity + IDLE_TIMEOUT);
     }
 
-    pub fn get_recent_write_cost(&self) -> Option<f64> {
-        self.write_cost.filter(|(_, time)| time.elapsed() < RATE_LIFETIME).map(|(cost, _)| cost)
+    pub fn is_rate_recent(&self) -> bool {
+        self.write_cost.is_some_and(|(_, time)| time.elapsed() < RATE_LIFETIME)
     }
 }
 
@@ -108,16 +107,16 @@ impl ActiveUploads {
 mod tests {
     use super::*;
 
-    #[test]
-    fn first_cost_does_not_bias_the_average_and_a_later_outlier_is_damped() {
+    #[tokio::test(start_paused = true)]
+    async fn first_costs_are_ignored_and_an_outlier_after_an_idle_time_is_damped() {
         let mut active = ActiveUploads::default();
+        (0..IGNORED_PART_COUNT).for_each(|_| active.record_write_cost(0.0));
+        assert_eq!(active.write_cost, None);
+        active.record_write_cost(16.0);
+        tokio::time::advance(RATE_LIFETIME).await;
+        assert!(!active.is_rate_recent());
         active.record_write_cost(0.0);
-        for _ in 1..AVERAGED_PART_COUNT {
-            active.record_write_cost(16.0);
-            assert_eq!(active.get_recent_write_cost(), Some(16.0));
-        }
-        active.record_write_cost(0.0);
-        assert_eq!(active.get_recent_write_cost(), Some(15.0));
+        assert_eq!(active.write_cost, Some((15.0, Instant::now())));
     }
 
     #[tokio::test(start_paused = true)]

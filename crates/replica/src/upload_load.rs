@@ -21,7 +21,7 @@ impl DiskHandler<ReadUploadLoad> for Replica {
         let receiving = self.list_receiving_keys();
         let mut active = self.active_uploads.lock();
         let write_rate = active.write_cost.map(|(cost, _)| cost.recip() as u64);
-        let is_rate_recent = active.get_recent_write_cost().is_some();
+        let is_rate_recent = active.is_rate_recent();
         Ok(UploadLoad { uploads: active.count_uploads(receiving), write_rate, is_rate_recent })
     }
 }
