@@ -90,7 +90,7 @@ call them lost, but the audit knew only lost objects. It now aborts such an uplo
 
 ## The second review
 
-Another reviewer found two new defects, and reproduced two of the cases above. Each test fails on the
+Another model found two new defects, and reproduced two of the cases above. Each test fails on the
 earlier code. None of the four affects the bytes of a completed object.
 
 | Interleaving | Fix | Test |
@@ -117,7 +117,7 @@ reader sees under 8. That attempt won before, but Complete could not use it eith
 
 ## The third review
 
-A third reviewer found no new defect, also in the resumed Complete and in the deferred markers. It
+A third model found no new defect, also in the resumed Complete and in the deferred markers. It
 scheduled and fixed the two cases that the second had left. Both are low, and each test fails without its fix.
 
 | Interleaving | Fix | Test |

@@ -1,7 +1,7 @@
 # Review of versions, placement and bucket copies
 
 Versioning, forwarded keys and per-set bucket copies were written at the same time by different
-people. An engineer who wrote none of them read the code where they meet. Only the first finding
+models. One that wrote none of them read the code where they meet. Only the first finding
 was reproduced. A [second review](#second-review-versions-and-garbage-collection) followed.
 
 ## Fixed: a reset could turn off versioning and object lock on every set
@@ -45,7 +45,7 @@ hits the interval.
 
 # Second review: versions and garbage collection
 
-Another engineer listed the promises and read the records, the gateway, the flush, the sweep, lifecycle,
+Another model listed the promises and read the records, the gateway, the flush, the sweep, lifecycle,
 `delete-lost` and the reset. Each finding has a test that failed before its fix.
 
 | Promise | Findings |
@@ -112,7 +112,7 @@ the faults, and the others are corrected only if 5 members of a set have had wro
 
 # Third review: repeated requests and expiry
 
-A third engineer read the same code against the same promises, and decided the cases that the second
+A third model read the same code against the same promises, and decided the cases that the second
 review had left. Each finding has a test that failed before its fix: 1 to 3 on real clusters, and 4 to 6
 in the simulation.
 
@@ -147,7 +147,7 @@ faults. The seeds lock only by legal holds; retention under a wrong clock has on
 
 # Fourth review: what changes while an expiry pauses
 
-A fourth engineer read the third review's fixes, the key's record, lifecycle, the sweep and the listing.
+A fourth model read the third review's fixes, the key's record, lifecycle, the sweep and the listing.
 Both findings have a simulation test that failed before the fix.
 
 | | Interleaving | Effect | Fix |

@@ -1,7 +1,7 @@
 //! Writes the audit log through a thread of its own, so that its destination never blocks a request.
 //!
-//! Each batch of lines is fsynced. Lines wait in memory while the destination is slow or fails. Past a limit they are counted, and
-//! a line with that count takes their position.
+//! Each batch of lines is fsynced. Lines wait in memory while the destination is slow or fails.
+//! Past a limit they are counted, and a line with that count takes their position.
 
 use std::fmt::Write as _;
 use std::fs::{File, OpenOptions};

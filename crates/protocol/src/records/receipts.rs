@@ -6,8 +6,8 @@
 //!   can choose different attempts of a part, and one would add its disks to the other's object.
 //! - The disk has not started again since, because a rolled-back disk keeps its incarnation but not
 //!   its files.
-//! - Every listed shard has the right size, and its footer names this upload, part and shard index,
-//!   because a truncated file, or one from another slot, has the right name.
+//! - Every listed shard has the right size, and the sampled footers name this upload, part and shard
+//!   index, because a truncated file, or one from another slot, has the right name.
 //! - The disk checks its files again when a record first names it. Without this rule, any other
 //!   loss before the publication would wait for the next inventory pass.
 //!
