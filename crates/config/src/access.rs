@@ -24,7 +24,7 @@ pub enum Right {
     Delete,
     /// Create and delete the bucket.
     Manage,
-    /// Delete a version or a delete marker for good.
+    /// Delete a version or a delete marker permanently.
     DeleteVersion,
     /// Set or extend a retention, and set or release a legal hold.
     Lock,

@@ -67,7 +67,7 @@ impl Gateway {
         try_join_all(sets.iter().map(|set| self.commit_known_revocations(set))).await.map(drop)
     }
 
-    /// Revokes `key_id` for good, on behalf of the admin key `signer_id`. It can be repeated.
+    /// Revokes `key_id` permanently, on behalf of the admin key `signer_id`. It can be repeated.
     pub async fn revoke_key(&self, key_id: &str, signer_id: &str) -> Result<(), RevocationError> {
         let add_key = |record: &mut RevocationRecord| {
             let is_allowed = key_id != signer_id && !record.key_ids.contains(signer_id);

@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Below the timeout of the call.
 const POLL_DELAY: Duration = Duration::from_secs(2);
 
-/// Leaves everything on `set` with 9 shards for good, and returns when nothing else is degraded.
+/// Leaves everything on `set` with 9 shards permanently, and returns when nothing else is degraded.
 pub async fn empty_disks_without_repair(world: &World, set: &DriveSet) -> Result<()> {
     // The stragglers finish first.
     sleep(FAULT_DURATION).await;

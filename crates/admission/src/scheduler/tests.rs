@@ -143,7 +143,7 @@ fn retries_of_a_slow_upload_get_a_quarter_of_the_permits() {
 }
 
 #[test]
-fn set_that_got_no_permit_lately_keeps_its_rank_among_other_sets() {
+fn set_that_got_no_permit_recently_keeps_its_rank_among_other_sets() {
     let mut fixture = Fixture::new(1, 8);
     let [holder] = fixture.submit_parts(0, 1);
     let [earlier] = fixture.submit_parts(1, 2);

@@ -78,7 +78,7 @@ pub enum AdminCommand {
     Repair(maintenance::MaintenanceArguments),
     /// Read and check every shard of the cluster or of one disk now. Scrub also runs by itself
     Scrub(maintenance::ScrubArguments),
-    /// Revoke an access key for good, also on nodes that are down
+    /// Revoke an access key permanently, also on nodes that are down
     RevokeKey(access::RevokeKeyArguments),
     /// Return a set that has lost 5 or more disks to service, without its objects
     ResetSet {

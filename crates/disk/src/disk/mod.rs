@@ -39,8 +39,9 @@ use crate::{
     VolumeContents,
 };
 
-/// After this long without progress, new work is refused instead of queued.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long without progress, new work is refused instead of queued. Peers stop counting on
+/// the disk earlier, at [`crate::STALL_THRESHOLD`].
+const MAX_STALL_AGE_FOR_NEW_WORK: Duration = Duration::from_secs(10);
 
 /// A cheap handle to one opening of a disk. Its incarnation never changes.
 #[derive(Clone)]
@@ -253,7 +254,7 @@ impl Disk {
 
     pub(crate) fn check_available(&self) -> DiskResult<()> {
         self.check_open()?;
-        let is_stalled = self.0.io.get_load().stall_age > STALL_TIMEOUT;
+        let is_stalled = self.0.io.get_load().stall_age > MAX_STALL_AGE_FOR_NEW_WORK;
         if is_stalled { Err(DiskError::Stalled) } else { Ok(()) }
     }
 

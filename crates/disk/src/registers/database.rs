@@ -225,7 +225,7 @@ impl Database {
         })
     }
 
-    /// Includes the log. Anti-entropy calls this whenever a change is under way, and a checkpoint
+    /// Includes the log. Anti-entropy calls this whenever a change is in progress, and a checkpoint
     /// each time would delay the next changes.
     pub fn list_versions(
         &self,

@@ -22,14 +22,10 @@ pub(super) struct Arrival {
 impl Arrival {
     /// The tracker's own observations override the client's clock.
     fn get_age(&self, now: Timestamp) -> Duration {
-        let age = get_time_since(self.signed_at, now);
+        let age = now.duration_since(self.signed_at);
         let max_age = self.absent_at.map_or(age, |time| time.elapsed());
         age.min(max_age).max(self.present_at.elapsed())
     }
-}
-
-fn get_time_since(time: Timestamp, now: Timestamp) -> Duration {
-    Duration::from_millis(now.0.saturating_sub(time.0))
 }
 
 #[derive(Default)]
@@ -51,10 +47,10 @@ impl PartTotals {
         set: SetId,
         now: Timestamp,
     ) -> UploadProgress {
-        let age = get_time_since(upload.initiated, now);
+        let age = now.duration_since(upload.initiated);
         let rate_seconds = age.min(UPLOAD_RATE_WINDOW).as_secs().max(1);
         UploadProgress {
-            name: format!("{}/{}", key.bucket, key.key),
+            name: key.to_string(),
             upload_id: upload.id.to_string(),
             set: set.0,
             initiated_unix_ms: upload.initiated.0,

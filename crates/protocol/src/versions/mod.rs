@@ -123,7 +123,7 @@ impl<'a> Attempts<'a> {
     fn find_undecided(&self) -> Option<&'a Evidence<'a>> {
         let winner = self.find_winner();
         let mut higher = self.all.iter().rev().take_while(|it| !it.can_win(self.silent));
-        // Settling an unreadable replacement could hide a usable body for good.
+        // Settling an unreadable replacement could hide a usable body permanently.
         let is_unreadable = |it| self.select_readable(it).holders.len() < READ_QUORUM;
         (higher.find(|attempt| attempt.is_undecided(winner, self.silent)))
             .or(winner.filter(|&it| it.is_unsettled() && is_unreadable(it)))

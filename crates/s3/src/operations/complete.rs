@@ -72,8 +72,10 @@ async fn complete_across_outages(
             Err(error) => error,
         };
         may_take_effect |= error == StoreError::OutcomeUnknown;
-        let may_pass = matches!(error, StoreError::OutcomeUnknown | StoreError::NoQuorum { .. });
-        if !may_pass || outage_count == MAX_OUTAGE_COUNT || !request.wait_for_outage_end().await {
+        let is_transient =
+            matches!(error, StoreError::OutcomeUnknown | StoreError::NoQuorum { .. });
+        if !is_transient || outage_count == MAX_OUTAGE_COUNT || !request.wait_for_outage_end().await
+        {
             return Err(if may_take_effect { StoreError::OutcomeUnknown } else { error });
         }
         outage_count += 1;

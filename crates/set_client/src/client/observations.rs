@@ -181,7 +181,7 @@ impl SetClient {
             .is_none_or(|rate| rate < MAX_HARD_DISK_BYTES_PER_SECOND)
     }
 
-    /// Returns whether any member has lately reported that it serves clients.
+    /// Returns whether any member has recently reported that it serves clients.
     pub(crate) fn has_active_clients(&self) -> bool {
         let (observations, now) = (self.lock_observations(), Instant::now());
         let mut members = observations.members.iter();
@@ -196,7 +196,7 @@ impl SetClient {
         self.lock_observations().find_members(Condition::Refusing, Instant::now())
     }
 
-    /// Asks, in the background, those of `members` that have not been asked lately. Other replies
+    /// Asks, in the background, those of `members` that have not been asked recently. Other replies
     /// are no substitute, because they do not show how late a member is.
     pub(crate) fn refresh_reports(&self, members: MemberSet) {
         self.start_polling(members, REFRESH_INTERVAL);

@@ -1,6 +1,6 @@
 //! Refuses the changes that would add data to a full set, before they write anything.
 //!
-//! A register is never removed, so even a prepare that is refused later takes space for good. The
+//! A register is never removed, so even a prepare that is refused later takes space permanently. The
 //! gateway therefore tries the change on a value that it has only read.
 
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The S3 requests that have failed lately.
+//! The S3 requests that have failed recently.
 
 use std::collections::BTreeMap;
 

@@ -12,7 +12,7 @@ pub const NOT_ANSWERING: &str = "not answering";
 pub const REFUSING_WRITES: &str = "refusing writes";
 pub const GAIN_SPACE: &str = "Delete objects, abort abandoned uploads, or add nodes.";
 const RESTORE_DISKS: &str = "Bring back the set's nodes and disks, and erase none of them. If 5 \
-                             are lost for good, see \"Lost set\" in the runbook.";
+                             are permanently lost, see \"Lost set\" in the runbook.";
 
 pub fn list_set_problems(cluster: &ClusterStatus) -> Vec<Problem> {
     let mut writable_counts = vec![0; cluster.sets.len()];

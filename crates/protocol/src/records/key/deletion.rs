@@ -12,7 +12,7 @@ use crate::records::version::{Version, VersionLabel, VersioningState, WritePolic
 /// The default value is a plain DeleteObject.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct DeleteRequest {
-    /// The version to delete for good. With `None`, a bucket with versioning adds a delete marker.
+    /// The version to delete permanently. With `None`, a bucket with versioning adds a delete marker.
     pub version: Option<VersionId>,
     /// They apply only if the version exists and is an object.
     pub conditions: WriteConditions,

@@ -9,7 +9,7 @@ const MIN_TICK_DISTANCE = 56;
 const TICK_SECONDS = [60, 120, 300, 600, 900, 1800];
 
 const chart = getElement("chart");
-const getRange = bindControl("range", render);
+const getRange = bindControl("range", drawChart);
 let report = null;
 let pointerX = null;
 
@@ -21,7 +21,7 @@ function roundUp(value) {
   return power * [1, 2, 5, 10].find((factor) => factor * power >= value);
 }
 
-function render() {
+function drawChart() {
   if (!report) return;
   const { end_unix_seconds: endTime, sample_seconds: sampleSeconds } = report;
   const rangeSeconds = Number(getRange());
@@ -75,13 +75,13 @@ function render() {
 
 export function renderTraffic(history) {
   report = history;
-  render();
+  drawChart();
 }
 
 for (const type of ["pointermove", "pointerleave"]) {
   chart.addEventListener(type, ({ clientX }) => {
     pointerX = type === "pointermove" ? clientX - chart.getBoundingClientRect().left : null;
-    render();
+    drawChart();
   });
 }
-new ResizeObserver(render).observe(chart);
+new ResizeObserver(drawChart).observe(chart);

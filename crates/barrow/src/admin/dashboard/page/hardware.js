@@ -90,7 +90,7 @@ function renderLegend(conditions) {
   updateChildren(getElement("legend"), shown.map(createEntry));
 }
 
-function render() {
+function renderNodesAndSets() {
   const { nodes, sets } = status;
   const disks = nodes.flatMap((node) => node.disks.map((disk) => [node, disk]));
   const selectedDisk = disks.find(([, disk]) => disk.id === getViewParameter("disk"));
@@ -115,12 +115,12 @@ function render() {
 export function renderHardware(report) {
   status = report;
   problemsBySubject = new Map(report.problems.toReversed().map((problem) => [problem.subject, problem]));
-  render();
+  renderNodesAndSets();
 }
 
 for (const [id, name, otherName] of [["grid", "disk", "set"], ["sets", "set", "disk"]]) {
   bindSelection(getElement(id), name, () => {
     setViewParameter(otherName, null);
-    render();
+    renderNodesAndSets();
   });
 }

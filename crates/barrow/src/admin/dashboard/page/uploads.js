@@ -17,8 +17,8 @@ const SORT_KEYS = {
   largest: (upload) => -upload.size,
 };
 
-const getSearchText = bindControl("search", render);
-const getOrder = bindControl("order", render);
+const getSearchText = bindControl("search", renderTable);
+const getOrder = bindControl("order", renderTable);
 let report = null;
 
 function createRow(upload) {
@@ -37,7 +37,7 @@ function createRow(upload) {
     createCell("Holders", createHolderBadge(upload.common_holder_count)));
 }
 
-function render() {
+function renderTable() {
   if (!report) return;
   const { uploads, upload_count: uploadCount, unavailable_sets: unavailableSets } = report;
   const words = getSearchText().toLowerCase().split(" ");
@@ -59,7 +59,7 @@ function render() {
 
 export function renderUploads(list) {
   report = list;
-  render();
+  renderTable();
 }
 
-bindSelection(getElement("uploads"), "upload", render);
+bindSelection(getElement("uploads"), "upload", renderTable);
