@@ -3,8 +3,9 @@
 use barrow_consensus::AcceptorState;
 use barrow_types::RegisterId;
 
-use super::database::{Database, Failure};
+use super::database::Database;
 use super::digests::RegisterVersion;
+use super::failure::Failure;
 use super::format::{MemberState, RegisterKey, decode_key, encode_key};
 use super::log::{LogFrame, RegisterMap};
 

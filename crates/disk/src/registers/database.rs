@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use barrow_consensus::AcceptorState;
 use barrow_types::RegisterId;
-use barrow_types::encoding::{DecodeError, Versioned};
+use barrow_types::encoding::Versioned;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table};
@@ -14,6 +14,7 @@ use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table}
 use super::backend::{CheckedFile, preload_file, rewrite_file};
 use super::batch::Batch;
 use super::digests::{DigestTree, RegisterVersion};
+use super::failure::Failure;
 use super::format::{
     CORRUPT_DATABASE_PATH, INDEX_TABLE, IndexRow, LOG_PATH, MEMBER_TABLE, MemberState,
     REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key, encode_key,
@@ -40,47 +41,6 @@ pub enum ScanStep {
     /// Continues at this key, inclusive.
     Seek(Bytes),
     Stop,
-}
-
-/// An error inside a transaction. [`CheckedFile`] has recorded any I/O error before redb passes it
-/// on, so what else redb reports is corruption.
-pub(super) struct Failure(DiskError);
-
-macro_rules! convert_redb_errors {
-    ($($name:ident),*) => {$(
-        impl From<redb::$name> for Failure {
-            fn from(error: redb::$name) -> Self {
-                Self(create_corruption_error(error))
-            }
-        }
-    )*};
-}
-convert_redb_errors!(CommitError, StorageError, TransactionError);
-
-impl From<redb::TableError> for Failure {
-    fn from(error: redb::TableError) -> Self {
-        Self(match error {
-            redb::TableError::Storage(error) => create_corruption_error(error),
-            // The table's page passed its checksum, so another program defined the table.
-            _ => DiskError::UnsupportedFormat(format!("{DATABASE_PATH}: {error}")),
-        })
-    }
-}
-
-impl From<DiskError> for Failure {
-    fn from(error: DiskError) -> Self {
-        Self(error)
-    }
-}
-
-impl From<DecodeError> for Failure {
-    fn from(error: DecodeError) -> Self {
-        Self(match error {
-            // The data of a newer program is intact, and must not be set aside.
-            DecodeError::UnsupportedVersion { .. } => error.into(),
-            DecodeError::Malformed { .. } => create_corruption_error(error),
-        })
-    }
 }
 
 pub(super) struct Database {

@@ -10,6 +10,7 @@ mod batch;
 mod compatibility;
 mod database;
 mod digests;
+mod failure;
 mod format;
 mod growth;
 mod log;

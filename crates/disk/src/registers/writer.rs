@@ -7,7 +7,8 @@ use barrow_types::RegisterId;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 use super::batch::Batch;
-use super::database::{Database, Failure};
+use super::database::Database;
+use super::failure::Failure;
 use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, IoClass};
 

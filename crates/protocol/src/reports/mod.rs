@@ -1,11 +1,14 @@
 //! The reports that the admin commands print. Their field names are the JSON interface.
 
-use std::time::Duration;
+mod objects;
+mod uploads;
 
 use barrow_disk::DiskState;
-use barrow_types::{MemberSet, ObjectKey, PartNumber, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM};
+use barrow_types::{SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
 
+pub use self::objects::*;
+pub use self::uploads::*;
 use crate::usage::BucketUsages;
 
 /// Covers the nodes that answered.
@@ -30,27 +33,6 @@ pub struct RevokedKey {
     pub configured_on: Vec<String>,
 }
 
-/// In ascending severity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Availability {
-    Readable,
-    /// Too few of the disks that answer have the data, but the others may have it.
-    Unavailable,
-    /// Too few of the set's present disks have the data, whatever those that do not answer have.
-    Lost,
-}
-
-impl Availability {
-    pub fn from_members(holders: MemberSet, possible_holders: MemberSet) -> Self {
-        match (holders.len(), (holders | possible_holders).len()) {
-            (READ_QUORUM.., _) => Self::Readable,
-            (_, READ_QUORUM..) => Self::Unavailable,
-            _ => Self::Lost,
-        }
-    }
-}
-
 /// Element `n` is the number of objects with `n` live holders.
 pub type HolderHistogram = [u64; SET_SIZE + 1];
 
@@ -71,6 +53,16 @@ pub enum Health {
 }
 
 impl Health {
+    /// `unknown_count` further live members may turn out to be holders.
+    pub fn from_holders(live_holders: usize, unknown_count: usize) -> Self {
+        match live_holders {
+            SET_SIZE => Self::Healthy,
+            WRITE_QUORUM.. => Self::Degraded,
+            count if count + unknown_count >= WRITE_QUORUM => Self::Unknown,
+            _ => Self::AtRisk,
+        }
+    }
+
     pub fn get_exit_code(self) -> u8 {
         match self {
             Self::Healthy => 0,
@@ -235,155 +227,6 @@ pub struct DegradedObject {
     pub name: String,
     pub live_holders: usize,
     pub repair_error: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inspection {
-    /// The set that the key's hash selects.
-    pub home: u32,
-    /// The set that owns the key.
-    pub set: u32,
-    /// The 12 disks of the set.
-    pub disks: Vec<String>,
-    /// For an object, the disks recorded as holding every part. For an upload, those that do.
-    pub holders: Vec<String>,
-    pub upload_id: String,
-    pub size: u64,
-    /// `None` for an upload.
-    pub etag: Option<String>,
-    /// Whether the object is stored in its register, of which every disk keeps a copy.
-    pub is_inline: bool,
-    /// Empty for an object.
-    pub parts: Vec<PartInspection>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PartInspection {
-    pub number: PartNumber,
-    pub size: u64,
-    pub etag: String,
-    pub holders: Vec<String>,
-    /// The disks that are still writing their shard.
-    pub writers: Vec<String>,
-}
-
-/// The result of reading every shard of one object.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Verification {
-    pub health: Health,
-    /// The fewest intact shards that any part has. A read needs 8.
-    pub min_intact_shards: usize,
-    /// The parts that could not be decoded to their MD5. They count as having no intact shard.
-    #[serde(default)]
-    pub undecodable_parts: Vec<PartNumber>,
-    pub disks: Vec<DiskVerification>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct DiskVerification {
-    pub id: String,
-    pub path: Option<String>,
-    /// The parts whose shard is missing, corrupt or wrong.
-    pub damaged_parts: Vec<PartNumber>,
-    /// Why the disk could not be verified.
-    pub error: Option<String>,
-}
-
-/// An object or open upload with fewer than 9 live holders.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeyAtRisk {
-    pub bucket: String,
-    pub key: String,
-    /// `None` for a current object and for an upload.
-    pub version_id: Option<String>,
-    pub set: u32,
-    pub availability: Availability,
-    pub live_holders: usize,
-    /// The open upload, or the upload that published the object if it has under 8 live holders.
-    pub upload_id: Option<String>,
-    pub repair_error: Option<String>,
-}
-
-impl KeyAtRisk {
-    pub fn new(ObjectKey { bucket, key }: &ObjectKey, set: SetId, live_holders: usize) -> Self {
-        let is_readable = live_holders >= READ_QUORUM;
-        Self {
-            bucket: bucket.clone(),
-            key: key.clone(),
-            version_id: None,
-            set: set.0,
-            availability: if is_readable {
-                Availability::Readable
-            } else {
-                Availability::Unavailable
-            },
-            live_holders,
-            upload_id: None,
-            repair_error: None,
-        }
-    }
-}
-
-impl Health {
-    /// `unknown_count` further live members may turn out to be holders.
-    pub fn from_holders(live_holders: usize, unknown_count: usize) -> Self {
-        match live_holders {
-            SET_SIZE => Self::Healthy,
-            WRITE_QUORUM.. => Self::Degraded,
-            count if count + unknown_count >= WRITE_QUORUM => Self::Unknown,
-            _ => Self::AtRisk,
-        }
-    }
-}
-
-/// The open uploads that have acknowledged parts. A part counts within 30 s of its
-/// acknowledgement, and an upload has as many live holders as its weakest part.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct UploadStatus {
-    pub by_live_holders: HolderHistogram,
-    /// Uploads with files to examine or shards to rebuild, unless their repair keeps failing.
-    pub pending_count: u64,
-    /// Uploads that have fewer than 9 live holders, or whose repair keeps failing.
-    pub problem_count: u64,
-    /// The first of those.
-    pub named: Vec<DegradedUpload>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DegradedUpload {
-    pub upload_id: String,
-    pub object: DegradedObject,
-}
-
-/// An upload's rate is the average over this time. One without a part in it is idle.
-pub const UPLOAD_RATE_WINDOW: Duration = Duration::from_mins(1);
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct UploadList {
-    /// Includes the uploads past the limit.
-    pub upload_count: usize,
-    pub uploads: Vec<UploadProgress>,
-    /// The sets that did not answer, whose uploads are neither listed nor counted.
-    pub unavailable_sets: Vec<u32>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct UploadProgress {
-    /// `bucket/key`.
-    pub name: String,
-    pub upload_id: String,
-    pub set: u32,
-    pub initiated_unix_ms: u64,
-    pub age_seconds: u64,
-    pub part_count: usize,
-    pub size: u64,
-    pub bytes_per_second: u64,
-    /// `None` before the first part.
-    pub seconds_since_last_part: Option<u64>,
-    pub is_idle: bool,
-    /// Live disks that hold or are writing every part. `None` if too few have been examined, and
-    /// the parts may then be outdated.
-    pub common_holder_count: Option<usize>,
 }
 
 /// The runs of one kind of background work, since its disk was opened.
