@@ -166,6 +166,19 @@ impl Cluster {
         try_join_all(indexes.into_iter().map(|index| self.start_node(index))).await.map(drop)
     }
 
+    /// Kills the nodes, empties all their disks and starts them again.
+    pub async fn wipe_nodes(&self, indexes: impl IntoIterator<Item = usize> + Clone) -> Result<()> {
+        self.kill_nodes(indexes.clone()).await?;
+        let mut disks = indexes.clone().into_iter().flat_map(|index| &self.nodes[index].disks);
+        disks.try_for_each(Disk::wipe_files)?;
+        self.start_nodes(indexes).await
+    }
+
+    /// Returns the files with `extension`, in the order of the disks.
+    pub fn find_files(&self, extension: &str) -> Vec<PathBuf> {
+        self.list_disks().into_iter().flat_map(|disk| disk.find_files(extension)).collect()
+    }
+
     async fn end_node(&self, index: usize, signal: Signal) -> Result<()> {
         self.send_signal(index, signal);
         let description = format!("{} exits", self.nodes[index].name);

@@ -42,6 +42,11 @@ impl Disk {
             .filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len())))
             .collect()
     }
+
+    pub fn find_files(&self, extension: &str) -> Vec<PathBuf> {
+        let paths = self.list_files().into_iter().map(|(path, _)| path);
+        paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect()
+    }
 }
 
 impl Cluster {

@@ -100,9 +100,7 @@ async fn disks_with_a_corrupt_database_catch_up_and_keep_their_shards() -> Resul
 async fn five_blank_disks_make_the_set_answer_503_and_never_404() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     client.put_object(BUCKET, "key", create_content(1, 0)).await?;
-    cluster.kill_nodes(0..5).await?;
-    cluster.list_disks()[..5].iter().try_for_each(|disk| disk.wipe_files())?;
-    cluster.start_nodes(0..5).await?;
+    cluster.wipe_nodes(0..5).await?;
     for node in 0..12 {
         let error = cluster.create_node_client(node).get_object(BUCKET, "key").await.unwrap_err();
         assert_eq!(error.get_status(), Some(StatusCode::SERVICE_UNAVAILABLE), "{error}");
@@ -215,10 +213,7 @@ async fn unreadable_directory_of_an_open_upload_does_not_stop_eight_disks() -> R
     let upload = client.create_upload(BUCKET, "open").await?;
     client.upload_part(&upload, 1, "content").await?;
     let disk = &cluster.nodes[0].disks[0];
-    let find_shard = || {
-        let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
-        paths.find(|path| path.extension().is_some_and(|actual| actual == "shard"))
-    };
+    let find_shard = || disk.find_files("shard").into_iter().next();
     wait_until("disk 0 has its shard", || async { Ok(find_shard().is_some()) }).await?;
     let directory = find_shard().unwrap().parent().unwrap().to_owned();
     let master = Content::new(1, 900 * KIB);

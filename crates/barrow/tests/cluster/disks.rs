@@ -148,9 +148,7 @@ async fn set_that_lost_five_disks_serves_only_after_a_reset() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     upload_master(&client, 0).await?;
     cluster.wait_until_healthy().await?;
-    cluster.kill_nodes(0..5).await?;
-    cluster.list_disks()[..5].iter().try_for_each(|disk| disk.wipe_files())?;
-    cluster.start_nodes(0..5).await?;
+    cluster.wipe_nodes(0..5).await?;
     for index in 0..5 {
         wait_for_disk_state(&cluster, index, "blank", "").await?;
     }

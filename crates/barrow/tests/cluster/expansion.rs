@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::ops::Range;
 use std::path::Path;
 use std::process::Output;
 
@@ -49,14 +48,6 @@ async fn upload_master_to_set(cluster: &Cluster, client: &Client, set: u64) -> R
         }
     }
     anyhow::bail!("set {set} took none of 200 masters")
-}
-
-/// Restarts `nodes` with empty disks.
-async fn wipe_nodes(cluster: &Cluster, nodes: Range<usize>) -> Result<()> {
-    cluster.kill_nodes(nodes.clone()).await?;
-    let mut disks = cluster.nodes[nodes.clone()].iter().flat_map(|node| &node.disks);
-    disks.try_for_each(Disk::wipe_files)?;
-    cluster.start_nodes(nodes).await
 }
 
 async fn wait_for_disks(cluster: &Cluster, state: &str, disk_count: usize) -> Result<()> {
@@ -258,7 +249,7 @@ async fn masters_on_an_added_set_survive_the_loss_of_the_first_set() -> Result<(
     let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
     cluster.expand_cluster(4).await?;
     let key = upload_master_to_set(&cluster, &client, 1).await?;
-    wipe_nodes(&cluster, 0..4).await?;
+    cluster.wipe_nodes(0..4).await?;
 
     let error = cluster.run_command(&["cluster", "format"]).await.unwrap_err();
     assert!(error.to_string().contains("the cluster holds data"), "{error}");
@@ -280,7 +271,7 @@ async fn disks_that_restart_during_a_reset_do_not_serve_without_the_forwards() -
     let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
     cluster.expand_cluster(4).await?;
     let key = upload_master_to_set(&cluster, &client, 1).await?;
-    wipe_nodes(&cluster, 0..4).await?;
+    cluster.wipe_nodes(0..4).await?;
     wait_for_disks(&cluster, "blank", 12).await?;
     // Each step of the reset waits for node 0.
     for disk in &cluster.nodes[0].disks {
@@ -306,7 +297,7 @@ async fn disks_that_restart_during_a_reset_do_not_serve_without_the_forwards() -
         let is_settled =
             || async { Ok(has_reset_ended.get() || other_disks.iter().all(is_formatted)) };
         wait_until("the reset has formatted the disks or failed", is_settled).await?;
-        wipe_nodes(&cluster, 0..1).await
+        cluster.wipe_nodes(0..1).await
     };
     futures::try_join!(reset_set().inspect(|_| has_reset_ended.set(true)), restart_nodes)?;
 
@@ -327,14 +318,14 @@ async fn reset_learns_of_added_sets_from_surviving_disks() -> Result<()> {
     fs::copy(&cluster.config_path, &old_path)?;
     cluster.expand_cluster(4).await?;
     cluster.kill_nodes(0..8).await?;
-    wipe_nodes(&cluster, 0..2).await?;
+    cluster.wipe_nodes(0..2).await?;
     cluster.start_nodes(2..4).await?;
     wait_for_disks(&cluster, "blank", 6).await?;
     wait_for_disks(&cluster, "catching_up", 6).await?;
     assert_refused(&old_path, "admin reset-set 0 --accept-data-loss", "may own its keys").await?;
 
     cluster.kill_nodes(0..4).await?;
-    wipe_nodes(&cluster, 4..6).await?;
+    cluster.wipe_nodes(4..6).await?;
     cluster.start_nodes((0..4).chain(6..8)).await?;
     for set in ["0", "1"] {
         let command = ["admin", "reset-set", set, "--accept-data-loss"];

@@ -122,9 +122,7 @@ async fn retry_replaces_a_lost_stream_by_a_disk_that_starts_after_the_other_comm
         client.build_part_request(&upload, 1, content).with_header("amz-sdk-request", "attempt=3");
     let replace_disk = async {
         wait_until("8 disks have committed", || async {
-            let files = cluster.list_disks().into_iter().flat_map(|disk| disk.list_files());
-            Ok(files.filter(|(path, _)| path.extension().is_some_and(|it| it == "shard")).count()
-                == 8)
+            Ok(cluster.find_files("shard").len() == 8)
         })
         .await?;
         cluster.kill_node(8).await?;

@@ -4,16 +4,10 @@ use std::fs;
 
 use anyhow::Result;
 use barrow_client::Content;
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::wait_until;
 
 use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
-
-pub fn list_shards(cluster: &Cluster) -> Vec<std::path::PathBuf> {
-    let paths = cluster.list_disks().into_iter().flat_map(|disk| disk.list_files());
-    let paths = paths.map(|(path, _)| path);
-    paths.filter(|path| path.extension().is_some_and(|actual| actual == "shard")).collect()
-}
 
 #[tokio::test]
 async fn idle_upload_survives_emptied_disks_whenever_status_is_healthy() -> Result<()> {
@@ -31,7 +25,7 @@ async fn idle_upload_survives_emptied_disks_whenever_status_is_healthy() -> Resu
         cluster.list_disks()[nodes.clone()].iter().try_for_each(|disk| disk.wipe_files())?;
         cluster.start_nodes(nodes).await?;
         cluster.wait_until_healthy().await?;
-        assert_eq!(list_shards(&cluster).len(), 12);
+        assert_eq!(cluster.find_files("shard").len(), 12);
     }
     client.complete_upload(&upload, &[part]).await?;
     Ok(client.verify_object(BUCKET, "master", content).await?)
@@ -69,13 +63,13 @@ async fn removed_shards_are_rebuilt_and_a_lost_part_is_named() -> Result<()> {
     let (cluster, client) = start_cluster_with(builder).await?;
     let upload = client.create_upload(BUCKET, "master").await?;
     client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
-    let has_all_shards = || async { Ok(list_shards(&cluster).len() == 12) };
+    let has_all_shards = || async { Ok(cluster.find_files("shard").len() == 12) };
     wait_until("the stragglers have finished", has_all_shards).await?;
-    list_shards(&cluster)[..2].iter().try_for_each(fs::remove_file)?;
+    cluster.find_files("shard")[..2].iter().try_for_each(fs::remove_file)?;
     wait_until("the shards are rebuilt", has_all_shards).await?;
 
     cluster.kill_nodes(0..5).await?;
-    list_shards(&cluster)[..5].iter().try_for_each(fs::remove_file)?;
+    cluster.find_files("shard")[..5].iter().try_for_each(fs::remove_file)?;
     cluster.start_nodes(0..5).await?;
     wait_for_status(&cluster, "the upload is named", |status| {
         status["health"] == "at_risk"
@@ -94,10 +88,10 @@ async fn part_with_four_live_shards_is_at_risk_while_three_disks_are_down() -> R
     let (cluster, client) = start_cluster().await?;
     let upload = client.create_upload(BUCKET, "master").await?;
     client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
-    wait_until("12 shards exist", || async { Ok(list_shards(&cluster).len() == 12) }).await?;
+    wait_until("12 shards exist", || async { Ok(cluster.find_files("shard").len() == 12) }).await?;
     // Leaves the files of a part that was acknowledged with 9 shards, 2 of them rolled back.
     cluster.kill_nodes(0..12).await?;
-    list_shards(&cluster)[..5].iter().try_for_each(fs::remove_file)?;
+    cluster.find_files("shard")[..5].iter().try_for_each(fs::remove_file)?;
     cluster.start_nodes(0..9).await?;
     wait_for_status(&cluster, "the part counts with 4 holders", |status| {
         status["uploads_by_live_holders"][4] == 1 && status["health"] == "at_risk"

@@ -74,10 +74,7 @@ impl Site {
 
     /// Empties the disks of `nodes`, and resets `sets`.
     async fn reset_sets(&self, nodes: &[usize], sets: &[u32]) -> Result<()> {
-        self.cluster.kill_nodes(nodes.to_vec()).await?;
-        let mut disks = nodes.iter().flat_map(|&index| &self.cluster.nodes[index].disks);
-        disks.try_for_each(|disk| disk.wipe_files())?;
-        self.cluster.start_nodes(nodes.to_vec()).await?;
+        self.cluster.wipe_nodes(nodes.to_vec()).await?;
         for set in sets {
             let command = ["admin", "reset-set", &set.to_string(), "--accept-data-loss"];
             let reset_set = || async { self.cluster.run_command(&command).await.map(|_| true) };

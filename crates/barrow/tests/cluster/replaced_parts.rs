@@ -1,7 +1,6 @@
 //! Parts that are uploaded again: which body wins after a failure or a delay.
 
 use std::fs;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -22,23 +21,9 @@ async fn wait_for_new_files(
     extension: &str,
     known: &[PathBuf],
 ) -> Result<Vec<PathBuf>> {
-    let list_new = || list_files(cluster, extension).into_iter().filter(|it| !known.contains(it));
+    let list_new = || cluster.find_files(extension).into_iter().filter(|it| !known.contains(it));
     wait_until("every disk has the file", || async { Ok(list_new().count() == 12) }).await?;
     Ok(list_new().collect())
-}
-
-fn list_files(cluster: &Cluster, extension: &str) -> Vec<PathBuf> {
-    let files = cluster.list_disks().into_iter().flat_map(|disk| disk.list_files());
-    files
-        .map(|(path, _)| path)
-        .filter(|it| it.extension().is_some_and(|it| it == extension))
-        .collect()
-}
-
-async fn empty_disks(cluster: &Cluster, nodes: Range<usize>) -> Result<()> {
-    cluster.kill_nodes(nodes.clone()).await?;
-    cluster.list_disks()[nodes.clone()].iter().try_for_each(|disk| disk.wipe_files())?;
-    cluster.start_nodes(nodes).await
 }
 
 /// Returns the part that ListParts shows.
@@ -51,10 +36,10 @@ async fn get_listed_part(client: &Client, upload: &Upload) -> Result<Part> {
 async fn replace_six_disks(cluster: &Cluster, upload: &Upload) -> Result<()> {
     let client = cluster.create_node_client(11);
     for nodes in [1..3, 3..5, 5..7] {
-        empty_disks(cluster, nodes.clone()).await?;
+        cluster.wipe_nodes(nodes.clone()).await?;
         wait_until("the listed part is rebuilt", || async {
             let md5 = get_listed_part(&client, upload).await?.etag.replace('"', "");
-            let mut shards = list_files(cluster, "shard");
+            let mut shards = cluster.find_files("shard");
             shards.retain(|path| path.to_string_lossy().contains(&md5));
             let has_shard = |disk: &&Disk| shards.iter().any(|path| path.starts_with(&disk.path));
             Ok(cluster.list_disks()[nodes.clone()].iter().all(has_shard))
@@ -86,7 +71,7 @@ async fn paused_gateway_does_not_replace_a_part_with_one_that_has_lost_its_shard
     let gateway =
         cluster.create_node_client(0).with_options(|it| it.timeout = Duration::from_mins(10))?;
     let lose_shards = async {
-        let has_commit = || async { Ok(list_files(&cluster, "shard").len() > first_shards.len()) };
+        let has_commit = || async { Ok(cluster.find_files("shard").len() > first_shards.len()) };
         wait_until("a disk has committed", has_commit).await?;
         cluster.pause_node(0);
         let result = replace_six_disks(&cluster, &upload).await;
@@ -103,7 +88,7 @@ async fn paused_gateway_does_not_replace_a_part_with_one_that_has_lost_its_shard
 async fn upload_two_bodies(cluster: &Cluster, client: &Client) -> Result<(Upload, Vec<PathBuf>)> {
     let upload = client.create_upload(BUCKET, "master").await?;
     for seed in [1, 2] {
-        let known_shards = list_files(cluster, "shard");
+        let known_shards = cluster.find_files("shard");
         client.upload_part(&upload, 1, Content::new(seed, PART_SIZE)).await?;
         wait_for_new_files(cluster, "shard", &known_shards).await?;
     }
@@ -166,7 +151,7 @@ async fn replacement_that_failed_in_mid_commit_leaves_the_acknowledged_body_usab
         let upload = client.create_upload(BUCKET, "master").await?;
         let part = client.upload_part(&upload, 1, first).await?;
         let first_shards = wait_for_new_files(&cluster, "shard", &[]).await?;
-        assert!(list_files(&cluster, "marker").is_empty(), "a first attempt needs no markers");
+        assert!(cluster.find_files("marker").is_empty(), "a first attempt needs no markers");
 
         // Leaves the files of a gateway whose Commit reached 7 disks.
         client.upload_part(&upload, 1, second).await?;
@@ -192,7 +177,7 @@ async fn acknowledged_replacement_survives_four_emptied_disks() -> Result<()> {
     let part = client.upload_part(&upload, 1, content).await?;
     wait_for_new_files(&cluster, "shard", &first_shards).await?;
 
-    empty_disks(&cluster, 0..4).await?;
+    cluster.wipe_nodes(0..4).await?;
     wait_for_new_files(&cluster, "marker", &[]).await?;
 
     let error = client.complete_upload(&upload, &[replaced]).await.unwrap_err();
@@ -213,7 +198,7 @@ async fn part_whose_node_is_cut_off_after_its_commit_gets_500() -> Result<()> {
     }
     let request = client.build_part_request(&upload, 1, Content::new(1, PART_SIZE));
     let cut_off_node = async {
-        let has_commit = || async { Ok(!list_files(&cluster, "shard").is_empty()) };
+        let has_commit = || async { Ok(!cluster.find_files("shard").is_empty()) };
         wait_until("a disk has committed", has_commit).await.map(|()| network.isolate_nodes(0..1))
     };
     let (response, result) = tokio::join!(client.send_once(&request), cut_off_node);

@@ -4,7 +4,6 @@ use anyhow::Result;
 use barrow_client::Content;
 use barrow_testkit::Network;
 
-use crate::open_uploads::list_shards;
 use crate::operations::{run_command, wait_for_output};
 use crate::repair::wait_for_status;
 use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -73,8 +72,7 @@ async fn lost_object_and_lost_part_do_not_prevent_a_stop() -> Result<()> {
     client.put_object(BUCKET, "object", Content::new(2, MIB)).await?;
     cluster.wait_until_healthy().await?;
     cluster.kill_nodes(0..12).await?;
-    let files = cluster.list_disks()[..5].iter().flat_map(|it| it.list_files()).collect::<Vec<_>>();
-    for (path, _) in files.iter().filter(|(path, _)| path.extension() == Some("shard".as_ref())) {
+    for path in cluster.list_disks()[..5].iter().flat_map(|disk| disk.find_files("shard")) {
         std::fs::remove_file(path)?;
     }
     cluster.start_nodes(0..12).await?;
@@ -108,7 +106,7 @@ async fn part_that_was_acknowledged_since_the_last_check_prevents_a_stop() -> Re
     network.set_blocked_links((9..12).map(|node| (5, node)));
     client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
     let (exit_code, output) = run_command(&cluster, "admin can-stop node1 node2").await?;
-    assert!(exit_code == 1 || list_shards(&cluster).len() > 9, "{output}");
+    assert!(exit_code == 1 || cluster.find_files("shard").len() > 9, "{output}");
     network.set_blocked_links([]);
     wait_for_output(&cluster, "admin can-stop node1 node2", 0, "Yes").await
 }
@@ -126,7 +124,7 @@ async fn upload_whose_create_the_reporting_disk_has_missed_prevents_a_stop() -> 
     let upload = client.create_upload(BUCKET, "open").await?;
     client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
     let (exit_code, output) = run_command(&cluster, "admin can-stop node6 node7").await?;
-    assert!(exit_code == 1 || list_shards(&cluster).len() > 9, "{output}");
+    assert!(exit_code == 1 || cluster.find_files("shard").len() > 9, "{output}");
     network.set_blocked_links([]);
     wait_for_output(&cluster, "admin can-stop node6 node7", 0, "Yes").await
 }

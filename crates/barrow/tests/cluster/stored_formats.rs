@@ -156,9 +156,7 @@ async fn verify_maintenance(
     cluster.run_command(&["admin", "scrub", "--wait"]).await?;
     assert_eq!(cluster.get_metrics().await?.sum_values("barrow_disk_corrupt_shards_total"), 0.0);
 
-    cluster.kill_nodes(1..4).await?;
-    cluster.nodes[1..4].iter().flat_map(|node| &node.disks).try_for_each(Disk::wipe_files)?;
-    cluster.start_nodes(1..4).await?;
+    cluster.wipe_nodes(1..4).await?;
     cluster.wait_until_healthy().await?;
     for key in state.objects.keys() {
         cluster.run_command(&["admin", "verify", &format!("{BUCKET}/{key}")]).await?;

@@ -12,10 +12,7 @@ async fn expect_refusal(cluster: &Cluster, expected: &str) -> Result<()> {
     for arguments in ["check", "check --offline", "check --offline --node node5"] {
         expect_failure(cluster, arguments, expected).await?;
     }
-    let output = cluster.try_command(&["server", "--node", "node5"]).await?;
-    let has_message = String::from_utf8_lossy(&output.stderr).contains(expected);
-    ensure!(output.status.code() == Some(2) && has_message, "expected {expected:?}: {output:?}");
-    Ok(())
+    expect_command_failure(cluster, "server --node node5", expected).await
 }
 
 #[tokio::test]

@@ -29,7 +29,10 @@ async fn run_command(cluster: &Cluster, arguments: &str) -> Result<String> {
 
 /// Runs `barrow cluster ARGUMENTS`, which must fail with a message that contains `expected`.
 async fn expect_failure(cluster: &Cluster, arguments: &str, expected: &str) -> Result<()> {
-    let command = format!("cluster {arguments}");
+    expect_command_failure(cluster, &format!("cluster {arguments}"), expected).await
+}
+
+async fn expect_command_failure(cluster: &Cluster, command: &str, expected: &str) -> Result<()> {
     let output = cluster.try_command(&Vec::from_iter(command.split(' '))).await?;
     let has_message = String::from_utf8_lossy(&output.stderr).contains(expected);
     ensure!(output.status.code() == Some(2) && has_message, "expected {expected:?}: {output:?}");
