@@ -166,3 +166,24 @@ Two cases remain, both found by reading and both with a wrong clock:
   `docs/promises.md`.
 - A failed reset leaves a forward on one disk, the other blank disks restart, and a paused gateway
   releases the key before the next reset, which therefore does not correct that register.
+
+## Fourth review
+
+A fourth model that wrote none of this code scheduled the second remaining case, and found another
+schedule of its kind. One blank disk held a ballot that the next reset neither copied nor corrected.
+Each simulation test needs a failed reset and a wrong clock, and failed with a 404 for an acknowledged
+master before the fix.
+
+| | Severity | Source of the ballot | Test |
+|---|---|---|---|
+| 13 | High (data loss, very rare) | The forward of a key that a paused gateway releases between two resets | `forward_of_a_released_key_on_one_disk_does_not_replace_a_later_write`, `late_forward_of_a_released_key_does_not_replace_a_later_write` |
+| 14 | High (data loss, very rare) | A survivor's record that only one blank disk had copied before that survivor was lost | `record_that_one_disk_copied_from_a_lost_survivor_does_not_replace_a_later_write` |
+
+| Option | Result |
+|---|---|
+| An index row for each forward, so that the scan finds it | Misses 14, and costs every Create a row |
+| Reopen the blank disks first, which discards their registers | A repeated reset loses its progress, and competing resets share incarnations |
+| The blank disks also copy each other | Chosen. Equal disks exchange only their digests |
+
+An outdated forward that spreads this way is harmless: a reader finds the key empty, and a writer takes
+it back to its home.

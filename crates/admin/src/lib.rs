@@ -243,7 +243,7 @@ impl AdminApi {
 fn convert_format_error(error: FormatError) -> S3Error {
     let code = match error {
         FormatError::DisksUnavailable { .. }
-        | FormatError::SurvivorsNotMerged { .. }
+        | FormatError::MembersNotMerged { .. }
         | FormatError::Disk { .. } => ErrorCode::ServiceUnavailable,
         _ => ErrorCode::InvalidRequest,
     };

@@ -7,12 +7,12 @@ use barrow_protocol::messages::{
     AnnounceExpansions, AssessStop, CancelShard, ChangeFaults, ClaimShard, ControlScrub,
     DiscardWrongShard, ExchangeStarts, FormatDisk, GetConfigSummary, GetGatewayLoad, IsPutRunning,
     IsUploadIdle, ListChangedUploads, ListDiskStatuses, ListFiles, ListKeysAtRisk,
-    ListMissingHolders, ListOpenUploads, ListUploadProgress, ListVersions, MergeSurvivor, Ping,
+    ListMissingHolders, ListOpenUploads, ListUploadProgress, ListVersions, MergeMember, Ping,
     Propose, ReadClock, ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp,
     ReadManifest, ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease,
-    ReportVersion, ReserveUpload, RestoreRegisters, ScanClaims, ScanIndexes, StartRepair,
-    StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard,
-    WriteRebuiltShard, WriteShard,
+    ReportVersion, ReserveUpload, ResetRead, RestoreRegisters, ScanClaims, ScanIndexes,
+    StartRepair, StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister,
+    VerifyShard, WriteRebuiltShard, WriteShard,
 };
 use barrow_replica::Replica;
 use barrow_rpc::Service;
@@ -66,7 +66,10 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, ReadUploadLoad>();
     router.add_disk_call::<Replica, ReserveUpload>();
     router.add_disk_call::<Replica, ScanClaims>();
-    router.add_disk_call::<Replica, MergeSurvivor>();
+    router.add_disk_call::<Replica, MergeMember>();
+    router.add_disk_call::<Replica, ResetRead<ExchangeStarts>>();
+    router.add_disk_call::<Replica, ResetRead<ListVersions>>();
+    router.add_disk_call::<Replica, ResetRead<ReadCopies>>();
     router.add_disk_call::<Replica, RestoreRegisters>();
 
     router.add_disk_call::<Replica, RenewLease>();

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use barrow_consensus::Ballot;
 use barrow_disk::{DiskError, DiskResult, DiskState};
-use barrow_protocol::messages::{DiskScan, MergeSurvivor, RestoreRegisters, ScanClaims};
+use barrow_protocol::messages::{DiskScan, MergeMember, RestoreRegisters, ScanClaims};
 use barrow_protocol::selection::Selection;
 use barrow_types::SET_SIZE;
 
+use crate::catch_up::transfer::Source;
 use crate::handler::DiskHandler;
 use crate::index_scan::scan_names;
 use crate::replica::Replica;
@@ -21,13 +22,13 @@ impl DiskHandler<ScanClaims> for Replica {
     }
 }
 
-impl DiskHandler<MergeSurvivor> for Replica {
-    async fn handle_call(self: &Arc<Self>, MergeSurvivor(peer): MergeSurvivor) -> DiskResult<()> {
+impl DiskHandler<MergeMember> for Replica {
+    async fn handle_call(self: &Arc<Self>, MergeMember(peer): MergeMember) -> DiskResult<()> {
         if peer >= SET_SIZE {
             return Err(DiskError::InvalidArgument(format!("a set has no member {peer}")));
         }
-        self.compare_with_peer(peer).await.map_err(|error| {
-            tracing::warn!(disk = self.get_name(), peer, %error, "cannot merge a surviving disk");
+        self.compare_with_peer(Source::ForReset(peer)).await.map_err(|error| {
+            tracing::warn!(disk = self.get_name(), peer, %error, "cannot merge a disk for a reset");
             DiskError::NotServing(DiskState::Blank)
         })
     }

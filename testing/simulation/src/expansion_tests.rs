@@ -11,7 +11,7 @@ use barrow_node::Node;
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{DiskCall, Envelope, NodeCall};
 use barrow_protocol::messages::{
-    AnnounceExpansions, ExchangeStarts, FormatDisk, ListVersions, Propose, ReadVote,
+    AnnounceExpansions, ExchangeStarts, FormatDisk, ListVersions, MergeMember, Propose, ReadVote,
     RestoreRegisters, ScanClaims,
 };
 use barrow_protocol::records::{
@@ -21,7 +21,7 @@ use barrow_protocol::reports::Health;
 use barrow_types::{
     ClusterId, MemberIndex, NodeId, ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, SetId, UploadId,
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::convergence::wait_until;
 use crate::workload::client::{Payload, retry_request, send_request};
@@ -186,10 +186,9 @@ fn delay_restoration(sender: NodeId, call: &Envelope) -> Option<Duration> {
     find_restored_member(sender, call).map(|_| RESTORE_DELAY)
 }
 
-/// Forwards `key`, empties its home, and runs a reset with a fast clock, which must fail. Returns
-/// when the calls with [`RESTORE_DELAY`] arrive.
-async fn run_failing_reset(world: &World, key: &ObjectKey) -> Result<Instant> {
-    upload_master_to_set(world, key, ADDED_SET).await?;
+/// Empties set 0, and runs a reset with a fast clock, which must fail. Returns when the calls with
+/// [`RESTORE_DELAY`] arrive.
+async fn run_failing_reset(world: &World) -> Result<Instant> {
     (0..SET_SIZE).for_each(|member| world.sets[0].replace_files(member, Snapshot::new_empty()));
     sleep(SETTLING_TIME).await;
     world.set_wrong_clock(FIRST_NODE, CLOCK_OFFSET_MS);
@@ -217,7 +216,8 @@ fn late_records_of_a_failed_reset_do_not_reach_a_replacement_disk() -> Result<()
     /// Keeps the replacement disk blank until the late call has arrived.
     const CATCH_UP_DELAY: Duration = Duration::from_secs(8);
     run_after_expansion(delay_restoration, async |world, key| {
-        let arrival = run_failing_reset(world, key).await?;
+        upload_master_to_set(world, key, ADDED_SET).await?;
+        let arrival = run_failing_reset(world).await?;
         // These disks have none of the promises of the failed reset.
         (0..SET_SIZE).for_each(|member| world.sets[0].replace_files(member, Snapshot::new_empty()));
         sleep(SETTLING_TIME).await;
@@ -256,20 +256,35 @@ fn isolate_last_member(world: &World, is_last_member_formatted: bool) {
 }
 
 /// Repeats a failed reset, and writes while the last member exchanges no registers with its peers.
+/// If `is_key_released`, the second reset finds no owner, and so corrects no forward.
 fn check_write_after_repeated_reset(
     delay_rule: fn(NodeId, &Envelope) -> Option<Duration>,
     is_last_member_formatted: bool,
+    is_key_released: bool,
 ) -> Result<()> {
     run_after_expansion(delay_rule, async |world, key| {
-        let arrival = run_failing_reset(world, key).await?;
+        upload_master_to_set(world, key, ADDED_SET).await?;
+        let (node, register) = (get_node(world, SECOND_NODE), RegisterId::for_key(key));
+        let record: KeyRecord = node.cluster.get_set(FIRST_SET).read_register(register).await?;
+        let forward = record.get_handover().context("the key is not forwarded")?.forward;
+        if is_key_released {
+            node.gateway.delete_object(key, &DeleteRequest::default(), None).await?;
+        }
+        let arrival = run_failing_reset(world).await?;
         // A blank disk discards its registers when it restarts.
         for node in (0..LAST_MEMBER).map(|member| world.sets[0].get_node(member)) {
             world.kill_node(node);
             world.start_node(node);
         }
+        if is_key_released {
+            // The next step of a Create that has paused since it read `forward`.
+            let release = |record: &mut KeyRecord| record.release_key(forward);
+            let owner = node.cluster.get_set(ADDED_SET);
+            owner.change_key_record(register, release).await?.context("the key is not empty")?;
+        }
         sleep(SETTLING_TIME).await;
         isolate_last_member(world, is_last_member_formatted);
-        let result = get_node(world, SECOND_NODE).administration.reset_set(FIRST_SET).await;
+        let result = node.administration.reset_set(FIRST_SET).await;
         ensure!(result.is_ok() == is_last_member_formatted, "the reset returned {result:?}");
         let id = replace_master_on_home(world, key).await?;
 
@@ -280,17 +295,54 @@ fn check_write_after_repeated_reset(
     })
 }
 
+fn restore_only_last_member(sender: NodeId, call: &Envelope) -> Option<Duration> {
+    (find_restored_member(sender, call)? != LAST_MEMBER).then_some(ENDLESS_DELAY)
+}
+
 #[test]
 fn late_records_on_a_disk_that_a_reset_left_blank_do_not_replace_a_later_write() -> Result<()> {
-    check_write_after_repeated_reset(delay_restoration, false)
+    check_write_after_repeated_reset(delay_restoration, false, false)
 }
 
 #[test]
 fn records_that_a_failed_reset_left_on_one_disk_do_not_replace_a_later_write() -> Result<()> {
-    let reach_only_last_member = |sender, call: &Envelope| {
-        (find_restored_member(sender, call)? != LAST_MEMBER).then_some(ENDLESS_DELAY)
-    };
-    check_write_after_repeated_reset(reach_only_last_member, true)
+    check_write_after_repeated_reset(restore_only_last_member, true, false)
+}
+
+#[test]
+fn late_forward_of_a_released_key_does_not_replace_a_later_write() -> Result<()> {
+    check_write_after_repeated_reset(delay_restoration, false, true)
+}
+
+#[test]
+fn forward_of_a_released_key_on_one_disk_does_not_replace_a_later_write() -> Result<()> {
+    check_write_after_repeated_reset(restore_only_last_member, true, true)
+}
+
+/// Deletes `key` with a fast clock, and empties every disk of its home but `survivor`.
+async fn leave_high_ballot(world: &World, key: &ObjectKey, survivor: MemberIndex) -> Result<()> {
+    replace_master_on_home(world, key).await?;
+    world.set_wrong_clock(FIRST_NODE, CLOCK_OFFSET_MS);
+    let gateway = get_node(world, FIRST_NODE).gateway.clone();
+    gateway.delete_object(key, &DeleteRequest::default(), None).await?;
+    world.set_wrong_clock(FIRST_NODE, 0);
+    sleep(SETTLING_TIME).await;
+    let empty_disk = |member| world.sets[0].replace_files(member, Snapshot::new_empty());
+    (0..SET_SIZE).filter(|&member| member != survivor).for_each(empty_disk);
+    sleep(SETTLING_TIME).await;
+    Ok(())
+}
+
+/// Resets set 0 and writes `key`, before the isolated last member rejoins.
+async fn check_write_after_reset(world: &World, key: &ObjectKey) -> Result<()> {
+    sleep(SETTLING_TIME).await;
+    get_node(world, SECOND_NODE).administration.reset_set(FIRST_SET).await?;
+    sleep(SETTLING_TIME).await;
+    let id = upload_master_to_set(world, key, ADDED_SET).await?;
+
+    world.network.faults.lock().delay_rule = None;
+    sleep(2 * SETTLING_TIME).await;
+    check_object(world, SECOND_NODE, key, id).await
 }
 
 #[test]
@@ -298,29 +350,31 @@ fn record_of_a_survivor_does_not_replace_a_write_after_the_reset() -> Result<()>
     run_after_expansion(
         |_, _| None,
         async |world, key| {
-            replace_master_on_home(world, key).await?;
-            world.set_wrong_clock(FIRST_NODE, CLOCK_OFFSET_MS);
-            let gateway = get_node(world, FIRST_NODE).gateway.clone();
-            gateway.delete_object(key, &DeleteRequest::default(), None).await?;
-            world.set_wrong_clock(FIRST_NODE, 0);
-            sleep(SETTLING_TIME).await;
-            let empty_disk = |member| world.sets[0].replace_files(member, Snapshot::new_empty());
-            (0..LAST_MEMBER).for_each(empty_disk);
-            sleep(SETTLING_TIME).await;
+            leave_high_ballot(world, key, LAST_MEMBER).await?;
             isolate_last_member(world, true);
             // The survivor cannot catch up, so it does not vote.
             world.kill_node(world.sets[0].get_node(LAST_MEMBER));
             world.start_node(world.sets[0].get_node(LAST_MEMBER));
-            sleep(SETTLING_TIME).await;
-            get_node(world, SECOND_NODE).administration.reset_set(FIRST_SET).await?;
-            sleep(SETTLING_TIME).await;
-            let id = upload_master_to_set(world, key, ADDED_SET).await?;
-
-            world.network.faults.lock().delay_rule = None;
-            sleep(2 * SETTLING_TIME).await;
-            check_object(world, SECOND_NODE, key, id).await
+            check_write_after_reset(world, key).await
         },
     )
+}
+
+#[test]
+fn record_that_one_disk_copied_from_a_lost_survivor_does_not_replace_a_later_write() -> Result<()> {
+    let merge_only_on_last_member = |sender, call: &Envelope| {
+        let is_match = sender == FIRST_NODE && call.method == MergeMember::METHOD;
+        (is_match && call.address?.member != LAST_MEMBER).then_some(ENDLESS_DELAY)
+    };
+    run_after_expansion(merge_only_on_last_member, async |world, key| {
+        leave_high_ballot(world, key, 0).await?;
+        let administration = get_node(world, FIRST_NODE).administration.clone();
+        let result = timeout(SETTLING_TIME, administration.reset_set(FIRST_SET)).await;
+        ensure!(result.is_err(), "the reset returned {result:?} without its merges");
+        world.sets[0].replace_files(0, Snapshot::new_empty());
+        isolate_last_member(world, true);
+        check_write_after_reset(world, key).await
+    })
 }
 
 #[test]

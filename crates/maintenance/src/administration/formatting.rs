@@ -49,7 +49,7 @@ pub enum FormatError {
         "the blank disks of set {set} have not copied the records of its other disks; repeat the \
          command while all 12 work: {source}"
     )]
-    SurvivorsNotMerged { set: u32, source: StoreError },
+    MembersNotMerged { set: u32, source: StoreError },
     #[error("formatting {disk} failed: {source}")]
     Disk { disk: String, source: CallError },
 }
@@ -148,8 +148,8 @@ impl Administration {
         }
         let previous_status = self.get_set_status(set, state.formatted, MemberSet::EMPTY).await;
         let target = state.to_lost_set(set.clone());
-        let merge = target.merge_survivors().await;
-        merge.map_err(|source| FormatError::SurvivorsNotMerged { set: id.0, source })?;
+        let merge = target.merge_members().await;
+        merge.map_err(|source| FormatError::MembersNotMerged { set: id.0, source })?;
         let lost = self.list_lost_sets().await;
         let restoration = async {
             self.restore_ownership(&target, &lost).await?;

@@ -1,7 +1,7 @@
 //! Reads and corrects the registers of a set that has no quorum.
 //!
 //! Every later quorum includes one of the disks that are blank now. Before they are formatted, they
-//! therefore copy the survivors' registers, and promise a corrected record's ballot before any disk
+//! therefore copy the registers of all disks, and promise a corrected record's ballot before any disk
 //! gets that record. A later change then takes precedence whatever the clocks, even over a record
 //! that only one disk has.
 
@@ -9,9 +9,7 @@ use barrow_consensus::{AcceptorState, Ballot};
 use barrow_disk::DiskState;
 use barrow_disk::registers::IndexRow;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{
-    DiskScan, MergeSurvivor, ReadCopies, RestoreRegisters, ScanClaims,
-};
+use barrow_protocol::messages::{DiskScan, MergeMember, ReadCopies, RestoreRegisters, ScanClaims};
 use barrow_protocol::records::{RegisterRecord, decode_record, encode_record};
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, SetClient};
@@ -63,10 +61,13 @@ impl LostSet {
         Ok((state, record))
     }
 
-    /// Copies the registers of every survivor to every blank disk.
-    pub async fn merge_survivors(&self) -> Result<(), StoreError> {
-        for survivor in self.survivors.iter() {
-            let replies = self.set.call_members(!self.survivors, &MergeSurvivor(survivor));
+    /// Copies the registers of every disk to every blank disk. A failed reset or catch-up may have
+    /// left some on only one blank disk. The survivors come first, because one may lose its state
+    /// after only some disks have copied it.
+    pub async fn merge_members(&self) -> Result<(), StoreError> {
+        let blank = !self.survivors;
+        for member in self.survivors.iter().chain(blank.iter()) {
+            let replies = self.set.call_members(blank, &MergeMember(member));
             self.require_all(replies.map(|(_, reply)| reply).collect::<Vec<_>>().await)?;
         }
         Ok(())

@@ -1,4 +1,5 @@
-//! What a disk asks its peers. A peer answers while it catches up, but never while it is blank.
+//! What a disk asks its peers. A peer answers while it catches up. While it is blank, it answers only
+//! [`ResetRead`].
 
 use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::Inventory;
@@ -28,7 +29,7 @@ impl DiskCall for ExchangeStarts {
 }
 
 /// Lists the peer's registers in those ranges of `group` that differ from `range_digests`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ListVersions {
     pub group: DigestGroup,
     pub range_digests: Digests,
@@ -47,6 +48,29 @@ pub struct ReadCopies(pub Vec<RegisterId>);
 
 impl DiskCall for ReadCopies {
     const METHOD: &str = "catch_up.read_copies";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Vec<(RegisterId, AcceptorState)>;
+}
+
+/// The same call during a reset, which must also find what a failed reset has left on a blank disk.
+/// The reply never counts toward a catch-up.
+#[derive(Serialize, Deserialize)]
+pub struct ResetRead<C>(pub C);
+
+impl DiskCall for ResetRead<ExchangeStarts> {
+    const METHOD: &str = "reset.exchange_starts";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = PeerSummary;
+}
+
+impl DiskCall for ResetRead<ListVersions> {
+    const METHOD: &str = "reset.list_versions";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Vec<(RegisterId, RegisterVersion)>;
+}
+
+impl DiskCall for ResetRead<ReadCopies> {
+    const METHOD: &str = "reset.read_copies";
     const ALLOWS_CATCHING_UP: bool = true;
     type Reply = Vec<(RegisterId, AcceptorState)>;
 }

@@ -64,12 +64,12 @@ impl DiskCall for ScanClaims {
     type Reply = DiskScan;
 }
 
-/// Makes a blank disk of a lost set copy the registers of this member, before it is formatted.
+/// Makes a blank disk of a lost set copy the registers of this member, which may be blank too.
 #[derive(Serialize, Deserialize)]
-pub struct MergeSurvivor(pub MemberIndex);
+pub struct MergeMember(pub MemberIndex);
 
-impl DiskCall for MergeSurvivor {
-    const METHOD: &str = "placement.merge_survivor";
+impl DiskCall for MergeMember {
+    const METHOD: &str = "placement.merge_member";
     /// A repeated call copies only what the disk still lacks.
     const TIMEOUT: Duration = Duration::from_mins(10);
     const ALLOWS_CATCHING_UP: bool = true;

@@ -7,12 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_consensus::StartVector;
-use barrow_protocol::messages::ExchangeStarts;
-use barrow_set_client::CallError;
-use barrow_types::{MemberIndex, SET_SIZE};
+use barrow_types::SET_SIZE;
 use tokio::time::sleep;
 
+use super::transfer::Source;
 use crate::replica::Replica;
 use crate::state::Backlog;
 
@@ -45,13 +43,8 @@ impl Replica {
             }
             markers.record_run(self.copy_remaining_markers().await);
             if peer != self.member {
-                worker.record_run(self.compare_with_peer(peer).await);
+                worker.record_run(self.compare_with_peer(Source::WithData(peer)).await);
             }
         }
-    }
-
-    pub(crate) async fn compare_with_peer(&self, peer: MemberIndex) -> Result<(), CallError> {
-        let summary = self.set.call_member(peer, &ExchangeStarts(StartVector::default())).await?;
-        self.merge_peer(peer, summary.value).await
     }
 }
