@@ -15,6 +15,7 @@ use tokio::sync::{RwLock, SetOnce};
 
 use super::create_corruption_error;
 use super::format::LOG_PATH;
+use crate::error::is_out_of_space;
 use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, DiskState, File, FileSystem, OpenMode};
 
@@ -32,6 +33,8 @@ struct Shared {
     /// Operations hold the read lock, so that `close` can wait for them.
     file: RwLock<Box<dyn File>>,
     log: Box<dyn File>,
+    /// Held while `file` is resized or releases its preallocation.
+    resize_lock: Mutex<()>,
     /// By page index. `None` if the page was never touched or is being written.
     checksums: Mutex<Vec<Option<u32>>>,
     failure: SetOnce<DiskError>,
@@ -45,6 +48,7 @@ impl CheckedFile {
         Self(Arc::new(Shared {
             file: RwLock::new(file),
             log,
+            resize_lock: Mutex::default(),
             checksums: Mutex::default(),
             failure: SetOnce::new(),
             has_failed_sync: AtomicBool::new(false),
@@ -133,6 +137,19 @@ impl CheckedFile {
         operation(&**file).map_err(|error| self.record_failure(error))
     }
 
+    /// The file's preallocated blocks lie beyond its end, but redb fills the holes of a sparse file
+    /// first. On a full file system, those blocks are therefore freed for the holes.
+    fn write_pages(&self, file: &dyn File, data: &[u8], offset: u64) -> io::Result<()> {
+        match file.write_all_at(data, offset) {
+            Err(error) if is_out_of_space(&error) => {
+                let _resize_guard = self.0.resize_lock.lock();
+                file.release_preallocation()?;
+                file.write_all_at(data, offset)
+            }
+            result => result,
+        }
+    }
+
     fn get_checksums(&self, offset: u64, page_count: usize) -> Vec<Option<u32>> {
         self.access_checksums(offset, page_count, |checksums| checksums.to_vec())
     }
@@ -174,7 +191,7 @@ impl StorageBackend for CheckedFile {
         let result = self.run_operation(|file| {
             let page_count = data.len().div_ceil(PAGE_SIZE);
             self.access_checksums(offset, page_count, |checksums| checksums.fill(None));
-            file.write_all_at(data, offset)?;
+            self.write_pages(file, data, offset)?;
             self.0.written_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
             let written = compute_checksums(data);
             self.access_checksums(offset, written.len(), |checksums| {
@@ -187,6 +204,7 @@ impl StorageBackend for CheckedFile {
 
     fn set_len(&self, size: u64) -> Result<(), BackendError> {
         self.0.checksums.lock().truncate(size as usize / PAGE_SIZE);
+        let _resize_guard = self.0.resize_lock.lock();
         self.run_operation(|file| Ok(file.set_size(size)?)).map_err(convert_error)
     }
 

@@ -1,4 +1,8 @@
+use std::ops::Range;
 use std::time::{Duration, Instant};
+
+use barrow_consensus::{Ballot, Proposal, Request};
+use barrow_types::RegisterId;
 
 use super::fixture::*;
 use crate::*;
@@ -50,4 +54,30 @@ async fn full_disk_reads_and_deletes_and_then_writes_again() {
     fixture.disk.check_volume().await.unwrap();
     assert!(!fixture.disk.get_report().is_full);
     fixture.commit_part(1, 1, 4 << 20).await.unwrap();
+}
+
+#[tokio::test]
+async fn sparse_register_database_takes_changes_without_a_free_block() {
+    let mut fixture = Fixture::new().await;
+    let create_id = |index: usize| RegisterId::for_bucket(&index.to_string());
+    let mut proposal: Proposal = Proposal { ballot: Ballot::new(1, 0), ..Proposal::default() };
+    proposal.value.payload.body = vec![1; 12_000].into();
+    let accept_registers = async |fixture: &Fixture, indexes: Range<usize>| {
+        for index in indexes {
+            let request = Request::Accept(proposal.clone());
+            fixture.disk.get_registers().handle_request(create_id(index), request).await.unwrap();
+        }
+    };
+    // The injected capacity makes the part that redb adds to its file sparse.
+    fixture.set_faults(Faults { capacity: Some(1 << 30), ..Faults::default() });
+    accept_registers(&fixture, 0..300).await;
+    fixture.reopen_disk().await;
+
+    fixture.set_faults(Faults { capacity: Some(1), ..Faults::default() });
+    fixture.disk.check_volume().await.unwrap();
+    accept_registers(&fixture, 300..316).await;
+    // The replay of the log needs a checkpoint.
+    fixture.reopen_disk().await;
+    let state = fixture.disk.get_registers().read_local(create_id(315)).await.unwrap();
+    assert_eq!(state.accepted.value.payload.body, proposal.value.payload.body);
 }

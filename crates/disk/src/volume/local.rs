@@ -19,6 +19,9 @@ use super::{File, FileSystem, OpenMode, PREALLOCATED_BYTES, RootLock, Space};
 
 /// A file is preallocated only if that takes at most this fraction of the free space.
 const MAX_GROWTH_DIVISOR: u64 = 16;
+/// Where space permits, a file preallocates its own size up to this. A checkpoint of a large register
+/// database copies more pages than fit into [`PREALLOCATED_BYTES`].
+const MAX_PREALLOCATED_BYTES: u64 = 8 << 20;
 /// Free inodes limit the free space once their share is this many times smaller than that of bytes.
 const INODE_SCARCITY_FACTOR: u128 = 16;
 /// The kernel shortens a prefetch to the device's largest request, which is rarely less than this.
@@ -201,8 +204,10 @@ impl LocalFile {
     fn reserve_growth(&self, size: u64) -> io::Result<()> {
         let missing_bytes = size.saturating_sub(self.file.metadata()?.blocks() * STAT_BLOCK_SIZE);
         let available_bytes = convert_space(&rustix::fs::fstatvfs(&self.file)?).available_bytes;
-        let offset = if missing_bytes > available_bytes / MAX_GROWTH_DIVISOR { size } else { 0 };
-        let length = size - offset + PREALLOCATED_BYTES;
+        let max_growth = available_bytes / MAX_GROWTH_DIVISOR;
+        let offset = if missing_bytes > max_growth { size } else { 0 };
+        let extra_bytes = size.min(max_growth).clamp(PREALLOCATED_BYTES, MAX_PREALLOCATED_BYTES);
+        let length = size - offset + extra_bytes;
         let _ = rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
         Ok(())
     }

@@ -23,7 +23,7 @@ use crate::report::Space;
 
 pub use faults::{FaultChange, Faults};
 
-/// What a file of [`OpenMode::ReadWrite`] keeps allocated beyond its end.
+/// What a file of [`OpenMode::ReadWrite`] keeps allocated beyond its end, at least.
 const PREALLOCATED_BYTES: u64 = 512 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +74,7 @@ pub trait File: Send + Sync + 'static {
     fn sync_data(&self) -> io::Result<()>;
 
     /// Frees the blocks that the file keeps allocated beyond its end, until it is opened or resized
-    /// again. Nothing may write to the file meanwhile.
+    /// again. Nothing may change the size of the file meanwhile.
     fn release_preallocation(&self) -> io::Result<()> {
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The space accounting of [`Faults::capacity`](super::Faults::capacity).
 //!
 //! It follows a real file system: extending a file takes no space until the new pages are written,
-//! and writes into preallocated blocks never fail.
+//! and writes into preallocated blocks never fail. Those lie beyond the end of the file, not in its holes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -26,11 +26,13 @@ struct ResizedFile {
     holes: BTreeSet<u64>,
     /// How much more the file may take on a disk without free space.
     preallocated_bytes: u64,
+    /// Whether `preallocated_bytes` have been released, so that writes into `holes` can take them.
+    is_released: bool,
 }
 
 impl Default for ResizedFile {
     fn default() -> Self {
-        Self { holes: BTreeSet::new(), preallocated_bytes: PREALLOCATED_BYTES }
+        Self { holes: BTreeSet::new(), preallocated_bytes: PREALLOCATED_BYTES, is_released: false }
     }
 }
 
@@ -44,15 +46,19 @@ impl Usage {
         file.holes.retain(|page| page * PAGE_SIZE < old_size.min(new_size));
         file.holes.extend(old_size.div_ceil(PAGE_SIZE)..new_size / PAGE_SIZE);
         if new_size < old_size {
-            file.preallocated_bytes = PREALLOCATED_BYTES;
+            (file.preallocated_bytes, file.is_released) = (PREALLOCATED_BYTES, false);
         }
     }
 
-    /// The released bytes are free until the next measurement, as if another program then took them.
+    /// A sparse file keeps the released bytes for its holes. Otherwise they are free until the next
+    /// measurement, as if another program then took them.
     pub fn release_preallocation(&mut self, path: &str) {
         let file = self.resized_files.entry(path.to_owned()).or_default();
-        self.used_bytes =
-            self.used_bytes.saturating_sub(std::mem::take(&mut file.preallocated_bytes));
+        file.is_released = true;
+        if file.holes.is_empty() {
+            self.used_bytes =
+                self.used_bytes.saturating_sub(std::mem::take(&mut file.preallocated_bytes));
+        }
     }
 
     /// Accounts for a write to `range` of a file that has `file_size` bytes.
@@ -73,6 +79,9 @@ impl Usage {
         let hole_count = file.holes.range(pages.clone()).count() as u64;
         let size = hole_count * PAGE_SIZE + range.end.saturating_sub(file_size);
         if self.used_bytes + size > capacity {
+            if hole_count > 0 && !file.is_released {
+                return Err(Errno::NOSPC.into());
+            }
             file.preallocated_bytes =
                 file.preallocated_bytes.checked_sub(size).ok_or(Errno::NOSPC)?;
         }
