@@ -86,6 +86,7 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
 
 /// Sets the disk's checked flag once its damage record has everything that a rollback before this
 /// opening can have taken. Without the flag, the next opening counts only after a whole pass.
+/// The flag is set again after [`run_pending_checks`] has cleared it.
 pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
     let queue = &replica.repair_queue;
     loop {
@@ -99,7 +100,7 @@ pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
         }
         queue.flush_checks().await;
         if queue.has_stored_all_results() && replica.disk.set_checked_flag().await.is_ok() {
-            return;
+            queue.flag_cleared.notified().await;
         }
     }
 }
@@ -119,10 +120,15 @@ async fn run_pending_checks(replica: &MaintainedReplica) {
     let registers = std::mem::take(&mut checks.registers);
     stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, run_check).await;
     replica.repair_queue.finish_checks(has_failed.load(Relaxed));
-    if let Some(registers) = replica.repair_queue.get_unstored_damage()
-        && replica.disk.store_damaged_objects(registers).await.is_ok()
-    {
-        replica.repair_queue.confirm_stored_damage();
+    if let Some(registers) = replica.repair_queue.get_unstored_damage() {
+        if replica.disk.store_damaged_objects(registers).await.is_ok() {
+            replica.repair_queue.confirm_stored_damage();
+        } else {
+            // The next opening must not trust the old record. Unlike a new one, a removal works on
+            // a full disk. The next batch of checks repeats both.
+            let _ = replica.disk.clear_checked_flag().await;
+            replica.repair_queue.flag_cleared.notify_one();
+        }
     }
 }
 

@@ -107,6 +107,7 @@ pub struct RepairQueue {
     pub checked_objects: CheckedObjects,
     pub check_added: Notify,
     pub check_is_urgent: Notify,
+    pub flag_cleared: Notify,
     pass_requested: Notify,
     pub task_added: Notify,
 }

@@ -48,37 +48,69 @@ async fn change_record(client: &Client, key: &str) -> Result<()> {
     Ok(client.abort_upload(&client.create_upload(BUCKET, key).await?).await?)
 }
 
-#[tokio::test]
-async fn disk_counts_during_a_long_pass_but_not_for_damage_that_it_knew() -> Result<()> {
+/// Returns once status knows that the first `damaged_count` disks have lost their shard of "z". The
+/// pass reaches this key last.
+async fn start_cluster_with_damage(
+    damaged_count: usize,
+    is_first_disk_full: bool,
+) -> Result<Cluster> {
     let (cluster, client) = start_cluster().await?;
     let disks = cluster.list_disks();
-    // The pass reaches this key last. With 5 shards lost, repair cannot make the damage disappear.
     client.put_object(BUCKET, "z", Content::new(1, OBJECT_SIZE)).await?;
     cluster.wait_until_healthy().await?;
-    for (path, _) in disks[..5].iter().flat_map(|disk| disk.list_files()) {
-        if path.extension().is_some_and(|extension| extension == "shard") {
-            fs::remove_file(path)?;
-        }
-    }
-    cluster.try_command(&["admin", "repair"]).await?;
+    let shards: Vec<_> =
+        disks[..damaged_count].iter().flat_map(|disk| find_files(disk, "shard")).collect();
     put_objects(&client).await?;
-    let has_true_counts = |status: &Value| {
-        let counts = &status["objects_by_live_holders"];
-        counts[12] == OBJECT_COUNT && counts[7] == 1
-    };
-    wait_for_status(&cluster, "the damage is known", has_true_counts).await?;
+    cluster.wait_until_healthy().await?;
+    if is_first_disk_full {
+        cluster.set_fault(&disks[0].id, "--capacity 1MiB").await?;
+    }
+    wait_for_status(&cluster, "the disk has finished the checks of its start", |status| {
+        get_first_disk(status)["is_full"] == is_first_disk_full
+            && disks[0].list_files().iter().any(|(path, _)| path.ends_with("checked"))
+    })
+    .await?;
+    shards.iter().try_for_each(fs::remove_file)?;
+    cluster.try_command(&["admin", "repair"]).await?;
+    wait_for_status(&cluster, "the damage is known", |status| {
+        has_true_counts(status, damaged_count)
+    })
+    .await?;
+    Ok(cluster)
+}
 
-    close_first_disk(&cluster).await?;
-    reopen_first_disk(&cluster).await?;
-    cluster.set_fault(&disks[0].id, "--latency 300ms").await?;
-    wait_for_status(&cluster, "the disk counts again", |status| {
+fn has_true_counts(status: &Value, damaged_count: usize) -> bool {
+    let counts = &status["objects_by_live_holders"];
+    counts[12] == OBJECT_COUNT && counts[12 - damaged_count] == 1
+}
+
+/// Returns the status once it counts the first disk again.
+async fn reopen_and_count_first_disk(cluster: &Cluster, latency: &str) -> Result<Value> {
+    close_first_disk(cluster).await?;
+    reopen_first_disk(cluster).await?;
+    cluster.set_fault(&cluster.list_disks()[0].id, &format!("--latency {latency}")).await?;
+    wait_for_status(cluster, "the disk counts again", |status| {
         status["objects_by_live_holders"][12].as_u64() > Some(0)
     })
     .await?;
+    cluster.get_status().await
+}
 
-    let status = cluster.get_status().await?;
-    assert_eq!(get_first_disk(&status)["repair"]["is_auditing"], true);
-    assert!(has_true_counts(&status), "{status}");
+#[tokio::test]
+async fn disk_counts_during_a_long_pass_but_not_for_damage_that_it_knew() -> Result<()> {
+    // With 5 shards lost, repair cannot make the damage disappear.
+    let cluster = start_cluster_with_damage(5, false).await?;
+    let status = reopen_and_count_first_disk(&cluster, "300ms").await?;
+    assert_eq!(get_first_disk(&status)["repair"]["is_auditing"], true, "{status}");
+    assert!(has_true_counts(&status, 5), "{status}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn full_disk_does_not_count_for_damage_that_it_could_not_record() -> Result<()> {
+    let cluster = start_cluster_with_damage(1, true).await?;
+    let status = reopen_and_count_first_disk(&cluster, "120ms").await?;
+    assert!(has_true_counts(&status, 1), "{}", status["objects_by_live_holders"]);
     Ok(())
 }
 
