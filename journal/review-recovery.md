@@ -90,3 +90,36 @@ Left, by reading only:
 Of four changed tests, `a_client_without_the_secret_gets_no_reply` had become weaker: its call was shorter
 than the checksummed prefix, so no server could answer it. It now fails if the server accepts its own proof.
 RFC 9325, section 4.4, says SHOULD of the record limit, as the TLS 1.2 tests assume.
+
+## Third review
+
+A third model read the same code, with the checkpoint that replaces a log append and the file `checked`.
+It found two new defects, both on full disks. Neither loses data.
+
+| Interleaving | Severity | Fix | Test |
+|---|---|---|---|
+| redb doubles its file while space is short, so the new part is sparse. Another program takes the last block. The preallocated blocks lie beyond the end, the next checkpoint writes into a hole, and so does the replay at every opening | Medium | A write that finds no space frees those blocks and is repeated. The database preallocates up to 8 MiB | `sparse_register_database_…` |
+| A full disk finds damage and cannot store its damage record, but keeps `checked`. After a reopening, status counted 601 objects with 12 holders instead of 600 | Low | A failed store removes `checked` | `full_disk_does_not_count_…` |
+
+Both tests fail without their fix. The injected capacity had hidden the first defect, because it let
+preallocated blocks pay for holes. These runs used 12 nodes on tmpfs disks of 32 MiB. Each stored small
+objects, filled the disks with another file, deleted half of the objects, restarted, and read and deleted the rest.
+
+| Objects | Before | Blocks freed for holes | Also the larger preallocation |
+|---|---|---|---|
+| 300 of 12,000 bytes | Every DELETE and later GET got 503 | No error | No error |
+| 2,000 of 1,000 bytes | 15 deleted, then 503 | No error | No error for the 1,379 that were stored in time |
+| 1,200 of 200 bytes | No error, but 32 database failures | 63 deleted, then 503: the 512 KiB were used up | No error or failure in 3 runs |
+
+The larger preallocation has no automatic test, and its cost was not measured. Allocating the holes that
+redb will use next was rejected, because its allocator does not fill the file in order.
+
+Left: registers that outgrow their preallocated blocks on a disk without a free block still take it
+out of service, reads included, because opening needs a checkpoint. A program that keeps writing can
+take the freed blocks first. Serving from the replayed log without a checkpoint would keep the reads.
+
+Ruled out by reading: a frame that reached the log before `ENOSPC` is replayed only forward, whether or
+not its checkpoint committed. A power loss between freeing the log's blocks and renaming the label leaves
+the old label and every frame. A failed fsync after removing `checked` is repeated before the first vote.
+
+`a_client_without_the_secret_gets_no_reply` is as strict as it claims: it fails if the server accepts its own proof.
