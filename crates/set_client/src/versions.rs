@@ -78,9 +78,11 @@ impl SetClient {
         key: &ObjectKey,
         label: VersionLabel,
     ) -> Result<(), StoreError> {
-        self.store_update(key, &VersionUpdate { label, revision: u64::MAX, version: None })
-            .await
-            .map(drop)
+        let delete = |record: &mut VersionRecord| {
+            record.delete_orphan(label);
+            Ok(())
+        };
+        self.change_register(UploadRef::new(key, label.upload).get_version_register(), delete).await
     }
 
     /// Flushes `updates`, which 9 members have accepted in the key's `register`. It returns once

@@ -24,6 +24,11 @@ pub async fn lose_disks(cluster: &Cluster, disk_count: usize) -> Result<()> {
     cluster.kill_nodes(0..disk_count).await?;
     cluster.list_disks()[..disk_count].iter().try_for_each(|disk| disk.wipe_files())?;
     cluster.start_nodes(0..disk_count).await?;
+    reset_set(cluster).await
+}
+
+/// Resets the lost set 0, and waits until all its disks serve.
+pub async fn reset_set(cluster: &Cluster) -> Result<()> {
     wait_until("the set is reset", || async {
         cluster.run_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await.map(|_| true)
     })

@@ -40,6 +40,10 @@ impl FileOwners {
         };
         let deleted = self.list_updates(record).iter().filter(|update| update.version.is_none());
         let deleted = deleted.map(|update| (update.label.upload, FileRetention::Nothing));
+        // After a reset, the upload of a deleted orphan can be open or published again.
+        let deleted = deleted.filter(|&(id, _)| {
+            record.find_upload(id).is_none() && record.find_held_object(id).is_none()
+        });
         self.retentions.iter().filter_map(find_release).chain(deleted).collect()
     }
 }

@@ -1,11 +1,12 @@
 //! Records from before a reset that return on an old disk must not affect what was written since.
 
 use anyhow::Result;
-use barrow_client::{Client, Content};
+use barrow_client::{Client, Content, Upload};
 use barrow_testkit::{Cluster, DiskSnapshot, wait_until};
 
-use super::{KEY, list_ids, start_versioned_cluster};
-use crate::lost_objects::lose_disks;
+use super::{KEY, SIZE, list_ids, put_versions, start_versioned_cluster};
+use crate::garbage::wait_for_sweeps;
+use crate::lost_objects::{delete_lost, lose_disks, reset_set, save_list};
 use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB};
 
@@ -26,12 +27,19 @@ impl StoredVersion {
     }
 }
 
-/// Empties every disk, and creates the bucket again with object lock. Returns 4 old disks.
-async fn reset_cluster(cluster: &Cluster, client: &Client) -> Result<Vec<DiskSnapshot>> {
-    // Of the 9 disks that have acknowledged a change, at least one is among any 4.
+/// Copies the first 4 disks. At least one of them is among the 9 that have acknowledged a change.
+async fn snapshot_disks(cluster: &Cluster) -> Result<Vec<DiskSnapshot>> {
     cluster.kill_nodes(0..4).await?;
     let snapshots = cluster.list_disks()[..4].iter().map(|it| cluster.snapshot_disk(it)).collect();
     cluster.start_nodes(0..4).await?;
+    wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
+    snapshots
+}
+
+/// Empties every disk, and creates the bucket again with object lock. Returns 4 old disks.
+async fn reset_cluster(cluster: &Cluster, client: &Client) -> Result<Vec<DiskSnapshot>> {
+    let snapshots = snapshot_disks(cluster).await?;
     lose_disks(cluster, 12).await?;
     wait_until("the bucket exists", || async {
         client.create_bucket(BUCKET).await?;
@@ -40,15 +48,11 @@ async fn reset_cluster(cluster: &Cluster, client: &Client) -> Result<Vec<DiskSna
         Ok(true)
     })
     .await?;
-    snapshots
+    Ok(snapshots)
 }
 
-/// Waits until every disk has the old registers, of which `version` has one.
-async fn restore_old_disks(
-    cluster: &Cluster,
-    snapshots: &[DiskSnapshot],
-    version: &StoredVersion,
-) -> Result<()> {
+/// Waits until every disk has the old registers.
+async fn restore_snapshots(cluster: &Cluster, snapshots: &[DiskSnapshot]) -> Result<()> {
     // A disk compares its registers with those of all peers when it starts.
     for (nodes, snapshots) in [(0..4, snapshots), (4..8, &[]), (8..12, &[])] {
         cluster.kill_nodes(nodes.clone()).await?;
@@ -57,6 +61,16 @@ async fn restore_old_disks(
         wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
             .await?;
     }
+    Ok(())
+}
+
+/// Like [`restore_snapshots`], and waits until the old `version` is readable.
+async fn restore_old_disks(
+    cluster: &Cluster,
+    snapshots: &[DiskSnapshot],
+    version: &StoredVersion,
+) -> Result<()> {
+    restore_snapshots(cluster, snapshots).await?;
     let client = &cluster.create_client();
     wait_until("the old version is readable", || async {
         version.verify_content(client).await.map(|()| true)
@@ -133,4 +147,65 @@ async fn key_that_has_seen_versioning_suspended_keeps_versions_once_it_is_enable
     client.set_legal_hold(BUCKET, KEY, &held.id, true).await?;
     StoredVersion::put_object(client, 2).await?;
     held.verify_content(client).await
+}
+
+/// Returns an upload that a reset has opened again, and the `lost.json` with the orphan that it had
+/// published. The key gets `put_count` versions after the reset, which outrank its old record.
+async fn reopen_published_upload(
+    cluster: &Cluster,
+    client: &Client,
+    put_count: u64,
+) -> Result<(Upload, String)> {
+    let upload = client.create_upload(BUCKET, KEY).await?;
+    let survivors = snapshot_disks(cluster).await?;
+    let part = client.upload_part(&upload, 1, Content::new(10, SIZE)).await?;
+    client.complete_upload(&upload, &[part]).await?;
+    client.add_delete_marker(BUCKET, KEY).await?;
+    wait_for_status(cluster, "the version is flushed", |it| it["sets"][0]["object_count"] == 1)
+        .await?;
+    cluster.wait_until_healthy().await?;
+    let old_disks = snapshot_disks(cluster).await?;
+
+    cluster.kill_nodes(0..12).await?;
+    survivors.iter().try_for_each(DiskSnapshot::roll_back_disk)?;
+    cluster.list_disks()[4..].iter().try_for_each(|disk| disk.wipe_files())?;
+    cluster.start_nodes(0..12).await?;
+    reset_set(cluster).await?;
+    put_versions(client, put_count).await?;
+    restore_snapshots(cluster, &old_disks).await?;
+    Ok((upload, save_list(cluster, 1).await?))
+}
+
+/// Completes a reopened upload with other bytes, and reads them once they are noncurrent.
+async fn verify_second_publication(put_count: u64, deletes_orphan: bool) -> Result<()> {
+    let (cluster, client) = &start_versioned_cluster().await?;
+    let (upload, list_path) = reopen_published_upload(cluster, client, put_count).await?;
+    let content = Content::new(11, SIZE);
+    let part = client.upload_part(&upload, 1, content).await?;
+    if deletes_orphan {
+        let report = delete_lost(cluster, &list_path).await?;
+        assert!(report.contains("Deleted 1 of the 1"), "{report}");
+        wait_for_sweeps(cluster, 8).await?;
+    }
+    client.complete_upload(&upload, &[part]).await?;
+    let id = list_ids(client, 1000).await?.remove(0);
+    client.add_delete_marker(BUCKET, KEY).await?;
+    wait_for_sweeps(cluster, 12).await?;
+    Ok(client.verify_version(BUCKET, KEY, &id, content).await?)
+}
+
+#[tokio::test]
+async fn reopened_upload_does_not_inherit_the_manifest_of_its_orphan() -> Result<()> {
+    verify_second_publication(1, false).await
+}
+
+#[tokio::test]
+async fn emptied_register_of_an_orphan_stores_the_version_of_its_reopened_upload() -> Result<()> {
+    // The key's record has evicted nothing, so it does not know the orphan.
+    verify_second_publication(1, true).await
+}
+
+#[tokio::test]
+async fn deleting_an_orphan_keeps_the_parts_of_its_reopened_upload() -> Result<()> {
+    verify_second_publication(2, true).await
 }

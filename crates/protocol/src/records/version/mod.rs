@@ -117,6 +117,7 @@ impl VersionRecord {
         let mut version = update.version.clone();
         // Repair records holders here directly, so those of `update` may be older.
         if let Some(stored) = self.get_noncurrent_object()
+            && self.has_version(update.label)
             && let Some(object) = version.as_mut().and_then(|version| version.object.as_mut())
         {
             object.data = stored.data.clone();
@@ -128,6 +129,14 @@ impl VersionRecord {
         *self = Self { key, revision: update.revision, version, replacement_flushed };
     }
 
+    /// Removes the version with `label`, which its key's record does not know. The revision stays,
+    /// so that the register accepts a later publication of the same upload.
+    pub fn delete_orphan(&mut self, label: VersionLabel) {
+        if self.has_version(label) {
+            *self = Self { revision: self.revision, ..Self::default() };
+        }
+    }
+
     /// Applies `update` to the holders of the object, if it has the manifest `hash`.
     pub fn update_holders(
         &mut self,
@@ -136,6 +145,11 @@ impl VersionRecord {
     ) -> Result<(), KeyError> {
         update(find_holders(self.version.as_mut().and_then(|it| it.object.as_mut()), hash)?);
         Ok(())
+    }
+
+    /// A reset can reopen a published upload, whose next version has another label and manifest.
+    fn has_version(&self, label: VersionLabel) -> bool {
+        self.version.as_ref().is_some_and(|version| version.label == label)
     }
 
     fn get_replaced(&self) -> Option<Timestamp> {
