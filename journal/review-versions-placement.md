@@ -166,3 +166,27 @@ the swap are those at the read of the rule.
 | **Count the changes of locks** | Chosen. The count is read from the record, so none that returns after a reset can block expiry. A change of another version's lock during an expiry defers it to the next pass |
 
 An expiry can still finish after its rule is removed, with exactly the effect that it had under the rule.
+
+# Fifth review: uploads that a reset reopens
+
+A fifth engineer read the fourth review's fixes, `delete-lost`, the repair of versions and the reset. The
+three findings have one cause. Version registers and files are named by upload, because an upload is
+published at most once. But if a reset's survivors all missed a Complete, the upload is open again, and an
+old disk can return the register of its first version. Each finding loses data that was acknowledged
+*after* the reset, and has a cluster test that failed before its fix.
+
+| | Interleaving | Effect | Fix |
+|---|---|---|---|
+| 1 | The upload is completed again, and its version becomes noncurrent | The flush keeps the orphan's manifest along with its holders, so the version is lost | Holders are kept only for the same label |
+| 2 | `delete-lost` empties the orphan's register first | Its revision was the maximum, so the flush is ignored and the version vanishes | The register keeps its revision, and is emptied only if it has that label |
+| 3 | The orphan is deleted while the upload is open | The acknowledged parts are deleted | A deletion releases no files of an upload that the record has open or published |
+
+Aborting every open upload at the reset would also discard those that are intact, and would miss
+records that return on old disks.
+
+## Left as it is
+
+- While the second version is current, its orphan counts as lost in status and `delete-lost` keeps it. The
+  version's replacement overwrites it. This was not scheduled.
+- An expiry that pauses just before its swap does not see a later change of versioning. Its effect is still
+  the one under the rule, which is all that the manual now claims.
