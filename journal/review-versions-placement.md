@@ -169,7 +169,7 @@ An expiry can still finish after its rule is removed, with exactly the effect th
 
 # Fifth review: uploads that a reset reopens
 
-A fifth engineer read the fourth review's fixes, `delete-lost`, the repair of versions and the reset. The
+A fifth model read the fourth review's fixes, `delete-lost`, the repair of versions and the reset. The
 three findings have one cause. Version registers and files are named by upload, because an upload is
 published at most once. But if a reset's survivors all missed a Complete, the upload is open again, and an
 old disk can return the register of its first version. Each finding loses data that was acknowledged

@@ -21,9 +21,7 @@ pub async fn lose_set(cluster: &Cluster) -> Result<()> {
 
 /// Empties the first `disk_count` disks and resets their set.
 pub async fn lose_disks(cluster: &Cluster, disk_count: usize) -> Result<()> {
-    cluster.kill_nodes(0..disk_count).await?;
-    cluster.list_disks()[..disk_count].iter().try_for_each(|disk| disk.wipe_files())?;
-    cluster.start_nodes(0..disk_count).await?;
+    cluster.wipe_nodes(0..disk_count).await?;
     reset_set(cluster).await
 }
 

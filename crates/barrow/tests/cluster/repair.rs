@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use barrow_client::{Client, Content};
-use barrow_testkit::{Cluster, Disk, wait_until};
+use barrow_testkit::{Cluster, wait_until};
 use serde_json::Value;
 
 use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -34,11 +34,6 @@ pub async fn wait_for_status(
     condition: impl Fn(&Value) -> bool,
 ) -> Result<()> {
     wait_until(description, || async { Ok(condition(&cluster.get_status().await?)) }).await
-}
-
-fn find_files(disk: &Disk, extension: &str) -> Vec<PathBuf> {
-    let paths = disk.list_files().into_iter().map(|(path, _)| path);
-    paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect()
 }
 
 fn flip_bit(path: &PathBuf) -> Result<()> {
@@ -108,7 +103,7 @@ async fn repair_resumes_after_a_restart() -> Result<()> {
     let disk = cluster.list_disks()[0];
     disk.wipe_files()?;
     cluster.start_node(0).await?;
-    wait_until("repair has begun", || async { Ok(!find_files(disk, "shard").is_empty()) }).await?;
+    wait_until("repair has begun", || async { Ok(!disk.find_files("shard").is_empty()) }).await?;
 
     cluster.kill_nodes(0..12).await?;
     cluster.start_nodes(0..12).await?;
@@ -123,7 +118,7 @@ async fn inventory_pass_repairs_missing_and_truncated_files() -> Result<()> {
     cluster.wait_until_healthy().await?;
     let disks = cluster.list_disks();
     let paths = [(0, "shard"), (1, "shard"), (2, "manifest"), (3, "manifest")]
-        .map(|(index, extension)| find_files(disks[index], extension).remove(0));
+        .map(|(index, extension)| disks[index].find_files(extension).remove(0));
     let read_files = || paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>();
     let expected = read_files()?;
 
@@ -141,8 +136,7 @@ async fn scrub_repairs_flipped_bits_and_swapped_shards() -> Result<()> {
         start_cluster_with(configure_cluster().with_setting("scrub.interval", "1s")).await?;
     upload_master(&client, 0).await?;
     cluster.wait_until_healthy().await?;
-    let shards: Vec<_> =
-        cluster.list_disks().iter().map(|disk| find_files(disk, "shard")).collect();
+    let shards: Vec<_> = cluster.list_disks().iter().map(|disk| disk.find_files("shard")).collect();
     let read_files = || shards.iter().flatten().map(fs::read).collect::<Result<Vec<_>, _>>();
     let expected = read_files()?;
 
@@ -177,12 +171,12 @@ async fn verify_command_reports_damage_and_triggers_repair() -> Result<()> {
     upload_master(&client, 0).await?;
     cluster.wait_until_healthy().await?;
     let arguments = ["admin", "verify", "masters/master0"];
-    flip_bit(&find_files(cluster.list_disks()[0], "shard")[1])?;
+    flip_bit(&cluster.list_disks()[0].find_files("shard")[1])?;
     assert_eq!(get_exit_code(&cluster, &arguments).await?, Some(1));
 
     cluster.wait_until_healthy().await?;
     assert_eq!(get_exit_code(&cluster, &arguments).await?, Some(0));
-    assert_eq!(find_files(cluster.list_disks()[0], "corrupt"), Vec::<PathBuf>::new());
+    assert_eq!(cluster.list_disks()[0].find_files("corrupt"), Vec::<PathBuf>::new());
     Ok(())
 }
 
@@ -192,14 +186,14 @@ async fn unrepairable_object_is_named_and_does_not_stop_the_others() -> Result<(
     let disks = cluster.list_disks();
     upload_master(&client, 0).await?;
     cluster.wait_until_healthy().await?;
-    let first_shards: Vec<_> = disks.iter().map(|disk| find_files(disk, "shard")).collect();
+    let first_shards: Vec<_> = disks.iter().map(|disk| disk.find_files("shard")).collect();
     upload_master(&client, 1).await?;
     cluster.wait_until_healthy().await?;
 
     // Each master keeps 7 holders, but only the first has a part with fewer than 8 shards.
     cluster.kill_nodes(0..5).await?;
     for index in 0..5 {
-        let mut second_shards = find_files(disks[index], "shard");
+        let mut second_shards = disks[index].find_files("shard");
         second_shards.retain(|path| !first_shards[index].contains(path));
         fs::remove_file(&first_shards[index][0])?;
         fs::remove_file(&second_shards[index % second_shards.len()])?;

@@ -27,7 +27,7 @@ pub struct UploadLoad {
     pub uploads: UploadCounts,
     /// The bytes per second at which the disk has written parts, if it has since it started.
     pub write_rate: Option<u64>,
-    /// Whether the disk has written a part lately.
+    /// Whether the disk has written a part recently.
     pub is_rate_recent: bool,
 }
 

@@ -8,7 +8,7 @@ use barrow_testkit::Cluster;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 
-use super::{find_files, wait_for_status};
+use super::wait_for_status;
 use crate::{BUCKET, KIB, start_cluster};
 
 /// A pass takes two reads per object, four objects at a time: 12 s at a latency of 40 ms.
@@ -59,7 +59,7 @@ async fn start_cluster_with_damage(
     client.put_object(BUCKET, "z", Content::new(1, OBJECT_SIZE)).await?;
     cluster.wait_until_healthy().await?;
     let shards: Vec<_> =
-        disks[..damaged_count].iter().flat_map(|disk| find_files(disk, "shard")).collect();
+        disks[..damaged_count].iter().flat_map(|disk| disk.find_files("shard")).collect();
     put_objects(&client).await?;
     cluster.wait_until_healthy().await?;
     if is_first_disk_full {
@@ -149,6 +149,6 @@ async fn rolled_back_disk_that_is_reopened_before_its_checks_does_not_count_earl
         status["objects_by_live_holders"][12] == OBJECT_COUNT + 1
     })
     .await?;
-    assert_eq!(find_files(disk, "shard").len() as u64, OBJECT_COUNT + 1);
+    assert_eq!(disk.find_files("shard").len() as u64, OBJECT_COUNT + 1);
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 
-use super::{PART_COUNT, find_files, get_exit_code, upload_master};
+use super::{PART_COUNT, get_exit_code, upload_master};
 use crate::start_cluster;
 
 #[tokio::test]
@@ -15,11 +15,11 @@ async fn status_is_not_healthy_while_a_slow_disk_checks_a_damaged_object() -> Re
     let disk = cluster.list_disks()[5];
     // The check of the object then takes longer than the status waits for it.
     cluster.set_fault(&disk.id, "--latency 1200ms").await?;
-    find_files(disk, "shard").iter().try_for_each(fs::remove_file)?;
+    disk.find_files("shard").iter().try_for_each(fs::remove_file)?;
 
     cluster.try_command(&["admin", "verify", "masters/master0"]).await?;
     let exit_code = get_exit_code(&cluster, &["admin", "status"]).await?;
-    assert!(exit_code != Some(0) || find_files(disk, "shard").len() as u64 == PART_COUNT);
+    assert!(exit_code != Some(0) || disk.find_files("shard").len() as u64 == PART_COUNT);
     cluster.clear_fault("all").await?;
     cluster.wait_until_healthy().await
 }
