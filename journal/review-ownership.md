@@ -187,3 +187,20 @@ master before the fix.
 
 An outdated forward that spreads this way is harmless: a reader finds the key empty, and a writer takes
 it back to its home.
+
+| | Severity | Defect | Test |
+|---|---|---|---|
+| 15 | Medium (wrong answer, very rare) | A blank disk lost its database after the reset had stored the records, and was formatted with a new one. With 7 outdated survivors, the set answered 404 for a master on a healthy set | `disk_that_loses_its_database_during_a_reset_does_not_serve_without_the_forwards` |
+
+**15.** The incarnation stays the same when only the database is replaced. Formatting now fails if the
+digests of a blank database have changed between two of its openings.
+
+`late_records_of_a_failed_reset_do_not_reach_a_replacement_disk`, which the third review changed, still
+fails with a 404 if `RestoreRegisters` ignores the incarnation.
+
+Two cases remain, both found by reading and not scheduled:
+
+- A labelled disk whose database was corrupt keeps its incarnation across a restart. If it loses the
+  database again and restarts, both during one reset, the check for 15 misses that.
+- A reply that a failed reset had requested from a survivor reaches one blank disk after the next reset
+  has copied that disk. The survivor must be lost in between, within the call's timeout of 10 s.

@@ -405,3 +405,51 @@ fn claim_that_a_failed_reset_copied_from_a_survivor_does_not_make_a_second_owner
         Ok(())
     })
 }
+
+#[test]
+fn disk_that_loses_its_database_during_a_reset_does_not_serve_without_the_forwards() -> Result<()> {
+    const DATABASE_PATH: &str = "registers.redb";
+    const FORMAT_DELAY: Duration = Duration::from_secs(2);
+    const SURVIVOR_COUNT: usize = READ_QUORUM - 1;
+    run_after_expansion(
+        |_, _| None,
+        async |world, key| {
+            let set = &world.sets[0];
+            sleep(SETTLING_TIME).await;
+            let snapshots: Vec<_> = set.drives.iter().map(|it| it.take_snapshot(1.0)).collect();
+            let id = upload_master_to_set(world, key, ADDED_SET).await?;
+            for (member, snapshot) in snapshots.into_iter().enumerate() {
+                let files = if member < SURVIVOR_COUNT { snapshot } else { Snapshot::new_empty() };
+                set.replace_files(member, files);
+            }
+            sleep(SETTLING_TIME).await;
+
+            let drive = set.drives[LAST_MEMBER].clone();
+            let format_only_last_member = move |_, call: &Envelope| {
+                let is_match = call.method == FormatDisk::METHOD;
+                let FormatDisk { address, .. } = is_match.then(|| call.decode_message().ok())??;
+                drive.remove_root_file(DATABASE_PATH);
+                Some(if address.member == LAST_MEMBER { FORMAT_DELAY } else { ENDLESS_DELAY })
+            };
+            world.network.faults.lock().delay_rule = Some(Box::new(format_only_last_member));
+            let administration = get_node(world, SECOND_NODE).administration.clone();
+            let blank_nodes = || (SURVIVOR_COUNT..LAST_MEMBER).map(|member| set.get_node(member));
+            let stop_blank_nodes = async {
+                while set.drives[LAST_MEMBER].has_file(DATABASE_PATH) {
+                    sleep(FORMAT_DELAY / 10).await;
+                }
+                blank_nodes().for_each(|node| world.kill_node(node));
+            };
+            let (result, ()) = tokio::join!(administration.reset_set(FIRST_SET), stop_blank_nodes);
+            ensure!(result.is_err(), "the reset succeeded without formatting all disks");
+            world.network.faults.lock().delay_rule = None;
+            blank_nodes().for_each(|node| world.start_node(node));
+            sleep(SETTLING_TIME).await;
+
+            // This is refused if the first reset has formatted an eighth disk.
+            let result = administration.reset_set(FIRST_SET).await;
+            let check = check_object(world, SECOND_NODE, key, id).await;
+            check.with_context(|| format!("the second reset returned {result:?}"))
+        },
+    )
+}

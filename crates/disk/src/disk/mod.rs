@@ -148,7 +148,7 @@ impl Disk {
         let disk = self.clone();
         let job = move |file_system: &dyn FileSystem| {
             disk.check_token(file_system)?;
-            Registers::format(file_system)?;
+            disk.0.registers.format(file_system)?;
             disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)
         };
         self.0.io.run_job(IoClass::Metadata, job).await

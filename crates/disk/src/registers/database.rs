@@ -53,6 +53,8 @@ pub(super) struct Database {
     pub digests: Mutex<DigestTree>,
     member_state: Mutex<MemberState>,
     is_voting: AtomicBool,
+    /// Whether the registers changed between two openings since the database became blank.
+    pub has_lost_copies: bool,
 }
 
 impl Database {
@@ -77,7 +79,16 @@ impl Database {
         if self.file.has_failed_sync() {
             rewrite_file(&*file_system.open_file(DATABASE_PATH, OpenMode::ReadWrite)?)?;
         }
-        Self::open(file_system)
+        self.open_successor(file_system)
+    }
+
+    /// Opens the file of this closed opening again.
+    pub fn open_successor(&self, file_system: &dyn FileSystem) -> DiskResult<Self> {
+        let mut successor = Self::open(file_system)?;
+        let get_digests = |database: &Self| database.digests.lock().get_group_digests();
+        successor.has_lost_copies = self.get_member_state().is_blank
+            && (self.has_lost_copies || get_digests(self) != get_digests(&successor));
+        Ok(successor)
     }
 
     fn open_file(file_system: &dyn FileSystem) -> DiskResult<Self> {
@@ -99,6 +110,7 @@ impl Database {
             digests: Mutex::new(DigestTree::new()),
             member_state: Mutex::default(),
             is_voting: AtomicBool::new(false),
+            has_lost_copies: false,
         };
         database.run_transaction(|| database.load_tables())?;
         database.replay_log()?;

@@ -57,9 +57,14 @@ struct Shared {
 
 /// The life cycle.
 impl Registers {
-    /// Creates the database of a new cluster's disk, which is empty without being blank.
-    pub fn format(file_system: &dyn FileSystem) -> DiskResult<()> {
-        Database::open(file_system)?.write_batch(|batch| {
+    /// Clears the blank marker of the closed database. Fails if it has lost registers while it was
+    /// blank, because a reset may have stored them.
+    pub(crate) fn format(&self, file_system: &dyn FileSystem) -> DiskResult<()> {
+        let database = self.get_database().open_successor(file_system)?;
+        if database.has_lost_copies {
+            return Err(create_corruption_error("it lost registers while the disk was blank"));
+        }
+        database.write_batch(|batch| {
             batch.member_state.is_blank = false;
             Ok(())
         })

@@ -130,6 +130,13 @@ impl Drive {
         self.state.lock().root.resolve_path(path).is_ok()
     }
 
+    /// Removes the file `name` from the root directory, also while a process has it open.
+    #[cfg(test)]
+    pub fn remove_root_file(&self, name: &str) {
+        let root = self.state.lock().root.clone().into_directory();
+        root.expect("the root is a directory").lock().current.remove(name);
+    }
+
     /// Returns the files as a running process sees them, and uses no random numbers.
     pub fn copy_files(&self) -> Snapshot {
         Snapshot(self.state.lock().root.copy_tree(&|| true))
