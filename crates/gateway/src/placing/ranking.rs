@@ -16,6 +16,9 @@ const MAX_SPARE_BACKLOG: Duration = Duration::from_millis(250);
 const MAX_SPARE_RESERVATIONS: u32 = 2;
 /// A set that is this many times slower than another has no bandwidth to spare, even if it is idle.
 const MAX_SPARE_SLOWDOWN: f64 = 4.0;
+/// A rate above this fraction of the highest counts as equal to it. The estimates of equal sets
+/// differ that much in the first seconds of a burst.
+const MIN_EQUAL_RATE_FRACTION: f64 = 0.7;
 /// A reservation is refused if this many others have come first, even without a better set.
 const MAX_ADDED_UPLOADS: u32 = 64;
 
@@ -77,7 +80,8 @@ impl<'a> Ranking<'a> {
         let upload_count = f64::from(load.uploads.active_count + 1);
         // One upload tests whether a set is still as slow as it was.
         let rate = load.bytes_per_second.filter(|_| load.is_rate_recent || upload_count > 1.0);
-        let rate = rate.map_or(self.highest_rate, |rate| rate as f64);
+        let is_slower = |&rate: &f64| rate < self.highest_rate * MIN_EQUAL_RATE_FRACTION;
+        let rate = rate.map(|rate| rate as f64).filter(is_slower).unwrap_or(self.highest_rate);
         let low_free_bytes =
             self.most_free_bytes.min(load.capacity_bytes as f64 * LOW_FREE_FRACTION);
         let space_factor = (load.free_bytes as f64 / low_free_bytes).min(1.0);
@@ -133,6 +137,7 @@ mod tests {
     #[test]
     fn busy_sets_are_ranked_by_the_rate_of_one_more_upload() {
         assert_preferred(create_busy_set(7, 1000), create_busy_set(8, 1000));
+        assert_preferred(create_busy_set(7, 1000), create_busy_set(8, 1400));
         assert_preferred(create_busy_set(14, 2000), create_busy_set(7, 1000));
         assert_preferred(create_busy_set(8, 1000), SetLoad { bytes_per_second: Some(100), ..IDLE });
         let unmeasured = SetLoad { bytes_per_second: None, ..create_busy_set(7, 0) };
