@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use toml_edit::DocumentMut;
 
@@ -22,6 +22,9 @@ pub type Link = (usize, usize);
 type BlockedLinks = watch::Receiver<BTreeSet<Link>>;
 /// Byte sequences whose next occurrence on any link is damaged.
 type DamagePatterns = Arc<Mutex<Vec<Vec<u8>>>>;
+
+/// The descriptors that the relays leave to the rest of the process.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 2000;
 
 pub struct Network {
     node_count: usize,
@@ -36,6 +39,9 @@ impl Network {
         // The relays need two descriptors for each connection between nodes.
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        let descriptor_count = maximum.unwrap_or(u32::MAX.into());
+        let connection_limit = descriptor_count.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / 2;
+        let permits = Arc::new(Semaphore::new(connection_limit.try_into()?));
         let blocked_links = watch::Sender::default();
         let damage_patterns = DamagePatterns::default();
         let mut relays = JoinSet::new();
@@ -50,6 +56,7 @@ impl Network {
                 *item = i64::from(listener.local_addr()?.port()).into();
                 relays.spawn(run_relay(
                     listener,
+                    permits.clone(),
                     port,
                     (source, target),
                     blocked_links.subscribe(),
@@ -86,16 +93,23 @@ impl Network {
     }
 }
 
+/// Without a permit, a new connection waits in the listener's backlog, as on a congested network.
 async fn run_relay(
     listener: TcpListener,
+    permits: Arc<Semaphore>,
     port: u16,
     link: Link,
     blocked: BlockedLinks,
     patterns: DamagePatterns,
 ) {
     loop {
+        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (socket, _) = listener.accept().await.expect("the relay can accept connections");
-        tokio::spawn(relay_connection(socket, port, link, blocked.clone(), patterns.clone()));
+        let relay = relay_connection(socket, port, link, blocked.clone(), patterns.clone());
+        tokio::spawn(async move {
+            let _permit = permit;
+            relay.await
+        });
     }
 }
 
