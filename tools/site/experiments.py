@@ -52,6 +52,8 @@ class Experiment:
     # The parts in flight then take 14 s to write, as at full size.
     disk_bytes_per_s: int = 5_000_000
     has_readers: bool = True
+    # One command caps all disks. A node that restarts then has no cap.
+    has_shared_cap: bool = False
     faults: Faults = Faults()
 
     def compute_roofline(self, disk_count: int) -> float:
@@ -84,6 +86,7 @@ EXPERIMENTS = {
         part_size=128 * KIB,
         disk_bytes_per_s=100_000,
         has_readers=False,
+        has_shared_cap=True,
     ),
 }
 

@@ -95,6 +95,11 @@ class Node:
         if self.name == plan.starved_node:
             start_thread(self.starve_process, plan.experiment.release_second)
         start_thread(self.record_samples)
+        # One command for each of 5,760 disks would overload the hosts.
+        if plan.experiment.has_shared_cap:
+            disks = ["all"] if self.config == self.site.nodes[0] else []
+        else:
+            disks = list_disks(self.config)
         is_replaced = self.name == plan.replaced_node
         replacement_second = plan.experiment.faults.replacement_second if is_replaced else None
         with ThreadPoolExecutor() as executor:
@@ -105,7 +110,6 @@ class Node:
                     self.empty_disks()
                 if self.process.poll() is not None:
                     self.start_process()
-                disks = list_disks(self.config)
                 list(executor.map(lambda disk: self.apply_fault(plan, disk), disks))
                 time.sleep(POLL_INTERVAL_S)
 
