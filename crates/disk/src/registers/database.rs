@@ -174,6 +174,17 @@ impl Database {
         !self.memory.lock().logged.is_empty()
     }
 
+    pub fn may_have_index_rows(&self, prefix: Bytes) -> DiskResult<bool> {
+        // The log is read first, because a checkpoint moves its registers into redb.
+        if self.memory.lock().has_logged_entry(&prefix) {
+            return Ok(true);
+        }
+        self.scan_index(prefix.clone(), false, |has_row, row| {
+            *has_row = row.key.starts_with(&prefix);
+            ScanStep::Stop
+        })
+    }
+
     pub fn scan_index<S>(
         &self,
         start: Bytes,

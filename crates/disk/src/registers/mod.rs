@@ -270,6 +270,12 @@ impl Registers {
         self.run_scan(move |database| database.scan_index(start, state, visit)).await
     }
 
+    /// Returns `false` only if no index key starts with `prefix`. Unlike a scan, it causes no
+    /// checkpoint, which would delay the disk's other writes.
+    pub async fn may_have_index_rows(&self, prefix: Bytes) -> DiskResult<bool> {
+        self.run_read(move |database| database.may_have_index_rows(prefix)).await
+    }
+
     /// Yields a register's id after each durable change of its accepted proposal.
     pub fn subscribe_to_changes(&self) -> broadcast::Receiver<RegisterId> {
         self.0.changes.subscribe()

@@ -262,3 +262,15 @@ async fn peer_lists_its_logged_changes_without_a_checkpoint() {
     assert_eq!(registers.get_group_digests(), peer.get_group_digests());
     assert!(peer.get_database().has_logged_changes());
 }
+
+#[tokio::test]
+async fn prefix_is_found_in_the_log_and_in_redb_without_a_checkpoint() {
+    let (_directory, registers) = create_voting_registers(1, 10).await;
+    list_rows(&registers).await;
+    let proposal = create_proposal(1, "logged", 10);
+    registers.handle_request(create_id(1), Request::Accept(proposal)).await.unwrap();
+    for (prefix, expected) in [("000", true), ("log", true), ("/", false), ("1", false)] {
+        assert_eq!(registers.may_have_index_rows(prefix.into()).await, Ok(expected), "{prefix}");
+    }
+    assert!(registers.get_database().has_logged_changes());
+}
