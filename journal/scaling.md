@@ -53,3 +53,80 @@ recovery is due to the code.
   against 0.55 at 48. Also, 0.7% of parts needed a second attempt. Total goodput did not suffer in a
   run of 100 s; a longer run is the next thing to measure.
 - **Listing** takes 149 ms at 480 nodes, because every page asks every set.
+
+## The run of 0.2.0
+
+| Nodes | Goodput per node | Create p50 | Complete p50 | Failed masters |
+|---|---|---|---|---|
+| 48, on 12 hosts | 0.435 MB/s | 19 s | 13 s | 0 of 514 |
+| 480, on 96 hosts; 3 of 32 client hosts | 0.33 MB/s | 46 s | 4.6 s | 49 of 386 |
+
+The second row says little about the product, and there was no budget to repeat it:
+
+- The scripts capped each of 5,760 disks with its own command, which overloaded the hosts. They now use one.
+- The bucket was then created on capped disks, and the request that set its retention timed out after 6 s.
+  The failed Creates whose errors were listed all named one set, probably the bucket's home. Creates that
+  meet an unfinished change of their bucket may all turn to that set. That was not examined.
+- The sampled host had 2% of idle CPU time, a third of the rest went to the network tunnel, and 2 hosts were lost.
+
+The first row is a real loss against 0.573 MB/s. A node made 1.4 checkpoints a second, and on these disks
+each takes about as long as several parts. The worker that looks for unflushed versions scanned the index
+every 3 to 6 s, and a scan forces a checkpoint. It now asks first whether any row could match.
+
+| 12 nodes with 4 disks of 100 kB/s and 33 clients, side by side on a busy machine | Goodput | Create p99 |
+|---|---|---|
+| 0.1.0 | 2.4 MB/s | 0.7 s |
+| Before | 1.6, 1.6 MB/s | 25, 25 s |
+| No checkpoint for that worker | 1.9, 1.9 MB/s | 19, 17 s |
+
+Backfill's list of open uploads still forces checkpoints, and each one is followed by 32 KiB of zeros for the
+log. Scans that include the log would remove the first; that was not built.
+
+## Figures of 0.1.0
+
+Goodput per node at 480 nodes is 99% of that at 48. No master failed, and all read back byte-exact.
+
+| | 12 nodes | 48 nodes | 480 nodes |
+|---|---|---|---|
+| Disks | 144 | 576 | 5,760 |
+| Parts in flight | 1,600 | 6,400 | 64,000 |
+| Masters verified | 150 | 627 | 5,586 |
+| **Goodput per node** | 0.57 MB/s | 0.573 MB/s | 0.567 MB/s |
+| Share of what the disks allow | 89% | 90% | 89% |
+| Attempts per part | 1.000 | 1.000 | 1.007 |
+| Time per GB, p99 over p50 | 1.7 | 1.8 | 2.1 |
+| **Per node at peak** | | | |
+| CPU cores | 0.18 | 0.17 | 0.15 |
+| Resident memory | 179 MB | 187 MB | 97 MB † |
+| Node-to-node calls per second | 203 | 240 | 238 |
+| Node-to-node connections | 788 | 1,269 | 3,442 |
+| New connections per second | 0.2 | 2.3 | 11 |
+| **Per node, idle and empty** | | | |
+| CPU, share of a core | 0.8% | 0.7% | 0.8% |
+| Resident memory | 27 MB | 29 MB | 26 MB † |
+| Background calls per second | 6.8 | 6.7 | 6.8 |
+| Node-to-node connections | 22 | 88 | 296 |
+| **Whole cluster** | | | |
+| First page of a listing, idle (keys returned) | 15 ms (150) | 27 ms (627) | 149 ms (1,000) |
+| `barrow admin status` at peak | 0.6 s | 0.8 s | 6.7 s |
+
+† The 480-node run used an earlier build, so its memory is not comparable with the other columns.
+
+### What grows
+
+- **Connections at peak.** Any node writes to any set, so a busy node has connections to all others.
+  It pools at most 4,096 idle ones, and closes each after 45 s without use. The busiest of the 480
+  nodes had 4,447 open descriptors.
+- **Listing and status**, which ask every set. Neither is on the path of an upload or a GET.
+
+### Method
+
+The `scaling` profile of tools/site: parts of 128 KiB, masters of 16
+to 96 parts, 12 disks of 100 kB/s per node, and 400 clients per 48 nodes. A shard of 16 KiB occupies
+20 KiB, so the disks allow 0.64 MB/s per node, 80% of their nominal roofline. A node takes 4.4 parts
+per second, about half the rate of a full-size site at peak. The run therefore tests the number of
+requests, connections and queues, not the byte rate.
+
+Nodes ran four to a machine on 3, 12 and 120 virtual machines with 2 vCPUs and 8 GB, whose network
+is tunnelled through those vCPUs. Processor speed differs by up to a factor of 2 between machines.
+Each column is one run of 100 s, measured from 40 s; per-node figures are means over the nodes.
