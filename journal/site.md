@@ -175,7 +175,7 @@ being verified. They count as unreadable.
 - **Create takes 2 s instead of 0.06 s.** Register writes wait behind shards and checkpoints on the capped
   disks. [One cause](scaling.md#the-run-of-020) was removed after these runs.
 - **A node drains for as long as a part waits**, 50 s in the operations run. The restarts therefore
-  overlapped, and a quarter had not finished at the power loss. The run was not repeated on the final build.
+  overlapped, and 13 of the 46 with logs had not finished at the power loss. The run was not repeated on the final build.
 
 ## Figures of 0.1.0
 
