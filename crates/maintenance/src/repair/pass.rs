@@ -30,6 +30,8 @@ const REST_FACTOR: u32 = 15;
 /// The pause after a pass is at least this multiple of its duration, which keeps passes to 0.5% of
 /// the time however many files the disk has.
 const PAUSE_FACTOR: u32 = 200;
+/// A seek. A pass that took longer for each object and shard has waited for other work.
+const MAX_CHECK_COST: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_hours(24);
 
 pub(super) async fn run_passes(replica: &MaintainedReplica) {
@@ -42,6 +44,7 @@ pub(super) async fn run_passes(replica: &MaintainedReplica) {
             replica,
             number: queue.get_next_pass(),
             started_at: Instant::now(),
+            object_count: AtomicU64::new(0),
             shard_count: AtomicU64::new(0),
             has_found_damage: AtomicBool::new(false),
         };
@@ -56,15 +59,21 @@ pub(super) async fn run_passes(replica: &MaintainedReplica) {
         // One pass of a small disk that met a stall must not postpone the next for hours.
         let typical =
             if pass.has_many_shards() { duration } else { duration.min(earlier_duration) };
-        pause = (typical * PAUSE_FACTOR).min(MAX_PAUSE).max(interval);
+        let check_count = pass.object_count.load(Relaxed) + pass.shard_count.load(Relaxed);
+        pause = compute_pause(typical, check_count).max(interval);
         pause += replica.environment.generate_jitter(pause / 8);
     }
+}
+
+fn compute_pause(duration: Duration, check_count: u64) -> Duration {
+    (duration.min(MAX_CHECK_COST.mul_f64(check_count as f64)) * PAUSE_FACTOR).min(MAX_PAUSE)
 }
 
 struct Pass<'a> {
     replica: &'a MaintainedReplica,
     number: u64,
     started_at: Instant,
+    object_count: AtomicU64,
     /// Of the objects checked so far.
     shard_count: AtomicU64,
     /// Whether any files failed a check that the queue did not expect to fail.
@@ -98,6 +107,7 @@ impl Pass<'_> {
 
     async fn check_files(&self, register: RegisterId) {
         let (queue, started_at) = (&self.replica.repair_queue, Instant::now());
+        self.object_count.fetch_add(1, Relaxed);
         let is_long = self.has_many_shards() || self.started_at.elapsed() > LONG_PASS_DURATION;
         let check = if is_long { Check::Names } else { Check::Files };
         match check_register(self.replica, register, check, &self.shard_count).await {
@@ -156,5 +166,18 @@ impl Pass<'_> {
             self.replica.repair_queue.flush_checks().await;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_that_a_pass_has_waited_does_not_postpone_the_next() {
+        let duration = Duration::from_secs(3);
+        assert_eq!(compute_pause(duration, 5), Duration::from_secs(10));
+        assert_eq!(compute_pause(duration, 5000), Duration::from_secs(600));
+        assert_eq!(compute_pause(Duration::from_hours(1), 2_400_000), MAX_PAUSE);
     }
 }
