@@ -335,3 +335,34 @@ Cluster tests are named by their module in `crates/barrow/tests/cluster/`.
 | A revoked key works on no node, and differing configurations degrade status | Security | `s3_api::revocation`, `s3_api::configuration` |
 | A node serves only peers that have the cluster secret | Security | Unit tests of `crates/rpc` |
 | Secret files are private, and no secret is logged | Security | `setup`, `operations` |
+
+## The audit of 0.2.0
+
+CI failed once in the versions round: status exited with 0, 4 nodes were killed, and a version got 503. That
+round alone, repeated with shorter faults, failed twice in about 35 rounds, and the logs showed surviving
+disks without the version's files. Status did not count a version whose gateway had stopped before its
+flush. After [that fix](review-holders.md), 150 rounds passed.
+
+Models that had not written the code then read each area, and fixed what they found. Only one area
+reached a review without a new defect, and the last fixes of the others are unreviewed.
+
+| Area | New defects in each review | What the last review found |
+|---|---|---|
+| [Complete and holders](review-holders.md) | 5, 2, 0 | |
+| [Ownership, buckets and expansion](review-ownership.md) | 5, 2, 2, 2 | Failed resets, with a wrong clock or a further lost database |
+| [Versions and garbage collection](review-versions-placement.md) | 6, 4, 1, 3 | Old disks that return after a reset |
+| [Group commit and recovery](review-recovery.md) | 6, 1, 2 | Disks without a free block |
+
+Most late findings are in `reset-set`, which neither the random seeds nor the recorded histories run.
+
+| Check | Build | Result |
+|---|---|---|
+| A history with TLS, 4 sets and parts of up to 64 MiB; 10 rounds | 272919c | 157,946 requests, no violation |
+| An hour's soak | 0bc0c82, with two placement changes that were not kept | 484,445 requests. From the second quarter to the last, memory rose 6% and descriptors fell 2%. No file was left |
+| Simulation | 569a56c; 33d5058; eeae90b | 12,000 and 2,000 with versions; 31,275; 37,680 seeds. None failed |
+
+Two earlier runs of that history ended when the relays ran out of descriptors; they now make new connections wait.
+
+`inventory_pass_repairs_missing_and_truncated_files` timed out once, at a load average of 950. By reading, two passes
+of half a second postpone the next by 200 times that. The pause now counts at most a seek for each object and
+shard. The test is unchanged, and its failure was not reproduced.
