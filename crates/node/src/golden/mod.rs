@@ -121,5 +121,11 @@ fn formats_match_the_golden_file() {
 
     let lines = digests.0.iter().map(|(name, digest)| format!("{digest}  {name}\n"));
     let text = format!("cluster version {NEWEST_VERSION}\n{}", String::from_iter(lines));
+    // A released format may be removed, but one that keeps its name must keep its bytes.
+    for line in include_str!("version-2.txt").lines().skip(1) {
+        let (released_digest, name) = line.split_once("  ").unwrap();
+        let is_unchanged = digests.0.get(name).is_none_or(|digest| digest == released_digest);
+        assert!(is_unchanged, "`{name}` differs from cluster version 2; see docs/versions.md");
+    }
     expect_test::expect_file!["formats.txt"].assert_eq(&text);
 }
