@@ -9,6 +9,7 @@
 
 mod checksum;
 mod cluster;
+pub mod coverage;
 pub mod encoding;
 mod key;
 mod lock;
