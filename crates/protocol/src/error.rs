@@ -1,5 +1,7 @@
 //! Why an operation failed.
 
+use std::time::Duration;
+
 use barrow_types::encoding::DecodeError;
 use barrow_types::{PartNumber, SetId, VersionId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
@@ -69,6 +71,11 @@ pub enum StoreError {
     ObjectLockDisabled,
     #[error("a bucket with object lock must have versioning enabled")]
     ObjectLockNeedsVersioning,
+    #[error(
+        "concurrent requests interfered with {operation} in all {attempt_count} attempts, for \
+         {elapsed:.1?}"
+    )]
+    RetryTimeout { operation: String, attempt_count: u32, elapsed: Duration },
 }
 
 impl StoreError {

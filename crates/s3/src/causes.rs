@@ -16,6 +16,7 @@ impl From<StoreError> for S3Error {
             StoreError::NoQuorum { .. }
             | StoreError::SetBusy { .. }
             | StoreError::Contended
+            | StoreError::RetryTimeout { .. }
             | StoreError::StalePart { .. } => ServiceUnavailable,
             StoreError::OutcomeUnknown | StoreError::UnreadableRecord { .. } => InternalError,
             // An old disk can still recover the object, and a 404 would tell a client to forget it.

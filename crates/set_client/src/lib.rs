@@ -13,6 +13,7 @@
 //! | `read` | Byte ranges from any 8 members |
 //! | `rebuild` | Shards from 8 others |
 //! | `resources` | The memory budgets, caches and locks that all sets of a node share |
+//! | `retry` | The backoff and the deadline of retry loops |
 
 mod client;
 mod clock;
@@ -25,6 +26,7 @@ mod read;
 mod rebuild;
 mod register;
 mod resources;
+mod retry;
 mod versions;
 mod write;
 
@@ -34,6 +36,7 @@ pub use error::CallError;
 pub use health::{SetHealth, compute_median};
 pub use read::ObjectStream;
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
+pub use retry::{Retry, run_with_deadline};
 pub use write::body::{Body, BodyError, VerifiedDigests};
 pub use write::request::PartRequest;
 pub use write::resolve::ResolvedParts;

@@ -123,8 +123,8 @@ impl Body for ClientBody {
 
 /// Returns whether an S3 client gets a 5xx status, which says nothing about the outcome.
 pub fn is_retryable(error: &StoreError) -> bool {
-    use StoreError::{Contended, NoQuorum, OutcomeUnknown};
-    matches!(error, NoQuorum { .. } | Contended | OutcomeUnknown)
+    use StoreError::{Contended, NoQuorum, OutcomeUnknown, RetryTimeout};
+    matches!(error, NoQuorum { .. } | Contended | OutcomeUnknown | RetryTimeout { .. })
 }
 
 /// Runs `request` on a random gateway.
