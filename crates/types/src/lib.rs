@@ -12,6 +12,7 @@ mod cluster;
 pub mod coverage;
 pub mod encoding;
 mod key;
+mod limit;
 mod lock;
 mod manifest;
 mod object;
@@ -27,6 +28,7 @@ pub use cluster::{
     WRITE_QUORUM,
 };
 pub use key::{InvalidUploadId, ObjectKey, RegisterId, UploadId, UploadRef};
+pub use limit::{Limit, shrink_limits};
 pub use lock::{ObjectLock, Retention, RetentionMode};
 pub use manifest::Manifest;
 pub use object::{ETag, Holders, ObjectAttributes, ObjectData, ObjectInfo};
