@@ -6,9 +6,8 @@ use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
     ChangeFaults, ControlScrub, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary,
-    GetGatewayLoad, IsPutRunning, ListDiskStatuses, ScanIndexes, StartRepair,
+    GetGatewayLoad, IsPutRunning, ScanIndexes, StartRepair,
 };
-use barrow_protocol::reports::DiskStatus;
 use barrow_replica::{NodeHandler, RepairListener, scan_names};
 use barrow_types::encoding::encode_value;
 use bytes::Bytes;
@@ -79,12 +78,6 @@ impl NodeHandler<ControlScrub> for Node {
                 replica.scrubber.request_pass();
             }
         }
-    }
-}
-
-impl NodeHandler<ListDiskStatuses> for Node {
-    async fn handle_call(self: &Arc<Self>, _: ListDiskStatuses) -> Vec<DiskStatus> {
-        self.list_disk_statuses()
     }
 }
 

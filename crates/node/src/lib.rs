@@ -11,6 +11,7 @@ mod handlers;
 mod node;
 mod router;
 mod routes;
+mod status;
 mod tasks;
 mod upgrade;
 

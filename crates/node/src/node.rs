@@ -5,9 +5,8 @@ use std::sync::Arc;
 use barrow_config::ConfigSummary;
 use barrow_disk::Volume;
 use barrow_gateway::Gateway;
-use barrow_maintenance::{Administration, MaintainedReplica, get_disk_status};
+use barrow_maintenance::{Administration, MaintainedReplica};
 use barrow_protocol::envelope::{MemberAddress, Rejection, Response};
-use barrow_protocol::reports::DiskStatus;
 use barrow_replica::DiskSlot;
 use barrow_set_client::{Cluster, ClusterOptions};
 use parking_lot::Mutex;
@@ -56,10 +55,5 @@ impl Node {
     /// Returns the disks that are open, also while they catch up.
     pub(crate) fn list_openings(&self) -> impl Iterator<Item = Arc<MaintainedReplica>> {
         self.slots.iter().filter_map(|slot| slot.get_opening())
-    }
-
-    /// Describes this node's disks, without any I/O.
-    pub fn list_disk_statuses(&self) -> Vec<DiskStatus> {
-        self.slots.iter().map(|slot| get_disk_status(slot)).collect()
     }
 }

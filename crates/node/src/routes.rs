@@ -5,15 +5,16 @@ use std::sync::Arc;
 use barrow_maintenance::MaintainedReplica;
 use barrow_protocol::messages::{
     AnnounceExpansions, AssessStop, CancelShard, ChangeFaults, ClaimShard, ControlScrub,
-    DiscardWrongShard, ExchangeStarts, FormatDisk, GetConfigSummary, GetGatewayLoad, IsPutRunning,
-    IsUploadIdle, ListChangedUploads, ListDiskStatuses, ListFiles, ListKeysAtRisk,
-    ListMissingHolders, ListOpenUploads, ListUploadProgress, ListVersions, MergeMember, Ping,
-    Propose, ReadClock, ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp,
-    ReadManifest, ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease,
-    ReportVersion, ReserveUpload, ResetRead, RestoreRegisters, ScanClaims, ScanIndexes,
-    StartRepair, StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister,
-    VerifyShard, WriteRebuiltShard, WriteShard,
+    DiscardWrongShard, ExchangeStarts, FormatDisk, GetConfigSummary, GetGatewayLoad, GetNodeStatus,
+    IsPutRunning, IsUploadIdle, ListChangedUploads, ListFiles, ListKeysAtRisk, ListMissingHolders,
+    ListOpenUploads, ListUploadProgress, ListVersions, MergeMember, Ping, Propose, ReadClock,
+    ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest,
+    ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion,
+    ReserveUpload, ResetRead, RestoreRegisters, ScanClaims, ScanIndexes, StartRepair,
+    StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard,
+    WriteRebuiltShard, WriteShard,
 };
+use barrow_protocol::reports;
 use barrow_replica::Replica;
 use barrow_rpc::Service;
 
@@ -37,11 +38,13 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<AnnounceExpansions>();
     router.add_node_call::<StartRepair>();
     router.add_node_call::<ControlScrub>();
-    router.add_node_call::<ListDiskStatuses>();
+    router.add_node_call::<GetNodeStatus>();
     router.add_disk_call::<MaintainedReplica, ListKeysAtRisk>();
     router.add_disk_call::<MaintainedReplica, SummarizeSet>();
     router.add_disk_call::<MaintainedReplica, AssessStop>();
     router.add_disk_call::<MaintainedReplica, ListUploadProgress>();
+    router.add_node_call::<reports::v2::ListDiskStatuses>();
+    router.add_disk_call::<MaintainedReplica, reports::v2::SummarizeSet>();
 
     router.add_disk_call::<Replica, ExchangeStarts>();
     router.add_disk_call::<Replica, ListVersions>();

@@ -31,11 +31,9 @@ mod replica;
 mod slot;
 mod state;
 mod upload_load;
-mod workers;
 mod write;
 
 pub use handler::{DiskHandler, NodeHandler, StreamHandler};
 pub use index_scan::{list_open_uploads, scan_names};
 pub use replica::{RepairListener, Replica};
 pub use slot::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening};
-pub use workers::Worker;

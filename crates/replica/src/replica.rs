@@ -6,14 +6,13 @@ use std::sync::Arc;
 use barrow_config::StoreConfig;
 use barrow_disk::{Disk, DiskResult, IoClass, ShardWriter};
 use barrow_runtime::Environment;
-use barrow_set_client::SetClient;
+use barrow_set_client::{SetClient, Workers};
 use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
 use parking_lot::Mutex;
 
 use crate::active_uploads::ActiveUploads;
 use crate::read_limits::ReadLimits;
 use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
-use crate::workers::Workers;
 
 /// How a replica tells repair what has happened to its files.
 pub trait RepairListener: Send + Sync + 'static {
@@ -55,7 +54,10 @@ impl Replica {
         Self {
             environment: set.environment.clone(),
             config: set.config.clone(),
-            workers: Workers::new(set.get_member_name(member), set.get_member_directory(member)),
+            workers: Workers::for_disk(
+                set.get_member_name(member),
+                set.get_member_directory(member),
+            ),
             backlog: Mutex::default(),
             active_uploads: Mutex::default(),
             activity: Activity::default(),

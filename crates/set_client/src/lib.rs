@@ -14,6 +14,7 @@
 //! | `rebuild` | Shards from 8 others |
 //! | `resources` | The memory budgets, caches and locks that all sets of a node share |
 //! | `retry` | The backoff and the deadline of retry loops |
+//! | `workers` | The named background work of a node or disk, for status |
 
 mod client;
 mod clock;
@@ -28,6 +29,7 @@ mod register;
 mod resources;
 mod retry;
 mod versions;
+mod workers;
 mod write;
 
 pub use client::{MemberReplies, SetClient};
@@ -37,6 +39,7 @@ pub use health::{SetHealth, compute_median};
 pub use read::ObjectStream;
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use retry::{Retry, run_with_deadline};
+pub use workers::{Worker, Workers};
 pub use write::body::{Body, BodyError, VerifiedDigests};
 pub use write::request::PartRequest;
 pub use write::resolve::ResolvedParts;

@@ -2,9 +2,10 @@
 
 use barrow_disk::DiskState;
 use barrow_placement::ClusterMap;
-use barrow_protocol::messages::{ListDiskStatuses, SummarizeSet};
+use barrow_protocol::messages::{GetNodeStatus, SummarizeSet};
 use barrow_protocol::reports::{
     ClusterStatus, DiskStatus, Health, HolderHistogram, NodeStatus, RepairStatus, SetStatus,
+    convert_report, v2,
 };
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
@@ -83,24 +84,31 @@ impl Administration {
     }
 
     pub(super) async fn get_node_status(&self, node: NodeId) -> NodeStatus {
-        let reply = self.cluster.call_node(node, &ListDiskStatuses).await;
-        let error = reply.as_ref().err().map(CallError::to_string);
-        let disks = reply.unwrap_or_else(|_| {
-            let reason = || Some("its node does not answer".to_owned());
-            let disks = self.cluster.get_map().list_disks(node);
-            disks
-                .map(|id| DiskStatus {
-                    path: self.cluster.config.disk_directories.get(&id).cloned(),
-                    ..DiskStatus::new(
-                        &self.cluster.get_map().get_disk_name(id),
-                        self.cluster.get_map().locate_disk(id).0,
-                        DiskState::Failed,
-                        reason(),
-                    )
-                })
-                .collect()
+        let map = self.cluster.get_map();
+        let status = self.fetch_node_status(node).await.unwrap_or_else(|error| {
+            let describe_disk = |id| DiskStatus {
+                path: self.cluster.config.disk_directories.get(&id).cloned(),
+                ..DiskStatus::new(
+                    &map.get_disk_name(id),
+                    map.locate_disk(id).0,
+                    DiskState::Failed,
+                    Some("its node does not answer".to_owned()),
+                )
+            };
+            let disks = map.list_disks(node).map(describe_disk).collect();
+            NodeStatus { error: Some(error.to_string()), disks, ..NodeStatus::default() }
         });
-        NodeStatus { name: self.cluster.get_map().get_node(node).name.clone(), error, disks }
+        NodeStatus { name: map.get_node(node).name.clone(), ..status }
+    }
+
+    pub(super) async fn fetch_node_status(&self, node: NodeId) -> Result<NodeStatus, CallError> {
+        match self.cluster.call_node(node, &GetNodeStatus).await {
+            Err(error) if error.is_unsupported() => {
+                let disks = self.cluster.call_node(node, &v2::ListDiskStatuses).await?;
+                Ok(NodeStatus { disks: convert_report(&disks), ..NodeStatus::default() })
+            }
+            reply => Ok(reply?.decode_report()?),
+        }
     }
 }
 
@@ -124,8 +132,15 @@ impl Administration {
         candidates: MemberSet,
         unresponsive: MemberSet,
     ) -> SetStatus {
-        let status =
-            request_report(set, candidates, unresponsive, |members| SummarizeSet { members }).await;
+        let status = if self.cluster.versions.get_write_version() >= 3 {
+            let create_call = |members| SummarizeSet { members };
+            let reply = request_report(set, candidates, unresponsive, create_call).await;
+            reply.and_then(|reply| reply.decode_report().ok())
+        } else {
+            let create_call = |members| v2::SummarizeSet { members };
+            let reply = request_report(set, candidates, unresponsive, create_call).await;
+            reply.as_ref().map(convert_report)
+        };
         status.unwrap_or_else(|| create_set_status(set))
     }
 }

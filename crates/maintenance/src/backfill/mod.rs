@@ -57,7 +57,7 @@ async fn run_polls(replica: &MaintainedReplica) {
 
 async fn run_examinations(replica: &MaintainedReplica) {
     let state = &replica.backfill;
-    let worker = replica.workers.register_worker("backfill-inventory");
+    let worker = &replica.workers.register_worker("backfill-inventory");
     loop {
         state.examination_requested.notified().await;
         while replica.is_serving()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_replica::Worker;
+use barrow_set_client::Worker;
 use barrow_types::{MemberIndex, RegisterId, WRITE_QUORUM};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ const PERMIT_COUNT: usize = 64;
 const BYTES_PER_PERMIT: u64 = 256 << 10;
 
 pub async fn run_rounds(replica: &MaintainedReplica) {
-    let worker = replica.workers.register_worker("repair");
+    let worker = &replica.workers.register_worker("repair");
     loop {
         let tasks = wait_for_due_tasks(replica).await;
         let started_at = Instant::now();
@@ -81,7 +81,7 @@ fn sort_by_urgency<T>(tasks: &mut [(RegisterId, T)], scan: &SetScan, member: Mem
 pub struct Round<'a> {
     pub replica: &'a MaintainedReplica,
     pub scan: Mutex<SetScan>,
-    worker: Worker<'a>,
+    worker: &'a Worker,
     deadline: Instant,
 }
 

@@ -12,7 +12,9 @@ use barrow_disk::registers::IndexRow;
 use barrow_protocol::load::SetLoad;
 use barrow_protocol::messages::{MissingHolders, SummarizeSet};
 use barrow_protocol::records::{ALL_OBJECTS_SCOPE, ObjectName};
-use barrow_protocol::reports::{DegradedObject, Health, LoadStatus, SetStatus};
+use barrow_protocol::reports::{
+    DegradedObject, Health, JsonReport, LoadStatus, SetStatus, convert_report, v2,
+};
 use barrow_replica::DiskHandler;
 use barrow_set_client::SetClient;
 use barrow_types::{MemberSet, WRITE_QUORUM};
@@ -136,7 +138,22 @@ impl Tally {
 }
 
 impl DiskHandler<SummarizeSet> for MaintainedReplica {
-    async fn handle_call(self: &Arc<Self>, call: SummarizeSet) -> DiskResult<SetStatus> {
+    async fn handle_call(
+        self: &Arc<Self>,
+        call: SummarizeSet,
+    ) -> DiskResult<JsonReport<SetStatus>> {
+        Ok(JsonReport::new(&self.report_set(call).await?))
+    }
+}
+
+impl DiskHandler<v2::SummarizeSet> for MaintainedReplica {
+    async fn handle_call(self: &Arc<Self>, call: v2::SummarizeSet) -> DiskResult<v2::SetStatus> {
+        Ok(convert_report(&self.report_set(SummarizeSet { members: call.members }).await?))
+    }
+}
+
+impl MaintainedReplica {
+    async fn report_set(&self, call: SummarizeSet) -> DiskResult<SetStatus> {
         let (status, load) =
             futures::join!(self.summarize_set(call.members), self.set.measure_load());
         let SetLoad { uploads, bytes_per_second, free_bytes, capacity_bytes, .. } = load;

@@ -9,7 +9,7 @@ use barrow_types::{DiskId, Incarnation, MemberSet, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, MemberAddress, NodeCall};
-use crate::reports::{DiskStatus, KeyAtRisk, SetStatus, UploadProgress};
+use crate::reports::{JsonReport, KeyAtRisk, NodeStatus, SetStatus, UploadProgress};
 
 #[derive(Serialize, Deserialize)]
 pub struct GetConfigSummary;
@@ -112,12 +112,12 @@ impl NodeCall for ControlScrub {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ListDiskStatuses;
+pub struct GetNodeStatus;
 
-impl NodeCall for ListDiskStatuses {
-    const METHOD: &str = "status.disks";
+impl NodeCall for GetNodeStatus {
+    const METHOD: &str = "status.node";
     const TIMEOUT: Duration = STALL_THRESHOLD;
-    type Reply = Vec<DiskStatus>;
+    type Reply = JsonReport<NodeStatus>;
 }
 
 /// Where a page starts. The objects of a set precede its uploads.
@@ -155,10 +155,10 @@ pub struct SummarizeSet {
 }
 
 impl DiskCall for SummarizeSet {
-    const METHOD: &str = "status.summarize_set";
+    const METHOD: &str = "status.set";
     /// The survivors of a set that has lost its quorum can still name its objects.
     const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = SetStatus;
+    type Reply = JsonReport<SetStatus>;
 }
 
 /// Replies with the `limit` oldest multipart uploads of the set, and the number of all.

@@ -1,18 +1,25 @@
 //! The reports that the admin commands print. Their field names are the JSON interface.
+//!
+//! The statuses of nodes and sets travel as a [`JsonReport`]. A new field must therefore be an
+//! `Option`, or be covered by `#[serde(default)]`, and needs nothing else.
 
+mod json;
 mod objects;
 mod uploads;
+pub mod v2;
 
 use barrow_disk::DiskState;
 use barrow_types::{SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
 
+pub use self::json::*;
 pub use self::objects::*;
 pub use self::uploads::*;
 use crate::usage::BucketUsages;
 
 /// Covers the nodes that answered.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ConfigurationStatus {
     pub differences: Vec<ConfigurationDifference>,
     pub revoked_keys: Vec<RevokedKey>,
@@ -72,7 +79,8 @@ impl Health {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ClusterStatus {
     pub health: Health,
     pub object_count: u64,
@@ -92,12 +100,15 @@ pub struct ClusterStatus {
     pub sets: Vec<SetStatus>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct NodeStatus {
     pub name: String,
     /// Why the node did not answer. Its disks are then reported as failed.
     pub error: Option<String>,
     pub disks: Vec<DiskStatus>,
+    /// The background work that belongs to no disk.
+    pub workers: Vec<WorkerStatus>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,6 +170,7 @@ impl DiskStatus {
 
 /// The progress of repair onto one disk, or onto all open disks.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct RepairStatus {
     /// Whether an inventory pass that may find more work is requested or running.
     pub is_auditing: bool,
@@ -175,6 +187,7 @@ pub struct RepairStatus {
 
 /// Counters start when the disk is opened.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ScrubStatus {
     /// Whether a pass is requested or running.
     pub is_running: bool,
@@ -186,6 +199,7 @@ pub struct ScrubStatus {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SetStatus {
     pub set: u32,
     pub health: Health,
@@ -210,6 +224,7 @@ pub struct SetStatus {
 
 /// What placement sees of a set. Sizes and rates count the bytes of objects, not of shards.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct LoadStatus {
     /// Keys that were placed on the set or sent a part to it in the last 15 s.
     pub active_uploads: u32,
@@ -229,8 +244,9 @@ pub struct DegradedObject {
     pub repair_error: Option<String>,
 }
 
-/// The runs of one kind of background work, since its disk was opened.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The runs of one kind of background work, since its node started or its disk was opened.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct WorkerStatus {
     pub name: String,
     pub run_count: u64,
@@ -241,4 +257,6 @@ pub struct WorkerStatus {
     pub is_failing: bool,
     /// The error of the latest run that failed.
     pub last_error: Option<String>,
+    /// For how long a step has been running, if that is so long that an operator should look.
+    pub stuck_seconds: Option<u64>,
 }

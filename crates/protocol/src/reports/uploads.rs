@@ -9,6 +9,7 @@ use super::{DegradedObject, HolderHistogram};
 /// The open uploads that have acknowledged parts. A part counts within 30 s of its
 /// acknowledgement, and an upload has as many live holders as its weakest part.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct UploadStatus {
     pub by_live_holders: HolderHistogram,
     /// Uploads with files to examine or shards to rebuild, unless their repair keeps failing.

@@ -24,6 +24,7 @@ use crate::client::SetClient;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
 use crate::resources::Resources;
+use crate::workers::Workers;
 
 pub struct ClusterOptions {
     pub node: NodeId,
@@ -43,6 +44,8 @@ pub struct Cluster {
     pub config: Arc<StoreConfig>,
     pub environment: Environment,
     pub versions: NodeVersions,
+    /// The background work of this node that belongs to no open disk.
+    pub workers: Workers,
     nodes: NodeClient,
     resources: Arc<Resources>,
     /// The sets of `map`, by id. They count only once the view has them too.
@@ -75,6 +78,7 @@ impl Cluster {
             config,
             environment,
             versions,
+            workers: Workers::default(),
             nodes,
             resources,
             configured_sets,

@@ -2,7 +2,7 @@
 
 use barrow_admin::calls::GatewayStatus;
 use barrow_disk::DiskState;
-use barrow_protocol::reports::{ClusterStatus, DiskStatus, NodeStatus};
+use barrow_protocol::reports::{ClusterStatus, DiskStatus, NodeStatus, WorkerStatus};
 
 use super::Severity::{Notice, Warning};
 use super::{NEARLY_FULL_FRACTION, Problem};
@@ -15,6 +15,9 @@ pub fn list_hardware_problems(cluster: &ClusterStatus, gateways: &[GatewayStatus
     let nodes = cluster.nodes.iter();
     let mut problems: Vec<_> =
         nodes.clone().filter_map(|node| find_node_problem(node, gateways)).collect();
+    problems.extend(nodes.clone().flat_map(|node| {
+        node.workers.iter().filter_map(|worker| find_worker_problem(&node.name, worker))
+    }));
     let mut disks: Vec<_> =
         nodes.filter(|node| node.error.is_none()).flat_map(|node| &node.disks).collect();
     // The text of `status` cuts a long list off.
@@ -109,11 +112,22 @@ fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Prob
 
 fn list_worker_problems(disk: &DiskStatus) -> impl Iterator<Item = Problem> {
     // The disk's own problem already has the error of a failing catch-up.
-    let workers = disk.workers.iter().filter(|it| it.is_failing && it.last_error != disk.error);
-    workers.map(|worker| {
+    let workers = disk.workers.iter().filter(|it| !it.is_failing || it.last_error != disk.error);
+    workers.filter_map(|worker| find_worker_problem(&disk.id, worker))
+}
+
+/// `owner` is the name of the worker's node or disk.
+fn find_worker_problem(owner: &str, worker: &WorkerStatus) -> Option<Problem> {
+    let subject = format!("{owner} {}", worker.name);
+    if let Some(seconds) = worker.stuck_seconds {
+        let cause = format!("one step has been running for {seconds} s");
+        let next_step = "Solve the other problems first. Restart the node if it stays so.";
+        return Some(Problem::new(Warning, subject, "stuck", cause, next_step));
+    }
+    worker.is_failing.then(|| {
         let error = worker.last_error.as_deref().unwrap_or_default();
         let cause = format!("{} failures in a row: {error}", worker.consecutive_failures);
-        let next_step = "Solve the other problems of its set first. The work is retried.";
-        Problem::new(Notice, format!("{} {}", disk.id, worker.name), "failing", cause, next_step)
+        let next_step = "Solve the other problems first. The work is retried.";
+        Problem::new(Notice, subject, "failing", cause, next_step)
     })
 }

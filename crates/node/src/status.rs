@@ -1,0 +1,37 @@
+//! What a node reports about itself, without any I/O.
+
+use std::sync::Arc;
+
+use barrow_maintenance::get_disk_status;
+use barrow_protocol::messages::GetNodeStatus;
+use barrow_protocol::reports::{DiskStatus, JsonReport, NodeStatus, convert_report, v2};
+use barrow_replica::NodeHandler;
+
+use crate::node::Node;
+
+impl Node {
+    fn get_status(&self) -> NodeStatus {
+        NodeStatus {
+            name: self.cluster.map.get_node(self.cluster.node).name.clone(),
+            error: None,
+            disks: self.list_disk_statuses(),
+            workers: self.cluster.workers.list_statuses(),
+        }
+    }
+
+    pub fn list_disk_statuses(&self) -> Vec<DiskStatus> {
+        self.slots.iter().map(|slot| get_disk_status(slot)).collect()
+    }
+}
+
+impl NodeHandler<GetNodeStatus> for Node {
+    async fn handle_call(self: &Arc<Self>, _: GetNodeStatus) -> JsonReport<NodeStatus> {
+        JsonReport::new(&self.get_status())
+    }
+}
+
+impl NodeHandler<v2::ListDiskStatuses> for Node {
+    async fn handle_call(self: &Arc<Self>, _: v2::ListDiskStatuses) -> Vec<v2::DiskStatus> {
+        convert_report(&self.list_disk_statuses())
+    }
+}
