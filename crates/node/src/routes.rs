@@ -3,17 +3,7 @@
 use std::sync::Arc;
 
 use barrow_maintenance::MaintainedReplica;
-use barrow_protocol::messages::{
-    AnnounceExpansions, AssessStop, CancelShard, ChangeFaults, ClaimShard, ControlScrub,
-    DiscardWrongShard, ExchangeStarts, FormatDisk, GetConfigSummary, GetGatewayLoad, GetNodeStatus,
-    IsPutRunning, IsUploadIdle, ListChangedUploads, ListFiles, ListKeysAtRisk, ListMissingHolders,
-    ListOpenUploads, ListUploadProgress, ListVersions, MergeMember, Ping, Propose, ReadClock,
-    ReadCopies, ReadFormatState, ReadInventory, ReadInventoryForCatchUp, ReadManifest,
-    ReadRevocations, ReadShard, ReadUploadLoad, ReadVote, ReleaseFiles, RenewLease, ReportVersion,
-    ReserveUpload, ResetRead, RestoreRegisters, ScanClaims, ScanIndexes, StartRepair,
-    StoreManifest, StoreRecord, SummarizeSet, VerifyManifest, VerifyRegister, VerifyShard,
-    WriteRebuiltShard, WriteShard,
-};
+use barrow_protocol::messages::*;
 use barrow_protocol::reports;
 use barrow_replica::Replica;
 use barrow_rpc::Service;
@@ -34,7 +24,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<ChangeFaults>();
     router.add_disk_call::<Replica, ReadFormatState>();
     router.add_node_call::<FormatDisk>();
-    router.add_node_call::<ReportVersion>();
+    router.add_node_call::<ExchangeVersion>();
     router.add_node_call::<AnnounceExpansions>();
     router.add_node_call::<StartRepair>();
     router.add_node_call::<ControlScrub>();

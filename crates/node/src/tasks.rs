@@ -7,12 +7,15 @@ use barrow_maintenance::{MaintainedReplica, export_gauges};
 
 use crate::expansion::watch_map;
 use crate::node::Node;
-use crate::upgrade::raise_cluster_version;
+use crate::upgrade::{raise_cluster_version, store_cluster_version};
 
 impl Node {
     /// Opens the disks and starts their maintenance. The tasks run until the node stops.
     pub fn start_background_tasks(self: &Arc<Self>) {
         for slot in self.slots.clone() {
+            self.cluster
+                .environment
+                .spawn_task(store_cluster_version(self.cluster.clone(), slot.clone()));
             let gateway = self.gateway.clone();
             self.cluster.environment.spawn_task(async move {
                 let create_opening = |disk| {
@@ -28,7 +31,7 @@ impl Node {
         }
         environment.spawn_task(watch_map(self.clone()));
         environment.spawn_task(spread_revocations(self.gateway.clone()));
-        environment.spawn_task(raise_cluster_version(self.clone()));
+        environment.spawn_task(raise_cluster_version(self.cluster.clone()));
         environment.spawn_task(export_gauges(environment.clone(), self.slots.clone()));
     }
 }

@@ -1,66 +1,76 @@
-//! Raises the cluster version after a rolling upgrade. [`barrow_types::version`] has the rules.
+//! A node's part in raising the cluster version. [`Cluster::raise_version`] has the rules.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_protocol::messages::ReportVersion;
-use barrow_replica::NodeHandler;
+use barrow_maintenance::MaintainedReplica;
+use barrow_protocol::messages::{ExchangeVersion, VersionReport};
+use barrow_replica::{DiskSlot, NodeHandler};
 use barrow_set_client::Cluster;
-use barrow_types::version::{OLDEST_VERSION, VersionReport};
-use futures::future::join_all;
+use barrow_types::NodeId;
 use tokio::time::sleep;
 
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than a restart, so that the last node of an upgrade can still be rolled back.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-impl NodeHandler<ReportVersion> for Node {
-    async fn handle_call(self: &Arc<Self>, _: ReportVersion) -> VersionReport {
-        create_report(self)
-    }
-}
-
-fn create_report(node: &Node) -> VersionReport {
-    let versions = node.slots.iter().map(|slot| slot.get_opening()?.disk.get_cluster_version());
-    let lowest = versions.min_by_key(|version| version.map(|it| (it.required, it.write)));
-    VersionReport { newest: node.cluster.versions.get_newest_version(), stored: lowest.flatten() }
-}
-
-/// Runs until all labels of this node have the program's newest version as their write version.
-pub(crate) async fn raise_cluster_version(node: Arc<Node>) {
-    loop {
-        let write_version = node.cluster.versions.get_write_version();
-        metrics::gauge!("barrow_write_version").set(write_version);
-        let VersionReport { newest, stored } = create_report(&node);
-        if write_version.min(stored.map_or(OLDEST_VERSION, |stored| stored.write)) == newest {
-            return;
-        }
-        sleep(POLL_INTERVAL).await;
-        let reports = collect_reports(&node.cluster).await;
-        if let Err(error) = node.cluster.versions.merge_reports(&reports) {
+impl NodeHandler<ExchangeVersion> for Node {
+    async fn handle_call(
+        self: &Arc<Self>,
+        ExchangeVersion(version): ExchangeVersion,
+    ) -> VersionReport {
+        let versions = &self.cluster.versions;
+        if let Err(error) = versions.merge_version(version) {
             tracing::error!(%error, "this node must be upgraded");
         }
-        store_in_labels(&node).await;
+        let current = versions.get_cluster_version();
+        let find_required = |slot: &Arc<DiskSlot<MaintainedReplica>>| {
+            Some(slot.get_opening()?.disk.get_cluster_version().unwrap_or(current).required)
+        };
+        let required_by_disks = self.slots.iter().map(find_required).collect();
+        VersionReport { newest: versions.get_newest_version(), current, required_by_disks }
     }
 }
 
-/// Returns one entry for each node, including those that this node learns of only now.
-async fn collect_reports(cluster: &Cluster) -> Vec<Option<VersionReport>> {
-    let calls = cluster.get_map().list_nodes().map(|peer| cluster.call_node(peer, &ReportVersion));
-    let mut reports: Vec<_> = join_all(calls).await.into_iter().map(Result::ok).collect();
-    let is_map_current = cluster.refresh_map().await.is_ok();
-    if !is_map_current || cluster.get_map().list_nodes().len() > reports.len() {
-        reports.push(None);
+/// Runs until this node writes the newest version of its program.
+pub(crate) async fn raise_cluster_version(cluster: Arc<Cluster>) {
+    let (versions, worker) = (&cluster.versions, cluster.workers.register_worker("upgrade"));
+    while versions.get_write_version() < versions.get_newest_version() {
+        worker.track_run(run_round(&cluster)).await;
+        sleep(POLL_INTERVAL).await;
     }
-    reports
 }
 
-async fn store_in_labels(node: &Node) {
-    let version = node.cluster.versions.get_cluster_version();
-    for replica in node.list_openings().filter(|replica| replica.is_serving()) {
-        if let Err(error) = replica.disk.store_cluster_version(version).await {
-            let (disk, directory) = (replica.get_name(), replica.get_directory());
-            tracing::warn!(disk, directory, %error, "cannot store the cluster version in the label");
+/// Asks one random node. Only a node that draws itself asks all, so the whole cluster sends a few
+/// calls per node and round.
+async fn run_round(cluster: &Cluster) -> Result<(), impl Display> {
+    let node_count = cluster.get_map().list_nodes().len() as u64;
+    let peer = NodeId((cluster.environment.generate_u64() % node_count) as u32);
+    if peer != cluster.node {
+        cluster.exchange_version(peer).await;
+        return Ok(());
+    }
+    match cluster.raise_version(ABSENCE_TIMEOUT).await {
+        Err(error) if error.is_expected() => Ok(()),
+        result => result,
+    }
+}
+
+/// Keeps the node's version in the label of one disk, so that a stalled disk delays no other.
+pub(crate) async fn store_cluster_version(
+    cluster: Arc<Cluster>,
+    slot: Arc<DiskSlot<MaintainedReplica>>,
+) {
+    loop {
+        let version = cluster.versions.get_cluster_version();
+        metrics::gauge!("barrow_write_version").set(version.write);
+        if let Some(replica) = slot.get_opening() {
+            let worker = replica.workers.register_worker("cluster_version");
+            worker.track_run(replica.disk.store_cluster_version(version)).await;
         }
+        sleep(POLL_INTERVAL).await;
     }
 }

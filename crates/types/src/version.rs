@@ -18,22 +18,14 @@ pub const NEWEST_VERSION: u16 = 3;
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterVersion {
-    /// A program without this version refuses the disk. It rises once every node has that version.
+    /// A program without this version refuses the disk, and its peers refuse it.
     pub required: u16,
-    /// The version that nodes write. It rises once every disk's label requires that version.
+    /// The version that nodes write. It rises once 8 disks of every set require that version.
     pub write: u16,
 }
 
 impl ClusterVersion {
     pub const OLDEST: Self = Self { required: OLDEST_VERSION, write: OLDEST_VERSION };
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionReport {
-    /// The newest version of the node's program.
-    pub newest: u16,
-    /// The lowest version in the node's labels, or `None` unless all its disks are open.
-    pub stored: Option<ClusterVersion>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,7 +59,7 @@ impl NodeVersions {
         self.newest
     }
 
-    /// Returns a version that every node can read, now and later.
+    /// Returns a version that every node in any quorum can read, now and later.
     pub fn get_write_version(&self) -> u16 {
         self.write.load(Ordering::SeqCst)
     }
@@ -78,7 +70,7 @@ impl NodeVersions {
         ClusterVersion { required: self.required.load(Ordering::SeqCst), write }
     }
 
-    /// Adopts the higher numbers of `version`, which comes from a label.
+    /// Adopts the higher numbers of `version`, which comes from a label or a peer.
     pub fn merge_version(&self, version: ClusterVersion) -> Result<(), UnsupportedClusterVersion> {
         if version.required > self.newest {
             return Err(UnsupportedClusterVersion {
@@ -91,23 +83,9 @@ impl NodeVersions {
         Ok(())
     }
 
-    /// Raises the version as far as `reports` allow. They have one entry for each node of the
-    /// cluster, which is `None` if the node did not answer.
-    pub fn merge_reports(
-        &self,
-        reports: &[Option<VersionReport>],
-    ) -> Result<(), UnsupportedClusterVersion> {
-        // `None` is less than any number, so a missing report prevents the rise.
-        let find_lowest = |get_number: fn(VersionReport) -> Option<u16>| {
-            let lowest = reports.iter().map(|report| report.and_then(get_number)).min();
-            lowest.flatten().unwrap_or(OLDEST_VERSION)
-        };
-        let agreed = ClusterVersion {
-            required: find_lowest(|report| Some(report.newest)),
-            write: find_lowest(|report| Some(report.stored?.required)),
-        };
-        let mut versions = reports.iter().filter_map(|report| (*report)?.stored).chain([agreed]);
-        versions.try_for_each(|version| self.merge_version(version))
+    /// Returns whether this node still serves a peer whose program has up to `newest_version`.
+    pub fn accepts_peer(&self, newest_version: u16) -> bool {
+        newest_version >= self.required.load(Ordering::SeqCst)
     }
 }
 
@@ -115,40 +93,23 @@ impl NodeVersions {
 mod tests {
     use super::*;
 
-    const OLD: u16 = OLDEST_VERSION;
-    const NEW: u16 = OLDEST_VERSION + 1;
-
-    fn create_report(newest: u16, required: u16, write: u16) -> Option<VersionReport> {
-        Some(VersionReport { newest, stored: Some(ClusterVersion { required, write }) })
-    }
+    const RAISED: ClusterVersion =
+        ClusterVersion { required: NEWEST_VERSION, write: NEWEST_VERSION };
 
     #[test]
-    fn each_number_rises_only_on_the_report_of_every_node() {
-        let (upgraded, prepared) = (create_report(NEW, OLD, OLD), create_report(NEW, NEW, OLD));
-        let with_closed_disk = Some(VersionReport { newest: NEW, stored: None });
-        for (reports, required, write) in [
-            ([upgraded, create_report(OLD, OLD, OLD)], OLD, OLD),
-            ([upgraded, None], OLD, OLD),
-            ([upgraded, upgraded], NEW, OLD),
-            ([prepared, upgraded], NEW, OLD),
-            ([prepared, None], NEW, OLD),
-            ([prepared, with_closed_disk], NEW, OLD),
-            ([prepared, prepared], NEW, NEW),
-            ([create_report(NEW, NEW, NEW), None], NEW, NEW),
-        ] {
-            let versions = NodeVersions::with_newest(NEW);
-            versions.merge_reports(&reports).unwrap();
-            let expected = ClusterVersion { required, write };
-            assert_eq!(versions.get_cluster_version(), expected, "{reports:?}");
-            versions.merge_reports(&[None, upgraded]).unwrap();
-            assert_eq!(versions.get_cluster_version(), expected, "{reports:?}");
-        }
+    fn neither_number_falls() {
+        let versions = NodeVersions::default();
+        assert!(versions.accepts_peer(OLDEST_VERSION));
+        versions.merge_version(RAISED).unwrap();
+        versions.merge_version(ClusterVersion::OLDEST).unwrap();
+        assert_eq!(versions.get_cluster_version(), RAISED);
+        assert!(!versions.accepts_peer(OLDEST_VERSION));
     }
 
     #[test]
     fn an_unknown_version_is_not_adopted() {
-        let versions = NodeVersions::with_newest(OLD);
-        assert!(versions.merge_reports(&[create_report(NEW, NEW, NEW)]).is_err());
+        let versions = NodeVersions::with_newest(OLDEST_VERSION);
+        assert!(versions.merge_version(RAISED).is_err());
         assert_eq!(versions.get_cluster_version(), ClusterVersion::OLDEST);
     }
 }

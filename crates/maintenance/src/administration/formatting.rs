@@ -105,6 +105,10 @@ impl Administration {
         let states = sets.iter().map(|set| self.read_format_state(set, WRITE_QUORUM));
         let states: Vec<_> = sets.iter().zip(try_join_all(states).await?).collect();
         let has_data = states.iter().any(|(_, state)| state.has_data);
+        // A new cluster starts with the newest formats, unless some of its programs are older.
+        if !has_data && let Err(error) = self.cluster.raise_version(Duration::ZERO).await {
+            tracing::info!(%error, "the new cluster starts with an earlier cluster version");
+        }
         let (mut report, mut formatting) = (FormatReport::default(), Vec::new());
         for (set, state) in &states {
             report.unavailable_disks.extend(set.describe_members(state.get_unavailable()));

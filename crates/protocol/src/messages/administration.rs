@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use barrow_config::ConfigSummary;
 use barrow_disk::{DiskResult, FaultChange, STALL_THRESHOLD};
-use barrow_types::version::VersionReport;
 use barrow_types::{DiskId, Incarnation, MemberSet, UploadRef};
 use serde::{Deserialize, Serialize};
 
@@ -80,14 +79,6 @@ impl NodeCall for FormatDisk {
     const METHOD: &str = "disks.format";
     const TIMEOUT: Duration = Duration::from_mins(1);
     type Reply = DiskResult<()>;
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct ReportVersion;
-
-impl NodeCall for ReportVersion {
-    const METHOD: &str = "upgrade.report_version";
-    type Reply = VersionReport;
 }
 
 #[derive(Serialize, Deserialize)]

@@ -13,6 +13,7 @@ mod read;
 mod registers;
 mod repair;
 mod stop_check;
+mod upgrade;
 mod write;
 
 pub use administration::*;
@@ -27,4 +28,5 @@ pub use read::*;
 pub use registers::*;
 pub use repair::*;
 pub use stop_check::*;
+pub use upgrade::*;
 pub use write::*;

@@ -11,7 +11,8 @@
 //! derived from the session's keys, so it cannot be relayed through another session.
 //!
 //! A hello names the range of cluster versions that its node accepts, and the two ranges must
-//! overlap. The layout of a hello is the same in all versions from 2.
+//! overlap. The layout of a hello is the same in all versions from 2. Each side adopts the other's
+//! write version, so a node that has missed an upgrade learns of it before its first call.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_tls::TlsStream;
+use barrow_types::version::ClusterVersion;
 use barrow_types::{ClusterId, NodeId};
 use bytes::{Buf, BufMut};
 use hmac::{Hmac, KeyInit, Mac};
@@ -63,7 +65,7 @@ pub(super) enum HandshakeError {
 pub(super) struct Hello {
     /// The node's write version. A peer without it could not read what the node sends.
     oldest_version: u16,
-    newest_version: u16,
+    pub(super) newest_version: u16,
     pub(super) kind: ConnectionKind,
     pub(super) node: NodeId,
     /// Changes each time the node's process starts.
@@ -225,6 +227,7 @@ impl Authenticator {
         let proofs = [read_array(&mut socket).await?, read_array(&mut socket).await?];
         let secret = transcript.find_proven_secret(secrets, Role::Server, &proofs)?;
         write_message(&mut socket, &transcript.compute_proof(&secret, Role::Client)).await?;
+        self.adopt_write_version(&server_hello)?;
         Ok((finish_connection(socket, kind, Role::Client, secret)?, server_hello))
     }
 
@@ -247,7 +250,14 @@ impl Authenticator {
         self.check_hello(&client_hello)?;
         let proof = read_array(&mut socket).await?;
         let secret = transcript.find_proven_secret(secrets, Role::Client, &[proof])?;
+        self.adopt_write_version(&client_hello)?;
         Ok((finish_connection(socket, client_hello.kind, Role::Server, secret)?, client_hello))
+    }
+
+    fn adopt_write_version(&self, authenticated: &Hello) -> io::Result<()> {
+        let write = authenticated.oldest_version;
+        let version = ClusterVersion { required: write, write };
+        self.options.versions.merge_version(version).map_err(io::Error::other)
     }
 
     fn create_hello(&self, kind: ConnectionKind) -> Hello {
@@ -265,7 +275,7 @@ impl Authenticator {
 
     fn check_hello(&self, hello: &Hello) -> Result<(), HandshakeError> {
         let versions = &self.options.versions;
-        let local = versions.get_write_version()..=versions.get_newest_version();
+        let local = versions.get_cluster_version().required..=versions.get_newest_version();
         let peer = hello.oldest_version..=hello.newest_version;
         if peer.start().max(local.start()) > peer.end().min(local.end()) {
             Err(HandshakeError::Version { peer, local })

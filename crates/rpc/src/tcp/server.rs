@@ -3,18 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use barrow_types::version::NodeVersions;
+use bytes::Bytes;
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::TcpTransport;
 use super::connection::{Connection, ConnectionKind};
 use super::control::serve_calls;
 use super::handshake::HandshakeError;
 use super::stream::create_stream;
-use crate::Service;
+use crate::{Service, Stream};
 
 /// Bounds the descriptors that unauthenticated connections hold.
 const MAX_PENDING_HANDSHAKES: usize = 1024;
@@ -52,16 +56,49 @@ pub(super) async fn accept_connections(
             if let Ok(peer) = transport.directory.find_peer(hello.node) {
                 peer.record_handshake(hello.instance_id);
             }
+            let closing = connection.authentication.secret.revocation.child_token();
+            let service = Arc::new(VersionGuard {
+                service,
+                versions: transport.authenticator.options.versions.clone(),
+                peer_version: hello.newest_version,
+                closing: closing.clone(),
+            });
             match hello.kind {
                 ConnectionKind::Control => {
-                    let revocation = connection.authentication.secret.revocation.clone();
-                    revocation.run_until_cancelled(serve_calls(connection, service)).await;
+                    closing.run_until_cancelled(serve_calls(connection, service)).await;
                 }
                 ConnectionKind::Stream => {
                     spawn_next_stream(&Handle::current(), connection, service)
                 }
             }
         });
+    }
+}
+
+/// Stops serving a connection once the cluster requires a version that its client lacks.
+struct VersionGuard {
+    service: Arc<dyn Service>,
+    versions: NodeVersions,
+    peer_version: u16,
+    /// Closes a control connection.
+    closing: CancellationToken,
+}
+
+#[async_trait]
+impl Service for VersionGuard {
+    async fn handle_call(&self, request: Bytes) -> Bytes {
+        if self.versions.accepts_peer(self.peer_version) {
+            return self.service.handle_call(request).await;
+        }
+        self.closing.cancel();
+        // If this is still sent, the client fails to decode it.
+        Bytes::new()
+    }
+
+    async fn handle_stream(&self, stream: Stream) {
+        if self.versions.accepts_peer(self.peer_version) {
+            self.service.handle_stream(stream).await;
+        }
     }
 }
 

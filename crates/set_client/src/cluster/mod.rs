@@ -4,6 +4,7 @@ mod growth;
 pub(crate) mod isolation;
 mod search;
 mod shared_read;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use tokio::sync::SetOnce;
 
 use self::growth::View;
 pub use self::shared_read::SharedRead;
+pub use self::upgrade::UpgradeError;
 use crate::client::SetClient;
 use crate::error::CallError;
 use crate::nodes::NodeClient;

@@ -40,11 +40,26 @@ async fn peers_connect_only_if_their_version_ranges_overlap() {
         versions: create_versions(write, newest),
         ..server.get_options(CLIENT)
     };
+    assert_refused(get_options(2, 2), SERVER, "versions 3..=4, but this node accepts 2..=2").await;
+    assert_refused(get_options(5, 6), SERVER, "versions 3..=4, but this node accepts 5..=6").await;
     for (write, newest) in [(2, 3), (3, 4), (4, 5), (2, 9)] {
         TcpTransport::new(get_options(write, newest)).call(SERVER, "request".into()).await.unwrap();
     }
-    assert_refused(get_options(2, 2), SERVER, "versions 3..=4, but this node accepts 2..=2").await;
-    assert_refused(get_options(5, 6), SERVER, "versions 3..=4, but this node accepts 5..=6").await;
+    assert_eq!(server.transport.get_versions().get_write_version(), 4);
+}
+
+#[tokio::test]
+async fn an_older_peer_loses_its_connection_when_the_required_version_rises() {
+    let versions = NodeVersions::with_newest(3);
+    let server = TestServer::start(TcpOptions { versions: versions.clone(), ..create_options() });
+    let options =
+        TcpOptions { versions: NodeVersions::with_newest(2), ..server.get_options(CLIENT) };
+    let client = TcpTransport::new(options);
+    client.call(SERVER, "request".into()).await.unwrap();
+    versions.merge_version(ClusterVersion { required: 3, write: 2 }).unwrap();
+    for _ in 0..2 {
+        assert_ne!(client.call(SERVER, "request".into()).await, Ok("request".into()));
+    }
 }
 
 #[tokio::test]

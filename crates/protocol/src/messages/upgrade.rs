@@ -1,0 +1,29 @@
+//! The message that raises the cluster version.
+
+use std::time::Duration;
+
+use barrow_disk::STALL_THRESHOLD;
+use barrow_types::version::ClusterVersion;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::NodeCall;
+
+/// The receiver adopts the sender's version before it replies. Programs of version 2 reject this.
+#[derive(Serialize, Deserialize)]
+pub struct ExchangeVersion(pub ClusterVersion);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionReport {
+    /// The newest version of the node's program.
+    pub newest: u16,
+    pub current: ClusterVersion,
+    /// The version that each disk requires, by `DiskId::index`, or `None` if it is not open. A disk
+    /// without a label will get that of its node.
+    pub required_by_disks: Vec<Option<u16>>,
+}
+
+impl NodeCall for ExchangeVersion {
+    const METHOD: &str = "upgrade.exchange_version";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = VersionReport;
+}

@@ -1,0 +1,162 @@
+//! Raises the cluster version after a rolling upgrade. Any node may do so, also several at once.
+//!
+//! 1. No node that answers runs an older program. The required version rises, so the nodes store it
+//!    in their labels and refuse older peers.
+//! 2. In every set, 8 disks require the new version. An older program that was absent can then never
+//!    form a quorum, so the write version rises.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_placement::ClusterMap;
+use barrow_protocol::envelope::Rejection;
+use barrow_protocol::messages::{ExchangeVersion, VersionReport};
+use barrow_types::version::{ClusterVersion, OLDEST_VERSION, UnsupportedClusterVersion};
+use barrow_types::{DiskId, NodeId, READ_QUORUM, SetId};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::Cluster;
+use crate::error::CallError;
+
+const ABSENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const LABEL_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const LABEL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why the cluster version has not risen.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UpgradeError {
+    #[error("{node} runs a program without cluster version {version}")]
+    OlderProgram { node: String, version: u16 },
+    #[error("nodes are stopping or starting")]
+    NodesChanged,
+    #[error(
+        "set {} has {disk_count} open disks with cluster version {version}, but {READ_QUORUM} are \
+         required",
+        set.0
+    )]
+    TooFewDisks { set: SetId, disk_count: usize, version: u16 },
+    #[error(transparent)]
+    Unsupported(#[from] UnsupportedClusterVersion),
+}
+
+impl UpgradeError {
+    /// Returns whether this happens during every rolling upgrade.
+    pub fn is_expected(&self) -> bool {
+        matches!(self, Self::OlderProgram { .. } | Self::NodesChanged)
+    }
+}
+
+/// The reports of the nodes that answered.
+struct Survey {
+    map: Arc<ClusterMap>,
+    reports: BTreeMap<NodeId, VersionReport>,
+}
+
+impl Survey {
+    fn list_absent_nodes(&self) -> Vec<NodeId> {
+        self.map.list_nodes().filter(|node| !self.reports.contains_key(node)).collect()
+    }
+
+    fn check_programs(&self, version: u16) -> Result<(), UpgradeError> {
+        let older = self.reports.iter().find(|(_, report)| report.newest < version);
+        older.map_or(Ok(()), |(&node, _)| {
+            Err(UpgradeError::OlderProgram { node: self.map.get_node(node).name.clone(), version })
+        })
+    }
+
+    /// Fails unless 8 disks of every set are open and require at least `version`.
+    fn check_disks(&self, version: u16) -> Result<(), UpgradeError> {
+        let find_required = |disk: &DiskId| {
+            *self.reports.get(&disk.node)?.required_by_disks.get(disk.index as usize)?
+        };
+        for set in self.map.list_sets() {
+            let members = self.map.get_members(set).iter();
+            let disk_count = members.filter(|disk| find_required(disk) >= Some(version)).count();
+            if disk_count < READ_QUORUM {
+                return Err(UpgradeError::TooFewDisks { set, disk_count, version });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Cluster {
+    /// Gives this node and `peer` the higher of their versions. Returns `None` without a reply.
+    pub async fn exchange_version(&self, peer: NodeId) -> Option<VersionReport> {
+        match self.call_node(peer, &ExchangeVersion(self.versions.get_cluster_version())).await {
+            Ok(report) => self.versions.merge_version(report.current).ok().map(|()| report),
+            Err(CallError::Rejected(Rejection::Unsupported)) => Some(VersionReport {
+                newest: OLDEST_VERSION,
+                current: ClusterVersion::OLDEST,
+                required_by_disks: Vec::new(),
+            }),
+            Err(_) => None,
+        }
+    }
+
+    /// Raises the version to that of this program. Nodes that do not answer for `absence_timeout`
+    /// are left behind, and must be upgraded before they can return.
+    pub async fn raise_version(&self, absence_timeout: Duration) -> Result<(), UpgradeError> {
+        let newest = self.versions.get_newest_version();
+        if self.versions.get_cluster_version().required < newest {
+            self.confirm_programs(absence_timeout).await?;
+            self.versions
+                .merge_version(ClusterVersion { required: newest, ..ClusterVersion::OLDEST })?;
+        }
+        let deadline = Instant::now() + LABEL_TIMEOUT;
+        while let Err(error) = self.survey_versions().await.check_disks(newest) {
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+            sleep(LABEL_POLL_INTERVAL).await;
+        }
+        self.versions.merge_version(ClusterVersion { required: newest, write: newest })?;
+        self.survey_versions().await;
+        Ok(())
+    }
+
+    async fn confirm_programs(&self, absence_timeout: Duration) -> Result<(), UpgradeError> {
+        let (absent_nodes, is_map_current) = self.find_absent_nodes(absence_timeout).await?;
+        if absent_nodes.is_empty() && is_map_current {
+            return Ok(());
+        }
+        let (deadline, initial) =
+            (Instant::now() + absence_timeout, self.versions.get_cluster_version());
+        while Instant::now() < deadline {
+            sleep(ABSENCE_POLL_INTERVAL).await;
+            let reports = join_all(absent_nodes.iter().map(|&node| self.exchange_version(node)));
+            if reports.await.iter().any(Option::is_some)
+                || self.versions.get_cluster_version() != initial
+            {
+                return Err(UpgradeError::NodesChanged);
+            }
+        }
+        let is_unchanged = self.find_absent_nodes(absence_timeout).await?.0 == absent_nodes;
+        if is_unchanged { Ok(()) } else { Err(UpgradeError::NodesChanged) }
+    }
+
+    /// Fails unless the other nodes permit the rise. Also returns whether the map is current. If it
+    /// is not, an unknown expansion may have further absent nodes.
+    async fn find_absent_nodes(
+        &self,
+        map_timeout: Duration,
+    ) -> Result<(Vec<NodeId>, bool), UpgradeError> {
+        let newest = self.versions.get_newest_version();
+        // Reading the map takes 12 calls per set, so it waits until the known nodes are upgraded.
+        self.survey_versions().await.check_programs(newest)?;
+        let refresh = tokio::time::timeout(map_timeout, self.refresh_map()).await;
+        let survey = self.survey_versions().await;
+        survey.check_programs(newest)?;
+        survey.check_disks(OLDEST_VERSION)?;
+        Ok((survey.list_absent_nodes(), matches!(refresh, Ok(Ok(_)))))
+    }
+
+    async fn survey_versions(&self) -> Survey {
+        let map = self.get_map();
+        let read_report = |node| async move { Some((node, self.exchange_version(node).await?)) };
+        let reports = join_all(map.list_nodes().map(read_report)).await;
+        Survey { map, reports: reports.into_iter().flatten().collect() }
+    }
+}
