@@ -21,7 +21,6 @@ use tokio::sync::SetOnce;
 
 use self::growth::View;
 pub use self::shared_read::SharedRead;
-pub use self::upgrade::UpgradeError;
 use crate::client::SetClient;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
