@@ -1,10 +1,9 @@
 //! Block checksums that are bound to the block's position.
 
+use barrow_hashing::Crc64;
 use barrow_types::encoding::encode_value;
 use barrow_types::{PartNumber, PartVersion, UploadId};
-use crc_fast::{CrcAlgorithm, Digest};
 
-use crate::crc::update_digest;
 use crate::{CHECKSUM_SIZE, STORED_BLOCK_SIZE};
 
 /// A digest of the upload id, part number and version of one attempt. Each block checksum covers
@@ -21,7 +20,7 @@ pub struct CorruptBlock {
 
 impl PartIdentity {
     pub fn new(upload_id: UploadId, part_number: PartNumber, version: PartVersion) -> Self {
-        Self(crc_fast::crc64_nvme(&encode_value(&(upload_id, part_number, version))))
+        Self(Crc64::from_bytes(&encode_value(&(upload_id, part_number, version))).0)
     }
 
     /// Verifies `stored_blocks`, a run of whole blocks of shard `shard_index` that begins at stripe
@@ -62,16 +61,13 @@ impl PartIdentity {
         stripe_index: u64,
         chunks: &[impl AsRef<[u8]>],
     ) -> [u8; CHECKSUM_SIZE] {
-        let mut digest = self.create_digest(shard_index, stripe_index);
-        chunks.iter().for_each(|chunk| update_digest(&mut digest, chunk.as_ref()));
-        digest.finalize().to_le_bytes()
+        let position = self.compute_position_crc(shard_index, stripe_index);
+        chunks.iter().fold(position, |crc, chunk| crc.append_bytes(chunk.as_ref())).0.to_le_bytes()
     }
 
-    /// Returns the state of a block's checksum before the block's first byte.
-    pub(crate) fn create_digest(self, shard_index: usize, stripe_index: u64) -> Digest {
+    /// Returns a block's checksum before the block's first byte.
+    pub(crate) fn compute_position_crc(self, shard_index: usize, stripe_index: u64) -> Crc64 {
         let position = [self.0, shard_index as u64, stripe_index].map(u64::to_le_bytes);
-        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
-        digest.update(position.as_flattened());
-        digest
+        Crc64::from_bytes(position.as_flattened())
     }
 }

@@ -1,9 +1,11 @@
 //! The streaming encoder: chunks of a part in, 12 shard byte streams out.
 
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 use std::{array, mem};
 
 use barrow_buffer::AlignedBuffer;
+use barrow_hashing::{Crc64, Crc64Shift};
 use bytes::{Bytes, BytesMut};
 
 use crate::reed_solomon::compute_parity;
@@ -24,6 +26,22 @@ pub type ShardSegment = Vec<Bytes>;
 
 /// Segments of equal length, by shard index.
 pub type ShardSegments = [ShardSegment; SHARD_COUNT];
+
+static FULL_BLOCK_SHIFT: LazyLock<Crc64Shift> = LazyLock::new(|| Crc64Shift::new(BLOCK_SIZE));
+
+/// The CRC of a part's data blocks, combined from their block checksums.
+#[derive(Clone, Copy, Default)]
+pub struct DataCrc {
+    crc: Crc64,
+    padding_length: usize,
+}
+
+impl DataCrc {
+    /// Returns whether the shards were encoded from a body that has `body_crc`.
+    pub fn matches_body(self, body_crc: Crc64) -> bool {
+        body_crc.append_bytes(&[0; DATA_SHARD_COUNT][..self.padding_length]) == self.crc
+    }
+}
 
 /// Encodes one part. Data shards refer to the input chunks instead of copying them.
 ///
@@ -46,6 +64,7 @@ pub struct PartEncoder {
     input: ChunkQueue,
     segments: ShardSegments,
     segment_length: usize,
+    data_crc: Crc64,
 }
 
 impl PartEncoder {
@@ -56,6 +75,7 @@ impl PartEncoder {
             input: ChunkQueue::default(),
             segments: ShardSegments::default(),
             segment_length: 0,
+            data_crc: Crc64::default(),
         }
     }
 
@@ -81,14 +101,19 @@ impl PartEncoder {
     }
 
     /// Ends the part and returns the remaining shard bytes, which may be none.
-    pub fn finish(mut self) -> ShardSegments {
+    pub fn finish(self) -> ShardSegments {
+        self.finish_with_crc().0
+    }
+
+    /// Like [`Self::finish`], for a caller that checks which bytes were encoded.
+    pub fn finish_with_crc(mut self) -> (ShardSegments, DataCrc) {
         let block_size = self.input.length.div_ceil(DATA_SHARD_COUNT);
+        let padding_length = block_size * DATA_SHARD_COUNT - self.input.length;
         if block_size > 0 {
-            let padding_length = block_size * DATA_SHARD_COUNT - self.input.length;
             self.input.push_chunk(vec![0; padding_length].into());
             self.encode_stripe(block_size);
         }
-        self.segments
+        (self.segments, DataCrc { crc: self.data_crc, padding_length })
     }
 
     fn encode_stripe(&mut self, block_size: usize) {
@@ -96,9 +121,6 @@ impl PartEncoder {
         let stored_size = block_size + CHECKSUM_SIZE;
         let data_blocks: [_; DATA_SHARD_COUNT] =
             array::from_fn(|_| self.input.pop_chunks(block_size));
-        let checksums: [_; DATA_SHARD_COUNT] = array::from_fn(|shard_index| {
-            identity.compute_checksum(shard_index, stripe_index, &data_blocks[shard_index])
-        });
 
         let mut parity = AlignedBuffer::allocate(PARITY_SHARD_COUNT * stored_size);
         let block_ranges = array::from_fn(|row| row * stored_size..row * stored_size + block_size);
@@ -110,6 +132,16 @@ impl PartEncoder {
             identity.write_checksum(shard_index, stripe_index, stored);
         }
 
+        // These follow the parity, so that a change of the input in between alters `data_crc`.
+        let shift =
+            if block_size == BLOCK_SIZE { *FULL_BLOCK_SHIFT } else { Crc64Shift::new(block_size) };
+        let checksums: [_; DATA_SHARD_COUNT] = array::from_fn(|index| {
+            let checksum = identity.compute_checksum(index, stripe_index, &data_blocks[index]);
+            let position = identity.compute_position_crc(index, stripe_index);
+            self.data_crc =
+                Crc64(u64::from_le_bytes(checksum)).replace_prefix(position, self.data_crc, shift);
+            checksum
+        });
         let mut checksums = Bytes::copy_from_slice(checksums.as_flattened());
         for (segment, chunks) in self.segments.iter_mut().zip(data_blocks) {
             segment.extend(chunks);

@@ -17,14 +17,13 @@
 //! stored format; `docs/erasure-coding.md` specifies it.
 
 mod checksum;
-mod crc;
 mod encoder;
 mod layout;
 mod reed_solomon;
 mod verifier;
 
 pub use checksum::{CorruptBlock, PartIdentity};
-pub use encoder::{PartEncoder, ShardSegment, ShardSegments};
+pub use encoder::{DataCrc, PartEncoder, ShardSegment, ShardSegments};
 pub use layout::{DataExtent, PartLayout};
 pub use reed_solomon::{ReconstructError, reconstruct_shards};
 pub use verifier::ShardVerifier;

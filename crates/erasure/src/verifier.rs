@@ -1,8 +1,7 @@
 //! Verifies a shard while it arrives in chunks of any size.
 
-use crc_fast::Digest;
+use barrow_hashing::Crc64;
 
-use crate::crc::update_digest;
 use crate::{CHECKSUM_SIZE, CorruptBlock, PartIdentity, STORED_BLOCK_SIZE};
 
 /// Verifies each block of one shard as soon as its checksum has arrived. It copies no block.
@@ -13,13 +12,13 @@ pub struct ShardVerifier {
     /// Bytes of the shard that have arrived.
     offset: u64,
     /// Covers the bytes of the current block that have arrived.
-    digest: Digest,
+    crc: Crc64,
 }
 
 impl ShardVerifier {
     pub fn new(identity: PartIdentity, shard_index: usize, shard_length: u64) -> Self {
-        let digest = identity.create_digest(shard_index, 0);
-        Self { identity, shard_index, shard_length, offset: 0, digest }
+        let crc = identity.compute_position_crc(shard_index, 0);
+        Self { identity, shard_index, shard_length, offset: 0, crc }
     }
 
     /// Verifies the next bytes of the shard. Bytes past `shard_length` are an error.
@@ -31,11 +30,10 @@ impl ShardVerifier {
             let consumed_size;
             if remaining_size > CHECKSUM_SIZE {
                 consumed_size = chunk.len().min(remaining_size - CHECKSUM_SIZE);
-                update_digest(&mut self.digest, &chunk[..consumed_size]);
+                self.crc = self.crc.append_bytes(&chunk[..consumed_size]);
             } else {
                 consumed_size = chunk.len().min(remaining_size);
-                let expected =
-                    &self.digest.finalize().to_le_bytes()[CHECKSUM_SIZE - remaining_size..];
+                let expected = &self.crc.0.to_le_bytes()[CHECKSUM_SIZE - remaining_size..];
                 if consumed_size == 0 || !expected.starts_with(&chunk[..consumed_size]) {
                     return Err(CorruptBlock { shard_index: self.shard_index, stripe_index });
                 }
@@ -43,7 +41,7 @@ impl ShardVerifier {
             chunk = &chunk[consumed_size..];
             self.offset += consumed_size as u64;
             if self.offset == block_end {
-                self.digest = self.identity.create_digest(self.shard_index, stripe_index + 1);
+                self.crc = self.identity.compute_position_crc(self.shard_index, stripe_index + 1);
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::array;
 
 use barrow_erasure::*;
+use barrow_hashing::Crc64;
 use barrow_types::{PartVersion, UploadId};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
@@ -208,5 +209,21 @@ fn the_verifier_accepts_any_chunking_and_names_the_first_damaged_block() {
                 assert_eq!(verify(&damaged, 9, chunk_size), Some(offset / STORED_BLOCK_SIZE));
             }
         }
+    }
+}
+
+#[test]
+fn block_checksums_combine_to_the_crc_of_the_encoded_body_and_of_no_other() {
+    let version = PartVersion { counter: 4, attempt_id: 5 };
+    let identity = PartIdentity::new(UploadId { number: 1, nonce: 2 }, 3, version);
+    for size in [1, 8, 1001, STRIPE_SIZE - 1, STRIPE_SIZE, 2 * STRIPE_SIZE + 13] {
+        let (mut random, mut body) = (fastrand::Rng::with_seed(1), vec![0; size]);
+        random.fill(&mut body);
+        let mut encoder = PartEncoder::new(identity);
+        body.chunks(50_000).for_each(|chunk| encoder.push_chunk(Bytes::copy_from_slice(chunk)));
+        let (_, data_crc) = encoder.finish_with_crc();
+        assert!(data_crc.matches_body(Crc64::from_bytes(&body)), "size {size}");
+        body[random.usize(..size)] ^= 1;
+        assert!(!data_crc.matches_body(Crc64::from_bytes(&body)), "size {size}");
     }
 }

@@ -8,8 +8,10 @@ use barrow_protocol::records::{
     CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
     PublishedObject, WriteConditions, WritePolicy,
 };
-use barrow_set_client::{Body, VerifiedDigests};
-use barrow_types::{ChecksumType, ETag, Manifest, ObjectData, ObjectInfo, UploadId};
+use barrow_set_client::{Body, Crc64, VerifiedDigests, report_memory_error};
+use barrow_types::{
+    Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, UploadId,
+};
 use bytes::BytesMut;
 use tokio::time::Instant;
 
@@ -71,11 +73,15 @@ impl Put {
         while let Some(chunk) = body.read_chunk().await? {
             content.extend_from_slice(&chunk);
         }
-        let summary = self.summarize_body(body.finish().await?);
+        let VerifiedDigests { md5, checksum, crc64 } = body.finish().await?;
+        let summary = self.summarize_body(md5, checksum);
         let Some((id, epoch)) = self.begin_upload().await? else {
             return self.confirm_repeat(&summary).await;
         };
         let policy = self.gateway.read_policy(&self.key).await?;
+        if Crc64::from_bytes(&content) != crc64 {
+            return Err(report_memory_error());
+        }
         let data = ObjectData::Inline(content.freeze());
         let object = summary.into_info(id, self.request.attributes.clone(), data);
         self.publish_object(epoch, policy, object, None).await
@@ -85,12 +91,12 @@ impl Put {
         let started = Instant::now();
         let Some((upload_id, epoch)) = self.begin_upload().await? else {
             while body.read_chunk().await?.is_some() {}
-            return self.confirm_repeat(&self.summarize_body(body.finish().await?)).await;
+            let VerifiedDigests { md5, checksum, .. } = body.finish().await?;
+            return self.confirm_repeat(&self.summarize_body(md5, checksum)).await;
         };
         let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
         let part = key.set.write_only_part(key.get_upload_ref(upload_id), body).await?;
-        let digests = VerifiedDigests { md5: part.info.md5, checksum: part.info.checksum.clone() };
-        let summary = self.summarize_body(digests);
+        let summary = self.summarize_body(part.info.md5, part.info.checksum.clone());
 
         let manifest = Manifest { key: key.name.clone(), upload_id, parts: vec![part.info] };
         let mut manifest =
@@ -107,11 +113,11 @@ impl Put {
         Ok(published)
     }
 
-    fn summarize_body(&self, digests: VerifiedDigests) -> PublishedObject {
+    fn summarize_body(&self, md5: Md5Digest, checksum: Option<Checksum>) -> PublishedObject {
         PublishedObject {
             size: self.attempt.size,
-            etag: ETag { md5: digests.md5, part_count: None },
-            checksum: digests.checksum.map(|checksum| (ChecksumType::FullObject, checksum)),
+            etag: ETag { md5, part_count: None },
+            checksum: checksum.map(|checksum| (ChecksumType::FullObject, checksum)),
             modified: self.attempt.initiated,
             version: None,
         }

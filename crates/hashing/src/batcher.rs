@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
 
+use crate::Crc64;
 use crate::kernel::{HashState, Kernel};
 use crate::lanes::{Lane, MAX_QUEUED_RUNS, hash_lanes, select_kernel};
 
@@ -33,6 +34,8 @@ pub(crate) struct Batcher {
 struct Queue {
     /// `None` while a batch has claimed it.
     state: Option<HashState>,
+    /// Of the runs that `state` covers, read again after they were hashed.
+    crc: Crc64,
     /// Each run is one or more whole blocks.
     runs: VecDeque<Bytes>,
     byte_count: usize,
@@ -41,8 +44,8 @@ struct Queue {
     released: Arc<Notify>,
 }
 
-/// The claimed blocks of several bodies, each with the key of its queue.
-type Batch = Vec<(usize, Lane)>;
+/// The claimed blocks of several bodies, each with the key and the CRC of its queue.
+type Batch = Vec<(usize, Crc64, Lane)>;
 
 /// One body's handle to its queue.
 pub(crate) struct BlockQueue<'a> {
@@ -75,6 +78,7 @@ impl Batcher {
         let released = Arc::new(Notify::new());
         let queue = Queue {
             state: Some(state),
+            crc: Crc64::default(),
             runs: VecDeque::new(),
             byte_count: 0,
             is_abandoned: false,
@@ -121,15 +125,22 @@ impl Batcher {
         ready.truncate(self.count_usable_lanes(ready.len()));
         let byte_count = ready[0].1.byte_count.min(BATCH_BYTES);
         Progress::Claimed(
-            ready.into_iter().map(|(key, queue)| (key, queue.claim_lane(byte_count))).collect(),
+            ready
+                .into_iter()
+                .map(|(key, queue)| (key, queue.crc, queue.claim_lane(byte_count)))
+                .collect(),
         )
     }
 
     fn run_batch(&self, mut batch: Batch) {
-        hash_lanes(self.kernel, batch.iter_mut().map(|(_, lane)| lane));
+        let inputs: Vec<_> = batch.iter().map(|(.., lane)| lane.runs.clone()).collect();
+        hash_lanes(self.kernel, batch.iter_mut().map(|(.., lane)| lane));
+        for ((_, crc, _), runs) in batch.iter_mut().zip(inputs) {
+            *crc = runs.iter().fold(*crc, |crc, run| crc.append_bytes(run));
+        }
         let mut queues = self.queues.lock();
-        for (key, Lane { state, .. }) in batch {
-            queues[key].state = Some(state);
+        for (key, crc, Lane { state, .. }) in batch {
+            (queues[key].state, queues[key].crc) = (Some(state), crc);
             queues[key].released.notify_one();
             if queues[key].is_abandoned {
                 queues.remove(key);
@@ -184,9 +195,10 @@ impl BlockQueue<'_> {
     }
 
     /// Hashes all queued blocks.
-    pub async fn finish(mut self) -> HashState {
+    pub async fn finish(mut self) -> (HashState, Crc64) {
         self.hash_until(Goal::Drained).await;
-        self.batcher.queues.lock()[self.key].state.expect("an empty queue is never claimed")
+        let queue = &self.batcher.queues.lock()[self.key];
+        (queue.state.expect("an empty queue is never claimed"), queue.crc)
     }
 
     /// A batch contains no await point, so cancellation never leaves a queue claimed.
@@ -229,7 +241,7 @@ mod tests {
         let successor = batcher.create_queue(HashState::MD5);
         batcher.run_batch(batch);
 
-        assert_eq!(successor.finish().await, HashState::MD5);
+        assert_eq!(successor.finish().await, (HashState::MD5, Crc64::default()));
         assert!(batcher.queues.lock().is_empty());
     }
 

@@ -1,15 +1,18 @@
 //! All digests of one request body.
+//!
+//! A chunk can wait in memory for seconds between its digests. Its CRC is therefore computed before
+//! the first of them and after the last, which proves that all of them describe the same bytes.
 
 use std::sync::LazyLock;
 
 use barrow_types::{Checksum, ChecksumAlgorithm, Md5Digest};
 use bytes::Bytes;
 
-use crate::Sha256Digest;
 use crate::batcher::{Batcher, BlockQueue};
 use crate::checksum::ChecksumHasher;
 use crate::kernel::{HashState, list_kernels};
 use crate::lanes::BlockSplitter;
+use crate::{Crc64, Sha256Digest};
 
 static BATCHER: LazyLock<Batcher> = LazyLock::new(|| Batcher::new(list_kernels().first().copied()));
 
@@ -27,6 +30,7 @@ pub struct BodyDigests {
     pub md5: Md5Digest,
     pub sha256: Option<Sha256Digest>,
     pub checksum: Option<Checksum>,
+    pub crc64: Crc64,
 }
 
 /// Hashes one body. All hashers of the process share SIMD lanes for MD5 and SHA-256.
@@ -36,6 +40,8 @@ pub struct BodyHasher {
     splitter: BlockSplitter,
     /// `None` also for a SHA-256 checksum, which `blocks` computes.
     checksum: Option<ChecksumHasher>,
+    /// Of the chunks as they arrived.
+    crc64: Crc64,
 }
 
 impl BodyHasher {
@@ -52,12 +58,14 @@ impl BodyHasher {
             blocks: batcher.create_queue(state),
             splitter: BlockSplitter::default(),
             checksum: options.checksum.filter(|_| !has_sha256_checksum).map(ChecksumHasher::new),
+            crc64: Crc64::default(),
         }
     }
 
     /// Appends `chunk` to the body. The chunk is recorded when the future is first polled.
     /// The hasher retains about the last 8 MiB of chunks at most.
     pub async fn update(&mut self, chunk: Bytes) {
+        self.crc64 = self.crc64.append_bytes(&chunk);
         if let Some(checksum) = &mut self.checksum {
             checksum.update(&chunk);
         }
@@ -65,13 +73,17 @@ impl BodyHasher {
         self.blocks.enforce_limit().await;
     }
 
-    pub async fn finish(self) -> BodyDigests {
-        let (md5, sha256) = self.splitter.finish(self.blocks.finish().await);
+    /// Returns `None` if a chunk has changed in memory since it arrived.
+    pub async fn finish(self) -> Option<BodyDigests> {
+        let (state, crc64) = self.blocks.finish().await;
+        let (md5, sha256) = self.splitter.finish(state);
+        let crc64 = crc64.append_bytes(self.splitter.get_tail());
         let md5 = md5.expect("every body is hashed with MD5");
         let checksum = self.checksum.map(ChecksumHasher::finish).or_else(|| {
             Some(Checksum { algorithm: self.options.checksum?, digest: sha256?.to_vec() })
         });
-        BodyDigests { md5, sha256: sha256.filter(|_| self.options.sha256), checksum }
+        let sha256 = sha256.filter(|_| self.options.sha256);
+        (crc64 == self.crc64).then_some(BodyDigests { md5, sha256, checksum, crc64 })
     }
 }
 
@@ -97,6 +109,7 @@ mod tests {
             md5: Md5::digest(&body).into(),
             sha256: options.sha256.then(|| Sha256::digest(&body).into()),
             checksum: options.checksum.map(|algorithm| compute_checksum(algorithm, &body)),
+            crc64: Crc64(crc_fast::crc64_nvme(&body)),
         };
 
         let mut hasher = BodyHasher::with_batcher(options, batcher);
@@ -106,7 +119,7 @@ mod tests {
             hasher.update(body.split_to(random.usize(..max_chunk_size).min(body.len()))).await;
             tokio::task::yield_now().await;
         }
-        assert_eq!(hasher.finish().await, expected, "length {length}, {options:?}");
+        assert_eq!(hasher.finish().await, Some(expected), "length {length}, {options:?}");
     }
 
     /// Hashes bodies of `lengths` concurrently, with each SIMD kernel and with none.
@@ -116,6 +129,18 @@ mod tests {
             let checks: JoinSet<_> =
                 lengths.clone().map(|length| check_body(batcher, length)).collect();
             checks.join_all().await;
+        }
+    }
+
+    #[tokio::test]
+    async fn chunk_that_changes_between_its_arrival_and_its_md5_has_no_digests() {
+        for changed_offset in [0, 999] {
+            let (mut hasher, mut chunk) = (BodyHasher::new(HashOptions::default()), vec![0; 1000]);
+            let arrival_crc = Crc64::from_bytes(&chunk);
+            chunk[changed_offset] ^= 1;
+            hasher.update(chunk.into()).await;
+            hasher.crc64 = arrival_crc;
+            assert_eq!(hasher.finish().await, None);
         }
     }
 

@@ -8,7 +8,7 @@ use sha2::Sha256;
 
 use crate::crc_polynomial::CrcPolynomial;
 
-pub(crate) struct ChecksumHasher {
+pub struct ChecksumHasher {
     algorithm: ChecksumAlgorithm,
     state: State,
 }
@@ -20,7 +20,7 @@ enum State {
 }
 
 impl ChecksumHasher {
-    pub(crate) fn new(algorithm: ChecksumAlgorithm) -> Self {
+    pub fn new(algorithm: ChecksumAlgorithm) -> Self {
         let state = match get_crc_algorithm(algorithm) {
             Some(crc) => State::Crc(Box::new(crc_fast::Digest::new(crc))),
             None if algorithm == ChecksumAlgorithm::Sha1 => State::Sha1(Sha1::new()),
@@ -29,7 +29,7 @@ impl ChecksumHasher {
         Self { algorithm, state }
     }
 
-    pub(crate) fn update(&mut self, data: &[u8]) {
+    pub fn update(&mut self, data: &[u8]) {
         match &mut self.state {
             State::Crc(crc) => crc.update(data),
             State::Sha1(sha1) => sha1.update(data),
@@ -37,7 +37,7 @@ impl ChecksumHasher {
         }
     }
 
-    pub(crate) fn finish(self) -> Checksum {
+    pub fn finish(self) -> Checksum {
         let algorithm = self.algorithm;
         match self.state {
             State::Crc(crc) => encode_crc(algorithm, crc.finalize()),

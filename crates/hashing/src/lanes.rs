@@ -40,6 +40,11 @@ impl BlockSplitter {
         spanning_block.into_iter().chain((!run.is_empty()).then_some(run))
     }
 
+    /// Returns the bytes after the last run.
+    pub fn get_tail(&self) -> &[u8] {
+        &self.tail
+    }
+
     /// Returns the digests of the message, given the `state` after all its runs.
     pub fn finish(&self, state: HashState) -> (Option<Md5Digest>, Option<Sha256Digest>) {
         state.finish(&self.tail, self.length)

@@ -10,13 +10,17 @@
 mod batcher;
 mod body;
 mod checksum;
+mod crc64;
 mod crc_polynomial;
 mod kernel;
 mod lanes;
 mod sequence;
 
 pub use body::{BodyDigests, BodyHasher, HashOptions};
-pub use checksum::{combine_checksums, combine_etags, compute_checksum, get_digest_length};
+pub use checksum::{
+    ChecksumHasher, combine_checksums, combine_etags, compute_checksum, get_digest_length,
+};
+pub use crc64::{Crc64, Crc64Shift};
 pub use sequence::Sha256Sequence;
 
 pub type Sha256Digest = [u8; 32];

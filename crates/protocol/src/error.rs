@@ -76,6 +76,8 @@ pub enum StoreError {
          {elapsed:.1?}"
     )]
     RetryTimeout { operation: String, attempt_count: u32, elapsed: Duration },
+    #[error("data changed in the memory of this node before it was stored")]
+    DamagedInMemory,
 }
 
 impl StoreError {

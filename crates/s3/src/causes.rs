@@ -21,6 +21,7 @@ impl From<StoreError> for S3Error {
             StoreError::OutcomeUnknown | StoreError::UnreadableRecord { .. } => InternalError,
             // An old disk can still recover the object, and a 404 would tell a client to forget it.
             StoreError::ObjectLost { .. } => ServiceUnavailable,
+            StoreError::DamagedInMemory => ServiceUnavailable,
             StoreError::StorageFull { .. } => InsufficientStorage,
             StoreError::Body => IncompleteBody,
             StoreError::NoSuchBucket => NoSuchBucket,

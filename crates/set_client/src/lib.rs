@@ -32,6 +32,7 @@ mod versions;
 mod workers;
 mod write;
 
+pub use barrow_hashing::Crc64;
 pub use client::{MemberReplies, SetClient};
 pub use cluster::{Cluster, ClusterOptions, SharedRead};
 pub use error::CallError;
@@ -40,6 +41,6 @@ pub use read::ObjectStream;
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use retry::{Retry, run_with_deadline};
 pub use workers::{Worker, Workers};
-pub use write::body::{Body, BodyError, VerifiedDigests};
+pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};
 pub use write::request::PartRequest;
 pub use write::resolve::ResolvedParts;

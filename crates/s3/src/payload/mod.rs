@@ -15,7 +15,6 @@ use barrow_hashing::Sha256Digest;
 use barrow_signature::{ChunkSigner, payload};
 use barrow_types::MAX_PART_SIZE;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use hex::FromHex;
 use http_body::Body;
 use hyper::body::Incoming;
@@ -86,7 +85,7 @@ impl Payload {
     /// Reads and verifies an XML or JSON document.
     pub async fn read_document(self, request: &Request) -> Result<Bytes> {
         let mut body = self.into_body(request, RateMonitor::new(&request.service.config))?;
-        let document = body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {
+        let (document, _) = body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {
             let message = format!("The document exceeds {MAX_BUFFERED_SIZE} bytes.");
             ErrorCode::MaxMessageLengthExceeded.with_message(message)
         })?;
@@ -124,6 +123,7 @@ impl Payload {
             sha256,
             md5: parse_content_md5(headers)?,
             checksum: parse_body_checksum(headers)?,
+            crc64: None,
         };
         let reader =
             PayloadReader::new(self.body, decoder, monitor, self.connection, needs_continue);
@@ -147,12 +147,11 @@ impl PendingUpload {
         if body.get_declared_length().is_some() {
             return Ok(body);
         }
-        let content = body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {
+        let (content, crc64) = body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {
             let message =
                 format!("A body above {MAX_BUFFERED_SIZE} bytes must declare its length.");
             ErrorCode::MissingContentLength.with_message(message)
         })?;
-        let (length, chunks) = (content.len() as u64, stream::iter([Ok(content)]).boxed());
-        Ok(VerifiedBody::from_stream(chunks, length, body.get_checksum_algorithm()))
+        Ok(body.replay_content(content, crc64))
     }
 }

@@ -1,13 +1,13 @@
 //! Hashes a body as the store reads it, and verifies its length and digests at the end.
 
 use async_trait::async_trait;
-use barrow_hashing::{BodyHasher, HashOptions, Sha256Digest};
+use barrow_hashing::{BodyHasher, Crc64, HashOptions, Sha256Digest};
 use barrow_protocol::StoreError;
 use barrow_set_client::ObjectStream;
-use barrow_set_client::{Body, BodyError, VerifiedDigests};
+use barrow_set_client::{Body, BodyError, VerifiedDigests, report_memory_error};
 use barrow_types::{ChecksumAlgorithm, Md5Digest};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::chunked::Trailer;
 use super::reader::PayloadReader;
@@ -26,6 +26,8 @@ pub(super) struct ExpectedDigests {
     pub sha256: Option<Sha256Digest>,
     pub md5: Option<Md5Digest>,
     pub checksum: Option<BodyChecksum>,
+    /// Of a body that was verified and then buffered.
+    pub crc64: Option<Crc64>,
 }
 
 impl ExpectedDigests {
@@ -76,6 +78,15 @@ impl VerifiedBody {
         Self::new(Source::Stream(chunks), Some(length), expected)
     }
 
+    /// Returns a body of the `content` that [`Self::read_to_end`] has returned with `crc64`.
+    pub(super) fn replay_content(&self, content: Bytes, crc64: Crc64) -> Self {
+        let algorithm = self.expected.checksum.as_ref().map(BodyChecksum::get_algorithm);
+        let (length, chunks) = (content.len() as u64, stream::iter([Ok(content)]).boxed());
+        let mut body = Self::from_stream(chunks, length, algorithm);
+        body.expected.crc64 = Some(crc64);
+        body
+    }
+
     pub(super) fn get_declared_length(&self) -> Option<u64> {
         self.declared_length
     }
@@ -83,10 +94,6 @@ impl VerifiedBody {
     /// Returns whether the source was asked for a byte. From then on the request keeps its permit.
     pub fn has_started(&self) -> bool {
         self.has_started || matches!(self.source, Source::Stream(_))
-    }
-
-    pub(super) fn get_checksum_algorithm(&self) -> Option<ChecksumAlgorithm> {
-        self.expected.checksum.as_ref().map(BodyChecksum::get_algorithm)
     }
 
     /// Computes a checksum with `algorithm` instead of the one that the request names, if any. The
@@ -102,13 +109,12 @@ impl VerifiedBody {
         self.failure.take().unwrap_or_else(|| error.into())
     }
 
-    /// Returns the verified content, or `None` as soon as it is known to exceed `max_size`.
-    pub(super) async fn read_to_end(&mut self, max_size: u64) -> Result<Option<Bytes>> {
+    /// Returns the verified content and its CRC, or `None` once it is known to exceed `max_size`.
+    pub(super) async fn read_to_end(&mut self, max_size: u64) -> Result<Option<(Bytes, Crc64)>> {
         let mut content = Vec::new();
         while self.declared_length.unwrap_or(self.received_length) <= max_size {
             let Some(chunk) = self.read_and_hash_chunk().await? else {
-                self.verify_digests().await?;
-                return Ok(Some(content.into()));
+                return Ok(Some((content.into(), self.verify_digests().await?.crc64)));
             };
             content.extend_from_slice(&chunk);
         }
@@ -150,6 +156,9 @@ impl VerifiedBody {
         let expected_checksum = resolve_checksum(self.expected.checksum.as_ref(), trailer)?;
 
         let digests = self.hasher.take().expect("a body is verified once").finish().await;
+        let digests = digests
+            .filter(|digests| self.expected.crc64.is_none_or(|crc64| crc64 == digests.crc64))
+            .ok_or_else(report_memory_error)?;
         if digests.sha256 != self.expected.sha256 {
             let message = "x-amz-content-sha256 does not match the body.";
             return Err(ErrorCode::XAmzContentSHA256Mismatch.with_message(message));
@@ -164,7 +173,7 @@ impl VerifiedBody {
                 format!("{} does not match the body.", get_names(expected.algorithm).header);
             return Err(ErrorCode::BadDigest.with_message(message));
         }
-        Ok(VerifiedDigests { md5: digests.md5, checksum: digests.checksum })
+        Ok(VerifiedDigests { md5: digests.md5, checksum: digests.checksum, crc64: digests.crc64 })
     }
 
     fn retain_failure(&mut self, failure: S3Error) -> BodyError {

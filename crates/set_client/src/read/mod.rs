@@ -10,6 +10,7 @@ pub(crate) mod fetch;
 pub(crate) mod lease;
 pub(crate) mod loss;
 pub(crate) mod manifest;
+pub(crate) mod part_hasher;
 pub(crate) mod plan;
 pub(crate) mod reader;
 pub(crate) mod shard_call;

@@ -11,7 +11,7 @@ use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
 use metrics::counter;
 use tokio::time::sleep;
 
-use super::body::{Body, VerifiedDigests};
+use super::body::{Body, VerifiedDigests, report_memory_error};
 use super::fanout::Fanout;
 use super::request::PartRequest;
 use crate::client::SetClient;
@@ -140,9 +140,14 @@ impl SetClient {
                 fanout.wait_for_capacity().await?;
             }
         }
-        let VerifiedDigests { md5, checksum } = fanout.run_alongside(body.finish()).await??;
+        let VerifiedDigests { md5, checksum, crc64 } =
+            fanout.run_alongside(body.finish()).await??;
+        let (segments, data_crc) = encoder.finish_with_crc();
+        if !data_crc.matches_body(crc64) {
+            return Err(report_memory_error());
+        }
         let modified = signed_at.unwrap_or_else(|| self.environment.get_timestamp());
-        Ok((PartInfo { number, version, size, md5, checksum, modified }, encoder.finish()))
+        Ok((PartInfo { number, version, size, md5, checksum, modified }, segments))
     }
 }
 

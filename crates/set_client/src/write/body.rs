@@ -1,6 +1,7 @@
 //! The source of a part's bytes.
 
 use async_trait::async_trait;
+use barrow_hashing::Crc64;
 use barrow_protocol::StoreError;
 use barrow_types::{Checksum, Md5Digest};
 use bytes::Bytes;
@@ -21,6 +22,15 @@ pub trait Body: Send {
 pub struct VerifiedDigests {
     pub md5: Md5Digest,
     pub checksum: Option<Checksum>,
+    /// Of the bytes that the other digests describe. What is stored must match it.
+    pub crc64: Crc64,
+}
+
+/// Logs and counts that two CRCs of the same buffers differ, and returns the error for that.
+pub fn report_memory_error() -> StoreError {
+    metrics::counter!("barrow_memory_errors_total").increment(1);
+    tracing::error!("data changed in memory before it was stored; test this node's memory");
+    StoreError::DamagedInMemory
 }
 
 /// A [`Body`] failed. The body retains the cause for its owner.

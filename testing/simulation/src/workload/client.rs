@@ -8,7 +8,7 @@ use barrow_gateway::PutRequest;
 use barrow_node::Node;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
-use barrow_set_client::{Body, BodyError, PartRequest, VerifiedDigests};
+use barrow_set_client::{Body, BodyError, Crc64, PartRequest, VerifiedDigests};
 use barrow_types::{Md5Digest, NodeId, ObjectKey, PartInfo, PartNumber, UploadId};
 use bytes::Bytes;
 use md5::{Digest, Md5};
@@ -90,13 +90,21 @@ impl Connection {
     pub fn open_body(&self, payload: Payload, is_valid: bool) -> impl Body + use<> {
         let length = payload.bytes.len();
         let (random, client) = (self.random.clone(), self.client.clone());
-        ClientBody { length, payload, is_valid, random, client }
+        ClientBody {
+            crc64: Crc64::from_bytes(&payload.bytes),
+            length,
+            payload,
+            is_valid,
+            random,
+            client,
+        }
     }
 }
 
 struct ClientBody {
     length: usize,
     payload: Payload,
+    crc64: Crc64,
     is_valid: bool,
     random: Random,
     client: Weak<()>,
@@ -117,7 +125,7 @@ impl Body for ClientBody {
 
     async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
         self.client.upgrade().filter(|_| self.is_valid).ok_or(BodyError)?;
-        Ok(VerifiedDigests { md5: self.payload.md5, checksum: None })
+        Ok(VerifiedDigests { md5: self.payload.md5, checksum: None, crc64: self.crc64 })
     }
 }
 

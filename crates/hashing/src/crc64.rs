@@ -5,8 +5,45 @@
 
 use crc_fast::{CrcAlgorithm, Digest};
 
-/// Appends `bytes` to `digest`, which computes CRC-64/NVME.
-pub(crate) fn update_digest(digest: &mut Digest, bytes: &[u8]) {
+use crate::crc_polynomial::CrcPolynomial;
+
+/// The CRC-64/NVME of some bytes. The default is that of none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Crc64(pub u64);
+
+/// The effect that appending a fixed number of bytes has on a [`Crc64`].
+#[derive(Clone, Copy)]
+pub struct Crc64Shift(u64);
+
+impl Crc64Shift {
+    pub fn new(byte_count: usize) -> Self {
+        Self(CrcPolynomial::CRC64_NVME.compute_shift(byte_count as u64))
+    }
+}
+
+impl Crc64 {
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self::default().append_bytes(bytes)
+    }
+
+    #[must_use]
+    pub fn append_bytes(self, bytes: &[u8]) -> Self {
+        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, !self.0);
+        update_digest(&mut digest, bytes);
+        Self(digest.finalize())
+    }
+
+    /// Given that `self` covers the bytes of `old_prefix` and then those of `shift`, returns the
+    /// CRC with `new_prefix` in place of `old_prefix`. It reads no bytes.
+    #[must_use]
+    pub fn replace_prefix(self, old_prefix: Self, new_prefix: Self, shift: Crc64Shift) -> Self {
+        Self(
+            self.0 ^ CrcPolynomial::CRC64_NVME.multiply_terms(old_prefix.0 ^ new_prefix.0, shift.0),
+        )
+    }
+}
+
+fn update_digest(digest: &mut Digest, bytes: &[u8]) {
     #[cfg(target_arch = "x86_64")]
     let bytes =
         if is_x86_feature_detected!("avx512f") { bytes } else { x86::update_groups(digest, bytes) };
@@ -24,7 +61,6 @@ mod x86 {
 
     /// Four vectors, which hide the latency of a multiplication.
     const GROUP_SIZE: usize = 128;
-    const REFLECTED_POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
     /// Multiplying the two halves of a 128-bit lane by these moves it one group forward.
     const FOLD_CONSTANTS: [u64; 2] =
         [compute_power(8 * GROUP_SIZE + 63), compute_power(8 * GROUP_SIZE - 1)];
@@ -35,7 +71,7 @@ mod x86 {
     const fn compute_power(mut exponent: usize) -> u64 {
         let mut power = 1 << 63;
         while exponent > 0 {
-            power = (power >> 1) ^ ((power & 1) * REFLECTED_POLYNOMIAL);
+            power = (power >> 1) ^ ((power & 1) * CrcPolynomial::CRC64_NVME.coefficients);
             exponent -= 1;
         }
         power
