@@ -12,8 +12,12 @@ use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig, SupportedPr
 fn create_provider() -> CryptoProvider {
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange; see docs/security.md")]
     let mut provider = rustls::crypto::ring::default_provider();
-    let preferred = CipherSuite::TLS13_AES_128_GCM_SHA256;
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);
+    let preferred = [
+        CipherSuite::TLS13_AES_128_GCM_SHA256,
+        CipherSuite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+        CipherSuite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+    ];
+    provider.cipher_suites.sort_by_key(|suite| !preferred.contains(&suite.suite()));
     provider
 }
 

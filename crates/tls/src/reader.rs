@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use rustls::{AlertDescription, ContentType, Error, InvalidMessage};
+use rustls::{AlertDescription, ContentType, Error, InvalidMessage, PeerMisbehaved};
 use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::handshake::{Session, convert_error};
@@ -17,9 +17,14 @@ const NEW_SESSION_TICKET: u8 = 4;
 /// The type and a length of 3 bytes.
 const MESSAGE_HEADER_SIZE: usize = 4;
 const MAX_MESSAGE_SIZE: usize = 64 << 10;
+/// Empty records, key updates and warnings cost CPU time without giving the caller a byte. rustls
+/// and BoringSSL accept as many of the first two kinds in a row.
+const MAX_RECORDS_WITHOUT_DATA: u8 = 32;
 
 pub(crate) struct RecordReader {
-    cipher: RecordCipher,
+    pub cipher: RecordCipher,
+    /// The number of records since the last byte of application data.
+    records_without_data: u8,
     /// The start of the next record.
     partial_record: Vec<u8>,
     /// The start of a handshake message that continues in the next record.
@@ -40,6 +45,7 @@ impl RecordReader {
     pub fn new(cipher: RecordCipher) -> Self {
         Self {
             cipher,
+            records_without_data: 0,
             partial_record: Vec::new(),
             partial_message: Vec::new(),
             surplus: Bytes::new(),
@@ -140,10 +146,15 @@ impl RecordReader {
             let Some(buffer) = input.get_mut(*data_size..offset + record_size) else { break };
             let (content_type, content) =
                 self.cipher.decrypt_record(buffer, offset - *data_size)?;
-            if content_type == ContentType::ApplicationData && self.partial_message.is_empty() {
-                *data_size += content.len();
-            } else {
+            self.records_without_data += 1;
+            if content_type != ContentType::ApplicationData || !self.partial_message.is_empty() {
                 self.process_control_record(session, content_type, content)?;
+            } else if !content.is_empty() {
+                *data_size += content.len();
+                self.records_without_data = 0;
+            }
+            if self.records_without_data > MAX_RECORDS_WITHOUT_DATA && self.end.is_none() {
+                return Err(PeerMisbehaved::TooManyEmptyFragments.into());
             }
             offset += record_size;
         }

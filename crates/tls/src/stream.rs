@@ -14,6 +14,10 @@ use crate::handshake::{Session, convert_error, run_client, run_server};
 use crate::reader::RecordReader;
 use crate::writer::RecordWriter;
 
+/// A TLS 1.2 session asks for its replacement at this fraction of the record limit, which leaves the
+/// rest to its last message. With AES-GCM that is after at most 1 GiB in either direction.
+const TLS12_REPLACEMENT_DIVISOR: u64 = 256;
+
 /// A write may leave records queued, so the caller must flush. A read never writes the socket, so
 /// the two directions can belong to different tasks.
 pub struct TlsStream<S> {
@@ -55,7 +59,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
     /// Whether the caller should end this connection after its current message. TLS 1.2 cannot
     /// change keys, so only a new connection keeps a key within its cipher's record limit.
     pub fn needs_replacement(&self) -> bool {
-        self.writer.needs_new_session(&self.session)
+        let threshold = self.session.get_record_limit() / TLS12_REPLACEMENT_DIVISOR;
+        let ciphers = [&self.reader.cipher, &self.writer.cipher];
+        ciphers.iter().any(|cipher| !cipher.is_tls13 && cipher.sequence_number >= threshold)
     }
 
     /// Returns a value that, in TLS 1.3, only the two ends of this session have.

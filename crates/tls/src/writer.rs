@@ -18,9 +18,6 @@ use crate::record::{KEY_UPDATE, MAX_CONTENT_SIZE, MAX_RECORD_SIZE, RecordCipher}
 const BATCH_SIZE: usize = 256 << 10;
 /// A key update that asks for none in return.
 const KEY_UPDATE_MESSAGE: [u8; 5] = [KEY_UPDATE, 0, 0, 1, 0];
-/// A TLS 1.2 session asks for its replacement at this fraction of the record limit, which leaves the
-/// rest to its last message. With AES-GCM that is after at most 1 GiB.
-const TLS12_REPLACEMENT_DIVISOR: u64 = 256;
 /// A last message may exceed the limit, which RFC 9325 recommends but does not require, by this
 /// factor. With AES-GCM that is 128 TiB, more than any object, at an attacker's advantage of 2^-43.
 const TLS12_OVERRUN_FACTOR: u64 = 512;
@@ -39,7 +36,7 @@ struct Batch {
 }
 
 pub(crate) struct RecordWriter {
-    cipher: RecordCipher,
+    pub cipher: RecordCipher,
     batch: Option<Batch>,
     /// Set by the last alert, after which nothing may be sent.
     pub is_closed: bool,
@@ -48,11 +45,6 @@ pub(crate) struct RecordWriter {
 impl RecordWriter {
     pub fn new(cipher: RecordCipher) -> Self {
         Self { cipher, batch: None, is_closed: false }
-    }
-
-    pub fn needs_new_session(&self, session: &Session) -> bool {
-        !self.cipher.is_tls13
-            && self.cipher.sequence_number >= session.get_record_limit() / TLS12_REPLACEMENT_DIVISOR
     }
 
     /// Queues as much of `slices` as fits in the batch, and returns that size.

@@ -232,6 +232,27 @@ async fn tls12_asks_for_replacement_early_and_finishes_a_message_past_the_record
 }
 
 #[tokio::test]
+async fn tls12_asks_for_replacement_after_received_records_too() {
+    let (mut stream, mut peer) = connect_tls12_pair(1024).await;
+    for record_count in 1..8 {
+        assert_eq!(stream.needs_replacement(), record_count >= 1024 / 256);
+        peer.write_u8(7).await.unwrap();
+        assert_eq!(stream.read_u8().await.unwrap(), 7);
+    }
+}
+
+#[tokio::test]
+async fn more_than_32_consecutive_records_without_data_are_refused() {
+    let (mut stream, peer) = connect_pair(TLS13_SUITE, true, LARGE_PIPE_SIZE).await;
+    let ReferenceStream::Client(mut peer) = peer else { unreachable!() };
+    for (update_count, expected) in [(32, Ok(7)), (32, Ok(7)), (33, Err(ErrorKind::InvalidData))] {
+        (0..update_count).for_each(|_| peer.get_mut().1.refresh_traffic_keys().unwrap());
+        peer.write_u8(7).await.unwrap();
+        assert_eq!(stream.read_u8().await.map_err(|error| error.kind()), expected);
+    }
+}
+
+#[tokio::test]
 async fn tls12_stops_writing_at_512_times_the_record_limit() {
     let (mut stream, _peer) = connect_tls12_pair(10).await;
     // The handshake has used one record, and the last is kept for an alert.
