@@ -48,7 +48,7 @@ pub(super) fn verify_presigned_url(
     Hmac::<Sha1>::new_from_slice(access_key.secret.expose_value().as_bytes())
         .expect("HMAC accepts a key of any length")
         .chain_update(canonicalize_headers(head, get_field("Expires")))
-        .chain_update(canonicalize_resource(target, query))
+        .chain_update(canonicalize_resource(target, query)?)
         .verify_slice(&BASE64_STANDARD.decode(get_field("Signature")).unwrap_or_default())
         .map_err(|_| {
             let message = "The signature does not match the URL, its method or its Content-Type.";
@@ -71,7 +71,7 @@ fn canonicalize_headers(Parts { method, headers, .. }: &Parts, expiry: &str) -> 
     lines.join(&b'\n')
 }
 
-fn canonicalize_resource(target: &ObjectKey, query: &Query) -> String {
+fn canonicalize_resource(target: &ObjectKey, query: &Query) -> Result<String> {
     // With an unsigned sub-resource, the holder of a URL could change its operation.
     let is_signed = |name: &str| {
         SUBRESOURCES.contains(&name)
@@ -82,8 +82,37 @@ fn canonicalize_resource(target: &ObjectKey, query: &Query) -> String {
     parameters.sort_unstable();
     let mut resource = encode_path(format!("/{target}"));
     for (index, (name, value)) in parameters.into_iter().enumerate() {
+        // Nothing is escaped here, so one parameter could have the text of two, and hide the second.
+        let mut embedded_names = value.split('&').skip(1).filter_map(|text| text.split('=').next());
+        if name.contains(['&', '=']) || embedded_names.any(is_signed) {
+            return Err(ErrorCode::AuthorizationQueryParametersError.with_message(format!(
+                "The parameter {name:?} is ambiguous in Signature Version 2. Please use version 4."
+            )));
+        }
         let separator = if index == 0 { "?" } else { "&" };
         resource.extend([separator, name, if value.is_empty() { "" } else { "=" }, value]);
     }
-    resource
+    Ok(resource)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parameter_cannot_contain_another_signed_parameter() {
+        for (query, is_accepted) in [
+            ("response-content-type=a&versionId=1", true),
+            ("response-content-disposition=filename%3DR%26D%26take%3D2.mov", true),
+            ("response-content-type=a%26versionId%3D1", false),
+            ("response-content-type%3Da%26versionId=1", false),
+            ("response-content-type%3Da", false),
+            ("response-content-type=a%26tagging", false),
+            ("partNumber=1%26uploadId%3D2", false),
+        ] {
+            let result =
+                canonicalize_resource(&ObjectKey::new("b", "k"), &Query::parse(query).unwrap());
+            assert_eq!(result.is_ok(), is_accepted, "{query}");
+        }
+    }
 }
