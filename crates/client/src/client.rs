@@ -145,10 +145,9 @@ impl Client {
             }
         });
 
-        let mut connection =
-            timeout(options.timeout, pool.take_connection(options.send_buffer_size))
-                .await
-                .map_err(|_| Error::Timeout(options.timeout))??;
+        let mut connection = timeout(options.timeout, pool.take_connection(options))
+            .await
+            .map_err(|_| Error::Timeout(options.timeout))??;
         let (head, body) = tokio::select! {
             response = connection.sender.send_request(message) => response?.into_parts(),
             () = signals.wait_until_idle(options.timeout) => {

@@ -15,15 +15,18 @@ use parking_lot::Mutex;
 use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::body::RequestBody;
-use crate::{Error, Result};
+use crate::{ClientOptions, Error, Result};
 
 /// Older connections are not reused, because a request could cross the server's idle close.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
+/// Version 2 of the PROXY protocol with the command LOCAL: the sender is itself the client.
+const LOCAL_PROXY_HEADER: &[u8] = b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0";
 
 /// The URL of an S3 server, such as `http://store1:9000`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,14 +101,14 @@ impl ConnectionPool {
         Self { endpoint, tls_config, idle_connections: Mutex::default() }
     }
 
-    pub async fn take_connection(&self, send_buffer_size: Option<usize>) -> Result<Connection> {
+    pub async fn take_connection(&self, options: &ClientOptions) -> Result<Connection> {
         while let Some(mut connection) = self.take_idle_connection() {
             if connection.sender.ready().await.is_ok() {
                 return Ok(connection);
             }
         }
         let stream = self
-            .open_stream(send_buffer_size)
+            .open_stream(options)
             .await
             .map_err(|cause| Error::Connect { endpoint: self.endpoint.to_string(), cause })?;
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
@@ -125,13 +128,17 @@ impl ConnectionPool {
 
     async fn open_stream(
         &self,
-        send_buffer_size: Option<usize>,
+        options: &ClientOptions,
     ) -> io::Result<Either<TcpStream, TlsStream<TcpStream>>> {
         let (host, port) = self.endpoint.get_address();
-        let stream = TcpStream::connect((host, port)).await?;
+        let mut stream = TcpStream::connect((host, port)).await?;
         stream.set_nodelay(true)?;
-        if let Some(size) = send_buffer_size {
+        if let Some(size) = options.send_buffer_size {
             socket2::SockRef::from(&stream).set_send_buffer_size(size)?;
+        }
+        let local_address = stream.local_addr()?.ip();
+        if options.trusted_proxies.iter().any(|network| network.contains_address(local_address)) {
+            stream.write_all(LOCAL_PROXY_HEADER).await?;
         }
         let Some(config) = &self.tls_config else { return Ok(Either::Left(stream)) };
         let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;

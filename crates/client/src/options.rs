@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use barrow_config::{AccessKey, Config};
+use barrow_config::{AccessKey, Config, Network};
 
 use crate::{Credentials, Endpoint, PayloadMode, Result};
 
@@ -26,6 +26,8 @@ pub struct ClientOptions {
     pub continue_timeout: Duration,
     /// `SO_SNDBUF` of each socket; `None` leaves it to the kernel.
     pub send_buffer_size: Option<usize>,
+    /// The local addresses from which the server requires a header of the PROXY protocol.
+    pub trusted_proxies: Vec<Network>,
 }
 
 impl ClientOptions {
@@ -40,6 +42,7 @@ impl ClientOptions {
             timeout: Duration::from_secs(60),
             continue_timeout: Duration::from_secs(1),
             send_buffer_size: None,
+            trusted_proxies: Vec::new(),
         }
     }
 
@@ -57,6 +60,7 @@ impl ClientOptions {
         let endpoints = config.map.list_nodes().map(|node| config.get_endpoint(node).parse());
         Ok(Self {
             ca_certificate: config.get_s3_tls().map(|tls| tls.ca_certificate.clone()),
+            trusted_proxies: config.s3.trusted_proxies.clone(),
             ..Self::new(endpoints.collect::<Result<_>>()?, credentials)
         })
     }

@@ -32,12 +32,13 @@ pub struct S3Config {
     pub max_body_lag: Duration,
     /// `SO_RCVBUF` of client connections, which bounds the kernel memory of a waiting request.
     pub receive_buffer_size: ByteSize,
-    /// Load balancers that may name their client in a header of the PROXY protocol.
+    /// Load balancers that must name their client in a header of the PROXY protocol.
     pub trusted_proxies: Vec<Network>,
     /// Where the audit log goes instead of standard error, relative to the configuration file.
     pub audit_file: Option<PathBuf>,
-    /// Whether the audit log also has reads. Off because they far outnumber changes; turn it on to
-    /// learn who downloaded an object (journal/audit-log.md).
+    /// Whether the audit log also has successful reads of metadata, such as HEAD and listings. Off
+    /// because sync tools send them for every key; turn it on to learn who saw a name
+    /// (journal/audit-log.md).
     pub audit_reads: bool,
 }
 
@@ -45,6 +46,12 @@ pub struct S3Config {
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Network(IpNet);
+
+impl Network {
+    pub fn contains_address(&self, address: IpAddr) -> bool {
+        self.0.contains(&address)
+    }
+}
 
 impl TryFrom<String> for Network {
     type Error = String;
@@ -76,7 +83,7 @@ impl Default for S3Config {
 
 impl S3Config {
     pub fn is_trusted_proxy(&self, address: IpAddr) -> bool {
-        self.trusted_proxies.iter().any(|network| network.0.contains(&address))
+        self.trusted_proxies.iter().any(|network| network.contains_address(address))
     }
 
     pub(crate) fn validate_values(&self) -> Result<(), InvalidValue> {

@@ -69,7 +69,10 @@ pub(crate) async fn serve_client(
         let header = timeout(service.config.idle_timeout, proxy::read_client_address(&mut socket));
         match shutdown.run_until_cancelled(async { header.await? }).await {
             Some(Ok(address)) => client = address.unwrap_or(client),
-            Some(Err(error)) => return tracing::debug!(%peer, %error, "invalid PROXY header"),
+            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                return tracing::warn!(%peer, %error, "s3.trusted_proxies must send a PROXY v2 header");
+            }
+            Some(Err(error)) => return tracing::debug!(%peer, %error, "disconnected"),
             None => return,
         }
     }

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use barrow_client::Credentials;
-use barrow_config::{ClusterDescription, NodeDescription};
+use barrow_config::{ClusterDescription, Config, NodeDescription};
 use parking_lot::Mutex;
 
 use crate::ports::reserve_ports;
@@ -101,6 +101,7 @@ impl ClusterBuilder {
             processes: nodes.iter().map(open_process).collect::<Result<_>>()?,
             nodes: nodes.into_iter().enumerate().map(build_node).collect(),
             credentials: Credentials { access_key, secret_key, region: "us-east-1".to_owned() },
+            trusted_proxies: Config::load_file(&config)?.s3.trusted_proxies,
             config_path: config,
             ca_certificate,
             binary: self.binary,

@@ -67,6 +67,7 @@ pub struct Cluster {
     pub config_path: PathBuf,
     /// The authority that signed the nodes' certificates, if they serve HTTPS.
     pub ca_certificate: Option<PathBuf>,
+    pub(crate) trusted_proxies: Vec<barrow_config::Network>,
     pub(crate) binary: PathBuf,
     // Fields drop in order: the processes end before their directory and ports are released.
     pub(crate) _launcher: Process,
@@ -88,7 +89,11 @@ impl Cluster {
     ) -> ClientOptions {
         let endpoints = node_indexes.into_iter().map(|index| self.nodes[index].get_endpoint());
         let options = ClientOptions::new(endpoints.collect(), self.credentials.clone());
-        ClientOptions { ca_certificate: self.ca_certificate.clone(), ..options }
+        ClientOptions {
+            ca_certificate: self.ca_certificate.clone(),
+            trusted_proxies: self.trusted_proxies.clone(),
+            ..options
+        }
     }
 
     /// Returns a client with 3 attempts that uses the nodes that are running now.

@@ -119,6 +119,11 @@ async fn only_a_trusted_proxy_can_name_its_client() -> Result<()> {
     let is_logged = || async { Ok(cluster.nodes[0].read_log()?.contains("client=192.0.2.7:4660")) };
     wait_until("the log names the client", is_logged).await?;
     check_first_node(&cluster).await?;
+    let mut headerless =
+        RawConnection::open(&cluster, "GET /_barrow/health HTTP/1.1\r\n\r\n").await?;
+    assert_eq!(headerless.read_response().await.unwrap_or_default(), "");
+    let is_logged = || async { Ok(cluster.nodes[0].read_log()?.contains("must send a PROXY")) };
+    wait_until("the log names the cause", is_logged).await?;
 
     let (cluster, _) = start_small_cluster(&[("s3.trusted_proxies", "['192.0.2.1']")]).await?;
     assert!(send_proxied_request(&cluster).await?.starts_with("HTTP/1.1 400"));
