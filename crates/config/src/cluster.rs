@@ -73,8 +73,8 @@ pub(crate) fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), InvalidValue> {
         let previous = index.checked_sub(1).map(|index| nodes[index].expansion);
         let expected_numbers = previous.map_or(0..=0, |previous| previous..=previous + 1);
         if !expected_numbers.contains(&node.expansion) {
-            let reason =
-                "must be 0 for the first nodes, and rise by 1 with each group of added nodes";
+            let reason = "must be 0 for the first nodes, and rise by 1 with each group of added \
+                          nodes; nodes cannot be removed";
             return Err(InvalidValue::new(format_key("expansion"), node.expansion, reason));
         }
         if node.host.parse::<IpAddr>().is_err() {

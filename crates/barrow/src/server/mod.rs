@@ -39,8 +39,9 @@ use crate::signals::StopSignals;
 #[derive(Args)]
 #[command(
     after_help = "SIGTERM and SIGINT drain the node and then stop it; a second signal stops \
-                        it at once. SIGHUP reloads the access keys, the cluster secret and the \
-                        certificates, and reopens s3.audit_file. BARROW_LOG sets the log level."
+                        it at once. SIGHUP reloads the access keys, the cluster secret, the \
+                        certificates and the nodes' addresses, and \
+                        reopens s3.audit_file. BARROW_LOG sets the log level."
 )]
 pub struct ServerArguments {
     #[command(flatten)]

@@ -1,4 +1,4 @@
-//! Gives a running node its credentials, and reloads them at each SIGHUP.
+//! Gives a running node its credentials, and reloads them and its peers' addresses at each SIGHUP.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use barrow_config::{AccessKey, Config, SectionDigest};
 use barrow_node::Node;
-use barrow_rpc::TcpTransport;
+use barrow_rpc::{NodeAddress, TcpTransport};
 use metrics::gauge;
 use rustls::ServerConfig;
 use tokio::signal::unix::Signal;
@@ -19,7 +19,7 @@ use crate::certificate_expiry::list_expiries;
 use crate::cluster::check_extension;
 
 pub struct Reloader {
-    /// What the node started with.
+    /// What the node started with, except for the addresses.
     config: Config,
     credentials: Credentials,
     node: Arc<Node>,
@@ -61,6 +61,9 @@ impl Reloader {
             Ok(config) => config.load_access_keys().map_err(|error| error.to_string()),
             Err(error) => Err(error.to_string()),
         };
+        if let Ok(config) = &new_config {
+            self.reload_addresses(config);
+        }
         let results = [
             (
                 "access keys",
@@ -89,6 +92,23 @@ impl Reloader {
         let key_count = self.credentials.access_keys.len();
         info!(key_count, is_complete, "reloaded the credentials");
         is_complete
+    }
+
+    /// Ignores a file with another layout, or with other ports for this node's listeners.
+    fn reload_addresses(&mut self, new_config: &Config) {
+        let find_own_ports = |config: &Config| {
+            config.nodes.get(self.node.cluster.node.0 as usize).map(|it| (it.s3_port, it.rpc_port))
+        };
+        if check_extension(new_config, &self.node.cluster.get_map()).is_err()
+            || find_own_ports(new_config) != find_own_ports(&self.config)
+        {
+            return;
+        }
+        for (id, node) in new_config.map.list_nodes().zip(&new_config.nodes) {
+            let address = NodeAddress { host: node.host.clone(), port: node.rpc_port };
+            self.transport.set_address(id, &node.name, address);
+        }
+        self.config.copy_addresses(new_config);
     }
 
     fn reload_secrets(&mut self, new_config: Option<&Config>) -> Result<()> {

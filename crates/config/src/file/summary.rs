@@ -113,6 +113,16 @@ impl Config {
         ConfigSummary { sections, key_ids: keys_by_id.into_keys().collect(), secret_digests }
     }
 
+    /// Takes the nodes' addresses from `other`, whose layout must not contradict this one.
+    pub fn copy_addresses(&mut self, other: &Self) {
+        for (node, other) in self.nodes.iter_mut().zip(&other.nodes) {
+            node.host.clone_from(&other.host);
+            (node.s3_port, node.rpc_port) = (other.s3_port, other.rpc_port);
+        }
+        let digests = other.section_digests.clone().into_iter();
+        self.section_digests.extend(digests.filter(|(section, _)| section.starts_with("nodes")));
+    }
+
     /// Returns the sections, other than the access keys, to which `other` gives other values.
     pub fn list_changed_sections(&self, other: &Self) -> Vec<&str> {
         let changed = self.section_digests.iter().filter(|&(section, digest)| {

@@ -19,6 +19,7 @@ pub(super) struct Endpoint {
     pub(super) node: NodeId,
     pub(super) name: String,
     pub(super) host: String,
+    pub(super) port: u16,
     pub(super) resolver: Arc<Resolver>,
 }
 
@@ -41,12 +42,29 @@ impl Directory {
 
     /// [`Transport::add_node`](crate::Transport::add_node) has the rules.
     pub(super) fn add_peer(&self, node: NodeId, name: &str, address: NodeAddress) {
-        let (name, host) = (name.to_owned(), address.host.clone());
-        let endpoint = Endpoint { node, name, host, resolver: Resolver::new(address) };
+        self.insert_peer(node, name, address, |known| known.name == name);
+    }
+
+    /// Like [`Self::add_peer`], but also replaces a peer that has another address.
+    pub(super) fn set_address(&self, node: NodeId, name: &str, address: NodeAddress) {
+        self.insert_peer(node, name, address.clone(), |known| {
+            known.name == name && known.host == address.host && known.port == address.port
+        });
+    }
+
+    fn insert_peer(
+        &self,
+        node: NodeId,
+        name: &str,
+        address: NodeAddress,
+        is_current: impl Fn(&Endpoint) -> bool,
+    ) {
+        let (name, host, port) = (name.to_owned(), address.host.clone(), address.port);
+        let endpoint = Endpoint { node, name, host, port, resolver: Resolver::new(address) };
         let peer = Peer::new(endpoint, self.authenticator.clone(), self.pool_capacity.clone());
         let mut peers = self.peers.write();
         match peers.get_mut(node.0 as usize) {
-            Some(known) if known.endpoint.name == peer.endpoint.name => {}
+            Some(known) if is_current(&known.endpoint) => {}
             Some(known) => *known = Arc::new(peer),
             None => peers.push(Arc::new(peer)),
         }

@@ -121,6 +121,11 @@ impl TcpTransport {
         self.authenticator.credentials.set_credentials(secrets, tls);
     }
 
+    /// Makes later calls and streams to `node` use `address`. Every lower id must be known.
+    pub fn set_address(&self, node: NodeId, name: &str, address: NodeAddress) {
+        self.directory.set_address(node, name, address);
+    }
+
     fn close_idle_connections(&self, now: Instant) {
         self.authenticator.credentials.revoke_removed_secrets(now);
         self.directory.list_peers().iter().for_each(|peer| peer.close_idle_connections(now));

@@ -224,7 +224,7 @@ impl Peer {
     }
 
     fn record_failure(self: &Arc<Self>, failure: &HandshakeError) -> RpcError {
-        let reason = failure.to_string();
+        let reason = format!("{} port {}: {failure}", self.endpoint.host, self.endpoint.port);
         metrics::counter!("barrow_rpc_connect_failures_total").increment(1);
         let mut state = self.state.lock();
         if state.logged_failure.replace(reason.clone()).as_ref() != Some(&reason) {

@@ -91,7 +91,7 @@ async fn names_are_added_removed_and_follow_a_changed_host() -> Result<()> {
     assert!(!output.contains("node2"), "{output}");
     run_command(&cluster, "check").await?;
     let log = reload_node(&cluster, 0).await?;
-    assert!(log.contains("need a restart") && log.contains("[\"nodes\"]"), "{log}");
+    assert!(log.contains("is_complete=true") && !log.contains("need a restart"), "{log}");
     put_by_name().await?;
 
     for (arguments, expected) in [
