@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import selectors
 import signal
 import socket
@@ -21,7 +22,7 @@ MASTER = random.Random(1).randbytes(33 << 20)
 
 def write_configuration(command, directory):
     path = directory / "haproxy.cfg"
-    path.write_text(subprocess.check_output(command, text=True))
+    path.write_text(subprocess.check_output([*command, "--unprivileged"], text=True))
     return str(path)
 
 
@@ -144,7 +145,7 @@ def test_qualified_names_follow_dns_and_need_not_resolve_at_the_start(tmp_path):
     hosts = ["::1", "localhost", *(f"store{index}.invalid" for index in range(10))]
     command = [*describe_nodes(tmp_path, [(host, 9000) for host in hosts]), "--instance=1"]
     text = subprocess.check_output(command, text=True)
-    assert text.count(":9000 resolvers system") == 10
+    assert len(re.findall(r"ipv4@\S+:9000 resolvers system resolve-prefer ipv4", text)) == 10
     assert "resolvers" not in subprocess.check_output([*command, "--no-dns"], text=True)
     # Without libc and name servers, no name resolves and no query leaves this machine.
     text = text.replace("last,libc,none", "last,none")

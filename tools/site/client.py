@@ -77,6 +77,7 @@ def prepare_bucket(site: Site, options: argparse.Namespace) -> None:
 @contextlib.contextmanager
 def run_load_balancer(site: Site, options: argparse.Namespace) -> Iterator[None]:
     arguments = [f"--instance={options.index}", f"--ca-certificate={site.ca_path}", "--no-dns"]
+    arguments.append("--unprivileged")
     path = options.output_directory / "haproxy.cfg"
     path.write_bytes(subprocess.check_output(site.build_command("cluster", "haproxy", *arguments)))
     # In master-worker mode, SIGUSR2 makes it read the file again.

@@ -19,7 +19,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::init::describe_layout;
+use super::tolerance::describe_layout;
 use crate::ConfigArgument;
 use crate::admin::AdminClient;
 use crate::certificate_expiry::{Expiry, list_expiries};

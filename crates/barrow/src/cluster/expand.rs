@@ -14,9 +14,10 @@ use toml_edit::DocumentMut;
 use super::check::check_extension;
 use super::document::append_nodes;
 use super::files::{FileMode, read_file, write_file};
-use super::init::{describe_layout, print_node_steps};
+use super::init::print_node_steps;
 use super::nodes::NodeArguments;
 use super::tls_files::add_certificates;
+use super::tolerance::{check_tolerance, describe_layout};
 use crate::ConfigArgument;
 use crate::admin::AdminClient;
 
@@ -24,9 +25,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 #[command(
-    after_help = "The added disks must form whole sets of 12. Repeat the command to wait for \
+    after_help = "The added disks form sets of 12 among themselves, so they need as many nodes and \
+                        racks as an existing set spans. Repeat the command to wait for \
                         an expansion that has not finished.\n\n\
-                        barrow cluster expand --hosts 'store{49..60}' --disks '/mnt/disk{1..12}'\n\n\
+                        barrow cluster expand --hosts 'store{49..60}' --disks '/mnt/disk{1..12}' --hosts-per-rack 3\n\n\
                         While `barrow cluster up` runs, it starts the nodes, and --hosts only names them:\n\n\
                         barrow cluster expand --hosts 'node{12..23}' --disks disk0"
 )]
@@ -35,6 +37,9 @@ pub struct ExpandArguments {
     config: ConfigArgument,
     #[command(flatten)]
     nodes: NodeArguments,
+    /// Add the nodes even if the loss of one node or rack then costs a set more disks than now
+    #[arg(long)]
+    accept_lower_tolerance: bool,
     /// How long to wait for the nodes to join. They keep trying after that
     #[arg(long, value_name = "DURATION", default_value = "2m")]
     timeout: humantime::Duration,
@@ -51,7 +56,7 @@ pub async fn run_expansion(arguments: ExpandArguments) -> Result<()> {
 
     if !is_last_expansion(&config, &nodes) {
         check_settled(&config, &layout)?;
-        config = extend_config(&config, &nodes, is_local)?;
+        config = extend_config(&config, &nodes, is_local, arguments.accept_lower_tolerance)?;
         println!("Added {} nodes to {}.", nodes.len(), config.path.display());
         println!("{}", describe_layout(&config.map));
         if !is_local {
@@ -93,11 +98,19 @@ fn check_settled(config: &Config, layout: &Layout) -> Result<()> {
 }
 
 /// Writes the configuration file last, so that an interrupted run has added nothing.
-fn extend_config(config: &Config, nodes: &[NodeConfig], is_local: bool) -> Result<Config> {
+fn extend_config(
+    config: &Config,
+    nodes: &[NodeConfig],
+    is_local: bool,
+    accepts_lower_tolerance: bool,
+) -> Result<Config> {
     let mut document: DocumentMut = read_file(&config.path)?.parse()?;
     append_nodes(&mut document, nodes);
     let text = document.to_string();
     let extended = Config::parse_text(&text, &config.path)?;
+    if !accepts_lower_tolerance {
+        check_tolerance(&config.map, &extended.map)?;
+    }
     for NodeConfig { host, s3_port, rpc_port, .. } in nodes.iter().filter(|_| is_local) {
         for port in [*s3_port, *rpc_port] {
             TcpListener::bind((host.as_str(), port))

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_config::{Config, NodeConfig};
@@ -9,8 +10,17 @@ use clap::Args;
 
 use crate::ConfigArgument;
 
-/// Everything up to the settings that depend on the cluster, which continue its last section.
+/// The settings that depend on the nodes continue its last section.
 const COMMON_SETTINGS: &str = include_str!("haproxy.cfg");
+/// The names that Debian's and Red Hat's packages create.
+const ROOT_SETTINGS: &str = "log /dev/log local0
+    chroot /var/lib/haproxy
+    user haproxy
+    group haproxy";
+const UNPRIVILEGED_SETTINGS: &str = "log stderr local0";
+/// A node is silent while a request is queued, and for this long while it stores a buffered body.
+const STORE_TIME: Duration = Duration::from_secs(30);
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(10);
 const RESOLVERS: &str = "
 # A failing resolver leaves the last address in use. A name that DNS denies takes its node out.
 resolvers system
@@ -38,6 +48,12 @@ pub struct HaproxyArguments {
     /// Tell the nodes each client's address. s3.trusted_proxies must cover the load balancer
     #[arg(long)]
     proxy_protocol: bool,
+    /// Confirm that s3.trusted_proxies, if it is set, does not cover this load balancer
+    #[arg(long, conflicts_with = "proxy_protocol")]
+    no_proxy_protocol: bool,
+    /// For an HAProxy that does not start as root: keep its user, and log to standard error
+    #[arg(long)]
+    unprivileged: bool,
     /// Do not follow changes of the nodes' names in DNS. Needed if they are only in /etc/hosts
     #[arg(long)]
     no_dns: bool,
@@ -45,9 +61,15 @@ pub struct HaproxyArguments {
 
 pub fn print_configuration(arguments: HaproxyArguments) -> Result<()> {
     let config = arguments.config.load_config()?;
+    let has_proxies = !config.s3.trusted_proxies.is_empty();
     ensure!(
-        !arguments.proxy_protocol || !config.s3.trusted_proxies.is_empty(),
+        has_proxies || !arguments.proxy_protocol,
         "--proxy-protocol: the nodes would refuse the header, because s3.trusted_proxies is empty"
+    );
+    ensure!(
+        !has_proxies || arguments.proxy_protocol || arguments.no_proxy_protocol,
+        "s3.trusted_proxies is set: add --proxy-protocol if it covers this load balancer, and \
+         --no-proxy-protocol otherwise"
     );
     let path = &arguments.ca_certificate;
     ensure!(
@@ -70,11 +92,23 @@ fn format_configuration(config: &Config, arguments: &HaproxyArguments) -> String
     let (last_nodes, first_nodes) =
         config.nodes.split_at(choose_first_node(arguments.instance, config.nodes.len()));
     for node @ NodeConfig { name, host, s3_port, .. } in first_nodes.iter().chain(last_nodes) {
-        let resolvers = if uses_dns(node) { " resolvers system" } else { "" };
-        lines.push(format!("server {name} {host}:{s3_port}{resolvers}"));
+        // HAProxy would take a name's IPv6 address, both from libc and from its own DNS client.
+        let (family, preference) = match (config.cluster.listen_address, host.parse::<IpAddr>()) {
+            (IpAddr::V4(_), Err(_)) => ("ipv4@", " resolve-prefer ipv4"),
+            _ => ("", ""),
+        };
+        let resolvers =
+            if uses_dns(node) { format!(" resolvers system{preference}") } else { String::new() };
+        lines.push(format!("server {name} {family}{host}:{s3_port}{resolvers}"));
     }
     let resolvers = if config.nodes.iter().any(uses_dns) { RESOLVERS } else { "" };
-    format!("{COMMON_SETTINGS}    {}\n{resolvers}", lines.join("\n    "))
+    let silence = config.s3.idle_timeout.max(config.admission.queue_timeout + STORE_TIME);
+    let process_settings =
+        if arguments.unprivileged { UNPRIVILEGED_SETTINGS } else { ROOT_SETTINGS };
+    let common_settings = COMMON_SETTINGS
+        .replace("{process_settings}", process_settings)
+        .replace("{timeout}", &format!("{}s", (silence + TIMEOUT_MARGIN).as_secs()));
+    format!("{common_settings}    {}\n{resolvers}", lines.join("\n    "))
 }
 
 /// `leastconn` sees only its own connections and breaks ties in file order, so a fresh instance

@@ -1,13 +1,10 @@
 //! `barrow cluster init`: writes everything that the nodes of a new cluster need.
 
-use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use barrow_config::{Config, NodeConfig};
-use barrow_placement::{ClusterMap, NodeLayout};
-use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 use clap::Args;
 
 use super::document::{ADMIN_SECRET_PATH, Setting, apply_settings, create_document};
@@ -15,6 +12,7 @@ use super::files::{CONFIG_FILE_NAME, FileMode, write_file, write_secrets};
 use super::name_list::{NameList, flatten_lists, parse_name_list};
 use super::nodes::NodeArguments;
 use super::tls_files::write_certificates;
+use super::tolerance::describe_layout;
 
 #[derive(Args)]
 #[command(after_help = "A LIST is separated by commas or spaces and may contain ranges:\n  \
@@ -74,38 +72,4 @@ pub fn print_node_steps(config: &Config, nodes: &[NodeConfig]) {
     println!("\nNext, for each node NAME ({} to {}):", nodes[0].name, nodes[nodes.len() - 1].name);
     println!("  1. Copy to its /etc/barrow: {CONFIG_FILE_NAME}, secrets/{tls_files}");
     println!("  2. Start it: barrow server --config /etc/barrow/{CONFIG_FILE_NAME} --node NAME");
-}
-
-/// States the size of the cluster and what the loss of one node or rack does.
-pub fn describe_layout(map: &ClusterMap) -> String {
-    let (node_count, set_count) = (map.list_nodes().len(), map.list_sets().len());
-    let mut text =
-        format!("Nodes: {node_count}. Disks: {}. Sets: {set_count}.", set_count * SET_SIZE);
-    let node_loss = count_max_members(map, |node| Some(&node.name));
-    let rack_loss = count_max_members(map, |node| node.rack.as_ref());
-    for (domain, lost_count) in [("node", node_loss), ("rack", rack_loss)] {
-        let consequence = match SET_SIZE - lost_count {
-            SET_SIZE => continue,
-            WRITE_QUORUM.. => "reads and writes continue",
-            READ_QUORUM => "reads continue, but writes stop",
-            _ => "reads and writes stop",
-        };
-        text += &format!(
-            "\nWith one {domain} down, a set loses up to {lost_count} of its {SET_SIZE} disks: {consequence}."
-        );
-    }
-    text
-}
-
-/// Returns the most disks that any set has in one failure domain.
-fn count_max_members(map: &ClusterMap, get_domain: fn(&NodeLayout) -> Option<&String>) -> usize {
-    let mut member_counts = BTreeMap::new();
-    for set in map.list_sets() {
-        for domain in
-            map.get_members(set).iter().filter_map(|disk| get_domain(map.get_node(disk.node)))
-        {
-            *member_counts.entry((set, domain)).or_insert(0) += 1;
-        }
-    }
-    member_counts.into_values().max().unwrap_or(0)
 }

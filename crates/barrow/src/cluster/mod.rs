@@ -8,11 +8,13 @@ mod files;
 mod format;
 mod haproxy;
 mod init;
+mod list_nodes;
 mod name_list;
 mod nodes;
 mod renewal;
 mod rotate_secret;
 mod tls_files;
+mod tolerance;
 mod up;
 
 use anyhow::Result;
@@ -33,6 +35,8 @@ pub enum ClusterCommand {
     Format(format::FormatArguments),
     /// Add nodes to a running cluster, in whole sets
     Expand(expand::ExpandArguments),
+    /// Print the name and the host of each node
+    ListNodes(list_nodes::ListArguments),
     /// Issue or renew the nodes' certificates
     IssueCertificates(renewal::IssueArguments),
     /// Extend the validity of the certificate authority, or replace its key
@@ -49,6 +53,7 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Init(arguments) => init::initialize_cluster(arguments),
         ClusterCommand::Check(arguments) => check::run_check(arguments).await,
         ClusterCommand::Expand(arguments) => expand::run_expansion(arguments).await,
+        ClusterCommand::ListNodes(arguments) => list_nodes::print_nodes(arguments),
         ClusterCommand::IssueCertificates(arguments) => renewal::issue_certificates(arguments),
         ClusterCommand::RenewAuthority(arguments) => renewal::renew_authority(arguments).await,
         ClusterCommand::RotateSecret(arguments) => rotate_secret::run_rotation(arguments).await,

@@ -96,7 +96,8 @@ pub async fn renew_authority(arguments: AuthorityArguments) -> Result<()> {
     let next_step = if arguments.new_key {
         let authority = Authority::new(*arguments.validity)?;
         write_authority(&authority, tls, &read_file(&tls.ca_certificate)?)?;
-        "\nThen run `barrow cluster issue-certificates`, and last this command with --remove-old."
+        "\nOnly then run `barrow cluster issue-certificates`: an HAProxy or a client with the old file \
+         refuses the new certificates. Last, run this command with --remove-old."
     } else if arguments.remove_old {
         let certificate = open_authority(tls)?.certificate;
         check_nodes(&config, tls, &certificate)
@@ -112,7 +113,10 @@ pub async fn renew_authority(arguments: AuthorityArguments) -> Result<()> {
         ""
     };
     let path = tls.ca_certificate.display();
-    println!("Wrote {path}. Copy it to each client and node, and reload the nodes.{next_step}");
+    println!(
+        "Wrote {path}. Copy it to each node, HAProxy, Prometheus, S3 client and workstation, and \
+         reload or restart them.{next_step}"
+    );
     Ok(())
 }
 
