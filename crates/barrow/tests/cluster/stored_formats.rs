@@ -4,6 +4,7 @@
 
 mod release;
 mod state;
+mod upgrade;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,8 @@ const KEY: &str = "reel 1/映画.mxf";
 const TRIMMED_KEY: &str = "needs a trim";
 /// One node was down when this object was written.
 const UNDERREPLICATED_KEY: &str = "needs repair";
+/// Has versions, locks and every kind of setting, in archives from 0.2.0 on.
+const HISTORY_BUCKET: &str = "history";
 /// The name of the [`ArchiveRecord`] in an archive.
 const RECORD_FILE: &str = "record.json";
 

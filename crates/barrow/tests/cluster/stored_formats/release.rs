@@ -13,16 +13,16 @@ use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 
 use super::state::{UploadState, VisibleState};
 use super::{
-    ArchiveRecord, RECORD_FILE, TRIMMED_KEY, UNDERREPLICATED_KEY, count_files, generate_body,
-    get_archive_directory, run_tar,
+    ArchiveRecord, HISTORY_BUCKET, RECORD_FILE, TRIMMED_KEY, UNDERREPLICATED_KEY, count_files,
+    generate_body, get_archive_directory, run_tar,
 };
 use crate::{BUCKET, start_cluster_with};
 
-fn get_release_binary() -> Result<String> {
+pub fn get_release_binary() -> Result<String> {
     env::var("BARROW_RELEASE_BINARY").context("BARROW_RELEASE_BINARY is not set")
 }
 
-fn configure_release() -> Result<ClusterBuilder> {
+pub fn configure_release() -> Result<ClusterBuilder> {
     Ok(ClusterBuilder::new(get_release_binary()?).with_setting("s3.min_part_size", "1KiB"))
 }
 
@@ -40,7 +40,7 @@ async fn upload_with_replaced_part(client: &Client, key: &str) -> Result<Upload>
     Ok(upload)
 }
 
-async fn write_objects(client: &Client) -> Result<()> {
+pub async fn write_objects(client: &Client) -> Result<()> {
     client.create_bucket("empty").await?;
     client.create_bucket("deleted").await?;
     client.delete_bucket("deleted").await?;
@@ -72,6 +72,38 @@ async fn write_objects(client: &Client) -> Result<()> {
     Ok(client.complete_upload(&upload, &parts).await.map(drop)?)
 }
 
+pub async fn write_history(client: &Client) -> Result<()> {
+    let bucket = HISTORY_BUCKET;
+    client.create_bucket(bucket).await?;
+    client.put_object(bucket, "master", generate_body(45_000)).await?;
+    client.set_versioning(bucket, "Enabled").await?;
+    let lock = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+                <DefaultRetention><Mode>COMPLIANCE</Mode><Years>90</Years></DefaultRetention>\
+                </Rule></ObjectLockConfiguration>";
+    let lifecycle = "<LifecycleConfiguration><Rule><ID>old</ID><Status>Enabled</Status><Filter/>\
+                     <NoncurrentVersionExpiration><NoncurrentDays>30000</NoncurrentDays>\
+                     </NoncurrentVersionExpiration></Rule></LifecycleConfiguration>";
+    let cors = "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>\
+                <AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>";
+    let tags = "<Tagging><TagSet><Tag><Key>show</Key><Value>7</Value></Tag></TagSet></Tagging>";
+    for (name, document) in
+        [("object-lock", lock), ("lifecycle", lifecycle), ("cors", cors), ("tagging", tags)]
+    {
+        client.configure_bucket(bucket, name, document).await?;
+    }
+    for key in ["master", "deleted"] {
+        let inline = client.put_version(bucket, key, generate_body(20)).await?;
+        client.set_legal_hold(bucket, key, &inline, true).await?;
+        let upload = client.create_upload(bucket, key).await?;
+        let part = client.upload_part(&upload, 1, generate_body(60_000)).await?;
+        client.complete_upload(&upload, &[part]).await?;
+        let marker = client.add_delete_marker(bucket, key).await?;
+        client.put_version(bucket, key, generate_body(70_000)).await?;
+        client.delete_version(bucket, key, &marker).await?;
+    }
+    Ok(client.add_delete_marker(bucket, "deleted").await.map(drop)?)
+}
+
 #[tokio::test]
 #[ignore = "writes a new archive into the source tree"]
 async fn write_archive() -> Result<()> {
@@ -82,6 +114,7 @@ async fn write_archive() -> Result<()> {
     ensure!(!archive.exists(), "{archive:?} exists");
     let (cluster, client) = start_cluster_with(configure_release()?.with_disks_per_node(2)).await?;
     write_objects(&client).await?;
+    write_history(&client).await?;
     for key in ["open", "open", "overwritten"] {
         upload_with_replaced_part(&client, key).await?;
     }
@@ -135,13 +168,13 @@ async fn write_archive() -> Result<()> {
     run_tar(&cluster, "-czf", &archive, &members)
 }
 
-async fn restart_with(cluster: &mut Cluster, index: usize, binary: &str) -> Result<()> {
+pub async fn restart_with(cluster: &mut Cluster, index: usize, binary: &str) -> Result<()> {
     cluster.stop_node(index).await?;
     cluster.nodes[index].command[0] = binary.to_owned();
     cluster.start_node(index).await
 }
 
-async fn wait_for_log(cluster: &Cluster, index: usize, text: &str) -> Result<()> {
+pub async fn wait_for_log(cluster: &Cluster, index: usize, text: &str) -> Result<()> {
     let has_text = || async { Ok(cluster.nodes[index].read_log()?.contains(text)) };
     wait_until(&format!("node{index} logs {text:?}"), has_text).await
 }

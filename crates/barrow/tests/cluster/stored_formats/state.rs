@@ -6,15 +6,17 @@ use anyhow::Result;
 use barrow_client::{Client, Method, Part, Request, Upload};
 use serde::{Deserialize, Serialize};
 
+use super::HISTORY_BUCKET;
 use crate::BUCKET;
 
-const HEADER_PREFIXES: [&str; 7] = [
+const HEADER_PREFIXES: [&str; 8] = [
     "content-",
     "etag",
     "last-modified",
     "x-amz-checksum-",
     "x-amz-meta-",
     "x-amz-mp-parts-count",
+    "x-amz-object-lock-",
     "x-amz-tagging-count",
 ];
 
@@ -23,14 +25,28 @@ pub struct VisibleState {
     buckets: BucketList,
     pub objects: BTreeMap<String, ObjectState>,
     pub uploads: Vec<UploadState>,
+    history: Option<HistoryState>,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct HistoryState {
+    settings: BTreeMap<String, String>,
+    /// The key and id of each version in the listing's order, and its content unless it is a marker.
+    versions: Vec<(String, String, Option<ContentState>)>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct ObjectState {
     listed_size: u64,
     listed_etag: String,
-    headers: BTreeMap<String, String>,
     tagging: String,
+    #[serde(flatten)]
+    content: ContentState,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct ContentState {
+    headers: BTreeMap<String, String>,
     /// The body as runs of equal bytes.
     runs: Vec<(u8, usize)>,
 }
@@ -80,34 +96,60 @@ impl UploadState {
     }
 }
 
+impl ContentState {
+    async fn read_from(client: &Client, request: Request) -> Result<Self> {
+        let response = client.send(&request.with_header("x-amz-checksum-mode", "ENABLED")).await?;
+        let mut headers = BTreeMap::new();
+        for (name, value) in &response.headers {
+            if HEADER_PREFIXES.iter().any(|prefix| name.as_str().starts_with(prefix)) {
+                headers.insert(name.to_string(), value.to_str()?.to_owned());
+            }
+        }
+        Ok(Self { headers, runs: list_runs(&response.body) })
+    }
+}
+
+impl HistoryState {
+    async fn read_from(client: &Client) -> Result<Self> {
+        let mut state = Self::default();
+        for name in ["versioning", "object-lock", "lifecycle", "cors", "tagging"] {
+            let request = Request::new(Method::GET, format!("/{HISTORY_BUCKET}"));
+            let document = client.send(&request.with_query(name, "")).await?.get_text();
+            state.settings.insert(name.to_owned(), document);
+        }
+        for version in client.list_versions(HISTORY_BUCKET, 1000).await? {
+            let request = Request::for_object(Method::GET, HISTORY_BUCKET, &version.key)
+                .with_query("versionId", &version.version_id);
+            let content = match version.size {
+                Some(_) => Some(ContentState::read_from(client, request).await?),
+                None => None,
+            };
+            state.versions.push((version.key, version.version_id, content));
+        }
+        Ok(state)
+    }
+}
+
 impl VisibleState {
     pub async fn read_from(client: &Client) -> Result<Self> {
-        let buckets = client.send(&Request::new(Method::GET, "/")).await?.parse_xml()?;
+        let buckets: BucketList =
+            client.send(&Request::new(Method::GET, "/")).await?.parse_xml()?;
         let mut objects = BTreeMap::new();
         for listed in client.list_objects(BUCKET, "").await? {
             let request = Request::for_object(Method::GET, BUCKET, &listed.key);
             let tagging = client.send(&request.clone().with_query("tagging", "")).await?.get_text();
-            let response =
-                client.send(&request.with_header("x-amz-checksum-mode", "ENABLED")).await?;
-            let mut headers = BTreeMap::new();
-            for (name, value) in &response.headers {
-                if HEADER_PREFIXES.iter().any(|prefix| name.as_str().starts_with(prefix)) {
-                    headers.insert(name.to_string(), value.to_str()?.to_owned());
-                }
-            }
+            let content = ContentState::read_from(client, request).await?;
             let (listed_size, listed_etag) = (listed.size, listed.etag);
-            let runs = list_runs(&response.body);
-            objects.insert(
-                listed.key,
-                ObjectState { listed_size, listed_etag, headers, tagging, runs },
-            );
+            objects.insert(listed.key, ObjectState { listed_size, listed_etag, tagging, content });
         }
         let request = Request::new(Method::GET, format!("/{BUCKET}")).with_query("uploads", "");
         let UploadList { mut uploads } = client.send(&request).await?.parse_xml()?;
         for upload in &mut uploads {
             *upload = UploadState::read_from(client, &upload.get_upload()).await?;
         }
-        Ok(Self { buckets, objects, uploads })
+        let has_history = buckets.buckets.values().flatten().any(|it| it.name == HISTORY_BUCKET);
+        let history = if has_history { Some(HistoryState::read_from(client).await?) } else { None };
+        Ok(Self { buckets, objects, uploads, history })
     }
 }
 

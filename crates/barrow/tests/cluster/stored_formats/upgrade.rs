@@ -1,0 +1,167 @@
+//! The rolling upgrade from the previous release, with both real programs and under load.
+//!
+//! `scripts/test` builds that release, and runs these tests with it in `BARROW_RELEASE_BINARY`.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Result, ensure};
+use barrow_client::{Client, Content};
+use barrow_testkit::{Cluster, LoadBalancer, wait_until};
+use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
+use futures::future::try_join_all;
+use tokio::process::Command;
+use tokio::task::JoinHandle;
+
+use super::release::{
+    configure_release, get_release_binary, restart_with, wait_for_log, write_history, write_objects,
+};
+use super::state::VisibleState;
+use crate::{KIB, start_cluster_with};
+
+const NEW_BINARY: &str = env!("CARGO_BIN_EXE_barrow");
+const LOAD_BUCKET: &str = "load";
+
+/// Clients with 3 attempts that upload, overwrite, read and delete. None of that may fail.
+struct Load {
+    is_stopping: Arc<AtomicBool>,
+    clients: Vec<JoinHandle<Result<Vec<(String, Content)>>>>,
+    _balancer: LoadBalancer,
+}
+
+impl Load {
+    async fn start(cluster: &Cluster) -> Result<Self> {
+        let balancer = LoadBalancer::start(cluster).await?;
+        let endpoints = vec![balancer.endpoint.clone()];
+        let client =
+            cluster.create_client().with_options(|options| options.endpoints = endpoints)?;
+        client.create_bucket(LOAD_BUCKET).await?;
+        client.set_versioning(LOAD_BUCKET, "Enabled").await?;
+        let is_stopping = Arc::<AtomicBool>::default();
+        let start_client =
+            |index| tokio::spawn(run_client(client.clone(), index, is_stopping.clone()));
+        Ok(Self { clients: (0..2).map(start_client).collect(), is_stopping, _balancer: balancer })
+    }
+
+    /// Stops the clients, and reads back every master.
+    async fn verify_masters(self, client: &Client) -> Result<()> {
+        self.is_stopping.store(true, Relaxed);
+        for masters in try_join_all(self.clients).await? {
+            let masters = masters?;
+            ensure!(!masters.is_empty(), "a client has uploaded nothing");
+            for (key, content) in masters {
+                client.verify_object(LOAD_BUCKET, &key, content).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn run_client(
+    client: Client,
+    index: u64,
+    is_stopping: Arc<AtomicBool>,
+) -> Result<Vec<(String, Content)>> {
+    let (mut masters, reused_key) = (Vec::new(), format!("{index}/state"));
+    while !is_stopping.load(Relaxed) {
+        let key = format!("{index}/{}", masters.len());
+        let content = Content::new(index << 32 | masters.len() as u64, 400 * KIB);
+        client.upload_object(LOAD_BUCKET, &key, content, 64 * KIB).await?;
+        client.put_object(LOAD_BUCKET, &reused_key, content.slice(0..50 * KIB)).await?;
+        client.verify_object(LOAD_BUCKET, &reused_key, content.slice(0..50 * KIB)).await?;
+        client.delete_object(LOAD_BUCKET, &reused_key).await?;
+        masters.push((key, content));
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    Ok(masters)
+}
+
+/// Waits until `barrow admin ARGUMENTS` exits with 0, in both programs.
+async fn wait_for_success(cluster: &Cluster, arguments: &[&str]) -> Result<()> {
+    for binary in [&get_release_binary()?, NEW_BINARY] {
+        wait_until(&format!("{binary} admin {arguments:?} succeeds"), || async {
+            let mut command = Command::new(binary);
+            command.arg("admin").args(arguments).arg("--config").arg(&cluster.config_path);
+            let output = command.output().await?;
+            ensure!(output.status.success(), "{output:?}");
+            Ok(true)
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+/// Restarts a node as the runbook does.
+async fn replace_program(cluster: &mut Cluster, index: usize, binary: &str) -> Result<()> {
+    let name = cluster.nodes[index].name.clone();
+    restart_with(cluster, index, binary).await?;
+    let next = if index == 0 { "node1" } else { "node0" };
+    wait_for_success(cluster, &["can-stop", next, "--after", &name]).await
+}
+
+async fn has_write_version(cluster: &Cluster, nodes: &[usize], expected: u16) -> Result<bool> {
+    let metrics = try_join_all(nodes.iter().map(|&index| cluster.get_node_metrics(index))).await?;
+    Ok(metrics.iter().all(|it| it.sum_values("barrow_write_version") == f64::from(expected)))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the executable of the previous release"]
+async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<()> {
+    let builder = configure_release()?.with_disks_per_node(2);
+    let (mut cluster, client) = start_cluster_with(builder).await?;
+    write_objects(&client).await?;
+    write_history(&client).await?;
+    let load = Load::start(&cluster).await?;
+    let (expected, nodes) = (VisibleState::read_from(&client).await?, Vec::from_iter(0..12));
+
+    for index in 0..11 {
+        replace_program(&mut cluster, index, NEW_BINARY).await?;
+        if index % 5 == 0 {
+            assert_eq!(VisibleState::read_from(&client).await?, expected);
+        }
+    }
+    replace_program(&mut cluster, 0, &get_release_binary()?).await?;
+    replace_program(&mut cluster, 11, NEW_BINARY).await?;
+    assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
+    assert!(has_write_version(&cluster, &nodes, OLDEST_VERSION).await?);
+
+    replace_program(&mut cluster, 0, NEW_BINARY).await?;
+    wait_until("the version rises", || has_write_version(&cluster, &nodes, NEWEST_VERSION)).await?;
+    assert_eq!(VisibleState::read_from(&client).await?, expected);
+    client.set_versioning(LOAD_BUCKET, "Suspended").await?;
+    load.verify_masters(&client).await?;
+    wait_for_success(&cluster, &["status"]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the executable of the previous release"]
+async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down() -> Result<()> {
+    let builder = configure_release()?.with_disks_per_node(2);
+    let (mut cluster, client) = start_cluster_with(builder).await?;
+    write_objects(&client).await?;
+    cluster.kill_nodes([3, 11]).await?;
+    let dead_disk = cluster.nodes[3].disks[0].path.clone();
+    let moved_disk = dead_disk.with_extension("moved");
+    std::fs::rename(&dead_disk, &moved_disk)?;
+    std::fs::write(&dead_disk, "")?;
+    cluster.start_node(3).await?;
+    let (load, client) = (Load::start(&cluster).await?, cluster.create_client());
+    let (expected, nodes) = (VisibleState::read_from(&client).await?, Vec::from_iter(0..11));
+
+    for &index in &nodes {
+        replace_program(&mut cluster, index, NEW_BINARY).await?;
+    }
+    wait_until("the version rises", || has_write_version(&cluster, &nodes, NEWEST_VERSION)).await?;
+    load.verify_masters(&client).await?;
+
+    cluster.start_node(11).await?;
+    wait_for_log(&cluster, 11, "the peer accepts protocol versions 3..=3").await?;
+    assert!(VisibleState::read_from(&cluster.create_node_client(11)).await.is_err());
+    restart_with(&mut cluster, 11, NEW_BINARY).await?;
+    std::fs::remove_file(&dead_disk)?;
+    std::fs::rename(&moved_disk, &dead_disk)?;
+    wait_for_success(&cluster, &["status"]).await?;
+    assert_eq!(VisibleState::read_from(&cluster.create_node_client(11)).await?, expected);
+    Ok(())
+}
