@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_types::UploadId;
 use metrics::{Gauge, counter, gauge, histogram};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::scheduler::{POLL_INTERVAL, Scheduler, Ticket};
@@ -21,6 +23,7 @@ pub struct Admission {
     /// Held by the one waiting request that polls the sets' delays for all. It has the time of the
     /// next poll, so that requests that leave in quick succession do not postpone it.
     poller: Arc<tokio::sync::Mutex<Instant>>,
+    is_isolated: watch::Sender<bool>,
 }
 
 type DecisionReceiver = oneshot::Receiver<Result<Duration, Refusal>>;
@@ -36,7 +39,8 @@ struct State {
 pub struct Permit {
     admission: Admission,
     ticket: Ticket,
-    delay_limit: Duration,
+    delay_limit: Mutex<Duration>,
+    has_sent_commit: AtomicBool,
 }
 
 impl Admission {
@@ -51,7 +55,11 @@ impl Admission {
         gauge!("barrow_admission_permits").set(limits.permits as f64);
         gauge!("barrow_admission_queue_limit").set(limits.queue_limit as f64);
         let state = State { scheduler: Scheduler::new(limits), requests: BTreeMap::new(), gauges };
-        Self { state: Arc::new(Mutex::new(state)), poller: Arc::new(Instant::now().into()) }
+        Self {
+            state: Arc::new(Mutex::new(state)),
+            poller: Arc::new(Instant::now().into()),
+            is_isolated: watch::Sender::new(false),
+        }
     }
 
     /// Waits for a permit and for room on the request's set. Dropping the future withdraws the
@@ -63,7 +71,12 @@ impl Admission {
             (ticket, state.subscribe_to_decision(ticket))
         };
         // The guard exists before the grant, so that cancellation at any point releases the ticket.
-        let permit = Permit { admission: self.clone(), ticket, delay_limit: Duration::ZERO };
+        let permit = Permit {
+            admission: self.clone(),
+            ticket,
+            delay_limit: Mutex::default(),
+            has_sent_commit: AtomicBool::new(false),
+        };
         permit.wait_for_decision(receiver).await
     }
 
@@ -90,6 +103,12 @@ impl Admission {
     /// While the node is isolated, first attempts are refused and retries wait.
     pub fn set_isolated(&self, is_isolated: bool) {
         self.change_scheduler(|scheduler| scheduler.set_isolated(is_isolated, Instant::now()));
+        self.is_isolated.send_replace(is_isolated);
+    }
+
+    pub async fn wait_until_isolated(&self) {
+        let mut receiver = self.is_isolated.subscribe();
+        receiver.wait_for(|&is_isolated| is_isolated).await.expect("`self` holds a sender");
     }
 
     pub fn get_queue_timeout(&self) -> Duration {
@@ -104,7 +123,12 @@ impl Admission {
 impl Permit {
     /// Returns the longest delay of its set at which the request may start its body.
     pub fn get_delay_limit(&self) -> Duration {
-        self.delay_limit
+        *self.delay_limit.lock()
+    }
+
+    /// Lets a request whose body has already been read start at any delay.
+    pub fn remove_delay_limit(&self) {
+        *self.delay_limit.lock() = Duration::MAX;
     }
 
     /// Returns whether the client has made an earlier attempt of this request.
@@ -112,9 +136,19 @@ impl Permit {
         self.ticket.retry_count > 0
     }
 
-    /// Records that the disks count the part in their delay. Until then the node adds it itself.
+    /// Records that the disks count the body in their delay. Until then the node adds it itself.
     pub fn record_announcement(&self) {
         self.admission.state.lock().scheduler.record_announcement(self.ticket, Instant::now());
+    }
+
+    /// Records that the request is about to send the message that makes it take effect.
+    pub fn record_commit(&self) {
+        self.has_sent_commit.store(true, Relaxed);
+    }
+
+    /// Returns false until [`Self::record_commit`], so that a failure or cancellation is definite.
+    pub fn may_take_effect(&self) -> bool {
+        self.has_sent_commit.load(Relaxed)
     }
 
     /// Gives up the permit of a request whose set turned out to have no room, and waits for another
@@ -141,7 +175,8 @@ impl Permit {
             never = self.admission.poll_delays() => match never {},
         };
         histogram!("barrow_admission_wait_seconds").record(arrival.elapsed());
-        self.delay_limit = decision.expect("every request is decided by its deadline")?;
+        *self.delay_limit.get_mut() =
+            decision.expect("every request is decided by its deadline")?;
         Ok(self)
     }
 }

@@ -14,8 +14,7 @@ use self::set_state::{MAX_URGENCY, Rank, SetState};
 use crate::refusals::RefusalHistory;
 use crate::{AdmissionStatus, Limits, Refusal, Request};
 
-/// The caller calls [`Scheduler::grant_permits`] this often while requests wait. The shards of a
-/// PutObject take about as long to show in their set's delay.
+/// The caller calls [`Scheduler::grant_permits`] this often while requests wait.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Every request may start while its set's delay is below this.
 const BASE_DELAY_LIMIT: Duration = Duration::from_secs(4);
@@ -121,9 +120,9 @@ impl Scheduler {
         }
     }
 
-    /// Records that the delay of its set now includes the part of `ticket`, which has a permit.
+    /// Records that the delay of its set now includes the body of `ticket`, which has a permit.
     pub(crate) fn record_announcement(&mut self, ticket: Ticket, now: Instant) {
-        self.get_set(self.granted[&ticket].set, now).unannounced_parts.remove(&ticket);
+        self.get_set(self.granted[&ticket].set, now).unannounced_bodies.remove(&ticket);
     }
 
     pub(crate) fn record_slow_upload(&mut self, upload: UploadId, now: Instant) {
@@ -238,7 +237,7 @@ impl Scheduler {
         let request = self.granted.remove(&ticket)?;
         let set = self.get_set(request.set, now);
         set.permits_in_use -= 1;
-        set.unannounced_parts.remove(&ticket);
+        set.unannounced_bodies.remove(&ticket);
         Some(request)
     }
 

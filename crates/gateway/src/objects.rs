@@ -7,6 +7,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{InvocationId, PublishedObject, Version};
 use barrow_set_client::ObjectStream;
 use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey, VersionId};
+use futures::future::RemoteHandle;
 
 use crate::located_key::LocatedKey;
 use crate::state::Gateway;
@@ -40,7 +41,9 @@ impl Gateway {
         };
         let version = label.get_version_id();
         let info = object.ok_or(StoreError::DeleteMarker { version, is_named: id.is_some() })?;
-        Ok(OpenObject { key, info, version: record.has_history().then_some(version) })
+        let _lease = matches!(info.data, ObjectData::Sharded { .. })
+            .then(|| key.set.hold_deferred_lease(key.get_upload_ref(info.upload_id)));
+        Ok(OpenObject { key, info, version: record.has_history().then_some(version), _lease })
     }
 
     /// Returns the object that an attempt of `invocation` has published, if the key remembers one.
@@ -60,12 +63,14 @@ impl Gateway {
     }
 }
 
-/// An object that existed when a request looked it up.
+/// An object that existed when a request looked it up. Its files are not deleted while this exists,
+/// however long the request waits before it reads them.
 pub struct OpenObject {
     pub key: LocatedKey,
     pub info: ObjectInfo,
     /// `None` if the key has no history.
     pub version: Option<VersionId>,
+    _lease: Option<RemoteHandle<()>>,
 }
 
 impl OpenObject {

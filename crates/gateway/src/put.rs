@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use barrow_admission::Permit;
 use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
@@ -10,7 +11,7 @@ use barrow_protocol::records::{
 };
 use barrow_set_client::{Body, Crc64, VerifiedDigests, report_memory_error};
 use barrow_types::{
-    Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, UploadId,
+    Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, Timestamp, UploadId,
 };
 use bytes::BytesMut;
 use tokio::time::Instant;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use crate::completion::MAX_EPOCH_ATTEMPTS;
 use crate::located_key::{LocatedKey, repeat_until_outcome_known};
 use crate::manifests::StoredManifest;
+use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
 use crate::put_rules::PutAttempt;
 use crate::requests::PutRequest;
 use crate::state::Gateway;
@@ -30,17 +32,10 @@ impl Gateway {
     pub async fn put_object(
         self: &Arc<Self>,
         request: PutRequest,
-        body: &mut dyn Body,
-    ) -> Result<PublishedObject, StoreError> {
-        self.check_bucket_known(&request.key.bucket).await?;
-        let mut put = Put::new(self, request, body.get_length());
-        let object = if body.get_length() <= MAX_INLINE_SIZE {
-            put.store_inline(body).await?
-        } else {
-            put.store_sharded(body).await?
-        };
-        crate::uploads::count_stored_bytes(object.size);
-        Ok(object)
+        body: BodyRequest<'_>,
+    ) -> Result<PublishedObject, WriteError> {
+        let put = Put::new(self, request);
+        self.write_with_permit(put.key.set.clone(), None, body, put).await
     }
 }
 
@@ -51,24 +46,48 @@ struct Put {
     key: LocatedKey,
     request: PutRequest,
     attempt: PutAttempt,
-    unpublished_upload: Option<UploadId>,
+    /// The upload and its first epoch. A request that returns to the queue keeps them.
+    unpublished_upload: Option<(UploadId, CompletionEpoch)>,
+}
+
+impl BodyWrite for Put {
+    type Output = PublishedObject;
+
+    async fn open_target(&mut self) -> Result<Option<UploadChecksum>, StoreError> {
+        self.gateway.check_bucket_known(&self.request.key.bucket).await.map(|()| None)
+    }
+
+    async fn write_body(
+        &mut self,
+        permit: &Arc<Permit>,
+        body: &mut dyn Body,
+    ) -> Result<PublishedObject, StoreError> {
+        self.attempt.size = body.get_length();
+        self.attempt.initiated = self.gateway.environment.get_timestamp();
+        if self.attempt.size <= MAX_INLINE_SIZE {
+            self.store_inline(permit, body).await
+        } else {
+            self.store_sharded(permit, body).await
+        }
+    }
 }
 
 impl Put {
-    fn new(gateway: &Arc<Gateway>, request: PutRequest, size: u64) -> Self {
+    fn new(gateway: &Arc<Gateway>, request: PutRequest) -> Self {
         let nonce = gateway.environment.generate_u64();
         gateway.running_puts.0.lock().insert(nonce);
-        let attempt = PutAttempt {
-            nonce,
-            initiated: gateway.environment.get_timestamp(),
-            gateway: gateway.cluster.node,
-            size,
-        };
+        // The time and the size are set once the request has a permit.
+        let attempt =
+            PutAttempt { nonce, initiated: Timestamp(0), gateway: gateway.cluster.node, size: 0 };
         let key = gateway.guess_owner(&request.key, None);
         Self { gateway: gateway.clone(), key, request, attempt, unpublished_upload: None }
     }
 
-    async fn store_inline(&mut self, body: &mut dyn Body) -> Result<PublishedObject, StoreError> {
+    async fn store_inline(
+        &mut self,
+        permit: &Permit,
+        body: &mut dyn Body,
+    ) -> Result<PublishedObject, StoreError> {
         let mut content = BytesMut::with_capacity(body.get_length() as usize);
         while let Some(chunk) = body.read_chunk().await? {
             content.extend_from_slice(&chunk);
@@ -84,10 +103,15 @@ impl Put {
         }
         let data = ObjectData::Inline(content.freeze());
         let object = summary.into_info(id, self.request.attributes.clone(), data);
+        permit.record_commit();
         self.publish_object(epoch, policy, object, None).await
     }
 
-    async fn store_sharded(&mut self, body: &mut dyn Body) -> Result<PublishedObject, StoreError> {
+    async fn store_sharded(
+        &mut self,
+        permit: &Permit,
+        body: &mut dyn Body,
+    ) -> Result<PublishedObject, StoreError> {
         let started = Instant::now();
         let Some((upload_id, epoch)) = self.begin_upload().await? else {
             while body.read_chunk().await?.is_some() {}
@@ -95,7 +119,7 @@ impl Put {
             return self.confirm_repeat(&self.summarize_body(md5, checksum)).await;
         };
         let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
-        let part = key.set.write_only_part(key.get_upload_ref(upload_id), body).await?;
+        let part = key.set.write_only_part(key.get_upload_ref(upload_id), permit, body).await?;
         let summary = self.summarize_body(part.info.md5, part.info.checksum.clone());
 
         let manifest = Manifest { key: key.name.clone(), upload_id, parts: vec![part.info] };
@@ -108,6 +132,7 @@ impl Put {
         let receipts = manifest.get_receipts();
         let data = receipts.build_object_data(receipts.get_fence())?;
         let object = summary.into_info(upload_id, attributes.clone(), data);
+        permit.record_commit();
         let published = self.publish_object(epoch, policy, object, Some(receipts)).await?;
         manifest.record_late_holders();
         Ok(published)
@@ -126,6 +151,9 @@ impl Put {
     /// Returns an upload and its running epoch, or `None` for a repeated request. The caller must
     /// confirm the bucket before it publishes the upload.
     async fn begin_upload(&mut self) -> Result<Option<(UploadId, CompletionEpoch)>, StoreError> {
+        if self.unpublished_upload.is_some() {
+            return Ok(self.unpublished_upload);
+        }
         let Self { gateway, key, request, attempt, .. } = &*self;
         let begin = |record: &mut KeyRecord| request.begin_attempt(record, *attempt);
         let (key, result) = gateway.change_key_with_room(key, attempt.size, begin).await?;
@@ -137,7 +165,7 @@ impl Put {
             }
             result => result.map_err(convert_error)?,
         };
-        (self.key, self.unpublished_upload) = (key, upload.map(|(id, _)| id));
+        (self.key, self.unpublished_upload) = (key, upload);
         Ok(upload)
     }
 
@@ -171,7 +199,7 @@ impl Put {
             let fence = receipts.map(ManifestReceipts::get_fence);
             let commit_change = || key.change_record_with_fence(fence, &publish);
             let (result, is_unfinished) = repeat_until_outcome_known(commit_change).await??;
-            *unpublished_upload = is_unfinished.then_some(id);
+            *unpublished_upload = unpublished_upload.filter(|_| is_unfinished);
             if result != Err(KeyError::EpochEnded) {
                 return result.map_err(convert_error);
             }
@@ -192,7 +220,7 @@ impl Put {
 impl Drop for Put {
     fn drop(&mut self) {
         self.gateway.running_puts.0.lock().remove(&self.attempt.nonce);
-        let Some(id) = self.unpublished_upload else { return };
+        let Some((id, _)) = self.unpublished_upload else { return };
         let key = self.key.clone();
         // If this fails, garbage collection aborts the upload.
         self.gateway.environment.spawn_task(async move {

@@ -1,17 +1,20 @@
 //! The life of a multipart upload, except for its completion.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_admission::Permit;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, MultipartSettings, Upload, UploadKind};
 use barrow_set_client::{Body, PartRequest};
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, MAX_PART_COUNT, ObjectAttributes, ObjectKey, PartInfo,
-    UploadId,
+    PartNumber, Timestamp, UploadId,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::located_key::LocatedKey;
+use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
 use crate::requests::UploadParts;
 use crate::state::Gateway;
 
@@ -21,44 +24,51 @@ const COMPLETION_TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A multipart upload that was open when a request looked it up.
-pub struct OpenUpload<'a> {
-    gateway: &'a Gateway,
+pub struct OpenUpload {
     key: LocatedKey,
-    id: UploadId,
-    /// The checksum that Complete requires of every part.
-    pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
+    checksum: Option<UploadChecksum>,
 }
 
-impl OpenUpload<'_> {
-    /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
-    /// After any error but [`StoreError::OutcomeUnknown`], the attempt never changes an open upload.
-    pub async fn upload_part(
-        self,
-        request: &PartRequest,
+/// One running UploadPart.
+struct PartWrite<'a> {
+    gateway: &'a Gateway,
+    /// The owner, once the upload was found.
+    key: LocatedKey,
+    id: UploadId,
+    request: PartRequest,
+}
+
+impl BodyWrite for PartWrite<'_> {
+    type Output = PartInfo;
+
+    async fn open_target(&mut self) -> Result<Option<UploadChecksum>, StoreError> {
+        let OpenUpload { key, checksum } =
+            self.gateway.open_upload(&self.key.name, self.id).await?;
+        self.key = key;
+        Ok(checksum)
+    }
+
+    async fn write_body(
+        &mut self,
+        permit: &Arc<Permit>,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
-        let Self { gateway, key, id, .. } = self;
+        let Self { gateway, ref key, id, request } = *self;
         let write = async {
-            let part = key.set.write_part(key.get_upload_ref(id), request, body).await?;
+            let part = key.set.write_part(key.get_upload_ref(id), request, permit, body).await?;
             // An epoch that begins after this read takes its inventory after the part has won.
-            gateway.wait_until_open(&key, id).await?;
-            count_stored_bytes(part.size);
+            gateway.wait_until_open(key, id).await?;
             Ok(part)
         };
         write.await.map_err(|error| match error {
             StoreError::NoSuchUpload | StoreError::NoSuchBucket => error,
-            _ if request.may_take_effect() => {
+            _ if permit.may_take_effect() => {
                 tracing::debug!(%error, "a part failed after its Commit was sent");
                 StoreError::OutcomeUnknown
             }
             _ => error,
         })
     }
-}
-
-/// Counts a part or an object that is about to be acknowledged.
-pub(crate) fn count_stored_bytes(size: u64) {
-    metrics::counter!("barrow_s3_stored_bytes_total").increment(size);
 }
 
 impl Gateway {
@@ -85,12 +95,28 @@ impl Gateway {
         Ok(creation.await?.1?)
     }
 
-    /// Returns the upload once it is open, so that the caller can store a part.
+    /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
+    /// After any error but [`StoreError::OutcomeUnknown`], the attempt never changes an open upload.
+    /// `signed_at` is the client's time when it sent the request, if the signature states it.
+    pub async fn upload_part(
+        &self,
+        key: &ObjectKey,
+        (id, number): (UploadId, PartNumber),
+        signed_at: Option<Timestamp>,
+        body: BodyRequest<'_>,
+    ) -> Result<PartInfo, WriteError> {
+        let key = self.guess_owner(key, Some(id));
+        let (set, request) = (key.set.clone(), PartRequest { number, signed_at });
+        let write = PartWrite { gateway: self, key, id, request };
+        self.write_with_permit(set, Some((id, number)), body, write).await
+    }
+
+    /// Returns the upload once it is open.
     pub async fn open_upload(
         &self,
         key: &ObjectKey,
         id: UploadId,
-    ) -> Result<OpenUpload<'_>, StoreError> {
+    ) -> Result<OpenUpload, StoreError> {
         self.wait_until_open(&self.locate_upload(key, id).await?, id).await
     }
 
@@ -143,14 +169,14 @@ impl Gateway {
         &self,
         key: &LocatedKey,
         id: UploadId,
-    ) -> Result<OpenUpload<'_>, StoreError> {
+    ) -> Result<OpenUpload, StoreError> {
         let (settings, running_epoch) = self.read_upload(key, id).await?;
         if let Some(epoch) = running_epoch {
             self.wait_for_epoch_end(key, id, epoch).await?;
             // An upload that outlives an epoch has been reopened.
             self.read_upload(key, id).await?;
         }
-        Ok(OpenUpload { gateway: self, key: key.clone(), id, checksum: settings.checksum })
+        Ok(OpenUpload { key: key.clone(), checksum: settings.checksum })
     }
 
     /// Returns the settings and the running epoch of a multipart upload.

@@ -84,6 +84,12 @@ impl StoreError {
     pub fn from_write_quorum(set: SetId, available_count: usize) -> Self {
         Self::NoQuorum { set, available_count, required_count: WRITE_QUORUM }
     }
+
+    /// Returns whether the operation had no effect, and may succeed if it is repeated unchanged.
+    pub fn is_transient(&self) -> bool {
+        use StoreError::{Contended, NoQuorum, RetryTimeout, SetBusy};
+        matches!(self, NoQuorum { .. } | SetBusy { .. } | Contended | RetryTimeout { .. })
+    }
 }
 
 /// Why Complete cannot use a listed part.

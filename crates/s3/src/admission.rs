@@ -1,12 +1,11 @@
 //! Assigns each request to a bounded pool, so that one class of request cannot starve another.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{Admission, Download, Permit, PoolPermit, Refusal, Requester};
+use barrow_admission::{Admission, Download, Pool, PoolPermit, Refusal, Requester};
 use barrow_config::S3Config;
-use barrow_protocol::StoreError;
-use barrow_types::{PartNumber, UploadId, WRITE_QUORUM};
+use barrow_gateway::{BodyRequest, BodySource};
+use barrow_types::{SetId, UploadId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::{ErrorCode, Result, S3Error};
@@ -20,7 +19,7 @@ const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Request {
-    /// Returns `None` for the operations that call [`Self::acquire_body_permit`] instead.
+    /// Returns `None` for the operations that write a body, whose permit the gateway takes.
     pub async fn acquire_pool_permit(&self, operation: Operation) -> Result<Option<PoolPermit>> {
         use Operation::*;
         let pools = &self.service.pools;
@@ -30,15 +29,7 @@ impl Request {
             CompleteMultipartUpload | AbortMultipartUpload => &pools.completions,
             _ => &pools.metadata,
         };
-        let deadline = self.arrival + SHORT_QUEUE_TIMEOUT;
-        self.isolation.wait_for_probe(deadline).await;
-        if !self.is_retry() && self.service.isolation.is_isolated() {
-            return Err(Refusal::Isolated.into());
-        }
-        // A retry waits with its permit, so that the pool bounds how many do.
-        let requester = Requester { set: Some(self.get_set()), client: self.client };
-        let permit = pool.acquire_permit(requester, self.arrival).await?;
-        self.isolation.wait_until_connected(deadline).await?;
+        let permit = self.enter_pool(pool, self.get_set()).await?;
         if matches!(
             operation,
             CreateMultipartUpload | CompleteMultipartUpload | AbortMultipartUpload
@@ -47,6 +38,20 @@ impl Request {
         }
         self.check_revocations().await?;
         Ok(Some(permit))
+    }
+
+    /// Waits for a permit of `pool` for work on `set`, and until the node reaches the cluster.
+    pub async fn enter_pool(&self, pool: &Pool, set: SetId) -> Result<PoolPermit> {
+        let deadline = self.arrival + SHORT_QUEUE_TIMEOUT;
+        self.isolation.wait_for_probe(deadline).await;
+        if !self.is_retry() && self.service.isolation.is_isolated() {
+            return Err(Refusal::Isolated.into());
+        }
+        // A retry waits with its permit, so that the pool bounds how many do.
+        let requester = Requester { set: Some(set), client: self.client };
+        let permit = pool.acquire_permit(requester, self.arrival).await?;
+        self.isolation.wait_until_connected(deadline).await?;
+        Ok(permit)
     }
 
     /// A prompt error would let a gap of seconds use up a client's attempts, and fail its upload.
@@ -63,7 +68,7 @@ impl Request {
             }
         };
         let result = timeout_at(start + timeout, check_again).await;
-        result.map_err(|_| ErrorCode::SlowDown.with_message(S3Error::from(error).message))
+        result.map_err(|_| S3Error::from_queue_timeout(error))
     }
 
     /// Returns whether the key's set lacked a write quorum, and has regained it within the timeout.
@@ -83,71 +88,30 @@ impl Request {
         Ok(credits.start_download(self.get_set(), self.client, size, deadline).await?)
     }
 
-    /// Waits for the right to write a part, or an object if `part` is `None`, of `size` bytes.
-    pub async fn acquire_body_permit(
-        &self,
-        part: Option<(UploadId, PartNumber)>,
-        size: u64,
-    ) -> Result<Permit> {
+    /// Returns the request with which `source` waits for its permit in the gateway.
+    pub async fn create_body_request<'a>(
+        &'a self,
+        source: &'a mut dyn BodySource,
+    ) -> BodyRequest<'a> {
+        let deadline = self.get_queue_deadline();
+        self.isolation.wait_for_probe(deadline).await;
+        BodyRequest {
+            admission: &self.service.pools.bodies,
+            attempt: get_attempt_number(&self.head.headers),
+            queue_timeout: Some(deadline.saturating_duration_since(Instant::now())),
+            source,
+        }
+    }
+
+    /// Returns when a part, object or copy that has not started gets SlowDown.
+    pub fn get_queue_deadline(&self) -> Instant {
         // A SlowDown costs a client less of its retry quota than a timeout does.
         let client_timeout = match ClientKind::from_headers(&self.head.headers) {
             ClientKind::Crt | ClientKind::JavaSdk => SHORT_QUEUE_TIMEOUT,
             ClientKind::RustSdk => RUST_SDK_QUEUE_TIMEOUT,
-            ClientKind::Other => Duration::MAX,
+            _ => Duration::MAX,
         };
-        let bodies = &self.service.pools.bodies;
-        let deadline = self.arrival + client_timeout.min(bodies.get_queue_timeout());
-        self.isolation.wait_for_probe(deadline).await;
-        let timeout = Some(deadline.saturating_duration_since(Instant::now()));
-        let (set, attempt) = (self.guess_set(), get_attempt_number(&self.head.headers));
-        let upload = part.map(|(upload, _)| upload);
-        let request = barrow_admission::Request {
-            set: set.id,
-            part,
-            attempt,
-            timeout,
-            size,
-            node_count: self.get_gateway().cluster.get_map().list_nodes().len(),
-            predict_delay: Arc::new(move |added_bytes| {
-                set.predict_write_delay(upload, added_bytes)
-            }),
-        };
-        let permit = bodies.acquire_permit(request).await;
-        let permit = permit.map_err(|refusal| self.explain_refusal(refusal))?;
-        match self.run_unless_isolated(self.check_revocations()).await? {
-            Ok(()) => Ok(permit),
-            Err(error) => self.renew_body_permit(permit, error).await,
-        }
-    }
-
-    /// Takes the `error` of a request that has not started its body. If the cause may pass, the
-    /// request returns to the queue, and this returns its next permit.
-    pub async fn renew_body_permit(
-        &self,
-        mut permit: Permit,
-        mut error: S3Error,
-    ) -> Result<Permit> {
-        while error.code == ErrorCode::ServiceUnavailable {
-            permit = permit.return_to_queue().await.map_err(|refusal| match refusal {
-                Refusal::Timeout => ErrorCode::SlowDown.with_message(error.message),
-                _ => refusal.into(),
-            })?;
-            match self.run_unless_isolated(self.check_revocations()).await? {
-                Ok(()) => return Ok(permit),
-                Err(next_error) => error = next_error,
-            }
-        }
-        Err(error)
-    }
-
-    fn explain_refusal(&self, refusal: Refusal) -> S3Error {
-        let set = self.guess_set();
-        let usable_count = (!set.get_health().failed).len();
-        if refusal != Refusal::Timeout || usable_count >= WRITE_QUORUM {
-            return refusal.into();
-        }
-        let cause = S3Error::from(StoreError::from_write_quorum(set.id, usable_count));
-        ErrorCode::SlowDown.with_message(cause.message)
+        self.arrival + client_timeout.min(self.service.pools.bodies.get_queue_timeout())
     }
 
     /// Runs `future`, but cancels it if this is a first attempt and the node becomes isolated.
@@ -161,7 +125,7 @@ impl Request {
         }
     }
 
-    /// Returns the monitor for a body that is read under [`Self::acquire_body_permit`].
+    /// Returns the monitor for the body of a part or object.
     pub fn create_upload_monitor(&self) -> RateMonitor {
         let admission = Some(self.service.pools.bodies.clone());
         let config = &self.service.config;

@@ -2,6 +2,7 @@
 
 use crate::error::ErrorCode::*;
 use barrow_admission::Refusal;
+use barrow_gateway::WriteError;
 use barrow_protocol::StoreError;
 use http::HeaderName;
 
@@ -53,6 +54,23 @@ impl From<StoreError> for S3Error {
             failure = failure.with_header(HeaderName::from_static(DELETE_MARKER_HEADER), is_marker);
         }
         failure
+    }
+}
+
+impl From<WriteError> for S3Error {
+    fn from(error: WriteError) -> Self {
+        match error {
+            WriteError::Refused { cause: Some(cause), .. } => Self::from_queue_timeout(cause),
+            WriteError::Refused { refusal, .. } => refusal.into(),
+            WriteError::Failed(error) => error.into(),
+        }
+    }
+}
+
+impl S3Error {
+    /// Returns the refusal of a request that has waited until its timeout for `cause` to end.
+    pub(crate) fn from_queue_timeout(cause: StoreError) -> Self {
+        Self { code: SlowDown, ..cause.into() }
     }
 }
 

@@ -7,7 +7,8 @@
 //! 2. `service` assigns the request id, runs the steps below, and logs the outcome.
 //! 3. `authentication` verifies the signature of the headers.
 //! 4. `routing` selects the operation and refuses what is not supported.
-//! 5. `admission` waits for a permit. No body is read, and no `100 Continue` sent, before it.
+//! 5. `admission` waits for a permit, or has the gateway do so for a part, object or copy. No body
+//!    is read, and no `100 Continue` sent, before it.
 //!    `isolation` tells it when the node is cut off from the cluster. With the permit,
 //!    `revocation` confirms that the access key is not revoked.
 //! 6. `operations` calls the store, with one file per family. `payload` decodes and verifies the

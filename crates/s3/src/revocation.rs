@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_gateway::{Gateway, RevocationError};
+use barrow_protocol::StoreError;
 use tokio::time::timeout;
 
 use crate::admin_handler::QuorumRequirement;
@@ -26,10 +27,14 @@ impl Request {
     /// Fails unless the access key was valid at some time during this call. A request for an object
     /// asks only that object's set. The caller holds a permit, which bounds how many requests wait.
     pub async fn check_revocations(&self) -> Result<()> {
-        let set = (!self.target.key.is_empty()).then(|| self.get_set());
-        let refresh = self.get_gateway().refresh_revocations(set).await;
+        let refresh = self.refresh_revocations().await;
         check_known_revocations(self.get_gateway(), &self.access_key.id)?;
         Ok(refresh?)
+    }
+
+    pub async fn refresh_revocations(&self) -> Result<(), StoreError> {
+        let set = (!self.target.key.is_empty()).then(|| self.get_set());
+        self.get_gateway().refresh_revocations(set).await
     }
 
     /// Like [`Self::check_revocations`], but the calls that an operator needs while no set has a

@@ -30,8 +30,8 @@ pub(super) struct SetState {
     pub permits_in_use: usize,
     pub queue_depth: usize,
     pub last_active: Instant,
-    /// The sizes of the parts that have a permit, and that their disks do not count yet.
-    pub unannounced_parts: BTreeMap<Ticket, u64>,
+    /// The sizes of the bodies that have a permit, and that their disks do not count yet.
+    pub unannounced_bodies: BTreeMap<Ticket, u64>,
     /// The size of the bodies that were unannounced at `interval_start`, or got a permit since.
     pub granted_bytes: u64,
     interval_start: Instant,
@@ -56,7 +56,7 @@ impl SetState {
             permits_in_use: 0,
             queue_depth: 0,
             last_active: now,
-            unannounced_parts: BTreeMap::new(),
+            unannounced_bodies: BTreeMap::new(),
             granted_bytes: 0,
             interval_start: now,
             queued_bytes: 0,
@@ -76,7 +76,7 @@ impl SetState {
             return;
         }
         self.interval_start = now;
-        self.granted_bytes = self.unannounced_parts.values().copied().fold(0, u64::saturating_add);
+        self.granted_bytes = self.unannounced_bodies.values().copied().fold(0, u64::saturating_add);
         self.recent_uploads.retain(|&(_, arrival)| now < arrival + UPLOAD_RETENTION);
         // Every node has about as many requests for the set as this one.
         let request = self.latest_request.as_ref().filter(|_| self.queue_depth > 0);
@@ -127,9 +127,7 @@ impl SetState {
     }
 
     pub fn record_grant(&mut self, ticket: Ticket, request: &Request) {
-        if request.part.is_some() {
-            self.unannounced_parts.insert(ticket, request.size);
-        }
+        self.unannounced_bodies.insert(ticket, request.size);
         self.permits_in_use += 1;
         self.granted_bytes = self.granted_bytes.saturating_add(request.size);
     }

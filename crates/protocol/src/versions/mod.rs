@@ -36,6 +36,8 @@ const FIRST_COUNTER: u32 = 0;
 /// The lowest counter of an attempt that found another. The counters in between belong to disk
 /// format 1, whose attempts all win by their commits.
 const MIN_REPLACEMENT_COUNTER: u32 = 1_000_000_000;
+/// The counter of a PutObject's attempt, which is the only one of its upload.
+pub const PUT_OBJECT_COUNTER: u32 = MIN_REPLACEMENT_COUNTER - 1;
 
 /// An attempt, and where its shards are.
 #[derive(Clone, Debug, PartialEq, Eq)]

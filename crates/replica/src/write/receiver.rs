@@ -10,7 +10,7 @@ use barrow_protocol::messages::{
     CancelShard, Command, Progress, ReadInventory, Record, ShardReply, ShardTarget, StoreRecord,
     WriteShard,
 };
-use barrow_protocol::versions::{PartState, find_highest_other, may_commit};
+use barrow_protocol::versions::{PUT_OBJECT_COUNTER, PartState, find_highest_other, may_commit};
 use barrow_rpc::{RpcError, Stream};
 use barrow_set_client::CallError;
 use barrow_types::encoding::{decode_value, encode_value};
@@ -46,11 +46,18 @@ impl StreamHandler<WriteShard> for Replica {
         let shard = IncomingShard { upload, signed_at, handle, is_awaited: is_awaited.clone() };
         self.incoming_shards.lock().insert(key, shard);
         self.activity.record_shard_start();
-        let is_part = matches!(call.command, Command::Open | Command::Commit);
+        // Cluster version 2 sends a PutObject with another counter, but never opens it.
+        let is_part = key.counter != PUT_OBJECT_COUNTER
+            && matches!(call.command, Command::Open | Command::Commit);
         self.active_uploads.lock().record_shard_start(upload.register, is_part);
 
-        let mut receiver =
-            ShardReceiver { replica: self, target: call.target, stream, is_awaited: &is_awaited };
+        let mut receiver = ShardReceiver {
+            replica: self,
+            target: call.target,
+            is_part,
+            stream,
+            is_awaited: &is_awaited,
+        };
         let result =
             Abortable::new(receiver.write_shard(call.command, payload), registration).await;
         self.incoming_shards.lock().remove(&key);
@@ -68,6 +75,8 @@ impl StreamHandler<WriteShard> for Replica {
 struct ShardReceiver<'a> {
     replica: &'a Replica,
     target: ShardTarget,
+    /// False for a PutObject.
+    is_part: bool,
     stream: Stream,
     is_awaited: &'a AtomicBool,
 }
@@ -83,14 +92,17 @@ impl ShardReceiver<'_> {
             return self.report_commit().await;
         }
         let (meter, delay) = self.replica.disk.announce_shard(length);
-        if let Command::Open = command {
+        if self.is_part {
             self.replica.check_space(upload)?;
         }
         // The shard is registered before the versions are read, so that of two concurrent attempts
         // at least one sees the other.
         let mut writer = HedgedWriter::new(self.replica, self.target, self.is_awaited)?;
         if let Command::Open = command {
-            let part_state = meter.measure_wait(self.read_part_state()).await?;
+            let part_state = match self.is_part {
+                true => meter.measure_wait(self.read_part_state()).await?,
+                false => PartState::default(),
+            };
             let highest_other = find_highest_other(&part_state.inventory, number, version);
             self.send_reply(Ok(Progress::Opened { part_state: Box::new(part_state), delay }))
                 .await?;

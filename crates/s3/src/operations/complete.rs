@@ -46,7 +46,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         min_part_size: request.service.config.min_part_size.as_u64(),
         parts,
     };
-    respond_detached(request, |request| async move {
+    respond_detached(request, None, |request| async move {
         let object = complete_across_outages(&request, completion).await;
         let object = object.map_err(|error| guard.explain_error(error.into()))?;
         let mut xml = XmlWriter::new("CompleteMultipartUploadResult");

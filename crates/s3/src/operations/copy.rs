@@ -1,21 +1,26 @@
 //! CopyObject and UploadPartCopy. The gateway reads the source and writes it like an upload.
 
+use std::future::{pending, ready};
 use std::ops::Range;
+use std::sync::Arc;
 
 use barrow_config::Right;
 use barrow_gateway::OpenObject;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ETagPattern, PublishedObject};
+use barrow_set_client::Retry;
 use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey, ObjectLock, VersionId};
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::multipart::create_part_request;
+use super::multipart::store_part;
 use super::object_lock::parse_lock_headers;
 use super::put::{WriteGuard, store_object};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operations::keep_alive::{Document, respond_detached, respond_with_keep_alive};
-use crate::payload::VerifiedBody;
+use crate::payload::{UploadSource, VerifiedBody};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::{ALGORITHM_HEADER, ChecksumFields, parse_algorithm_header};
 use crate::protocol::conditions::{
@@ -29,24 +34,51 @@ use crate::protocol::versions::{VERSION_HEADER, omit_null_version, parse_version
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt};
+use crate::revocation::check_known_revocations;
 
 const SOURCE_VERSION_HEADER: &str = "x-amz-copy-source-version-id";
 
+/// The signals between a copy and its response.
+#[derive(Clone, Default)]
+struct CopySignals {
+    /// Set when the copy first reads its source. It has left the queue by then.
+    started: Arc<SetOnce<()>>,
+    /// After this, a copy that has not read all of its source fails, and any other finishes.
+    client_left: CancellationToken,
+}
+
+impl CopySignals {
+    /// Returns if the client leaves before the copy has started.
+    async fn wait_until_abandoned(&self) {
+        self.client_left.cancelled().await;
+        if self.started.initialized() {
+            pending().await
+        }
+    }
+}
+
 pub async fn copy_object(request: Request) -> Result<Response> {
-    let client_left = CancellationToken::new();
-    let guard = client_left.clone().drop_guard();
-    let response = respond_detached(request, |request| run_object_copy(request, client_left));
+    let signals = CopySignals::default();
+    let (started, guard) = (signals.started.clone(), signals.client_left.clone().drop_guard());
+    let response = respond_detached(request, Some(started), |request| async move {
+        tokio::select! {
+            biased;
+            () = signals.wait_until_abandoned() => Err(StoreError::Body.into()),
+            result = run_object_copy(request, &signals) => result,
+        }
+    });
     Ok(response.await?.hold_until_sent(guard))
 }
 
 pub async fn copy_part(request: Request) -> Result<Response> {
-    respond_with_keep_alive(request, run_part_copy).await
+    let signals = CopySignals::default();
+    let started = Some(signals.started.clone());
+    respond_with_keep_alive(request, started, |request| run_part_copy(request, signals)).await
 }
 
-/// After `client_left`, a copy that has not read all of its source fails, and any other finishes.
-async fn run_object_copy(request: Request, client_left: CancellationToken) -> Result<Document> {
+async fn run_object_copy(request: Request, signals: &CopySignals) -> Result<Document> {
     let invocation = compute_invocation_id(&request.access_key.id, &request.head, None);
-    let (object, source_version) = match (copy_source(&request, client_left).await, invocation) {
+    let (object, source_version) = match (copy_source(&request, signals).await, invocation) {
         // The source may have changed or gone since an earlier attempt copied it.
         (Err(error), Some(invocation)) if error.get_status().is_client_error() => {
             let gateway = request.get_gateway();
@@ -66,7 +98,7 @@ async fn run_object_copy(request: Request, client_left: CancellationToken) -> Re
 /// Returns the copy, and the version id of its source.
 async fn copy_source(
     request: &Request,
-    client_left: CancellationToken,
+    signals: &CopySignals,
 ) -> Result<(PublishedObject, Option<VersionId>)> {
     let headers = &request.head.headers;
     let (source_key, source_id) = parse_source(request)?;
@@ -76,8 +108,6 @@ async fn copy_source(
     let replaces_headers = parse_directive(request, "x-amz-metadata-directive")?;
     let replaces_tags = parse_directive(request, "x-amz-tagging-directive")?;
 
-    let permit = client_left.run_until_cancelled(request.acquire_body_permit(None, 0)).await;
-    let _permit = permit.ok_or(StoreError::Body)??;
     let source = find_source(request, &source_key, source_id).await?;
     // The copy of a named version to its own key restores that version.
     let is_in_place = source_key == request.target && source_id.and(source.version).is_none();
@@ -104,25 +134,24 @@ async fn copy_source(
     }
     let algorithm =
         algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
-    let mut body = open_source(&source, 0..source.info.size, algorithm, client_left).await?;
-    Ok((store_object(request, attributes, &guard, &mut body).await?, source.version))
+    let body = UploadSource::new(
+        request,
+        create_copy_body(&source, 0..source.info.size, algorithm, signals)?,
+    );
+    Ok((store_object(request, attributes, &guard, body).await?, source.version))
 }
 
-async fn run_part_copy(request: Request) -> Result<Document> {
+async fn run_part_copy(request: Request, signals: CopySignals) -> Result<Document> {
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
     let (source_key, source_id) = parse_source(&request)?;
 
-    let permit = request.acquire_body_permit(Some((upload_id, number)), 0).await?;
-    let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
     let source = find_source(&request, &source_key, source_id).await?;
     let range = match request.get_header("x-amz-copy-source-range")? {
         Some(header) => resolve_copy_range(header, source.info.size)?,
         None => 0..source.info.size,
     };
-    let algorithm = upload.checksum.map(|(_, algorithm)| algorithm);
-    let mut body = open_source(&source, range, algorithm, Default::default()).await?;
-    let part = upload.upload_part(&create_part_request(&request, number, &permit), &mut body).await;
-    let part = part.map_err(|error| body.explain_error(error))?;
+    let body = create_copy_body(&source, range, None, &signals)?;
+    let part = store_part(&request, (upload_id, number), UploadSource::new(&request, body)).await?;
 
     let mut xml = XmlWriter::new("CopyPartResult");
     xml.add_element("LastModified", format_iso_date(part.modified));
@@ -155,27 +184,50 @@ async fn find_source(
     request: &Request,
     key: &ObjectKey,
     id: Option<VersionId>,
-) -> Result<OpenObject> {
-    let source = match request.get_gateway().open_version(key, id).await {
-        Err(StoreError::DeleteMarker { is_named: true, .. }) => {
-            let message = "The source of a copy must not be a delete marker.";
-            return Err(ErrorCode::InvalidRequest.with_message(message));
-        }
-        result => result?,
-    };
+) -> Result<Arc<OpenObject>> {
+    let source = request.run_unless_isolated(look_up_source(request, key, id)).await??;
     match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source.info)? {
-        ReadDecision::Proceed => Ok(source),
+        ReadDecision::Proceed => Ok(Arc::new(source)),
         ReadDecision::NotModified => {
             Err(ErrorCode::PreconditionFailed.with_message("The source has not been modified."))
         }
     }
 }
 
-async fn open_source(
-    source: &OpenObject,
+/// Looks up the source before the copy waits for its permit, which depends on the source's size. A
+/// gap in the quorum is awaited as in that queue.
+async fn look_up_source(
+    request: &Request,
+    key: &ObjectKey,
+    id: Option<VersionId>,
+) -> Result<OpenObject> {
+    let (gateway, deadline) = (request.get_gateway(), request.get_queue_deadline());
+    let set = gateway.guess_owner(key, None).set.id;
+    let _permit = request.enter_pool(&request.service.pools.metadata, set).await?;
+    let mut retry =
+        Retry::new(&gateway.environment, "finding the source", deadline - Instant::now());
+    loop {
+        let refresh = request.refresh_revocations().await;
+        check_known_revocations(gateway, &request.access_key.id)?;
+        match ready(refresh).and_then(|()| gateway.open_version(key, id)).await {
+            Err(cause) if cause.is_transient() => {
+                retry.wait_for_next_attempt(cause).await.map_err(S3Error::from_queue_timeout)?;
+            }
+            Err(StoreError::DeleteMarker { is_named: true, .. }) => {
+                let message = "The source of a copy must not be a delete marker.";
+                return Err(ErrorCode::InvalidRequest.with_message(message));
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+/// The body reads nothing until the copy has started.
+fn create_copy_body(
+    source: &Arc<OpenObject>,
     range: Range<u64>,
     algorithm: Option<ChecksumAlgorithm>,
-    client_left: CancellationToken,
+    signals: &CopySignals,
 ) -> Result<VerifiedBody> {
     let length = range.end - range.start;
     if length > MAX_PART_SIZE {
@@ -183,9 +235,11 @@ async fn open_source(
             "The source has {length} bytes, but one request can copy at most {MAX_PART_SIZE}."
         )));
     }
-    let chunks = source
-        .read_range(range)
-        .await?
+    let (source, CopySignals { started, client_left }) = (source.clone(), signals.clone());
+    let chunks = async move { source.read_range(range).await }
+        .try_flatten_stream()
         .map(move |chunk| if client_left.is_cancelled() { Err(StoreError::Body) } else { chunk });
-    Ok(VerifiedBody::from_stream(chunks.boxed(), length, algorithm))
+    let mut body = VerifiedBody::from_stream(chunks.boxed(), length, algorithm);
+    body.started = started;
+    Ok(body)
 }

@@ -63,7 +63,7 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
         request.require_right(&request.target, Right::Delete)?;
     }
     let (objects, is_quiet) = parse_deletions(&payload.read_document(&request).await?)?;
-    respond_with_keep_alive(request, move |request| async move {
+    respond_with_keep_alive(request, None, move |request| async move {
         let request = &request;
         request.get_bucket().await?;
         // The versions of one key are deleted in turn, since they would invalidate each other's reads.

@@ -1,16 +1,25 @@
 //! Responses to operations that can outlast a client's timeout.
+//!
+//! A prompt outcome gets its real status. Otherwise the response can be an *early 200*: whitespace
+//! until the result or an `<Error>` follows, as on S3. A client that overlooks that error would take
+//! the status for an acknowledgement, and delete the source of a copy that never happened.
 
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_types::VersionId;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use tokio::sync::SetOnce;
 use tokio::task::JoinError;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{sleep_until, timeout};
 use tracing::Instrument;
 
 use crate::audit::Effect;
 use crate::error::{ErrorCode, Result};
+use crate::protocol::client::ClientKind;
 use crate::protocol::versions::VERSION_HEADER;
 use crate::protocol::xml::{XML_DECLARATION, XmlWriter};
 use crate::request::Request;
@@ -40,41 +49,66 @@ impl From<XmlWriter> for Document {
 }
 
 /// Responds with the document of an operation that can outlast a client's timeout.
-///
-/// An outcome within [`KEEP_ALIVE_DELAY`] gets its real status. After that the response is 200
-/// with whitespace until the result or an `<Error>` follows, as on S3.
+/// A copy passes the signal that it has started, and any other operation `None`.
 pub(crate) async fn respond_with_keep_alive<F>(
     request: Request,
+    copy_started: Option<Arc<SetOnce<()>>>,
     operation: impl FnOnce(Request) -> F + 'static,
 ) -> Result<Response>
 where
     F: Future<Output = Result<Document>> + Send + 'static,
 {
-    let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
-    wait_for_document(audit_operation(request, operation).boxed(), request_id, deadline).await
+    let (request_id, early_status) = (request.id, wait_for_early_status(&request, copy_started));
+    wait_for_document(audit_operation(request, operation).boxed(), request_id, early_status).await
 }
 
 /// Like [`respond_with_keep_alive`], but `operation` also ends, and is audited, if the client leaves.
 pub(crate) async fn respond_detached<F>(
     request: Request,
+    copy_started: Option<Arc<SetOnce<()>>>,
     operation: impl FnOnce(Request) -> F + 'static,
 ) -> Result<Response>
 where
     F: Future<Output = Result<Document>> + Send + 'static,
 {
-    let (request_id, deadline) = (request.id, request.arrival + KEEP_ALIVE_DELAY);
+    let (request_id, early_status) = (request.id, wait_for_early_status(&request, copy_started));
     let task = request.service.tasks.clone().spawn(audit_operation(request, operation));
     let convert_error = |error: JoinError| ErrorCode::InternalError.with_message(error.to_string());
     let outcome = task.map(move |result| result.map_err(convert_error)?);
-    wait_for_document(outcome.boxed(), request_id, deadline).await
+    wait_for_document(outcome.boxed(), request_id, early_status).await
 }
 
-pub(crate) async fn wait_for_document(
+/// Returns a future that is ready once `request` needs an early 200, and its client can take one.
+fn wait_for_early_status(
+    request: &Request,
+    copy_started: Option<Arc<SetOnce<()>>>,
+) -> impl Future<Output = ()> + use<> {
+    let handles_late_error = match ClientKind::from_headers(&request.head.headers) {
+        ClientKind::Crt | ClientKind::JavaSdk | ClientKind::RustSdk | ClientKind::OtherAwsSdk => {
+            true
+        }
+        // It overlooks the late error of a copy, and does not retry that of a Complete.
+        ClientKind::MinioGo => false,
+        // Every client reads the document of a Complete or DeleteObjects.
+        ClientKind::Other => copy_started.is_none(),
+    };
+    let delay = sleep_until(request.arrival + KEEP_ALIVE_DELAY);
+    async move {
+        match copy_started {
+            _ if !handles_late_error => pending().await,
+            Some(started) => *started.wait().await,
+            None => {}
+        }
+        delay.await;
+    }
+}
+
+async fn wait_for_document(
     mut outcome: BoxFuture<'static, Result<Document>>,
     request_id: RequestId,
-    deadline: Instant,
+    early_status: impl Future<Output = ()>,
 ) -> Result<Response> {
-    if let Ok(result) = timeout_at(deadline, &mut outcome).await {
+    if let Either::Left((result, _)) = select(&mut outcome, pin!(early_status)).await {
         let Document { xml, versions } = result?;
         let mut response = respond_with_xml(xml);
         versions.into_iter().for_each(|(name, id)| response.set_optional_header(name, id));
@@ -88,8 +122,12 @@ pub(crate) async fn wait_for_document(
         let Ok(result) = timeout(KEEP_ALIVE_INTERVAL, &mut outcome).await else {
             return Some((" ".to_owned(), Some(outcome)));
         };
-        let document = result.map(|document| document.xml).unwrap_or_else(|error| {
+        let document = result.map(|document| document.xml).unwrap_or_else(|mut error| {
             tracing::warn!(%request_id, %error, "failed after status 200 was sent");
+            // Without its status, the CRT client and the Rust SDK do not retry this code.
+            if error.code == ErrorCode::ServiceUnavailable {
+                error.code = ErrorCode::SlowDown;
+            }
             error.to_document(request_id)
         });
         Some((document.finish(), None))
@@ -135,8 +173,8 @@ mod tests {
         let outcome = tokio::time::sleep(Duration::from_millis(delay_ms))
             .map(|()| result.map(Into::into))
             .boxed();
-        let deadline = Instant::now() + KEEP_ALIVE_DELAY;
-        let response = wait_for_document(outcome, RequestId::generate(), deadline).await?;
+        let early_status = tokio::time::sleep(KEEP_ALIVE_DELAY);
+        let response = wait_for_document(outcome, RequestId::generate(), early_status).await?;
         Ok(String::from_utf8(response.collect().await?.to_bytes().into()).unwrap())
     }
 
@@ -147,15 +185,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn late_error_is_counted_with_its_own_status() {
+    async fn late_error_has_a_retried_code_and_is_counted_with_its_own_status() {
         let recorder = PrometheusBuilder::new().build_recorder();
         let _guard = metrics::set_default_local_recorder(&recorder);
         let error = ErrorCode::ServiceUnavailable.with_message("");
         let outcome = tokio::time::sleep(2 * KEEP_ALIVE_DELAY).map(|()| Err(error)).boxed();
-        let deadline = Instant::now() + KEEP_ALIVE_DELAY;
-        let response = wait_for_document(outcome, RequestId::generate(), deadline).await.unwrap();
+        let early_status = tokio::time::sleep(KEEP_ALIVE_DELAY);
+        let response =
+            wait_for_document(outcome, RequestId::generate(), early_status).await.unwrap();
         assert_eq!(response.status(), 200);
-        count_request("CopyObject", response).collect().await.unwrap();
+        let body = count_request("CopyObject", response).collect().await.unwrap().to_bytes();
+        assert!(str::from_utf8(&body).unwrap().contains("<Code>SlowDown<"), "{body:?}");
         let text = recorder.handle().render();
         assert!(text.contains(r#"status="503"} 1"#) && !text.contains("200"), "{text}");
     }

@@ -1,13 +1,8 @@
 //! CreateMultipartUpload, UploadPart, ListParts and AbortMultipartUpload.
 
-use std::convert::Infallible;
-use std::future::pending;
-use std::pin::pin;
 use std::time::UNIX_EPOCH;
 
-use barrow_admission::Permit;
 use barrow_protocol::StoreError;
-use barrow_set_client::PartRequest;
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp, UploadId};
 use http::StatusCode;
 use http::header::ETAG;
@@ -15,12 +10,11 @@ use http::header::ETAG;
 use super::object_lock::parse_lock_headers;
 use super::put::WriteGuard;
 use crate::authentication::find_signing_time;
-use crate::error::{ErrorCode, Result};
-use crate::payload::{Payload, VerifiedBody};
+use crate::error::Result;
+use crate::payload::{Payload, UploadSource};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::{
-    ALGORITHM_HEADER, BodyChecksum, ChecksumFields, TYPE_HEADER, get_names, get_type_name,
-    parse_body_checksum, parse_upload_checksum,
+    ALGORITHM_HEADER, ChecksumFields, TYPE_HEADER, get_names, get_type_name, parse_upload_checksum,
 };
 use crate::protocol::conditions::format_part_etag;
 use crate::protocol::query::{parse_count, parse_page_size};
@@ -58,31 +52,7 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
 
 pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response> {
     let (number, upload_id) = (request.get_part_number()?, request.get_upload_id()?);
-    let pending_body = payload.prepare_upload(request)?;
-    let size = pending_body.get_declared_length();
-    let mut permit = request.acquire_body_permit(Some((upload_id, number)), size).await?;
-    let mut body = pending_body.open_body(&permit).await?;
-    let part = loop {
-        let mut part_request = create_part_request(request, number, &permit);
-        if !body.has_started() {
-            part_request.delay_limit = permit.get_delay_limit();
-        }
-        let announce_part = async {
-            part_request.opened.wait().await;
-            permit.record_announcement();
-            pending::<Infallible>().await
-        };
-        let result = tokio::select! {
-            result = write_part(request, upload_id, &part_request, &mut body) => result,
-            never = announce_part => match never {},
-        };
-        match result {
-            Err(error) if !body.has_started() => {
-                permit = request.renew_body_permit(permit, error).await?;
-            }
-            result => break result?,
-        }
-    };
+    let part = store_part(request, (upload_id, number), payload.prepare_upload(request)?).await?;
 
     let mut response = Response::default();
     response.set_header(ETAG, format_part_etag(&part));
@@ -90,60 +60,17 @@ pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response
     Ok(response)
 }
 
-async fn write_part(
+pub async fn store_part(
     request: &Request,
-    upload_id: UploadId,
-    part_request: &PartRequest,
-    body: &mut VerifiedBody,
+    part: (UploadId, PartNumber),
+    mut source: UploadSource<'_>,
 ) -> Result<PartInfo> {
-    let write = async {
-        let upload = request.get_gateway().open_upload(&request.target, upload_id).await?;
-        if let Some(checksum) = upload.checksum {
-            require_checksum(request, checksum, body)?;
-        }
-        upload.upload_part(part_request, body).await.map_err(|error| body.explain_error(error))
-    };
-    match request.run_unless_isolated(pin!(write)).await {
-        Err(_) if part_request.may_take_effect() => Err(StoreError::OutcomeUnknown.into()),
-        result => result?,
-    }
-}
-
-pub(super) fn create_part_request(
-    request: &Request,
-    number: PartNumber,
-    permit: &Permit,
-) -> PartRequest {
     let signed_at = find_signing_time(&request.head.headers)
         .and_then(|time| time.duration_since(UNIX_EPOCH).ok())
         .map(|duration| Timestamp(duration.as_millis() as u64));
-    let mut part_request = PartRequest::new(number, signed_at);
-    part_request.is_retry = permit.is_retry();
-    part_request
-}
-
-/// Refuses a part that Complete would refuse, so that the client does not upload the others first.
-/// In a `FULL_OBJECT` upload, a part may leave its checksum to the server.
-fn require_checksum(
-    request: &Request,
-    (checksum_type, expected): (ChecksumType, ChecksumAlgorithm),
-    body: &mut VerifiedBody,
-) -> Result<()> {
-    let declared = parse_body_checksum(&request.head.headers)?;
-    let has_value = matches!(declared, Some(BodyChecksum::Header(_) | BodyChecksum::Trailing(_)));
-    if checksum_type == ChecksumType::FullObject && !has_value {
-        body.compute_checksum(expected);
-        return Ok(());
-    }
-    let actual = declared.map(|it| it.get_algorithm());
-    if actual == Some(expected) {
-        return Ok(());
-    }
-    Err(ErrorCode::InvalidRequest.with_message(format!(
-        "The upload's checksum algorithm is {}, but the part has {}.",
-        get_names(expected).value,
-        actual.map_or("no checksum", |algorithm| get_names(algorithm).value),
-    )))
+    let body = request.create_body_request(&mut source).await;
+    let result = request.get_gateway().upload_part(&request.target, part, signed_at, body).await;
+    result.map_err(|error| source.explain_error(error))
 }
 
 pub async fn list_parts(request: &Request) -> Result<Response> {

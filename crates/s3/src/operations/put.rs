@@ -8,7 +8,7 @@ use http::header::ETAG;
 
 use super::object_lock::parse_lock_headers;
 use crate::error::{ErrorCode, Result, S3Error};
-use crate::payload::{Payload, VerifiedBody};
+use crate::payload::{Payload, UploadSource};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::ChecksumFields;
 use crate::protocol::conditions::{format_etag, parse_write_conditions};
@@ -57,17 +57,8 @@ pub fn authorize_conditions(
 pub async fn put_object(request: &Request, payload: Payload) -> Result<Response> {
     let attributes = parse_attributes(&request.head.headers, parse_lock_headers(request).await?)?;
     let guard = WriteGuard::from_request(request)?;
-    let upload = payload.prepare_upload(request)?;
-    let mut permit = request.acquire_body_permit(None, upload.get_declared_length()).await?;
-    let mut body = upload.open_body(&permit).await?;
-    let object = loop {
-        match store_object(request, attributes.clone(), &guard, &mut body).await {
-            Err(error) if !body.has_started() => {
-                permit = request.renew_body_permit(permit, error).await?;
-            }
-            result => break result?,
-        }
-    };
+    let object =
+        store_object(request, attributes, &guard, payload.prepare_upload(request)?).await?;
 
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
@@ -80,13 +71,14 @@ pub async fn store_object(
     request: &Request,
     attributes: ObjectAttributes,
     guard: &WriteGuard,
-    body: &mut VerifiedBody,
+    mut source: UploadSource<'_>,
 ) -> Result<PublishedObject> {
     let (key, conditions) = (request.target.clone(), guard.conditions.clone());
     let invocation = compute_invocation_id(&request.access_key.id, &request.head, None);
     // A key that cannot overwrite or read has no other way to learn that its first attempt succeeded.
     let accepts_identical_object = guard.denial.is_some() && conditions.if_match.is_none();
     let put = PutRequest { key, attributes, conditions, invocation, accepts_identical_object };
+    let body = request.create_body_request(&mut source).await;
     let result = request.get_gateway().put_object(put, body).await;
-    result.map_err(|error| guard.explain_error(body.explain_error(error)))
+    result.map_err(|error| guard.explain_error(source.explain_error(error)))
 }

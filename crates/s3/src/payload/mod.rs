@@ -2,10 +2,12 @@
 //!
 //! A [`Payload`] is a body that has not been touched. `reader` receives it and removes the
 //! `aws-chunked` framing with [`chunked`], and [`VerifiedBody`] hashes the result and compares it
-//! with what the client declared. Chunks pass through as slices of the socket's read buffer.
+//! with what the client declared. Chunks pass through as slices of the socket's read buffer. An
+//! [`UploadSource`] offers such a body to the gateway.
 
 pub mod chunked;
 mod reader;
+mod upload;
 mod verified;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use hyper::body::Incoming;
 
 use self::chunked::ChunkDecoder;
 use self::reader::PayloadReader;
+pub(crate) use self::upload::UploadSource;
 pub(crate) use self::verified::VerifiedBody;
 use self::verified::{ExpectedDigests, Source};
 use crate::admission::RateMonitor;
@@ -69,7 +72,7 @@ impl Payload {
     }
 
     /// Checks the headers of an object or part. It reads nothing, so it precedes the permit.
-    pub fn prepare_upload(self, request: &Request) -> Result<PendingUpload> {
+    pub fn prepare_upload(self, request: &Request) -> Result<UploadSource<'_>> {
         let length = self.get_decoded_length(request)?;
         let has_header = |name| request.head.headers.contains_key(name);
         if !has_header("content-length") && !has_header("transfer-encoding") {
@@ -79,7 +82,7 @@ impl Payload {
             let message = format!("The body has {length} bytes, but the limit is {MAX_PART_SIZE}.");
             return Err(ErrorCode::EntityTooLarge.with_message(message));
         }
-        Ok(PendingUpload(self.into_body(request, request.create_upload_monitor())?))
+        Ok(UploadSource::new(request, self.into_body(request, request.create_upload_monitor())?))
     }
 
     /// Reads and verifies an XML or JSON document.
@@ -128,30 +131,5 @@ impl Payload {
         let reader =
             PayloadReader::new(self.body, decoder, monitor, self.connection, needs_continue);
         Ok(VerifiedBody::new(Source::Client(reader.into()), length, expected))
-    }
-}
-
-/// The body of an object or part whose headers are valid.
-pub(crate) struct PendingUpload(VerifiedBody);
-
-impl PendingUpload {
-    /// Returns zero if the headers declare no length.
-    pub fn get_declared_length(&self) -> u64 {
-        self.0.get_declared_length().unwrap_or(0)
-    }
-
-    /// Returns the body for the store, which needs its length in advance. A short body of
-    /// undeclared length is therefore read here.
-    pub async fn open_body(self, _permit: &barrow_admission::Permit) -> Result<VerifiedBody> {
-        let Self(mut body) = self;
-        if body.get_declared_length().is_some() {
-            return Ok(body);
-        }
-        let (content, crc64) = body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {
-            let message =
-                format!("A body above {MAX_BUFFERED_SIZE} bytes must declare its length.");
-            ErrorCode::MissingContentLength.with_message(message)
-        })?;
-        Ok(body.replay_content(content, crc64))
     }
 }

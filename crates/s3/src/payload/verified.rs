@@ -1,13 +1,15 @@
 //! Hashes a body as the store reads it, and verifies its length and digests at the end.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use barrow_hashing::{BodyHasher, Crc64, HashOptions, Sha256Digest};
-use barrow_protocol::StoreError;
 use barrow_set_client::ObjectStream;
 use barrow_set_client::{Body, BodyError, VerifiedDigests, report_memory_error};
 use barrow_types::{ChecksumAlgorithm, Md5Digest};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::SetOnce;
 
 use super::chunked::Trailer;
 use super::reader::PayloadReader;
@@ -40,12 +42,13 @@ impl ExpectedDigests {
 pub(crate) struct VerifiedBody {
     source: Source,
     declared_length: Option<u64>,
-    has_started: bool,
+    /// Set when the source is first asked for a byte.
+    pub started: Arc<SetOnce<()>>,
     received_length: u64,
     expected: ExpectedDigests,
     /// Present until the body is verified.
     hasher: Option<BodyHasher>,
-    /// The cause of a [`StoreError::Body`].
+    /// The cause of a [`BodyError`].
     failure: Option<S3Error>,
 }
 
@@ -59,7 +62,7 @@ impl VerifiedBody {
         Self {
             source,
             declared_length,
-            has_started: false,
+            started: Arc::default(),
             received_length: 0,
             expected,
             hasher,
@@ -84,6 +87,7 @@ impl VerifiedBody {
         let (length, chunks) = (content.len() as u64, stream::iter([Ok(content)]).boxed());
         let mut body = Self::from_stream(chunks, length, algorithm);
         body.expected.crc64 = Some(crc64);
+        body.started = self.started.clone();
         body
     }
 
@@ -91,9 +95,8 @@ impl VerifiedBody {
         self.declared_length
     }
 
-    /// Returns whether the source was asked for a byte. From then on the request keeps its permit.
-    pub fn has_started(&self) -> bool {
-        self.has_started || matches!(self.source, Source::Stream(_))
+    pub(super) fn is_copy(&self) -> bool {
+        matches!(self.source, Source::Stream(_))
     }
 
     /// Computes a checksum with `algorithm` instead of the one that the request names, if any. The
@@ -104,9 +107,8 @@ impl VerifiedBody {
         self.hasher = Some(self.expected.create_hasher());
     }
 
-    /// Returns this body's own failure if it caused `error`.
-    pub fn explain_error(&mut self, error: StoreError) -> S3Error {
-        self.failure.take().unwrap_or_else(|| error.into())
+    pub(super) fn take_failure(&mut self) -> Option<S3Error> {
+        self.failure.take()
     }
 
     /// Returns the verified content and its CRC, or `None` once it is known to exceed `max_size`.
@@ -122,7 +124,7 @@ impl VerifiedBody {
     }
 
     async fn read_and_hash_chunk(&mut self) -> Result<Option<Bytes>> {
-        self.has_started = true;
+        _ = self.started.set(());
         let chunk = match &mut self.source {
             Source::Client(reader) => reader.read_chunk().await?,
             Source::Stream(_) if self.declared_length == Some(self.received_length) => None,
@@ -176,7 +178,7 @@ impl VerifiedBody {
         Ok(VerifiedDigests { md5: digests.md5, checksum: digests.checksum, crc64: digests.crc64 })
     }
 
-    fn retain_failure(&mut self, failure: S3Error) -> BodyError {
+    pub(super) fn retain_failure(&mut self, failure: S3Error) -> BodyError {
         self.failure = Some(failure);
         BodyError
     }

@@ -4,6 +4,9 @@ use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
 
+const OTHER_AWS_AGENTS: [&str; 5] =
+    ["Botocore/", "aws-cli/", "aws-sdk-go", "aws-sdk-js/", "rclone/"];
+
 /// The clients that need special treatment; see `docs/clients.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientKind {
@@ -11,15 +14,23 @@ pub enum ClientKind {
     Crt,
     JavaSdk,
     RustSdk,
+    /// Another SDK of AWS that finds an error in the body of any 200, or rclone, which uses one.
+    OtherAwsSdk,
+    /// mc and other users of that library.
+    MinioGo,
     Other,
 }
 
 impl ClientKind {
     pub fn from_headers(headers: &HeaderMap) -> Self {
         match headers.get_text("user-agent") {
+            Ok(Some(agent)) if agent.contains("minio-go") => Self::MinioGo,
             Ok(Some(agent)) if agent.contains("CRTS3NativeClient") => Self::Crt,
             Ok(Some(agent)) if agent.contains("aws-sdk-rust") => Self::RustSdk,
             Ok(Some(agent)) if agent.contains("aws-sdk-java") => Self::JavaSdk,
+            Ok(Some(agent)) if OTHER_AWS_AGENTS.iter().any(|it| agent.contains(it)) => {
+                Self::OtherAwsSdk
+            }
             _ => Self::Other,
         }
     }
@@ -37,12 +48,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn clients_with_short_timeouts_are_recognized() {
+    fn clients_are_recognized() {
         for (agent, expected) in [
             ("aws-sdk-java/2.31.0 md/io#sync md/http#Apache ua/2.1", ClientKind::JavaSdk),
             ("aws-sdk-java/2.31.0 md/http#s3crt CRTS3NativeClient/0.1.x", ClientKind::Crt),
             ("aws-sdk-rust/1.3.5 os/linux", ClientKind::RustSdk),
-            ("Boto3/1.40.0 md/Botocore#1.40.0", ClientKind::Other),
+            ("Boto3/1.40.0 md/Botocore#1.40.0 Botocore/1.40.0", ClientKind::OtherAwsSdk),
+            ("MinIO (linux; amd64) minio-go/v7.0.90 aws-cli/1", ClientKind::MinioGo),
+            ("curl/8.5.0", ClientKind::Other),
         ] {
             let headers =
                 HeaderMap::from_iter([(http::header::USER_AGENT, agent.parse().unwrap())]);

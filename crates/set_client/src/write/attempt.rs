@@ -1,12 +1,16 @@
 //! The gateway's steps for one attempt to write a part.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_admission::Permit;
 use barrow_consensus::StartVector;
 use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegments};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Command, CommitReceipts, Record, ShardTarget};
-use barrow_protocol::versions::{ResolvedPart, get_next_counter, may_commit, needs_markers};
+use barrow_protocol::versions::{
+    PUT_OBJECT_COUNTER, ResolvedPart, get_next_counter, may_commit, needs_markers,
+};
 use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
 use metrics::counter;
 use tokio::time::sleep;
@@ -31,18 +35,15 @@ impl SetClient {
     pub async fn write_part(
         &self,
         upload: UploadRef,
-        request: &PartRequest,
+        request: PartRequest,
+        permit: &Arc<Permit>,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
         let mut fanout = self.open_attempt(self.create_target(upload, request, body)).await?;
-        fanout.confirm_members(request.delay_limit)?;
-        let _ = request.opened.set(());
-        if request.is_retry {
-            fanout.add_standby_streams();
-        }
+        fanout.confirm_permit(permit)?;
         let (info, segments) = self.send_body(&mut fanout, body).await?;
         if !needs_markers(info.version) {
-            request.record_commit();
+            permit.record_commit();
             fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
             return Ok(finish_commit(fanout, info).await?.0.info);
         }
@@ -55,7 +56,7 @@ impl SetClient {
         // Until 9 shards are staged, a failure is still definite.
         fanout.queue_frames(Command::Stage(info.clone()), segments);
         fanout.wait_for_quorum(|fanout| fanout.states.staged).await?;
-        request.record_commit();
+        permit.record_commit();
         fanout.queue_frames(Command::Commit, ShardSegments::default());
         let (ResolvedPart { info, holders, .. }, starts) = finish_commit(fanout, info).await?;
         let markers = Record::Markers(vec![info.clone()]);
@@ -65,14 +66,24 @@ impl SetClient {
     }
 
     /// Stores `body` as part 1 of an upload that no other request writes to. There is no version
-    /// to outrank, so the first frame of each stream already carries data.
+    /// to outrank, so a shard that fits in one frame is sent without an Open step.
     pub async fn write_only_part(
         &self,
         upload: UploadRef,
+        permit: &Permit,
         body: &mut dyn Body,
     ) -> Result<ResolvedPart, StoreError> {
-        let target = self.create_target(upload, &PartRequest::new(1, None), body);
-        let mut fanout = Fanout::new(self, target, self.select_members(upload));
+        let mut target =
+            self.create_target(upload, PartRequest { number: 1, signed_at: None }, body);
+        target.version.counter = PUT_OBJECT_COUNTER;
+        let mut fanout = if target.length > FRAME_SIZE as u64 {
+            let mut fanout = self.open_attempt(target).await?;
+            fanout.confirm_permit(permit)?;
+            fanout
+        } else {
+            permit.record_announcement();
+            Fanout::new(self, target, self.select_members(upload))
+        };
         let (info, segments) = self.send_body(&mut fanout, body).await?;
         fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
         Ok(finish_commit(fanout, info).await?.0)
@@ -81,10 +92,10 @@ impl SetClient {
     fn create_target(
         &self,
         upload: UploadRef,
-        request: &PartRequest,
+        request: PartRequest,
         body: &dyn Body,
     ) -> ShardTarget {
-        let &PartRequest { number, signed_at, .. } = request;
+        let PartRequest { number, signed_at } = request;
         let counter = get_next_counter(None);
         let version = PartVersion { counter, attempt_id: self.environment.generate_u64() };
         let length = PartLayout::new(body.get_length()).get_shard_length();

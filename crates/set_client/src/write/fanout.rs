@@ -11,9 +11,9 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
-use std::time::Duration;
 use std::{array, mem};
 
+use barrow_admission::Permit;
 use barrow_disk::DiskError;
 use barrow_erasure::{ShardSegment, ShardSegments};
 use barrow_protocol::StoreError;
@@ -60,17 +60,17 @@ impl Fanout {
         Ok(())
     }
 
-    /// See [`StreamStates::confirm_members`].
-    pub(crate) fn confirm_members(&mut self, delay_limit: Duration) -> Result<(), StoreError> {
-        self.states.confirm_members(self.set.get_load(), delay_limit)?;
+    /// Fails if the delay that the disks reported at the opening exceeds the limit of `permit`. A
+    /// retry gets a standby stream for each member that has none. It must precede the first payload.
+    pub(crate) fn confirm_permit(&mut self, permit: &Permit) -> Result<(), StoreError> {
+        self.states.confirm_members(self.set.get_load(), permit.get_delay_limit())?;
         self.close_senders();
+        permit.record_announcement();
+        if permit.is_retry() {
+            let members = self.states.add_standby_streams();
+            self.create_senders(members, Command::Open);
+        }
         Ok(())
-    }
-
-    /// Adds a standby stream for each member that has no stream. It must precede the first payload.
-    pub(crate) fn add_standby_streams(&mut self) {
-        let members = self.states.add_standby_streams();
-        self.create_senders(members, Command::Open);
     }
 
     fn create_senders(&mut self, members: MemberSet, command: Command) {

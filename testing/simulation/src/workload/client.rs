@@ -8,7 +8,7 @@ use barrow_gateway::PutRequest;
 use barrow_node::Node;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
-use barrow_set_client::{Body, BodyError, Crc64, PartRequest, VerifiedDigests};
+use barrow_set_client::{Body, BodyError, Crc64, VerifiedDigests};
 use barrow_types::{Md5Digest, NodeId, ObjectKey, PartInfo, PartNumber, UploadId};
 use bytes::Bytes;
 use md5::{Digest, Md5};
@@ -62,17 +62,12 @@ impl Connection {
         key: &ObjectKey,
         (id, number): (UploadId, PartNumber),
         attempt: u32,
-        mut body: impl Body,
+        body: impl Body,
     ) -> Result<PartInfo, StoreError> {
-        let gateway = &self.node.gateway;
-        let write = async {
-            let upload = gateway.open_upload(key, id).await?;
-            let mut request = PartRequest::new(number, None);
-            request.is_retry = attempt > 1;
-            upload.upload_part(&request, &mut body).await
-        };
-        let set = gateway.guess_owner(key, Some(id)).set;
-        self.admission.run_with_permit(set, Some((id, number)), attempt, write).await
+        let mut source = self.admission.create_source(body);
+        let body = source.create_request(attempt);
+        let result = self.node.gateway.upload_part(key, (id, number), None, body).await;
+        result.map_err(|error| source.convert_error(error))
     }
 
     pub async fn put_object(
@@ -80,10 +75,9 @@ impl Connection {
         request: PutRequest,
         payload: Payload,
     ) -> Result<PublishedObject, StoreError> {
-        let gateway = &self.node.gateway;
-        let (set, mut body) =
-            (gateway.guess_owner(&request.key, None).set, self.open_body(payload, true));
-        self.admission.run_with_permit(set, None, 1, gateway.put_object(request, &mut body)).await
+        let mut source = self.admission.create_source(self.open_body(payload, true));
+        let result = self.node.gateway.put_object(request, source.create_request(1)).await;
+        result.map_err(|error| source.convert_error(error))
     }
 
     /// A body that is not `is_valid` fails its checksum after the last byte.

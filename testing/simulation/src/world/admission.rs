@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_admission::{Admission, AdmissionStatus, Limits, Request};
+use async_trait::async_trait;
+use barrow_admission::{Admission, AdmissionStatus, Limits};
+use barrow_gateway::{BodyRequest, BodySource, UploadChecksum, WriteError};
 use barrow_protocol::StoreError;
-use barrow_set_client::SetClient;
-use barrow_types::{PartNumber, UploadId};
+use barrow_set_client::{Body, BodyError, VerifiedDigests};
+use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::world::{Process, Random};
@@ -50,41 +52,10 @@ impl CheckedAdmission {
         Self { admission, limits, process, body_count: Arc::default() }
     }
 
-    /// Runs `write` under a permit, as the S3 API does. `attempt` counts from 1.
-    ///
-    /// # Panics
-    ///
-    /// If the wait, the queue or the bodies in flight exceed their limit.
-    pub async fn run_with_permit<T>(
-        &self,
-        set: SetClient,
-        part: Option<(UploadId, PartNumber)>,
-        attempt: u32,
-        write: impl Future<Output = Result<T, StoreError>>,
-    ) -> Result<T, StoreError> {
-        let Limits { permits, queue_limit, queue_timeout } = self.limits;
-        let deadline = Instant::now() + queue_timeout;
-        let upload = part.map(|(upload, _)| upload);
-        let request = Request {
-            set: set.id,
-            part,
-            attempt,
-            timeout: None,
-            size: 0,
-            node_count: 1,
-            predict_delay: Arc::new(move |bytes| set.predict_write_delay(upload, bytes)),
-        };
-        let decision = self.admission.acquire_permit(request).await;
-        let delay = deadline.max(self.process.get_resume_time()).elapsed();
-        assert!(delay <= TIMER_RESOLUTION, "P8: a request waited {delay:?} past its timeout");
-        let depth = self.get_status().queue_depth_peak;
-        assert!(depth <= queue_limit, "P8: {depth} requests waited, with a limit of {queue_limit}");
-
-        let _permit = decision.map_err(|_| SLOW_DOWN)?;
-        let body_count = self.body_count.fetch_add(1, Ordering::Relaxed) + 1;
-        let _body = BodyGuard(self.body_count.clone());
-        assert!(body_count <= permits, "P8: {body_count} bodies share {permits} permits");
-        write.await
+    /// Returns `body` as a source that checks the limits of the queue and of the bodies in flight.
+    pub fn create_source<B: Body>(&self, body: B) -> CheckedSource<'_, B> {
+        let deadline = Instant::now() + self.limits.queue_timeout;
+        CheckedSource { checker: self, body, deadline, has_had_permit: false, guard: None }
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -96,5 +67,96 @@ impl CheckedAdmission {
         let status = self.get_status();
         ensure!(status.permits_in_use + status.queue_depth == 0, "admission is busy: {status:?}");
         Ok(())
+    }
+}
+
+/// Panics if the wait, the queue or the bodies in flight exceed their limit.
+pub struct CheckedSource<'a, B> {
+    checker: &'a CheckedAdmission,
+    body: B,
+    deadline: Instant,
+    has_had_permit: bool,
+    /// Present from the first read.
+    guard: Option<BodyGuard>,
+}
+
+impl<B: Body> CheckedSource<'_, B> {
+    /// `attempt` counts from 1.
+    pub fn create_request(&mut self, attempt: u32) -> BodyRequest<'_> {
+        BodyRequest {
+            admission: &self.checker.admission,
+            attempt,
+            queue_timeout: None,
+            source: self,
+        }
+    }
+
+    /// Checks a refusal, and returns the error that stands for it.
+    pub fn convert_error(&self, error: WriteError) -> StoreError {
+        if let WriteError::Failed(error) = error {
+            return error;
+        }
+        assert!(!self.has_started(), "P7: a request was refused after its body was read");
+        if !self.has_had_permit {
+            self.check_wait();
+        }
+        SLOW_DOWN
+    }
+
+    fn check_wait(&self) {
+        let CheckedAdmission { process, limits: Limits { queue_limit, .. }, .. } = self.checker;
+        let delay = self.deadline.max(process.get_resume_time()).elapsed();
+        assert!(delay <= TIMER_RESOLUTION, "P8: a request waited {delay:?} past its timeout");
+        let depth = self.checker.get_status().queue_depth_peak;
+        assert!(
+            depth <= *queue_limit,
+            "P8: {depth} requests waited, with a limit of {queue_limit}"
+        );
+    }
+}
+
+#[async_trait]
+impl<B: Body> BodySource for CheckedSource<'_, B> {
+    fn get_declared_length(&self) -> u64 {
+        self.get_length()
+    }
+
+    fn has_started(&self) -> bool {
+        self.guard.is_some()
+    }
+
+    async fn authorize_request(&mut self) -> Result<(), StoreError> {
+        self.has_had_permit = true;
+        self.check_wait();
+        Ok(())
+    }
+
+    async fn prepare_body(&mut self, _: Option<UploadChecksum>) -> Result<(), BodyError> {
+        Ok(())
+    }
+
+    fn get_body(&mut self) -> &mut dyn Body {
+        self
+    }
+}
+
+#[async_trait]
+impl<B: Body> Body for CheckedSource<'_, B> {
+    fn get_length(&self) -> u64 {
+        self.body.get_length()
+    }
+
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>, BodyError> {
+        let CheckedAdmission { body_count, limits: Limits { permits, .. }, .. } = self.checker;
+        self.guard.get_or_insert_with(|| {
+            let count = body_count.fetch_add(1, Ordering::Relaxed) + 1;
+            assert!(count <= *permits, "P8: {count} bodies share {permits} permits");
+            BodyGuard(body_count.clone())
+        });
+        self.body.read_chunk().await
+    }
+
+    async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
+        self.body.finish().await
     }
 }

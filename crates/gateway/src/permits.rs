@@ -1,0 +1,156 @@
+//! The permit protocol, through which every part, object and copy is written.
+//!
+//! 1. **Queue.** The request waits until the node has a permit, and predicts a short delay of the set.
+//! 2. **Confirm.** It opens its shard streams. Each disk counts the shard and reports its real delay,
+//!    which includes the bodies that other nodes have just admitted.
+//! 3. **Announce.** If that is within the permit's limit, the node stops adding the body to its own
+//!    predictions, and reads it.
+//! 4. **Return.** Otherwise, and after any other transient failure with the body unread, the request
+//!    returns to the queue with its rank and deadline.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use barrow_admission::{Admission, Permit, Refusal};
+use barrow_protocol::StoreError;
+use barrow_set_client::{Body, BodyError, SetClient};
+use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId, WRITE_QUORUM};
+
+use crate::state::Gateway;
+
+/// The checksum that a multipart upload requires of every part.
+pub type UploadChecksum = (ChecksumType, ChecksumAlgorithm);
+
+/// A body that has not been read, and the queue in which it waits.
+pub struct BodyRequest<'a> {
+    pub admission: &'a Admission,
+    /// The attempt number that the client declares, from 1.
+    pub attempt: u32,
+    /// Shortens the timeout of the queue for a client that abandons requests sooner.
+    pub queue_timeout: Option<Duration>,
+    pub source: &'a mut dyn BodySource,
+}
+
+/// The caller's side of a write. It retains the cause of any [`StoreError::Body`].
+#[async_trait]
+pub trait BodySource: Send {
+    /// Returns zero if the length is unknown before [`Self::prepare_body`].
+    fn get_declared_length(&self) -> u64;
+
+    /// Returns whether a byte was asked for. From then on the request keeps its permit.
+    fn has_started(&self) -> bool;
+
+    /// Runs first under each permit, because a right can end while the request waits.
+    async fn authorize_request(&mut self) -> Result<(), StoreError>;
+
+    /// Runs under each permit, once the bucket or the upload is known to exist.
+    async fn prepare_body(&mut self, checksum: Option<UploadChecksum>) -> Result<(), BodyError>;
+
+    fn get_body(&mut self) -> &mut dyn Body;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    /// The request had no effect. Except on an isolated node, its body is unread.
+    #[error("{refusal}")]
+    Refused {
+        refusal: Refusal,
+        /// The failure of the set that made the request wait until its timeout.
+        cause: Option<StoreError>,
+    },
+    #[error(transparent)]
+    Failed(#[from] StoreError),
+}
+
+/// What a request does under each of its permits.
+pub(crate) trait BodyWrite {
+    type Output;
+
+    /// Fails unless the bucket or the upload exists.
+    async fn open_target(&mut self) -> Result<Option<UploadChecksum>, StoreError>;
+
+    async fn write_body(
+        &mut self,
+        permit: &Arc<Permit>,
+        body: &mut dyn Body,
+    ) -> Result<Self::Output, StoreError>;
+}
+
+impl Gateway {
+    /// Runs `write`, which stores a body on `set`, under a permit. `part` is `None` for an object.
+    pub(crate) async fn write_with_permit<W: BodyWrite>(
+        &self,
+        set: SetClient,
+        part: Option<(UploadId, PartNumber)>,
+        BodyRequest { admission, attempt, queue_timeout, source }: BodyRequest<'_>,
+        mut write: W,
+    ) -> Result<W::Output, WriteError> {
+        let (upload, predictor) = (part.map(|(upload, _)| upload), set.clone());
+        let request = barrow_admission::Request {
+            set: set.id,
+            part,
+            attempt,
+            timeout: queue_timeout,
+            size: source.get_declared_length(),
+            node_count: self.cluster.get_map().list_nodes().len(),
+            predict_delay: Arc::new(move |bytes| predictor.predict_write_delay(upload, bytes)),
+        };
+        let (mut decision, mut cause) = (admission.acquire_permit(request).await, None);
+        loop {
+            let permit = Arc::new(decision.map_err(|it| explain_refusal(it, cause, &set))?);
+            let result = {
+                let writing = pin!(run_write(&mut write, &permit, source));
+                tokio::select! {
+                    biased;
+                    result = writing => result,
+                    // The client's retry may reach another node.
+                    () = admission.wait_until_isolated(), if attempt <= 1 => {
+                        return Err(match permit.may_take_effect() {
+                            true => StoreError::OutcomeUnknown.into(),
+                            false => WriteError::Refused { refusal: Refusal::Isolated, cause: None },
+                        });
+                    }
+                }
+            };
+            match result {
+                Err(error) if error.is_transient() && !source.has_started() => cause = Some(error),
+                result => return Ok(result?),
+            }
+            let permit = Arc::into_inner(permit).expect("only a commit shares the permit");
+            decision = permit.return_to_queue().await;
+        }
+    }
+}
+
+async fn run_write<W: BodyWrite>(
+    write: &mut W,
+    permit: &Arc<Permit>,
+    source: &mut dyn BodySource,
+) -> Result<W::Output, StoreError> {
+    source.authorize_request().await?;
+    source.prepare_body(write.open_target().await?).await?;
+    if source.has_started() {
+        permit.remove_delay_limit();
+    }
+    let body = source.get_body();
+    let output = write.write_body(permit, body).await?;
+    metrics::counter!("barrow_s3_stored_bytes_total").increment(body.get_length());
+    Ok(output)
+}
+
+/// `last_error` is the failure after which the request last returned to the queue.
+fn explain_refusal(
+    refusal: Refusal,
+    last_error: Option<StoreError>,
+    set: &SetClient,
+) -> WriteError {
+    let usable_count = (!set.get_health().failed).len();
+    let outage =
+        (usable_count < WRITE_QUORUM).then(|| StoreError::from_write_quorum(set.id, usable_count));
+    WriteError::Refused {
+        refusal,
+        cause: last_error.or(outage).filter(|_| refusal == Refusal::Timeout),
+    }
+}
