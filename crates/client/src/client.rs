@@ -93,9 +93,7 @@ impl Client {
             let pool = self.select_pool(&failed_endpoints);
             // The AWS SDKs number their attempts, which lets any node recognize a retry.
             let (number, maximum) = (failed_endpoints.len() + 1, self.options.max_attempts);
-            let request = &request
-                .clone()
-                .with_header("amz-sdk-request", format!("attempt={number}; max={maximum}"));
+            let request = &request.clone().with_attempt_number(number, maximum);
             let attempt = async {
                 read_response(self.send_to_pool(pool, request).await?.check_status().await?).await
             };

@@ -50,6 +50,14 @@ impl Request {
         self
     }
 
+    /// A caller that sets an invocation id sends the attempts of that call itself, and numbers them.
+    pub(crate) fn with_attempt_number(self, number: usize, maximum: u32) -> Self {
+        if self.headers.iter().any(|(name, _)| name == "amz-sdk-invocation-id") {
+            return self;
+        }
+        self.with_header("amz-sdk-request", format!("attempt={number}; max={maximum}"))
+    }
+
     pub fn with_body(self, payload: impl Into<Payload>) -> Self {
         Self { payload: payload.into(), ..self }
     }

@@ -2,22 +2,23 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, CompletionEpoch, DeleteRequest, Deletion, Effect, InvocationId, KeyError,
-    KeyRecord, WriteConditions, WritePolicy,
+    ArchiveView, CompletionEpoch, DeleteRequest, Deletion, Effect, Invocation, KeyError, KeyRecord,
+    WriteConditions, WritePolicy,
 };
+use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, UploadId};
 
-use crate::completion::MAX_EPOCH_ATTEMPTS;
+use crate::located_key::CONTENTION_TIMEOUT;
 use crate::state::Gateway;
 use crate::versions::ChangeKind;
 
 impl Gateway {
-    /// Succeeds if the bucket exists but the object or version does not, whatever the conditions.
+    /// Succeeds if the bucket exists but the object or version does not, except with `If-Match`.
     pub async fn delete_object(
         &self,
         key: &ObjectKey,
         request: &DeleteRequest,
-        invocation: Option<InvocationId>,
+        invocation: Option<Invocation>,
     ) -> Result<Deletion, StoreError> {
         let attempt = DeleteAttempt { request, invocation };
         let delete = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
@@ -38,7 +39,8 @@ impl Gateway {
             };
             // Even without an object this is a change, so that no earlier undecided write succeeds
             // later.
-            self.change_key(key, |record| delete(record, policy, &ArchiveView::default())).await?.1
+            let view = &ArchiveView::default();
+            self.change_key(key, |record| delete(record, &policy.get_policy(), view)).await?.1
         };
         match result {
             Err(KeyError::BucketUnconfirmed) => self.add_first_delete_marker(key, attempt).await,
@@ -52,7 +54,9 @@ impl Gateway {
         name: &ObjectKey,
         attempt: DeleteAttempt<'_>,
     ) -> Result<Deletion, StoreError> {
-        for _ in 0..MAX_EPOCH_ATTEMPTS {
+        let mut retry =
+            Retry::new(&self.environment, "adding the delete marker", CONTENTION_TIMEOUT);
+        loop {
             let (nonce, now) = (self.environment.generate_u64(), self.environment.get_timestamp());
             let begin = |record: &mut KeyRecord| {
                 record.begin_put(name, nonce, now, self.cluster.node, &WriteConditions::default())
@@ -64,24 +68,25 @@ impl Gateway {
             let finish = |record: &mut KeyRecord| {
                 let result = policy.clone().map(|policy| {
                     let view = &ArchiveView::default();
-                    attempt.apply_deletion(record, &policy, view, Some((id, epoch)))
+                    attempt.apply_deletion(record, &policy.get_policy(), view, Some((id, epoch)))
                 });
                 _ = record.abort_upload(id);
                 result
             };
             match self.change_key(name, finish).await?.1? {
-                Err(KeyError::BucketUnconfirmed) => {}
+                Err(KeyError::BucketUnconfirmed) => {
+                    retry.wait_for_next_attempt(StoreError::Contended).await?
+                }
                 result => return Ok(result?),
             }
         }
-        Err(StoreError::Contended)
     }
 }
 
 #[derive(Clone, Copy)]
 struct DeleteAttempt<'a> {
     request: &'a DeleteRequest,
-    invocation: Option<InvocationId>,
+    invocation: Option<Invocation>,
 }
 
 impl DeleteAttempt<'_> {

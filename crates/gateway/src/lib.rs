@@ -20,6 +20,7 @@ mod manifests;
 mod objects;
 mod permits;
 mod placing;
+mod policy;
 mod put;
 mod put_rules;
 mod requests;

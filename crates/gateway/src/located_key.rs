@@ -12,6 +12,9 @@ use tokio::time::Instant;
 /// No repetition of a change starts after this long.
 const REPETITION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// No further attempt of a change that loses races against other requests starts after this long.
+pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// A key, and the set that has its record and its data.
 #[derive(Clone)]
 pub struct LocatedKey {

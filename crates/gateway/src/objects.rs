@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{InvocationId, PublishedObject, Version};
+use barrow_protocol::records::{Invocation, KeyError, PublishedObject, Version};
 use barrow_set_client::ObjectStream;
 use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey, VersionId};
 use futures::future::RemoteHandle;
@@ -50,7 +50,7 @@ impl Gateway {
     pub async fn find_published_object(
         &self,
         key: &ObjectKey,
-        invocation: InvocationId,
+        invocation: Invocation,
     ) -> Result<Option<PublishedObject>, StoreError> {
         let (located, record) = self.locate_key(key).await?;
         // The answer acknowledges the publication, so 9 disks must have it.
@@ -59,7 +59,10 @@ impl Gateway {
         } else {
             self.change_key(key, |record| record.find_answer(Some(invocation))).await?.1
         };
-        Ok(answer.and_then(|answer| answer.ok()?.into_published()))
+        match answer {
+            Some(Err(abridged @ KeyError::AlreadyPublished(_))) => Err(abridged.into()),
+            answer => Ok(answer.and_then(|answer| answer.ok()?.into_published())),
+        }
     }
 }
 

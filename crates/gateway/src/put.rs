@@ -7,19 +7,19 @@ use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
-    PublishedObject, WriteConditions, WritePolicy,
+    PublishedObject, WriteConditions,
 };
-use barrow_set_client::{Body, Crc64, VerifiedDigests, report_memory_error};
+use barrow_set_client::{Body, Crc64, Retry, VerifiedDigests, report_memory_error};
 use barrow_types::{
     Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, Timestamp, UploadId,
 };
 use bytes::BytesMut;
 use tokio::time::Instant;
 
-use crate::completion::MAX_EPOCH_ATTEMPTS;
-use crate::located_key::{LocatedKey, repeat_until_outcome_known};
+use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey, repeat_until_outcome_known};
 use crate::manifests::StoredManifest;
 use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
+use crate::policy::PolicyReading;
 use crate::put_rules::PutAttempt;
 use crate::requests::PutRequest;
 use crate::state::Gateway;
@@ -46,6 +46,7 @@ struct Put {
     key: LocatedKey,
     request: PutRequest,
     attempt: PutAttempt,
+    started_at: Instant,
     /// The upload and its first epoch. A request that returns to the queue keeps them.
     unpublished_upload: Option<(UploadId, CompletionEpoch)>,
 }
@@ -62,6 +63,7 @@ impl BodyWrite for Put {
         permit: &Arc<Permit>,
         body: &mut dyn Body,
     ) -> Result<PublishedObject, StoreError> {
+        self.started_at = Instant::now();
         self.attempt.size = body.get_length();
         self.attempt.initiated = self.gateway.environment.get_timestamp();
         if self.attempt.size <= MAX_INLINE_SIZE {
@@ -80,7 +82,14 @@ impl Put {
         let attempt =
             PutAttempt { nonce, initiated: Timestamp(0), gateway: gateway.cluster.node, size: 0 };
         let key = gateway.guess_owner(&request.key, None);
-        Self { gateway: gateway.clone(), key, request, attempt, unpublished_upload: None }
+        Self {
+            gateway: gateway.clone(),
+            key,
+            request,
+            attempt,
+            started_at: Instant::now(),
+            unpublished_upload: None,
+        }
     }
 
     async fn store_inline(
@@ -112,7 +121,6 @@ impl Put {
         permit: &Permit,
         body: &mut dyn Body,
     ) -> Result<PublishedObject, StoreError> {
-        let started = Instant::now();
         let Some((upload_id, epoch)) = self.begin_upload().await? else {
             while body.read_chunk().await?.is_some() {}
             let VerifiedDigests { md5, checksum, .. } = body.finish().await?;
@@ -128,7 +136,7 @@ impl Put {
         // The disks store the manifest meanwhile.
         let policy = gateway.read_policy(key).await?;
         manifest.wait_for_quorum().await?;
-        manifest.wait_for_stragglers(started.elapsed()).await;
+        manifest.wait_for_stragglers(self.started_at.elapsed()).await;
         let receipts = manifest.get_receipts();
         let data = receipts.build_object_data(receipts.get_fence())?;
         let object = summary.into_info(upload_id, attributes.clone(), data);
@@ -180,19 +188,22 @@ impl Put {
     async fn publish_object(
         &mut self,
         mut epoch: CompletionEpoch,
-        mut policy: WritePolicy,
-        object: ObjectInfo,
+        mut policy: PolicyReading,
+        mut object: ObjectInfo,
         receipts: Option<&ManifestReceipts>,
     ) -> Result<PublishedObject, StoreError> {
+        object.modified = policy.get_time(self.started_at);
         let Self { gateway, key, request, unpublished_upload, .. } = self;
         let id = object.upload_id;
-        for _ in 0..MAX_EPOCH_ATTEMPTS {
+        let mut retry =
+            Retry::new(&gateway.environment, "publishing the object", CONTENTION_TIMEOUT);
+        loop {
             let publish = |record: &mut KeyRecord, starts: &StartVector| {
                 let mut object = object.clone();
                 if let Some(receipts) = receipts.filter(|_| record.find_upload(id).is_some()) {
                     object.data = receipts.build_object_data(starts)?;
                 }
-                let result = request.publish_attempt(record, epoch, &object, &policy);
+                let result = request.publish_attempt(record, epoch, &object, &policy.get_policy());
                 // The upload remains after a refusal, and after the answer of another attempt.
                 Ok::<_, StoreError>((result, record.find_upload(id).is_some()))
             };
@@ -203,6 +214,7 @@ impl Put {
             if result != Err(KeyError::EpochEnded) {
                 return result.map_err(convert_error);
             }
+            retry.wait_for_next_attempt(StoreError::Contended).await?;
             // Only the publication evaluates the conditions, since it records the answer.
             let begin = |record: &mut KeyRecord| {
                 record.begin_completion(id, PartListDigest::default(), &WriteConditions::default())
@@ -213,7 +225,6 @@ impl Put {
             }
             policy = gateway.read_policy(key).await?;
         }
-        Err(StoreError::Contended)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Arguments and results of the object operations.
 
-use barrow_protocol::records::{InvocationId, WriteConditions};
+use barrow_protocol::records::{Invocation, WriteConditions};
 use barrow_types::{
     Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest, ObjectAttributes, ObjectKey, PartInfo,
     PartNumber, UploadId,
@@ -11,7 +11,7 @@ pub struct PutRequest {
     pub key: ObjectKey,
     pub attributes: ObjectAttributes,
     pub conditions: WriteConditions,
-    pub invocation: Option<InvocationId>,
+    pub invocation: Option<Invocation>,
     /// If `conditions` fail but the current object has the same content and attributes, the request
     /// succeeds without a change.
     pub accepts_identical_object: bool,

@@ -84,13 +84,12 @@ impl Gateway {
         let creator = Some(creator.into());
         let settings =
             MultipartSettings { bucket_generation, attributes, checksum, creator, created };
-        let initiated = self.environment.get_timestamp();
-        let nonce = UploadId::build_nonce(initiated, self.environment.generate_u64());
+        let nonce = UploadId::build_nonce(created, self.environment.generate_u64());
         let creation = self.place_and_change_key(key, 0, |record| {
             if let Some(upload) = record.find_upload_by_nonce(nonce) {
                 return Ok(upload.id);
             }
-            record.create_upload(key, nonce, initiated, UploadKind::Multipart(settings.clone()))
+            record.create_upload(key, nonce, created, UploadKind::Multipart(settings.clone()))
         });
         Ok(creation.await?.1?)
     }

@@ -1,20 +1,15 @@
 //! Changes of one version of a key, which may have to read the registers of noncurrent versions.
 
-use std::time::Duration;
-
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, AttributeChange, Effect, InvocationId, KeyError, KeyRecord, Version,
-    VersionRecord, VersionSummary, WritePolicy,
+    ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, Version, VersionRecord,
+    VersionSummary, WritePolicy,
 };
+use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, VersionId};
 
-use crate::located_key::LocatedKey;
+use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey};
 use crate::state::Gateway;
-
-/// Each attempt after the first has lost a race against another change of the key.
-const MAX_VIEW_ATTEMPTS: u32 = 16;
-const VIEW_BACKOFF_STEP: Duration = Duration::from_millis(10);
 
 /// What a change of one version does besides its swap.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,10 +29,10 @@ impl Gateway {
         key: &ObjectKey,
         id: Option<VersionId>,
         change: &AttributeChange,
-        invocation: Option<InvocationId>,
+        invocation: Option<Invocation>,
     ) -> Result<Option<VersionId>, StoreError> {
         // An id that a client reuses for another change must not suppress that.
-        let invocation = invocation.map(|it| InvocationId::from_identity(&(it, change)));
+        let invocation = invocation.map(|it| it.with_detail(change));
         let apply = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
             let change_once = |record: &mut KeyRecord| {
                 let label = record.change_attributes(id, change, policy, view)?;
@@ -51,21 +46,6 @@ impl Gateway {
         Ok(self.change_version(key, id, ChangeKind::Attributes, apply).await??)
     }
 
-    /// Like [`Self::confirm_bucket`], for a swap that can make the bucket nonempty.
-    pub(crate) async fn read_policy(&self, key: &LocatedKey) -> Result<WritePolicy, StoreError> {
-        let (bucket, now) = futures::join!(self.confirm_bucket(key), key.set.read_clock());
-        Ok(WritePolicy::new(&bucket?, now?))
-    }
-
-    /// Like [`Self::read_policy`], for any other swap. It does not cancel a DeleteBucket.
-    pub(crate) async fn read_unconfirmed_policy(
-        &self,
-        key: &LocatedKey,
-    ) -> Result<WritePolicy, StoreError> {
-        let (bucket, now) = futures::join!(self.get_key_bucket(key), key.set.read_clock());
-        Ok(WritePolicy::new(&bucket?, now?))
-    }
-
     /// Commits `change` with a view of the registers that it needs for the version `id`.
     pub(crate) async fn change_version<T: Send>(
         &self,
@@ -74,7 +54,8 @@ impl Gateway {
         kind: ChangeKind,
         change: impl Fn(&mut KeyRecord, &WritePolicy, &ArchiveView) -> Result<T, KeyError> + Send + Sync,
     ) -> Result<Result<T, KeyError>, StoreError> {
-        for attempt in 0..MAX_VIEW_ATTEMPTS {
+        let mut retry = Retry::new(&self.environment, "changing the version", CONTENTION_TIMEOUT);
+        loop {
             let (key, mut record) = self.locate_key(name).await?;
             let read_view = async {
                 let mut view = key.set.read_archive(key.register, &mut record, id).await?;
@@ -87,7 +68,7 @@ impl Gateway {
             };
             let (policy, view) = futures::join!(self.read_unconfirmed_policy(&key), read_view);
             let (policy, view) = (&policy?, &view?);
-            let swap = |record: &mut KeyRecord| change(record, policy, view);
+            let swap = |record: &mut KeyRecord| change(record, &policy.get_policy(), view);
             let result = match swap(&mut record) {
                 Err(error) if kind == ChangeKind::Expiry => Err(error),
                 _ if view.target.is_none() && view.newest.is_none() => {
@@ -108,10 +89,8 @@ impl Gateway {
             if !matches!(result, Err(KeyError::ViewOutdated)) {
                 return Ok(result);
             }
-            tokio::time::sleep(self.environment.generate_jitter(VIEW_BACKOFF_STEP * (attempt + 1)))
-                .await;
+            retry.wait_for_next_attempt(StoreError::Contended).await?;
         }
-        Err(StoreError::Contended)
     }
 
     /// Returns the value of [`ArchiveView::newest`], or `None` if that version has just been deleted.

@@ -78,6 +78,13 @@ pub enum StoreError {
     RetryTimeout { operation: String, attempt_count: u32, elapsed: Duration },
     #[error("data changed in the memory of this node before it was stored")]
     DamagedInMemory,
+    #[error(
+        "versioning is suspended, so the write would remove the key's noncurrent null version, and \
+         the access key lacks the overwrite right"
+    )]
+    NullVersionProtected,
+    #[error("a defect in Barrow would have violated an invariant of the {format}: {invariant}")]
+    InvariantViolated { format: String, invariant: String },
 }
 
 impl StoreError {

@@ -8,7 +8,7 @@ use barrow_disk::registers::{IndexRow, ScanStep};
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{ChangeCursor, ChangedUploads, ListChangedUploads};
 use barrow_protocol::records::{
-    ALL_OBJECTS_SCOPE, HeldObject, KeyRecord, VersionRecord, decode_record,
+    ALL_OBJECTS_SCOPE, HeldObject, KeyRecord, ObjectEntryFilter, VersionRecord, decode_record,
 };
 use barrow_types::{RegisterId, UploadRef};
 use bytes::Bytes;
@@ -37,12 +37,7 @@ impl Replica {
         self.read_local_value(upload.get_version_register(), decode_record).await
     }
 
-    /// Returns the current or noncurrent object in any register, if it has one.
-    pub async fn read_local_object(&self, register: RegisterId) -> DiskResult<Option<HeldObject>> {
-        self.read_local_value(register, HeldObject::from_payload).await
-    }
-
-    /// Like [`Self::read_local_object`], and also returns [`HeldObject::list_unflushed`].
+    /// Returns the current or noncurrent object in any register, and [`HeldObject::list_unflushed`].
     pub async fn read_local_objects(
         &self,
         register: RegisterId,
@@ -66,15 +61,22 @@ impl Replica {
 
     /// Shows `visit` the objects in this disk's index, from index key `start` until it returns
     /// `false`. They include the noncurrent ones, and `ObjectName` parses the key of a row.
+    /// The rows of unflushed versions have the register of their key.
     pub async fn scan_objects<S: Send + 'static>(
         &self,
         start: Bytes,
         state: S,
         mut visit: impl FnMut(&mut S, IndexRow) -> bool + Send + 'static,
     ) -> DiskResult<S> {
+        let mut filter = ObjectEntryFilter::default();
         let visit_row = move |state: &mut S, row: IndexRow| {
             let is_object = row.key.starts_with(ALL_OBJECTS_SCOPE.as_bytes());
-            if is_object && visit(state, row) { ScanStep::Next } else { ScanStep::Stop }
+            let is_skipped = !filter.accept_entry(&row.key, &row.summary);
+            if is_object && (is_skipped || visit(state, row)) {
+                ScanStep::Next
+            } else {
+                ScanStep::Stop
+            }
         };
         self.disk.get_registers().scan_index(start, state, visit_row).await
     }

@@ -19,7 +19,9 @@ impl From<StoreError> for S3Error {
             | StoreError::Contended
             | StoreError::RetryTimeout { .. }
             | StoreError::StalePart { .. } => ServiceUnavailable,
-            StoreError::OutcomeUnknown | StoreError::UnreadableRecord { .. } => InternalError,
+            StoreError::OutcomeUnknown
+            | StoreError::InvariantViolated { .. }
+            | StoreError::UnreadableRecord { .. } => InternalError,
             // An old disk can still recover the object, and a 404 would tell a client to forget it.
             StoreError::ObjectLost { .. } => ServiceUnavailable,
             StoreError::DamagedInMemory => ServiceUnavailable,
@@ -37,7 +39,9 @@ impl From<StoreError> for S3Error {
             StoreError::TooManyUploads { .. } | StoreError::SizeMismatch { .. } => InvalidRequest,
             StoreError::ChecksumMismatch => BadDigest,
             StoreError::InvocationReused => InvalidRequest,
-            StoreError::OtherCreator | StoreError::Locked => AccessDenied,
+            StoreError::OtherCreator | StoreError::NullVersionProtected | StoreError::Locked => {
+                AccessDenied
+            }
             StoreError::NoSuchVersion => NoSuchVersion,
             StoreError::DeleteMarker { is_named: false, .. } => NoSuchKey,
             StoreError::DeleteMarker { is_named: true, .. } => MethodNotAllowed,

@@ -10,6 +10,10 @@ impl RequestId {
     pub fn generate() -> Self {
         Self(rand::random())
     }
+
+    pub fn get_nonce(self) -> u32 {
+        self.0 as u32
+    }
 }
 
 impl fmt::Display for RequestId {

@@ -6,14 +6,14 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     ArchiveView, FileRetention, KeyRecord, Version, VersionLabel, VersionRecord, VersionUpdate,
 };
-use barrow_types::{ObjectKey, RegisterId, UploadRef, VersionId};
+use barrow_types::{ObjectKey, RegisterId, Timestamp, UploadRef, VersionId, mark_rare_branch};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::client::SetClient;
 
-/// How long a committed change delays its answer for its flush. Reads do not depend on the flush.
+/// How long a committed change waits for its flush, which keeps a hot key's record small.
 const FLUSH_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl SetClient {
@@ -65,11 +65,27 @@ impl SetClient {
         Ok(version.get_retention())
     }
 
-    /// Flushes all updates in the key's `register`, whose gateway has not.
+    /// Flushes all updates in the key's `register`, whose gateway has not. If one fails, the key's
+    /// record gets the time from which the age of its version counts.
     pub async fn flush_key_record(&self, register: RegisterId) -> Result<(), StoreError> {
         let record: KeyRecord = self.read_durable_register(register).await?;
-        let revisions = self.store_updates(record.get_key(), record.get_updates()).await;
-        self.evict_updates(register, &revisions).await
+        let (key, updates, now) =
+            (record.get_key(), record.get_updates(), self.read_clock().await?);
+        let get_time = |update: &_| record.find_commit_time(update).unwrap_or(now);
+        let (revisions, error) = self.store_updates(key, updates, get_time).await;
+        self.evict_updates(register, &revisions).await?;
+        let Some(error) = error else { return Ok(()) };
+        if self.get_write_version() >= 3
+            && updates.iter().any(|update| record.find_commit_time(update).is_none())
+        {
+            mark_rare_branch!("a key's record dates an update whose flush has failed");
+            let record_time = |latest: &mut KeyRecord| {
+                latest.record_commit_time(record.get_last_revision(), now);
+                Ok(())
+            };
+            self.change_register(register, record_time).await?;
+        }
+        Err(error)
     }
 
     /// Empties the register of a version that its key's record does not know.
@@ -86,7 +102,7 @@ impl SetClient {
     }
 
     /// Flushes `updates`, which 9 members have accepted in the key's `register`. It returns once
-    /// repair and status know the versions, and evicts the updates in the background.
+    /// their own registers have them, and evicts the updates in the background.
     pub(crate) async fn flush_updates(
         &self,
         register: RegisterId,
@@ -95,29 +111,38 @@ impl SetClient {
     ) {
         let (set, (sender, stored)) = (self.clone(), oneshot::channel::<()>());
         self.environment.spawn_task(async move {
-            let revisions = set.store_updates(&key, &updates).await;
+            // The members flush what remains, and report their failures.
+            let Ok(now) = set.read_clock().await else { return };
+            let (revisions, _) = set.store_updates(&key, &updates, |_| now).await;
             drop(sender);
-            // The members flush what remains.
             _ = set.evict_updates(register, &revisions).await;
         });
         _ = timeout(FLUSH_WAIT_TIMEOUT, stored).await;
     }
 
-    /// Returns the revisions of the updates that are now in their own registers.
-    async fn store_updates(&self, key: &ObjectKey, updates: &[VersionUpdate]) -> Vec<u64> {
-        let stores: Vec<_> = updates.iter().map(|update| self.store_update(key, update)).collect();
-        join_all(stores).await.into_iter().flatten().collect()
+    /// Returns the revisions of the updates that are now in their own registers, and the first
+    /// error. `get_time` returns a time of the set at which an update was committed already.
+    async fn store_updates(
+        &self,
+        key: &ObjectKey,
+        updates: &[VersionUpdate],
+        get_time: impl Fn(&VersionUpdate) -> Timestamp,
+    ) -> (Vec<u64>, Option<StoreError>) {
+        let stores: Vec<_> =
+            updates.iter().map(|it| self.store_update(key, it, get_time(it))).collect();
+        let results = join_all(stores).await;
+        (results.iter().flatten().copied().collect(), results.into_iter().find_map(Result::err))
     }
 
     async fn store_update(
         &self,
         key: &ObjectKey,
         update: &VersionUpdate,
+        time: Timestamp,
     ) -> Result<u64, StoreError> {
         let register = UploadRef::new(key, update.label.upload).get_version_register();
-        let now = self.read_clock().await?;
         let apply = |record: &mut VersionRecord| {
-            record.apply_update(key, update, now);
+            record.apply_update(key, update, time);
             Ok(update.revision)
         };
         self.change_register(register, apply).await

@@ -14,18 +14,19 @@ use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
-    Upload, WritePolicy,
+    Upload,
 };
 use barrow_types::{Manifest, ObjectData};
 
 use self::holders::HolderSearch;
 use crate::located_key::LocatedKey;
 use crate::manifests::StoredManifest;
+use crate::policy::PolicyReading;
 use crate::requests::CompleteRequest;
 use crate::state::Gateway;
 
 /// How many epochs one request may run or wait for.
-pub(crate) const MAX_EPOCH_ATTEMPTS: usize = 6;
+const MAX_EPOCH_ATTEMPTS: usize = 6;
 
 impl Gateway {
     /// Publishes an upload. The work continues if the caller drops the future, so that the retry
@@ -132,7 +133,7 @@ impl Completion {
 
         let (summary, mut manifest) = self.store_manifest(settings).await?;
         manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
-        let policy = &WritePolicy::new(&bucket, key.set.read_clock().await?);
+        let policy = PolicyReading::read_policy(key, async { Ok(bucket) }).await?;
         let receipts = manifest.get_receipts();
         let publish = |record: &mut KeyRecord, starts: &StartVector| {
             // If too many holders have started again, the next epoch takes a new inventory.
@@ -143,7 +144,7 @@ impl Completion {
                 self.digest,
                 object,
                 conditions,
-                policy,
+                &policy.get_policy(),
             )?)
         };
         let published = key.change_record_with_fence(Some(receipts.get_fence()), publish).await??;

@@ -31,8 +31,10 @@ impl PutRequest {
         if let Some(upload) = record.find_upload_by_nonce(nonce) {
             return Ok(Some((upload.id, upload.epoch)));
         }
-        if let Some(answer) = record.find_answer(self.invocation) {
-            return answer.map(|_| None);
+        match record.find_answer(self.invocation) {
+            Some(Ok(_) | Err(KeyError::AlreadyPublished(_))) => return Ok(None),
+            Some(Err(refusal)) => return Err(refusal),
+            None => {}
         }
         match record.begin_put(&self.key, nonce, initiated, gateway, &self.conditions) {
             Ok(upload) => Ok(Some(upload)),
@@ -95,7 +97,13 @@ impl PutRequest {
             }
             result => result.map(Effect::Published),
         });
-        keep_if_equal(answer?.into_published()).ok_or(KeyError::InvocationReused)
+        let published = match answer {
+            Err(KeyError::AlreadyPublished(content)) => {
+                (content == body.etag.into()).then(|| body.clone())
+            }
+            answer => keep_if_equal(answer?.into_published()),
+        };
+        published.ok_or(KeyError::InvocationReused)
     }
 
     /// Returns the current object if the request accepts it, provided that the contents are equal.

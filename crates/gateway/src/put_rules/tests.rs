@@ -1,8 +1,8 @@
 //! Interleavings of the attempts of PutObjects and deletions on one record.
 
 use barrow_protocol::records::{
-    CompletionEpoch, ETagPattern, INVOCATION_LOG_LENGTH, InvocationId, KeyError, KeyRecord,
-    PublishedObject, WriteConditions,
+    Attempt, CompletionEpoch, ETagPattern, Invocation, KeyError, KeyRecord, MAX_ANSWER_COUNT,
+    PublishedObject, WriteConditions, WritePolicy,
 };
 use barrow_types::{ETag, NodeId, ObjectData, ObjectKey, Timestamp, UploadId};
 
@@ -14,7 +14,10 @@ fn create_request(invocation: Option<u64>) -> PutRequest {
         key: ObjectKey::new("bucket", "key"),
         attributes: Default::default(),
         conditions: WriteConditions::default(),
-        invocation: invocation.as_ref().map(InvocationId::from_identity),
+        invocation: invocation.map(|id| Invocation {
+            attempt: Some(Attempt::new(None, Timestamp(0), 0)),
+            ..Invocation::from_identity(&id)
+        }),
         accepts_identical_object: false,
     }
 }
@@ -55,7 +58,12 @@ fn finish_put(record: &mut KeyRecord, put: StartedPut) -> Result<PublishedObject
     let Some((id, epoch)) = upload else { return request.confirm_repeat(record, &body) };
     let data = ObjectData::Inline(Default::default());
     let object = body.into_info(id, request.attributes.clone(), data);
-    request.publish_attempt(record, epoch, &object, &Default::default())
+    request.publish_attempt(
+        record,
+        epoch,
+        &object,
+        &WritePolicy { now: Timestamp(60_000), ..Default::default() },
+    )
 }
 
 fn run_put(
@@ -88,13 +96,14 @@ fn attempt_that_began_before_its_retry_does_not_replace_a_later_write() -> Resul
 fn key_remembers_its_last_invocations() -> Result<(), KeyError> {
     let (record, request) = (&mut KeyRecord::default(), &create_request(Some(0)));
     let answer = run_put(record, request, 1, 0)?;
-    for index in 1..INVOCATION_LOG_LENGTH as u64 {
+    for index in 1..MAX_ANSWER_COUNT as u64 {
         run_put(record, &create_request(Some(index)), 2, index)?;
+        assert_eq!(run_put(record, request, 1, 0).as_ref(), Ok(&answer));
     }
-    assert_eq!(run_put(record, request, 1, 100), Ok(answer));
+    assert_eq!(run_put(record, request, 3, 0), Err(KeyError::InvocationReused));
     assert_eq!(get_content(record), Some(2));
 
-    run_put(record, &create_request(Some(101)), 2, 101)?;
+    run_put(record, &create_request(Some(5000)), 2, 5000)?;
     assert_eq!(record.find_answer(request.invocation), None);
     Ok(())
 }
@@ -140,11 +149,21 @@ fn identical_object_is_accepted_only_while_it_is_current() -> Result<(), KeyErro
 }
 
 #[test]
-fn modification_time_is_the_initiation_but_never_decreases() -> Result<(), KeyError> {
+fn modification_time_is_the_initiation_or_the_next_second() -> Result<(), KeyError> {
     let (record, request) = (&mut KeyRecord::default(), &create_request(None));
     let early = begin_put(record, request, 1, 10)?;
     assert_eq!(run_put(record, request, 2, 20)?.modified, Timestamp(20));
-    assert_eq!(finish_put(record, early)?.modified, Timestamp(20));
+    assert_eq!(finish_put(record, early)?.modified, Timestamp(1000));
     assert_eq!(get_content(record), Some(1));
+    Ok(())
+}
+
+#[test]
+fn object_is_later_than_a_deleted_predecessor() -> Result<(), KeyError> {
+    let (record, request) = (&mut KeyRecord::default(), &create_request(None));
+    let early = begin_put(record, request, 1, 10)?;
+    run_put(record, request, 2, 3500)?;
+    record.delete_object(&WriteConditions::default())?;
+    assert_eq!(finish_put(record, early)?.modified, Timestamp(4000));
     Ok(())
 }

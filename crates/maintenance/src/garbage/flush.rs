@@ -8,15 +8,17 @@ use barrow_disk::DiskResult;
 use barrow_protocol::records::UNFLUSHED_SCOPE;
 use barrow_protocol::selection::Selection;
 use barrow_replica::scan_names;
-use barrow_types::RegisterId;
+use barrow_set_client::Worker;
+use barrow_types::{Limit, RegisterId};
 use bytes::Bytes;
 use tokio::time::sleep;
 
 use super::SweepError;
 use crate::maintained::MaintainedReplica;
 
-/// Repair does not know a noncurrent version until it is flushed, so this is short.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(3);
+/// A run ends after this many failures, because on a full set every flush fails.
+const MAX_FAILURE_COUNT: Limit<usize> = Limit::new(64, 1);
 
 /// A key's register and the encoded revision of its oldest update.
 type Unflushed = BTreeSet<(RegisterId, Bytes)>;
@@ -27,7 +29,7 @@ impl MaintainedReplica {
         loop {
             sleep(FLUSH_INTERVAL + self.environment.generate_jitter(FLUSH_INTERVAL)).await;
             if self.is_serving() {
-                worker.record_run(self.flush_abandoned_updates(&mut previous).await);
+                worker.record_run(self.flush_abandoned_updates(&worker, &mut previous).await);
             }
         }
     }
@@ -43,11 +45,23 @@ impl MaintainedReplica {
     }
 
     /// An update is abandoned if the `previous` scan found it too.
-    async fn flush_abandoned_updates(&self, previous: &mut Unflushed) -> Result<(), SweepError> {
+    async fn flush_abandoned_updates(
+        &self,
+        worker: &Worker,
+        previous: &mut Unflushed,
+    ) -> Result<(), SweepError> {
         let earlier = std::mem::replace(previous, self.list_unflushed().await?);
-        for &(register, _) in earlier.intersection(previous) {
-            self.set.flush_key_record(register).await?;
+        let mut registers: Vec<_> = earlier.intersection(previous).map(|&(id, _)| id).collect();
+        // Each run starts elsewhere, so that keys whose flush keeps failing starve no others.
+        let start_index = (self.environment.generate_u64() as usize).checked_rem(registers.len());
+        registers.rotate_left(start_index.unwrap_or(0));
+        let mut errors = Vec::new();
+        for register in registers {
+            errors.extend(worker.track_step(self.set.flush_key_record(register)).await.err());
+            if errors.len() >= MAX_FAILURE_COUNT.get() {
+                break;
+            }
         }
-        Ok(())
+        errors.pop().map_or(Ok(()), |error| Err(error.into()))
     }
 }

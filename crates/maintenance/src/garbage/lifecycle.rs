@@ -14,18 +14,19 @@ use barrow_protocol::records::{
     ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ALL_UPLOADS_SCOPE, BucketInfo, DeleteRequest,
     ExpectedVersion, Expirable, HistorySummary, KeyRecord, LifecycleRule, ObjectSummary,
     VersionLabel, VersionSummary, WritePolicy, decode_summary, format_history_scope,
-    format_object_scope, format_upload_scope, format_version_scope, parse_indexed_key,
+    format_object_scope, format_unflushed_scope, format_upload_scope, format_version_scope,
+    parse_indexed_key,
 };
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::scan_names;
-use barrow_types::{ObjectKey, RegisterId, Timestamp, UploadId, UploadRef};
+use barrow_types::{Limit, ObjectKey, RegisterId, Timestamp, UploadId, UploadRef};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::{AuditedDeletion, SweepError};
 use crate::maintained::MaintainedReplica;
 
-const PAGE_LENGTH: usize = 1024;
+const PAGE_LENGTH: Limit<usize> = Limit::new(1024, 2);
 const EXPIRY_CONCURRENCY: usize = 8;
 
 /// The index entries in which rules find something to expire, in the order in which they must.
@@ -33,18 +34,21 @@ const EXPIRY_CONCURRENCY: usize = 8;
 enum Scope {
     Objects,
     Versions,
+    UnflushedVersions,
     Histories,
     Uploads,
 }
 
 impl Scope {
-    const ALL: [Self; 4] = [Self::Objects, Self::Versions, Self::Histories, Self::Uploads];
+    const ALL: [Self; 5] =
+        [Self::Objects, Self::Versions, Self::UnflushedVersions, Self::Histories, Self::Uploads];
 
     /// Returns `None` if `rule` expires nothing in this scope.
     fn format_prefix(self, bucket: &str, rule: &LifecycleRule) -> Option<String> {
         match self {
             Self::Objects => rule.expiration.map(|_| format_object_scope(bucket)),
             Self::Versions => rule.noncurrent_days.map(|_| format_version_scope(bucket)),
+            Self::UnflushedVersions => rule.noncurrent_days.map(|_| format_unflushed_scope(bucket)),
             Self::Histories => rule.expiration.map(|_| format_history_scope(bucket)),
             Self::Uploads => rule.incomplete_upload_days.map(|_| format_upload_scope(bucket)),
         }
@@ -108,7 +112,7 @@ impl MaintainedReplica {
             let now = self.set.read_clock().await?;
             let registers = self.disk.get_registers();
             let DiskScan { rows, end } =
-                scan_names(registers, &selection, start, PAGE_LENGTH).await?;
+                scan_names(registers, &selection, start, PAGE_LENGTH.get()).await?;
             let expire_row = |row: IndexRow| {
                 let key = ObjectKey::new(bucket, parse_indexed_key(&row.key[prefix.len()..]));
                 async move {
@@ -165,6 +169,15 @@ impl MaintainedReplica {
                     let item = Expirable::NoncurrentVersion(start);
                     candidates.push(expire_version(item, label, replaced));
                 }
+            }
+            Scope::UnflushedVersions => {
+                let record = self.read_local_record(row.register).await?;
+                candidates.extend(record.get_updates().iter().filter_map(|update| {
+                    let replaced = update.version.as_ref()?.replaced?;
+                    let start = record.find_commit_time(update)?.max(replaced);
+                    let item = Expirable::NoncurrentVersion(start);
+                    Some(expire_version(item, update.label, Some(replaced)))
+                }));
             }
             Scope::Histories => {
                 let HistorySummary { current, noncurrent_count, .. } =

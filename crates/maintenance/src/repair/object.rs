@@ -7,7 +7,8 @@ use barrow_protocol::records::{HeldObject, ManifestReceipts};
 use barrow_set_client::Rebuild;
 use barrow_types::encoding::Versioned;
 use barrow_types::{
-    Manifest, MemberSet, ObjectData, PartInfo, PartNumber, RegisterId, UploadRef, WRITE_QUORUM,
+    Manifest, MemberSet, ObjectData, ObjectInfo, PartInfo, PartNumber, RegisterId, UploadRef,
+    WRITE_QUORUM,
 };
 use futures::{StreamExt, stream};
 
@@ -37,32 +38,40 @@ pub enum Outcome {
 
 pub struct ObjectRepair<'a> {
     round: &'a Round<'a>,
-    /// That of the key or, for a noncurrent version, its own.
+    /// That of the key or, for a flushed noncurrent version, its own.
     register: RegisterId,
     upload: UploadRef,
+    /// A member that lacks any object of a register is reported to lack all of them.
+    shares_register: bool,
 }
 
 impl<'a> ObjectRepair<'a> {
-    /// Acts on the local copy of the register. If that is outdated, the register refuses the new
-    /// holder and garbage collection removes the files.
+    /// Repairs every object in the local copy of the register. If that is outdated, the register
+    /// refuses the new holder and garbage collection removes the files.
     pub(crate) async fn repair_object(
         round: &'a Round<'a>,
         register: RegisterId,
     ) -> Result<Outcome, RepairError> {
-        let Round { replica, .. } = round;
-        let Some(HeldObject { upload, object, .. }) = replica.read_local_object(register).await?
-        else {
-            return Ok(Outcome::Finished);
-        };
+        let (held, unflushed) = round.replica.read_local_objects(register).await?;
+        let shares_register = held.iter().len() + unflushed.len() > 1;
+        let mut combined = Ok(Outcome::Finished);
+        for HeldObject { upload, object, .. } in held.into_iter().chain(unflushed) {
+            let result =
+                Self { round, register, upload, shares_register }.repair_files(&object).await;
+            combined = combine_results(combined, result);
+        }
+        combined
+    }
+
+    async fn repair_files(&self, object: &ObjectInfo) -> Result<Outcome, RepairError> {
+        let Self { round: Round { replica, .. }, register, upload, .. } = *self;
         let ObjectData::Sharded { manifest: hash, holders, .. } = &object.data else {
             return Ok(Outcome::Finished);
         };
 
         let encoded_manifest = replica.set.fetch_encoded_manifest(upload, *hash).await?;
         let manifest = Manifest::from_bytes(&encoded_manifest).map_err(StoreError::from)?;
-        if (Self { round, register, upload }).rebuild_missing_shards(&manifest).await?
-            == Outcome::Unfinished
-        {
+        if self.rebuild_missing_shards(&manifest).await? == Outcome::Unfinished {
             return Ok(Outcome::Unfinished);
         }
         replica.disk.store_manifest(upload, encoded_manifest).await?;
@@ -95,7 +104,7 @@ impl<'a> ObjectRepair<'a> {
             .buffer_unordered(PART_CONCURRENCY);
         let mut combined = Ok(Outcome::Finished);
         while let Some(result) = results.next().await {
-            combined = combined.and_then(|outcome| Ok(outcome.max(result?)));
+            combined = combine_results(combined, result);
         }
         combined
     }
@@ -121,7 +130,10 @@ impl<'a> ObjectRepair<'a> {
             return Ok(Outcome::Unfinished);
         }
         let own = MemberSet::from_iter([replica.member]);
-        let holders = scan.lock().get_sources(self.register) - own;
+        let holders = match self.shares_register {
+            true => scan.lock().live - own,
+            false => scan.lock().get_sources(self.register) - own,
+        };
         let lacking_peers = scan.lock().live - holders - own;
         let rebuild = Rebuild {
             // A shared rebuild runs at the speed of its slowest target.
@@ -140,6 +152,13 @@ impl<'a> ObjectRepair<'a> {
             Err(source) => Err(RepairError::Unreadable { number: part.number, source }),
         }
     }
+}
+
+fn combine_results(
+    first: Result<Outcome, RepairError>,
+    second: Result<Outcome, RepairError>,
+) -> Result<Outcome, RepairError> {
+    Ok(first?.max(second?))
 }
 
 fn get_shard_length(part: &PartInfo) -> u64 {

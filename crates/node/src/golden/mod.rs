@@ -14,11 +14,11 @@ use barrow_protocol::envelope::{
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
-    BucketCopy, BucketRecord, ExpansionRecord, KeyRecord, REVOCATIONS_REGISTER, RegisterRecord,
-    RevocationRecord, VersionRecord, encode_record,
+    BucketCopy, BucketRecord, ExpansionRecord, KeyRecord, KeyRecordV2, REVOCATIONS_REGISTER,
+    RegisterRecord, RevocationRecord, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
-use barrow_types::version::NEWEST_VERSION;
+use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
 use barrow_types::{Manifest, RegisterId, SetId, UploadRef};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -67,6 +67,16 @@ impl Digests {
         self.add_format(format!("register {} {}", R::FORMAT_NAME, R::FORMAT_VERSION), encode);
     }
 
+    /// Covers what `R` reads as `Released` and writes again before the cluster version has risen.
+    fn add_released_register<Released: Versioned + Clone + Into<R>, R: RegisterRecord>(&mut self) {
+        let encode =
+            |it: &Released| encode_value(&it.clone().into().encode_payload(OLDEST_VERSION));
+        self.add_format(
+            format!("register {} {}", R::FORMAT_NAME, Released::FORMAT_VERSION),
+            encode,
+        );
+    }
+
     fn add_register_id<T: DeserializeOwned>(&mut self, name: &str, get_id: fn(&T) -> RegisterId) {
         self.add_format(format!("register id of {name}"), |input| encode_value(&get_id(input)));
     }
@@ -109,6 +119,7 @@ fn formats_match_the_golden_file() {
     digests.add_register::<BucketRecord>();
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<KeyRecord>();
+    digests.add_released_register::<KeyRecordV2, KeyRecord>();
     digests.add_register::<RevocationRecord>();
     digests.add_register::<VersionRecord>();
 

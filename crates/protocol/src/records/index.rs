@@ -8,7 +8,7 @@
 //! | `o` bucket `/` key | [`ObjectSummary`] |
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
 
-use barrow_consensus::IndexEntry;
+use barrow_consensus::{IndexEntry, Payload};
 use barrow_types::encoding::Versioned;
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ETag, ObjectInfo, ObjectKey, SetId, Timestamp, UploadId,
@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use super::bucket::{BucketCopy, BucketGeneration, BucketInfo, BucketRecord};
 use super::demand::SpaceDemand;
+use super::invariants::Invariants;
 use super::key::{CompletionEpoch, KeyRecord, Upload};
-use super::register::RegisterRecord;
+use super::register::{RegisterRecord, encode_record};
 use super::summary::{IndexedUploads, encode_summary};
 use super::version::VersionLabel;
 
@@ -72,8 +73,9 @@ impl ObjectSummary {
     }
 }
 
-impl RegisterRecord for KeyRecord {
-    fn get_index_entries(&self) -> Vec<IndexEntry> {
+impl KeyRecord {
+    /// Returns the index entries that cluster version 2 has too.
+    fn list_basic_entries(&self) -> Vec<IndexEntry> {
         let ObjectKey { bucket, key } = self.get_key();
         let mut entries: Vec<_> = self.list_history_entries().collect();
         if let home @ Some(_) = self.get_claimed_home() {
@@ -92,9 +94,30 @@ impl RegisterRecord for KeyRecord {
         }
         entries
     }
+}
+
+impl RegisterRecord for KeyRecord {
+    fn get_index_entries(&self) -> Vec<IndexEntry> {
+        let mut entries = self.list_basic_entries();
+        entries.extend(self.list_update_entries());
+        entries
+    }
 
     fn get_space_demand(&self, previous: &Self) -> SpaceDemand {
         SpaceDemand::from_key_change(previous, self)
+    }
+
+    fn check_transition(&self, previous: &Self) -> Invariants {
+        self.check_invariants(previous)
+    }
+
+    fn encode_payload(&self, write_version: u16) -> Payload {
+        if write_version < 3
+            && let Some(record) = self.to_v2()
+        {
+            return Payload { body: record.to_bytes(), index_entries: self.list_basic_entries() };
+        }
+        encode_record(self)
     }
 }
 

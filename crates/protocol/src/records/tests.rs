@@ -1,19 +1,26 @@
 //! Tests of the state machines. The model check explores their interleavings.
 
 use barrow_types::{
-    ETag, ManifestHash, NodeId, ObjectData, ObjectInfo, ObjectKey, SetId, Timestamp, UploadId,
+    ETag, Holders, Incarnation, ManifestHash, NodeId, ObjectData, ObjectInfo, ObjectKey, Retention,
+    RetentionMode, SetId, Timestamp, UploadId,
 };
 
 use super::bucket::{BucketChange, BucketCopy, BucketRecord};
 use super::conditions::{ETagPattern, WriteConditions};
 use super::key::{
-    FileRetention, Forward, Generation, KeyError, KeyRecord, MAX_UPLOADS_PER_KEY,
-    MultipartSettings, Ownership, PartListDigest, PublishedObject, Transfer, UploadKind,
+    FileRetention, Forward, Generation, KeyError, KeyRecord, MAX_COMPLETION_COUNT,
+    MAX_UPLOADS_PER_KEY, MultipartSettings, Ownership, PartListDigest, PublishedObject, Transfer,
+    UploadKind,
+};
+use super::{
+    ANSWER_LIFETIME, ObjectEntryFilter, RegisterRecord, VersionRecord, VersioningStatus,
+    WritePolicy,
 };
 
 const DIGEST: PartListDigest = PartListDigest([1; 32]);
 const OTHER_DIGEST: PartListDigest = PartListDigest([2; 32]);
-const ALWAYS: &WriteConditions = &WriteConditions { if_match: None, if_none_match: None };
+const ALWAYS: &WriteConditions =
+    &WriteConditions { if_match: None, if_none_match: None, protects_null_version: false };
 
 fn create_upload(record: &mut KeyRecord) -> Result<UploadId, KeyError> {
     let kind = UploadKind::Multipart(MultipartSettings::default());
@@ -22,7 +29,11 @@ fn create_upload(record: &mut KeyRecord) -> Result<UploadId, KeyError> {
 
 fn create_object(upload_id: UploadId, manifest_byte: u8) -> ObjectInfo {
     let manifest = ManifestHash([manifest_byte; 32]);
-    let data = ObjectData::Sharded { set: SetId(0), manifest, holders: Box::default() };
+    let data = ObjectData::Sharded {
+        set: SetId(0),
+        manifest,
+        holders: Box::new(Holders([Some(Incarnation(1)); 12])),
+    };
     let etag = ETag { md5: [0; 16], part_count: Some(1) };
     let summary =
         PublishedObject { size: 1, etag, checksum: None, modified: Timestamp(0), version: None };
@@ -87,7 +98,7 @@ fn ended_epoch_cannot_publish() -> Result<(), KeyError> {
 
 #[test]
 fn conditions_are_decided_at_publication() -> Result<(), KeyError> {
-    let if_absent = WriteConditions { if_match: None, if_none_match: Some(ETagPattern::Any) };
+    let if_absent = WriteConditions { if_none_match: Some(ETagPattern::Any), ..Default::default() };
     let mut record = KeyRecord::default();
     let id = create_upload(&mut record)?;
     record.begin_completion(id, DIGEST, &if_absent)?;
@@ -103,11 +114,101 @@ fn conditions_are_decided_at_publication() -> Result<(), KeyError> {
 fn forgotten_completion_is_not_reported_as_a_failure() -> Result<(), KeyError> {
     let mut record = KeyRecord::default();
     let first = complete_new_upload(&mut record)?;
-    for _ in 0..100 {
+    for _ in 0..MAX_COMPLETION_COUNT {
         complete_new_upload(&mut record)?;
     }
     assert_eq!(record.get_outcome(first, DIGEST), Err(KeyError::OutcomeForgotten));
     Ok(())
+}
+
+/// Publishes a multipart upload whose object `edit` has changed.
+fn publish_with(
+    record: &mut KeyRecord,
+    policy: &WritePolicy,
+    edit: impl FnOnce(&mut ObjectInfo),
+) -> UploadId {
+    let id = create_upload(record).unwrap();
+    record.begin_completion(id, DIGEST, ALWAYS).unwrap();
+    let mut object = create_object(id, 1);
+    edit(&mut object);
+    record.publish_version(1, DIGEST, object, ALWAYS, policy).unwrap();
+    id
+}
+
+#[test]
+fn completion_is_remembered_for_its_lifetime() {
+    let mut record = KeyRecord::default();
+    let first = publish_with(&mut record, &WritePolicy::default(), |_| ());
+    for (extra_ms, is_remembered) in [(0, true), (1, false)] {
+        let now = Timestamp(ANSWER_LIFETIME.as_millis() as u64 + extra_ms);
+        for _ in 0..100 {
+            publish_with(&mut record, &WritePolicy { now, ..Default::default() }, |_| ());
+        }
+        assert_eq!(record.get_outcome(first, DIGEST).is_ok(), is_remembered);
+    }
+}
+
+#[test]
+fn transitions_that_violate_an_invariant_are_detected() -> Result<(), KeyError> {
+    let mut open = KeyRecord::default();
+    let id = create_upload(&mut open)?;
+    let mut aborted = open.clone();
+    aborted.abort_upload(id)?;
+    assert_eq!(aborted.check_transition(&open), Ok(()));
+    assert_eq!(open.check_transition(&aborted), Err("an ended upload stays ended"));
+    assert_eq!(KeyRecord::default().check_transition(&open), Err("upload numbers only rise"));
+
+    let mut invited = KeyRecord::default();
+    invited.invite_key(open.get_key(), SetId(0), Generation(1));
+    create_upload(&mut invited)?;
+    let violation = invited.check_transition(&KeyRecord::default());
+    assert_eq!(violation, Err("only the owner has versions or uploads"));
+
+    // No bucket has this policy, under which a write replaces a locked object.
+    let policy = &WritePolicy { has_object_lock: true, ..Default::default() };
+    let check_replacement = |edit: fn(&mut ObjectInfo)| {
+        let mut previous = KeyRecord::default();
+        publish_with(&mut previous, policy, edit);
+        let mut record = previous.clone();
+        publish_with(&mut record, policy, edit);
+        record.check_transition(&previous)
+    };
+    assert_eq!(check_replacement(|_| ()), Ok(()));
+    let violation = check_replacement(|object| object.attributes.lock.legal_hold = Some(true));
+    assert_eq!(violation, Err("a version with a legal hold is not removed"));
+    let violation = check_replacement(|object| {
+        let retention = Retention { mode: RetentionMode::Compliance, until: Timestamp(1000) };
+        object.attributes.lock.retention = Some(retention);
+    });
+    assert_eq!(violation, Err("a compliance retention lasts until its date"));
+    let violation = check_replacement(|object| {
+        if let ObjectData::Sharded { holders, .. } = &mut object.data {
+            holders.0[..4].fill(None);
+        }
+    });
+    assert_eq!(violation, Err("a published object has 9 holders"));
+    Ok(())
+}
+
+#[test]
+fn noncurrent_object_has_one_index_entry_at_every_step_of_its_flush() {
+    let count_objects = |key: &KeyRecord, version: &VersionRecord| {
+        let mut entries = [key.get_index_entries(), version.get_index_entries()].concat();
+        entries.retain(|entry| entry.key.starts_with(b"o"));
+        entries.sort_by_key(|entry| entry.key.clone());
+        let mut filter = ObjectEntryFilter::default();
+        entries.iter().filter(|entry| filter.accept_entry(&entry.key, &entry.summary)).count()
+    };
+    let (mut key, mut version, mut policy) = <(KeyRecord, VersionRecord, WritePolicy)>::default();
+    policy.state.versioning.status = VersioningStatus::Enabled;
+    publish_with(&mut key, &policy, |_| ());
+    publish_with(&mut key, &policy, |_| ());
+    assert_eq!(count_objects(&key, &version), 2);
+    let update = key.get_updates()[0].clone();
+    version.apply_update(key.get_key(), &update, policy.now);
+    assert_eq!(count_objects(&key, &version), 2);
+    key.evict_update(update.revision);
+    assert_eq!(count_objects(&key, &version), 2);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::settings::OWNERSHIPS;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::document::parse_document;
-use crate::protocol::invocation::compute_bucket_invocation_id;
+use crate::protocol::invocation::compute_bucket_invocation;
 use crate::protocol::query::parse_count;
 use crate::protocol::tags::{MAX_BUCKET_TAG_COUNT, Tags, parse_tag_set};
 use crate::protocol::target::check_bucket_name;
@@ -121,7 +121,7 @@ pub async fn head_bucket(request: &Request) -> Result<Response> {
 }
 
 pub async fn delete_bucket(request: &Request) -> Result<Response> {
-    let invocation = compute_bucket_invocation_id(&request.access_key.id, &request.head, &[]);
+    let invocation = compute_bucket_invocation(request, &[]);
     request.get_gateway().delete_bucket(&request.target.bucket, invocation).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }

@@ -26,7 +26,7 @@ use crate::protocol::checksum::{ALGORITHM_HEADER, ChecksumFields, parse_algorith
 use crate::protocol::conditions::{
     ReadDecision, evaluate_read_conditions, format_etag, format_part_etag,
 };
-use crate::protocol::invocation::compute_invocation_id;
+use crate::protocol::invocation::compute_invocation;
 use crate::protocol::range::resolve_copy_range;
 use crate::protocol::target::parse_path;
 use crate::protocol::time::format_iso_date;
@@ -77,7 +77,7 @@ pub async fn copy_part(request: Request) -> Result<Response> {
 }
 
 async fn run_object_copy(request: Request, signals: &CopySignals) -> Result<Document> {
-    let invocation = compute_invocation_id(&request.access_key.id, &request.head, None);
+    let invocation = compute_invocation(&request, None);
     let (object, source_version) = match (copy_source(&request, signals).await, invocation) {
         // The source may have changed or gone since an earlier attempt copied it.
         (Err(error), Some(invocation)) if error.get_status().is_client_error() => {
@@ -87,7 +87,7 @@ async fn run_object_copy(request: Request, signals: &CopySignals) -> Result<Docu
         (result, _) => result?,
     };
     let mut xml = XmlWriter::new("CopyObjectResult");
-    xml.add_element("LastModified", format_iso_date(object.modified));
+    xml.add_element("LastModified", format_iso_date(request.get_visible_date(object.modified)));
     xml.add_element("ETag", format_etag(object.etag));
     ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);
     let version = omit_null_version(object.version);

@@ -16,7 +16,7 @@ use crate::operations::keep_alive::respond_with_keep_alive;
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
 use crate::protocol::document::{Element, parse_document};
-use crate::protocol::invocation::compute_invocation_id;
+use crate::protocol::invocation::compute_invocation;
 use crate::protocol::target::check_key_length;
 use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER, parse_version_id};
 use crate::protocol::xml::XmlWriter;
@@ -132,7 +132,7 @@ async fn delete_listed_object(request: &Request, object: &ObjectElement) -> Resu
     }
     let key = ObjectKey::new(&request.target.bucket, &object.key);
     let if_match = object.etag.as_deref().map(parse_etag_pattern);
-    let conditions = WriteConditions { if_match, if_none_match: None };
+    let conditions = WriteConditions { if_match, ..Default::default() };
     delete_key(request, &key, version, conditions).await
 }
 
@@ -142,7 +142,7 @@ async fn delete_key(
     version: Option<VersionId>,
     conditions: WriteConditions,
 ) -> Result<Deletion> {
-    let invocation = compute_invocation_id(&request.access_key.id, &request.head, version);
+    let invocation = compute_invocation(request, version);
     let version = authorize_deletion(request, key, version).await?;
     authorize_conditions(request, key, &conditions)?;
     let bypasses_governance = parse_bypass(request, key)?;

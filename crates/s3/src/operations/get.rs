@@ -51,7 +51,7 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     let object = &opened.info;
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
-    response.set_header(LAST_MODIFIED, format_http_date(object.modified));
+    response.set_header(LAST_MODIFIED, format_http_date(request.get_visible_date(object.modified)));
     response.set_optional_header(VERSION_HEADER, opened.version);
     add_stored_headers(&object.attributes.headers, &request.query, response.headers_mut())?;
     if evaluate_read_conditions(&request.head.headers, "", object)? == ReadDecision::NotModified {
@@ -195,7 +195,7 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
         }
     }
     let mut response = respond_with_xml(xml);
-    response.set_header(LAST_MODIFIED, format_http_date(object.modified));
+    response.set_header(LAST_MODIFIED, format_http_date(request.get_visible_date(object.modified)));
     response.set_optional_header(VERSION_HEADER, opened.version);
     Ok(response)
 }

@@ -40,7 +40,7 @@ pub async fn list_objects(request: &Request) -> Result<Response> {
         &page,
         |_| "Contents",
         |xml, object| {
-            add_object_elements(xml, object);
+            add_object_elements(request, xml, object);
             xml.add_account("Owner");
         },
     );
@@ -75,7 +75,7 @@ pub async fn list_objects_v2(request: &Request) -> Result<Response> {
         &page,
         |_| "Contents",
         |xml, object| {
-            add_object_elements(xml, object);
+            add_object_elements(request, xml, object);
             if includes_owner {
                 xml.add_account("Owner");
             }
@@ -219,8 +219,8 @@ fn get_continuation_entry<T>(page: &ListPage<T>) -> Option<&ListEntry<T>> {
     page.entries.last().filter(|_| page.is_truncated)
 }
 
-fn add_object_elements(xml: &mut XmlWriter, object: &ObjectSummary) {
-    xml.add_element("LastModified", format_iso_date(object.modified));
+fn add_object_elements(request: &Request, xml: &mut XmlWriter, object: &ObjectSummary) {
+    xml.add_element("LastModified", format_iso_date(request.get_visible_date(object.modified)));
     add_content_elements(xml, object);
 }
 

@@ -12,7 +12,7 @@ use crate::payload::{Payload, UploadSource};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::ChecksumFields;
 use crate::protocol::conditions::{format_etag, parse_write_conditions};
-use crate::protocol::invocation::compute_invocation_id;
+use crate::protocol::invocation::compute_invocation;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::request::Request;
 use crate::response::{Response, ResponseExt};
@@ -30,6 +30,7 @@ impl WriteGuard {
         let mut conditions = parse_write_conditions(&request.head.headers)?;
         authorize_conditions(request, &request.target, &conditions)?;
         let denial = request.require_right(&request.target, Right::Overwrite).err();
+        conditions.protects_null_version = denial.is_some();
         let denial = denial.filter(|_| conditions.if_none_match != Some(ETagPattern::Any));
         if denial.is_some() {
             conditions.if_none_match = Some(ETagPattern::Any);
@@ -49,7 +50,9 @@ pub fn authorize_conditions(
     conditions: &WriteConditions,
 ) -> Result<()> {
     match conditions {
-        WriteConditions { if_match: None, if_none_match: None | Some(ETagPattern::Any) } => Ok(()),
+        WriteConditions {
+            if_match: None, if_none_match: None | Some(ETagPattern::Any), ..
+        } => Ok(()),
         _ => request.require_right(key, Right::Read),
     }
 }
@@ -74,7 +77,7 @@ pub async fn store_object(
     mut source: UploadSource<'_>,
 ) -> Result<PublishedObject> {
     let (key, conditions) = (request.target.clone(), guard.conditions.clone());
-    let invocation = compute_invocation_id(&request.access_key.id, &request.head, None);
+    let invocation = compute_invocation(request, None);
     // A key that cannot overwrite or read has no other way to learn that its first attempt succeeded.
     let accepts_identical_object = guard.denial.is_some() && conditions.if_match.is_none();
     let put = PutRequest { key, attributes, conditions, invocation, accepts_identical_object };

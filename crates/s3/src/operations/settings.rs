@@ -8,7 +8,7 @@ use crate::operation::StoredSetting::{self, *};
 use crate::payload::Payload;
 use crate::protocol::cors::{format_rules, parse_rules};
 use crate::protocol::document::{get_choice_name, parse_document};
-use crate::protocol::invocation::compute_bucket_invocation_id;
+use crate::protocol::invocation::compute_bucket_invocation;
 use crate::protocol::tags::{MAX_BUCKET_TAG_COUNT, format_tagging, parse_tagging};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
@@ -72,7 +72,7 @@ pub async fn change_settings(
     document: &[u8],
     change: impl Fn(&mut BucketSettings) -> Result<(), BucketError> + Send + Sync,
 ) -> Result<()> {
-    let invocation = compute_bucket_invocation_id(&request.access_key.id, &request.head, document);
+    let invocation = compute_bucket_invocation(request, document);
     Ok(request
         .get_gateway()
         .change_bucket_settings(&request.target.bucket, invocation, change)

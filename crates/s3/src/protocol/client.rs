@@ -1,4 +1,4 @@
-//! What a client reveals about itself. It never affects the outcome of a request.
+//! What a client reveals about itself.
 
 use http::HeaderMap;
 
@@ -36,11 +36,45 @@ impl ClientKind {
     }
 }
 
-/// Returns the attempt in `amz-sdk-request: attempt=2; max=3`, or 1 if the client sends none.
+/// What is known about the `amz-sdk-invocation-id` of a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InvocationIdKind {
+    /// Two calls never share an id.
+    Random,
+    /// Forked processes draw the same ids. The retry of a new call whose first attempt was lost
+    /// would look like the retry of an old call.
+    Repeating,
+    Unknown,
+}
+
+impl InvocationIdKind {
+    pub fn from_headers(headers: &HeaderMap) -> Self {
+        const RANDOM_ID_AGENTS: [&str; 7] = [
+            "Botocore/",
+            "aws-cli/",
+            "aws-sdk-go-v2",
+            "aws-sdk-java",
+            "aws-sdk-js",
+            "aws-sdk-rust",
+            "CRTS3NativeClient",
+        ];
+        match headers.get_text("user-agent") {
+            Ok(Some(agent)) if agent.contains("aws-sdk-cpp") => Self::Repeating,
+            Ok(Some(agent)) if RANDOM_ID_AGENTS.iter().any(|it| agent.contains(it)) => Self::Random,
+            _ => Self::Unknown,
+        }
+    }
+}
+
+/// Returns the attempt in `amz-sdk-request: attempt=2; max=3`.
+pub fn find_attempt_number(headers: &HeaderMap) -> Option<u32> {
+    let fields = headers.get_text("amz-sdk-request").ok()??;
+    fields.split(';').find_map(|field| field.trim().strip_prefix("attempt=")?.parse().ok())
+}
+
+/// Like [`find_attempt_number`], but 1 if the client sends none.
 pub fn get_attempt_number(headers: &HeaderMap) -> u32 {
-    let fields = headers.get_text("amz-sdk-request").ok().flatten().unwrap_or_default();
-    let parse_field = |field: &str| field.trim().strip_prefix("attempt=")?.parse().ok();
-    fields.split(';').find_map(parse_field).unwrap_or(1)
+    find_attempt_number(headers).unwrap_or(1)
 }
 
 #[cfg(test)]

@@ -1,31 +1,40 @@
 //! `amz-sdk-invocation-id`, which an SDK repeats in every attempt of one call.
 
-use barrow_protocol::records::InvocationId;
-use barrow_types::VersionId;
-use http::request::Parts;
+use std::time::UNIX_EPOCH;
 
+use barrow_protocol::records::{Attempt, Invocation, InvocationId};
+use barrow_types::{Timestamp, VersionId};
+
+use super::client::{InvocationIdKind, find_attempt_number};
 use super::headers::HeaderMapExt;
+use crate::authentication::find_signing_time;
+use crate::request::Request;
 
-/// Returns `None` if the client sends no id. The same id from another access key or in another
-/// operation is a different invocation, so it cannot suppress this request. Nor can the deletion of
-/// another `version` of the key in the same DeleteObjects.
-pub fn compute_invocation_id(
-    access_key_id: &str,
-    head: &Parts,
-    version: Option<VersionId>,
-) -> Option<InvocationId> {
-    let id = head.headers.join_values("amz-sdk-invocation-id");
-    let operation = (head.method.as_str(), head.headers.join_values("x-amz-copy-source"));
-    (!id.is_empty()).then(|| InvocationId::from_identity(&(access_key_id, operation, version, id)))
+/// Returns `None` if the client sends no usable id. The same id from another access key or in
+/// another operation is a different invocation, so it cannot suppress this request. Nor can the
+/// deletion of another `version` of the key in the same DeleteObjects.
+pub fn compute_invocation(request: &Request, version: Option<VersionId>) -> Option<Invocation> {
+    let (headers, gateway) = (&request.head.headers, request.get_gateway());
+    let (id, kind) =
+        (headers.join_values("amz-sdk-invocation-id"), InvocationIdKind::from_headers(headers));
+    if id.is_empty() || kind == InvocationIdKind::Repeating {
+        return None;
+    }
+    let operation = (request.head.method.as_str(), headers.join_values("x-amz-copy-source"));
+    let signed_at = match find_signing_time(headers).map(|time| time.duration_since(UNIX_EPOCH)) {
+        Some(Ok(duration)) => Timestamp(duration.as_millis() as u64),
+        _ => gateway.environment.get_timestamp(),
+    };
+    let attempt = Attempt::new(find_attempt_number(headers), signed_at, request.id.get_nonce());
+    Some(Invocation {
+        id: InvocationId::from_identity(&(&request.access_key.id, operation, version, id)),
+        attempt: (gateway.cluster.versions.get_write_version() >= 3).then_some(attempt),
+        has_random_id: kind == InvocationIdKind::Random,
+    })
 }
 
-/// Like [`compute_invocation_id`], for a change of a bucket. The same id with another subresource or
+/// Like [`compute_invocation`], for a change of a bucket. The same id with another subresource or
 /// `document` is a different invocation.
-pub fn compute_bucket_invocation_id(
-    access_key_id: &str,
-    head: &Parts,
-    document: &[u8],
-) -> Option<InvocationId> {
-    let id = compute_invocation_id(access_key_id, head, None)?;
-    Some(InvocationId::from_identity(&(id, head.uri.query(), document)))
+pub fn compute_bucket_invocation(request: &Request, document: &[u8]) -> Option<InvocationId> {
+    Some(compute_invocation(request, None)?.with_detail(&(request.head.uri.query(), document)).id)
 }

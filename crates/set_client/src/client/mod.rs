@@ -70,6 +70,10 @@ pub type CallResult<T> = Result<DiskReply<T>, CallError>;
 pub type MemberReplies<T> = FuturesUnordered<BoxFuture<'static, (MemberIndex, CallResult<T>)>>;
 
 impl SetClient {
+    pub fn get_write_version(&self) -> u16 {
+        self.nodes.transport.get_versions().get_write_version()
+    }
+
     pub fn new(
         id: SetId,
         map: &ClusterMap,

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{RegisterRecord, decode_record, encode_record};
+use barrow_protocol::records::{RegisterRecord, decode_record};
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
 use tokio::time::{Instant, sleep};
 
@@ -72,9 +72,10 @@ impl SetClient {
     ) -> Result<T, StoreError> {
         let starts = fence.clone().unwrap_or_default();
         self.check_space(id, |record| change(record, &starts)).await?;
-        let mut results = Vec::new();
+        let (mut results, write_version) = (Vec::new(), self.get_write_version());
         let mut change_payload = |payload: &Payload, starts: &StartVector| {
-            let (payload, result) = match apply_change(payload, |record| change(record, starts)) {
+            let change = |record: &mut R| change(record, starts);
+            let (payload, result) = match apply_change(id, payload, write_version, change) {
                 Ok((payload, outcome)) => (payload, Ok(outcome)),
                 Err(error) => (None, Err(error)),
             };
@@ -168,11 +169,27 @@ type PayloadChange<'a> =
 
 /// Returns the new payload, or `None` if `change` leaves the record as it is.
 fn apply_change<R: RegisterRecord, T>(
+    id: RegisterId,
     payload: &Payload,
+    write_version: u16,
     change: impl FnOnce(&mut R) -> Result<T, StoreError>,
 ) -> Result<(Option<Payload>, T), StoreError> {
     let current: R = decode_record(payload)?;
     let mut record = current.clone();
     let outcome = change(&mut record)?;
-    Ok(((record != current).then(|| encode_record(&record)), outcome))
+    if record == current {
+        return Ok((None, outcome));
+    }
+    if let Err(invariant) = record.check_transition(&current) {
+        // Tests and the simulation panic. In production, each retry would abort another node.
+        debug_assert!(false, "violated invariant: {invariant}\nfrom {current:?}\nto {record:?}");
+        let format = R::FORMAT_NAME;
+        tracing::error!(register = ?id, format, invariant, "refused to violate an invariant");
+        metrics::counter!("barrow_invariant_violations_total").increment(1);
+        return Err(StoreError::InvariantViolated {
+            format: format.into(),
+            invariant: invariant.into(),
+        });
+    }
+    Ok((Some(record.encode_payload(write_version)), outcome))
 }

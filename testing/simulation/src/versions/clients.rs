@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use barrow_gateway::{ListEntry, ListRequest, ListedVersion, PutRequest};
 use barrow_linearizability::{Tick, VersionLedger};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{AttributeChange, DeleteRequest, InvocationId};
+use barrow_protocol::records::{AttributeChange, DeleteRequest, Invocation};
 use barrow_types::{ETag, ObjectAttributes, ObjectInfo, ObjectKey, VersionId};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
@@ -73,7 +73,7 @@ impl VersionClients<'_> {
             key: self.key.clone(),
             attributes,
             conditions: Default::default(),
-            invocation: Some(InvocationId::from_identity(&call)),
+            invocation: Some(Invocation::from_identity(&call)),
             accepts_identical_object: false,
         };
         let send_attempt = async |_| {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use barrow_linearizability::{Effect, Tick};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{INVOCATION_LOG_LENGTH, InvocationId};
+use barrow_protocol::records::Invocation;
 use barrow_types::ObjectKey;
 use tokio::time::sleep;
 
@@ -17,18 +17,18 @@ use super::Workload;
 use super::client::is_retryable;
 
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
-const MAX_INVOCATION_COUNT: u64 = INVOCATION_LOG_LENGTH as u64;
+const MAX_INVOCATION_COUNT: u64 = 16;
 const INVOCATION_EVENT: &str = "invocations with a duplicate";
 
 impl Workload<'_> {
     /// Gives an id to most calls, but to no more than a key remembers. `NoSuchBucket` is not
     /// remembered, so the key whose bucket is deleted gets none.
-    pub(super) fn choose_invocation(&self, key: &ObjectKey, call: Tick) -> Option<InvocationId> {
+    pub(super) fn choose_invocation(&self, key: &ObjectKey, call: Tick) -> Option<Invocation> {
         let count = self.statistics.borrow().get(INVOCATION_EVENT).copied().unwrap_or_default();
         let is_eligible = count < MAX_INVOCATION_COUNT && *key != self.keys[2];
         (is_eligible && self.world.random.generate_bool(0.7)).then(|| {
             self.count_event(INVOCATION_EVENT, 1);
-            InvocationId::from_identity(&call)
+            Invocation::from_identity(&call)
         })
     }
 
@@ -39,7 +39,7 @@ impl Workload<'_> {
         key: &ObjectKey,
         effect: Effect,
         call: Tick,
-        invocation: Option<InvocationId>,
+        invocation: Option<Invocation>,
         send_attempt: impl AsyncFn() -> Result<T, StoreError>,
     ) -> Result<Result<T, StoreError>> {
         let answer = OnceCell::new();

@@ -8,6 +8,7 @@ mod bad_input;
 mod bucket_repeats;
 mod configuration;
 mod connections;
+mod dates;
 mod health;
 mod limits;
 mod privileges;

@@ -1,8 +1,9 @@
 //! Requests that arrive again, or after later ones.
 
+use std::time::{Duration, SystemTime};
+
 use anyhow::Result;
-use barrow_client::{Client, Content, Method, Request};
-use barrow_testkit::wait_until;
+use barrow_client::{Content, Method, Request};
 
 use super::access::add_render_key;
 use super::{build_request, get_code, start_small_cluster};
@@ -63,6 +64,46 @@ async fn reused_invocation_id_never_drops_a_request_silently() -> Result<()> {
     Ok(())
 }
 
+fn add_attempt(request: Request, number: u32, signed_at: SystemTime) -> Request {
+    request
+        .with_header(INVOCATION_HEADER, "id")
+        .with_header("amz-sdk-request", format!("attempt={number}"))
+        .with_signing_time(signed_at)
+}
+
+#[tokio::test]
+async fn calls_that_share_an_id_and_a_second_are_all_applied() -> Result<()> {
+    let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
+    // The first attempts of the C++ SDK's later calls are lost.
+    for (agent, numbers) in [("other", [1, 1, 1]), ("aws-sdk-cpp/1.11", [1, 2, 3])] {
+        for (number, seed) in numbers.into_iter().zip([1, 1, 2]) {
+            let build =
+                |request| add_attempt(request, number, now).with_header("user-agent", agent);
+            let content = Content::new(seed, KIB);
+            client.send(&build(build_put("object", content))).await?;
+            client.verify_object(BUCKET, "object", content).await?;
+            client.send(&build(build_request(Method::DELETE, "object"))).await?;
+            assert_eq!(get_code(client.get_object(BUCKET, "object").await), "NoSuchKey");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn earlier_and_later_attempts_change_nothing_after_many_other_calls() -> Result<()> {
+    let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
+    let [first, later] = [1, 2].map(|seed| Content::new(seed, KIB));
+    client.send(&add_attempt(build_put("object", first), 2, now)).await?;
+    for id in 0..150 {
+        client.send(&build_put("object", later).with_header(INVOCATION_HEADER, id)).await?;
+    }
+    for (number, signed_at) in [(1, now - Duration::from_secs(1)), (3, now)] {
+        client.send(&add_attempt(build_put("object", first), number, signed_at)).await?;
+        client.verify_object(BUCKET, "object", later).await?;
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn upload_only_key_can_repeat_a_put_but_change_nothing() -> Result<()> {
     let (cluster, admin) = start_small_cluster(&[]).await?;
@@ -107,37 +148,6 @@ async fn repeated_complete_verifies_its_listed_checksums() -> Result<()> {
         assert_eq!(complete("CRC32", CRC32).await, "OK");
         assert_eq!(complete("CRC32", "").await, "OK");
     }
-    Ok(())
-}
-
-/// Returns `Last-Modified`, after checking that a listing shows the same time.
-async fn get_modification_time(client: &Client, key: &str) -> Result<jiff::Timestamp> {
-    let head = client.send(&build_request(Method::HEAD, key)).await?;
-    let time = jiff::fmt::rfc2822::parse(head.get_header("last-modified").unwrap())?.timestamp();
-    let listing = client.send(&build_request(Method::GET, "").with_query("prefix", key)).await?;
-    assert!(listing.get_text().contains(&format!("<LastModified>{time:.3}<")), "{listing:?}");
-    Ok(time)
-}
-
-#[tokio::test]
-async fn last_modified_is_the_initiation_time_unless_the_replaced_object_is_newer() -> Result<()> {
-    let (_cluster, client) = start_small_cluster(&[]).await?;
-    let new_key = client.create_upload(BUCKET, "new").await?;
-    let replacing = client.create_upload(BUCKET, "replaced").await?;
-    let initiated = jiff::Timestamp::now();
-    wait_until("an object has a later second", || async {
-        client.put_object(BUCKET, "replaced", "earlier").await?;
-        Ok(get_modification_time(&client, "replaced").await? > initiated)
-    })
-    .await?;
-    let replaced_time = get_modification_time(&client, "replaced").await?;
-
-    for upload in [new_key, replacing] {
-        let part = client.upload_part(&upload, 1, "part").await?;
-        client.complete_upload(&upload, &[part]).await?;
-    }
-    assert!(get_modification_time(&client, "new").await? <= initiated);
-    assert_eq!(get_modification_time(&client, "replaced").await?, replaced_time);
     Ok(())
 }
 

@@ -104,3 +104,41 @@ async fn repeated_invocation_gets_its_version_id_and_adds_no_version() -> Result
     assert_eq!(client.list_versions(BUCKET, 1000).await?, []);
     Ok(())
 }
+
+#[tokio::test]
+async fn write_right_does_not_remove_a_null_version_behind_a_delete_marker() -> Result<()> {
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    let writer = add_key_with_rights(&cluster, &["write"]).await?;
+    admin.put_object(BUCKET, "master", "original").await?;
+    admin.set_versioning(BUCKET, "Enabled").await?;
+    admin.add_delete_marker(BUCKET, "master").await?;
+    admin.set_versioning(BUCKET, "Suspended").await?;
+    let versions = admin.list_versions(BUCKET, 1000).await?;
+
+    let build_put = || build_request(Method::PUT, "master").with_body("later");
+    for request in [build_put(), build_put().with_header("if-none-match", "*")] {
+        assert_eq!(get_code(writer.send(&request).await), "AccessDenied");
+    }
+    let upload = writer.create_upload(BUCKET, "master").await?;
+    let parts = [writer.upload_part(&upload, 1, "later").await?];
+    assert_eq!(get_code(writer.complete_upload(&upload, &parts).await), "AccessDenied");
+    assert_eq!(admin.list_versions(BUCKET, 1000).await?, versions);
+
+    admin.delete_version(BUCKET, "master", "null").await?;
+    Ok(writer.complete_upload(&upload, &parts).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn deletion_with_if_match_succeeds_only_once() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    for (expected, version_count) in [("NoSuchKey", 0), ("PreconditionFailed", 2)] {
+        let put = client.send(&build_request(Method::PUT, "master")).await?;
+        let etag = put.get_header("etag").unwrap();
+        let deletion = build_request(Method::DELETE, "master").with_header("if-match", etag);
+        client.send(&deletion).await?;
+        assert_eq!(get_code(client.send(&deletion).await), expected);
+        assert_eq!(client.list_versions(BUCKET, 1000).await?.len(), version_count);
+        client.set_versioning(BUCKET, "Enabled").await?;
+    }
+    Ok(())
+}

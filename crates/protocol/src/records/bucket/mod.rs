@@ -16,7 +16,8 @@ pub use self::cors::CorsRule;
 pub use self::lifecycle::*;
 pub use self::settings::*;
 pub use self::versioning::*;
-use super::invocations::{InvocationId, InvocationLog};
+use super::invocations::InvocationId;
+use super::invocations::v2::InvocationLog;
 use crate::error::StoreError;
 
 /// Distinguishes a bucket from earlier buckets of the same name.

@@ -14,7 +14,7 @@ use crate::records::version::{Version, VersionLabel, VersioningState, WritePolic
 pub struct DeleteRequest {
     /// The version to delete permanently. With `None`, a bucket with versioning adds a delete marker.
     pub version: Option<VersionId>,
-    /// They apply only if the version exists and is an object.
+    /// `if_match` fails unless the version exists and is an object.
     pub conditions: WriteConditions,
     pub bypasses_governance: bool,
     /// If the version is not in this state, the request fails with `PreconditionFailed`.
@@ -50,7 +50,7 @@ impl KeyRecord {
             && self.history.as_ref().is_some_and(|it| it.find_newest_noncurrent(view).is_err())
     }
 
-    /// Deleting what does not exist succeeds.
+    /// Deleting what does not exist succeeds, unless the request has `If-Match`.
     ///
     /// A delete marker on a key without versions makes its bucket nonempty. It therefore needs
     /// `confirmed`: an upload from [`Self::begin_put`], and the epoch in which the caller has
@@ -97,8 +97,12 @@ impl KeyRecord {
         policy: &WritePolicy,
         view: &ArchiveView,
     ) -> Result<(), KeyError> {
-        if let Some(object) = target.and_then(|version| version.object.as_ref()) {
-            request.conditions.check_etag(Some(&object.etag))?;
+        match target.map(|version| &version.object) {
+            Some(Some(object)) => request.conditions.check_etag(Some(&object.etag))?,
+            _ if request.conditions.if_match.is_none() => {}
+            Some(None) => return Err(KeyError::PreconditionFailed),
+            None if request.version.is_some() => return Err(KeyError::NoSuchVersion),
+            None => return Err(KeyError::NoSuchKey),
         }
         let Some(expected) = request.expected else { return Ok(()) };
         if target.is_none_or(|it| (it.label, it.replaced) != (expected.label, expected.replaced))
@@ -129,17 +133,19 @@ impl KeyRecord {
         self.last_upload_number += 1;
         // The nonce keeps the id from repeating after the reset of a set.
         let upload = UploadId { number: self.last_upload_number, nonce: policy.now.0 };
-        let label = self.add_version(upload, policy.now, policy);
+        let label = self.add_version(upload, None, policy);
         Ok(Deletion { version: Some(label.get_version_id()), is_delete_marker: true })
     }
 
     /// Makes the previous version current, if there is one.
     fn remove_current(&mut self, label: VersionLabel, view: &ArchiveView) -> Result<(), KeyError> {
+        let previous =
+            self.history.as_ref().map_or(Ok(None), |it| it.find_newest_noncurrent(view))?;
+        self.removed_modified = self.removed_modified.max(Some(label.modified));
         let Some(history) = &mut self.history else {
             self.take_current();
             return Ok(());
         };
-        let previous = history.find_newest_noncurrent(view)?;
         if history.is_current_restored {
             history.add_update(label, None);
         }

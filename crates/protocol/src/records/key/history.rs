@@ -6,14 +6,14 @@
 
 use std::collections::VecDeque;
 
-use barrow_types::{Timestamp, UploadId};
+use barrow_types::{Limit, ObjectInfo, Timestamp, UploadId, mark_rare_branch};
 use serde::{Deserialize, Serialize};
 
 use super::KeyError;
 use crate::records::version::{Version, VersionLabel, VersionUpdate, VersioningState};
 
 /// A request that has read version registers must read them again after this many evictions.
-const EVICTION_LOG_LENGTH: usize = 32;
+const EVICTION_LOG_LENGTH: Limit<usize> = Limit::new(32, 2);
 
 /// What a request has read from version registers, after it had read the key's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -82,6 +82,12 @@ impl History {
         self.updates.iter().find(|update| update.label.upload == upload)
     }
 
+    /// A change through this reference gets no revision, so a concurrent flush can lose it.
+    pub fn find_object_mut(&mut self, upload: UploadId) -> Option<&mut ObjectInfo> {
+        let update = self.updates.iter_mut().find(|update| update.label.upload == upload)?;
+        update.version.as_mut()?.object.as_mut()
+    }
+
     pub fn add_update(&mut self, label: VersionLabel, version: Option<Version>) {
         self.updates.retain(|update| update.label.upload != label.upload);
         self.last_revision += 1;
@@ -92,7 +98,7 @@ impl History {
         let Some(index) = self.updates.iter().position(|it| it.revision == revision) else {
             return;
         };
-        if self.evictions.len() >= EVICTION_LOG_LENGTH {
+        if self.evictions.len() >= EVICTION_LOG_LENGTH.get() {
             self.evictions.pop_front();
         }
         let VersionUpdate { label, version, .. } = self.updates.remove(index);
@@ -183,6 +189,10 @@ impl History {
         let count = self.eviction_count.checked_sub(view.eviction_count);
         let start = count.and_then(|count| self.evictions.len().checked_sub(count as usize));
         let is_valid = start.is_some_and(|start| !self.evictions.range(start..).any(is_relevant));
-        if is_valid { Ok(()) } else { Err(KeyError::ViewOutdated) }
+        if !is_valid {
+            mark_rare_branch!("an eviction has outdated a view of version registers");
+            return Err(KeyError::ViewOutdated);
+        }
+        Ok(())
     }
 }

@@ -9,40 +9,47 @@
 //! Each method is one compare-and-swap on the register. A method that returns an error leaves the
 //! object and the uploads unchanged.
 
+mod completions;
+mod dates;
 mod deletion;
 mod history;
+mod invariants;
 mod ownership;
+mod unflushed;
 mod upload;
 mod v1;
+mod v2;
 mod versions;
 
-use std::collections::VecDeque;
 use std::mem::discriminant;
 
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use barrow_types::{
     Holders, ManifestHash, NodeId, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId,
-    VersionId,
+    VersionId, mark_rare_branch,
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::completions::MAX_COMPLETION_COUNT;
+use self::completions::{CompletionLog, LoggedCompletion};
+pub use self::dates::compute_visible_date;
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
 pub use self::history::ArchiveView;
 use self::history::History;
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
+use self::unflushed::CommitTime;
 pub use self::upload::*;
+pub use self::v2::KeyRecord as KeyRecordV2;
 pub use self::versions::AttributeChange;
 use super::conditions::WriteConditions;
-use super::invocations::{Answer, InvocationId, InvocationLog};
+use super::invocations::{Answer, ContentDigest, Effect, Invocation, InvocationLog};
 use super::version::{VersionLabel, WritePolicy};
 use crate::error::StoreError;
 
 /// Limit on the multipart uploads of one key and, separately, on its concurrent PutObjects. Every
 /// change transfers the whole record, so it must stay small.
 pub const MAX_UPLOADS_PER_KEY: usize = 256;
-/// How many completed multipart uploads a key remembers, to answer a repeated Complete.
-const COMPLETION_LOG_LENGTH: usize = 16;
 
 /// Why a [`KeyRecord`] refuses a transition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -59,6 +66,10 @@ pub enum KeyError {
     OutcomeForgotten,
     /// An earlier attempt of the same invocation has published other content.
     InvocationReused,
+    /// An earlier attempt has published this content, and its full answer is no longer known.
+    AlreadyPublished(ContentDigest),
+    /// See [`WriteConditions::protects_null_version`].
+    NullVersionProtected,
     NoSuchVersion,
     /// The version is not an object. `is_named` if the request has named it by its id.
     DeleteMarker {
@@ -101,13 +112,6 @@ impl FileRetention {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct LoggedCompletion {
-    id: UploadId,
-    digest: PartListDigest,
-    object: PublishedObject,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyRecord {
     key: ObjectKey,
@@ -118,21 +122,24 @@ pub struct KeyRecord {
     history: Option<Box<History>>,
     /// In ascending upload number.
     uploads: Vec<Upload>,
-    /// Oldest first.
-    completions: VecDeque<LoggedCompletion>,
+    completions: CompletionLog,
     /// The highest number of an upload that has left `completions` or of an aborted PutObject.
     /// The record shows how every later upload ended.
     last_forgotten_number: u64,
     invocations: InvocationLog,
     placement: Placement,
+    /// The date of the latest version, once that is deleted. The next version must be later.
+    removed_modified: Option<Timestamp>,
+    /// Of the updates whose flush has failed, in ascending revision.
+    commit_times: Vec<CommitTime>,
 }
 
 impl Versioned for KeyRecord {
     const FORMAT_NAME: &str = "key record";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
-        migrate_from::<v1::KeyRecord, _>(bytes)
+        migrate_from::<v2::KeyRecord, _>(bytes)
     }
 }
 
@@ -168,24 +175,35 @@ impl KeyRecord {
         self.uploads.iter().find(|upload| upload.id.nonce == nonce)
     }
 
-    /// Returns the answer that `invocation` got, if it is one of the last.
-    pub fn find_answer(&self, invocation: Option<InvocationId>) -> Option<Answer> {
+    /// Returns the answer that `invocation` got, if the log retains it.
+    pub fn find_answer(&self, invocation: Option<Invocation>) -> Option<Answer> {
         self.invocations.find_answer(invocation?)
     }
 
     /// Applies `change` and remembers its answer, even a refusal, unless `invocation` has one.
     pub fn apply_once(
         &mut self,
-        invocation: Option<InvocationId>,
+        invocation: Option<Invocation>,
         change: impl FnOnce(&mut Self) -> Answer,
     ) -> Answer {
-        self.find_answer(invocation).unwrap_or_else(|| {
-            let answer = change(self);
-            if let Some(id) = invocation {
-                self.invocations.record_answer(id, &answer);
-            }
-            answer
-        })
+        if let Some(answer) = self.find_answer(invocation) {
+            mark_rare_branch!("a repeated invocation gets its logged answer");
+            return answer;
+        }
+        let answer = change(self);
+        if let Some(invocation) = invocation
+            && (self.invocations.has_spare_capacity() || !self.is_repeatable(&answer))
+        {
+            self.invocations.record_answer(invocation, &answer);
+        }
+        answer
+    }
+
+    /// Returns whether `answer` reports the deletion of a version by its unique id. Repeating that
+    /// changes nothing, so one DeleteObjects need not displace the answers of 1,000 other calls.
+    fn is_repeatable(&self, answer: &Answer) -> bool {
+        let Ok(Effect::Deleted(Deletion { version: Some(id), .. })) = *answer else { return false };
+        id != VersionId::Null && self.current.is_none_or(|label| label.get_unique_id() != id)
     }
 
     /// Like [`Self::find_retention`], but keeps all files that this record cannot decide about.
@@ -235,14 +253,16 @@ impl KeyRecord {
         digest: PartListDigest,
         conditions: &WriteConditions,
     ) -> Result<CompletionStart, KeyError> {
-        if let Some(object) = self.find_completion(id, digest) {
+        if let Some(object) = self.completions.find_object(id, digest) {
             return Ok(CompletionStart::Published(object.clone()));
         }
         let index = self.find_upload_index(id)?;
         self.check_conditions(conditions)?;
         match self.uploads[index].state {
             UploadState::Open => _ = self.begin_epoch(index, digest),
-            UploadState::Completing(running) if running == digest => {}
+            UploadState::Completing(running) if running == digest => {
+                mark_rare_branch!("a Complete joins a running epoch");
+            }
             UploadState::Completing(_) => {
                 return Err(KeyError::OtherCompletion(self.uploads[index].epoch));
             }
@@ -253,8 +273,7 @@ impl KeyRecord {
     /// Ends the upload `object.upload_id` and makes `object` current, if `epoch` is still running.
     /// If a request with the same `digest` has published the upload, returns that result.
     ///
-    /// The modification time becomes that of the upload's initiation, so that a file which changed
-    /// during its upload is newer than the object. It is never before that of the replaced object.
+    /// For a PutObject, `object.modified` must be the start of the request by the clock of the set.
     pub fn publish_version(
         &mut self,
         epoch: CompletionEpoch,
@@ -265,16 +284,24 @@ impl KeyRecord {
     ) -> Result<PublishedObject, KeyError> {
         let id = object.upload_id;
         let Ok(index) = self.find_upload_index(id) else {
+            mark_rare_branch!("an upload has ended before its publication");
             return self.get_outcome(id, digest);
         };
         if self.uploads[index].get_running_epoch() != Some(epoch) {
+            mark_rare_branch!("an epoch has ended before its publication");
             return Err(KeyError::EpochEnded);
         }
         self.check_conditions(conditions)?;
-        self.add_object(object, self.uploads[index].initiated, policy)?;
+        if conditions.protects_null_version && self.would_remove_noncurrent_null(policy) {
+            return Err(KeyError::NullVersionProtected);
+        }
+        let initiated = self.uploads[index].get_settings().map_or(object.modified, |it| it.created);
+        self.add_object(object, initiated, policy)?;
         let published = self.describe_object().expect("the object has just been added");
         if self.uploads.remove(index).get_settings().is_some() {
-            self.log_completion(LoggedCompletion { id, digest, object: published.clone() });
+            let completion = LoggedCompletion { id, digest, object: published.clone() };
+            let forgotten_number = self.completions.add_completion(completion, policy.now);
+            self.last_forgotten_number = self.last_forgotten_number.max(forgotten_number);
         }
         Ok(published)
     }
@@ -305,7 +332,7 @@ impl KeyRecord {
         id: UploadId,
         digest: PartListDigest,
     ) -> Result<PublishedObject, KeyError> {
-        match self.find_completion(id, digest) {
+        match self.completions.find_object(id, digest) {
             Some(object) => Ok(object.clone()),
             None if id.number <= self.last_forgotten_number => Err(KeyError::OutcomeForgotten),
             None => Err(KeyError::NoSuchUpload),
@@ -327,15 +354,18 @@ impl KeyRecord {
         Ok(())
     }
 
-    /// Applies `update` to the holders of the current object, if the upload `id` published it with
-    /// the manifest `hash`. Two Completes of one upload can store different manifests.
+    /// Applies `update` to the holders of the object that the upload `id` published with the
+    /// manifest `hash`, if this record holds it. Two Completes of one upload can store different
+    /// manifests.
     pub fn update_holders(
         &mut self,
         id: UploadId,
         hash: ManifestHash,
         update: impl FnOnce(&mut Holders),
     ) -> Result<(), KeyError> {
-        update(find_holders(self.object.as_mut().filter(|object| object.upload_id == id), hash)?);
+        let current = self.object.as_mut().filter(|object| object.upload_id == id);
+        let object = current.or_else(|| self.history.as_mut()?.find_object_mut(id));
+        update(find_holders(object, hash)?);
         Ok(())
     }
 
@@ -352,20 +382,6 @@ impl KeyRecord {
 
     fn find_upload_index(&self, id: UploadId) -> Result<usize, KeyError> {
         self.uploads.iter().position(|upload| upload.id == id).ok_or(KeyError::NoSuchUpload)
-    }
-
-    fn find_completion(&self, id: UploadId, digest: PartListDigest) -> Option<&PublishedObject> {
-        let is_match = |entry: &&LoggedCompletion| entry.id == id && entry.digest == digest;
-        self.completions.iter().find(is_match).map(|entry| &entry.object)
-    }
-
-    fn log_completion(&mut self, completion: LoggedCompletion) {
-        if self.completions.len() >= COMPLETION_LOG_LENGTH
-            && let Some(oldest) = self.completions.pop_front()
-        {
-            self.last_forgotten_number = self.last_forgotten_number.max(oldest.id.number);
-        }
-        self.completions.push_back(completion);
     }
 }
 
@@ -396,7 +412,8 @@ impl From<KeyError> for StoreError {
             KeyError::Locked => Self::Locked,
             KeyError::ObjectLockDisabled => Self::ObjectLockDisabled,
             KeyError::ViewOutdated | KeyError::BucketUnconfirmed => Self::Contended,
-            KeyError::OutcomeForgotten => Self::OutcomeUnknown,
+            KeyError::NullVersionProtected => Self::NullVersionProtected,
+            KeyError::OutcomeForgotten | KeyError::AlreadyPublished(_) => Self::OutcomeUnknown,
         }
     }
 }

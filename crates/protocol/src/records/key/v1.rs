@@ -59,7 +59,7 @@ impl Versioned for KeyRecord {
     const FORMAT_VERSION: u8 = 1;
 }
 
-impl From<KeyRecord> for super::KeyRecord {
+impl From<KeyRecord> for super::v2::KeyRecord {
     fn from(record: KeyRecord) -> Self {
         let object = record.object.map(barrow_types::ObjectInfo::from);
         Self {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use barrow_types::{ObjectInfo, ObjectLock, Retention, Timestamp, UploadId, VersionId};
 use serde::Serialize;
 
+use super::dates::compute_date;
 use super::history::{ArchiveView, History};
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
@@ -56,13 +57,6 @@ impl KeyRecord {
 
     pub fn get_lock_change_count(&self) -> u64 {
         self.history.as_deref().map_or(0, |history| history.lock_change_count)
-    }
-
-    /// Forgets the update with `revision`, which 9 disks must have accepted in its own register.
-    pub fn evict_update(&mut self, revision: u64) {
-        if let Some(history) = &mut self.history {
-            history.evict_update(revision);
-        }
     }
 
     /// The deletion rule. It is valid only on a committed record, however old: a number is issued
@@ -172,25 +166,24 @@ impl KeyRecord {
             return Err(KeyError::ObjectLockDisabled);
         }
         lock.retention = lock.retention.or(policy.default_retention);
-        object.modified = self.add_version(object.upload_id, initiated, policy).modified;
+        object.modified = self.add_version(object.upload_id, Some(initiated), policy).modified;
         self.object = Some(object);
         Ok(())
     }
 
     /// Makes a delete marker current, and returns its label. Unless versioning is enabled, it
-    /// replaces the null version.
+    /// replaces the null version. `initiated` is `None` unless the caller adds an object.
     pub(super) fn add_version(
         &mut self,
         upload: UploadId,
-        initiated: Timestamp,
+        initiated: Option<Timestamp>,
         policy: &WritePolicy,
     ) -> VersionLabel {
         let is_null = self.adopt_policy(policy) != VersioningStatus::Enabled;
         let previous = self.take_current();
-        // rclone tells the versions of a key apart by their times.
-        let gap = u64::from(self.has_history());
-        let earliest = previous.as_ref().map_or(0, |it| it.label.modified.0.saturating_add(gap));
-        let modified = initiated.max(Timestamp(earliest));
+        let previous_date = previous.as_ref().map(|version| version.label.modified);
+        let previous_date = previous_date.max(self.removed_modified.take());
+        let modified = compute_date(initiated, previous_date, policy.now);
         let (sequence, published) = (policy.now.0, policy.now);
         let mut label = VersionLabel { upload, sequence, is_null, modified, published };
         if let Some(history) = &mut self.history {
@@ -217,17 +210,29 @@ impl KeyRecord {
         Some(Version { label: self.current.take()?, replaced: None, object: self.object.take() })
     }
 
+    pub(super) fn would_remove_noncurrent_null(&self, policy: &WritePolicy) -> bool {
+        self.get_versioning_status(policy) != VersioningStatus::Enabled
+            && self.history.as_ref().is_some_and(|history| history.null_label.is_some())
+    }
+
+    /// Records the versioning state of `policy`, and returns [`Self::get_versioning_status`].
+    pub(super) fn adopt_policy(&mut self, policy: &WritePolicy) -> VersioningStatus {
+        let status = self.get_versioning_status(policy);
+        if self.has_history() || status != VersioningStatus::Unversioned {
+            let history = self.history.get_or_insert_default();
+            let sequence = self.current.map_or(0, |label| label.sequence);
+            history.last_sequence = history.last_sequence.max(sequence);
+            history.state = history.state.max(policy.state);
+            history.advance_counters(policy.now);
+        }
+        status
+    }
+
     /// Returns the status of `policy` or the latest that the key has seen, whichever keeps more
     /// versions. After the reset of a set, the key's can seem later although it is outdated.
-    pub(super) fn adopt_policy(&mut self, policy: &WritePolicy) -> VersioningStatus {
-        if !self.has_history() && policy.state.versioning.status == VersioningStatus::Unversioned {
-            return VersioningStatus::Unversioned;
-        }
-        let history = self.history.get_or_insert_default();
-        history.last_sequence = history.last_sequence.max(self.current.map_or(0, |it| it.sequence));
-        history.state = history.state.max(policy.state);
-        history.advance_counters(policy.now);
-        match (history.state.versioning.status, policy.state.versioning.status) {
+    fn get_versioning_status(&self, policy: &WritePolicy) -> VersioningStatus {
+        let latest = self.history.as_ref().map_or(policy.state, |it| it.state.max(policy.state));
+        match (latest.versioning.status, policy.state.versioning.status) {
             (VersioningStatus::Unversioned, status) | (_, status @ VersioningStatus::Enabled) => {
                 status
             }

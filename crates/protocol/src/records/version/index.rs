@@ -6,8 +6,11 @@
 //! | `p` bucket `/` key | A key with updates to flush | The lowest revision |
 //! | `v` bucket `/` key `0xfe` position | A version, newest first | [`VersionSummary`] |
 //! | `o` bucket `?` version id `/` key | A noncurrent object | [`ObjectSummary`] |
+//! | `o` bucket `?` version id `!/` key | A key, for each update to flush | The same, or none |
 //!
-//! The last is outside every bucket's listing, but within the scope that repair and status scan.
+//! The last two are outside every bucket's listing, but within the scope that repair and status
+//! scan. An update's entry directly precedes the entry of the version's own register, and overrides
+//! it. It has no summary unless the version is a noncurrent object.
 
 use std::fmt;
 
@@ -19,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Version, VersionLabel, VersionRecord};
 use crate::records::index::{ALL_OBJECTS_SCOPE, ObjectSummary};
+use crate::records::invariants::Invariants;
 use crate::records::key::KeyRecord;
 use crate::records::register::RegisterRecord;
 use crate::records::summary::encode_summary;
@@ -27,6 +31,8 @@ pub const ALL_HISTORIES_SCOPE: &str = "k";
 pub const UNFLUSHED_SCOPE: &str = "p";
 /// No UTF-8 text has this byte.
 const KEY_TERMINATOR: u8 = 0xfe;
+/// Follows the version id in the entry of an update. It sorts before the slash.
+const UPDATE_SUFFIX: &str = "!";
 
 /// Returns the string that precedes the key in the index keys of the histories of `bucket`.
 pub fn format_history_scope(bucket: &str) -> String {
@@ -36,6 +42,11 @@ pub fn format_history_scope(bucket: &str) -> String {
 /// Returns the string that precedes the key in the index keys of the versions of `bucket`.
 pub fn format_version_scope(bucket: &str) -> String {
     format!("v{bucket}/")
+}
+
+/// Returns the string that precedes the key in the index keys of `bucket`'s keys with updates.
+pub fn format_unflushed_scope(bucket: &str) -> String {
+    format!("{UNFLUSHED_SCOPE}{bucket}/")
 }
 
 /// Returns the prefix of the index keys of the versions of `key`, followed by `position`.
@@ -112,10 +123,49 @@ impl KeyRecord {
             summary: encode_summary(&summary),
         });
         let unflushed = self.get_updates().first().map(|update| IndexEntry {
-            key: format!("{UNFLUSHED_SCOPE}{bucket}/{key}").into(),
+            key: (format_unflushed_scope(bucket) + key).into(),
             summary: encode_value(&update.revision),
         });
         history.into_iter().chain(unflushed)
+    }
+
+    pub(crate) fn list_update_entries(&self) -> impl Iterator<Item = IndexEntry> {
+        self.get_updates().iter().map(|update| {
+            let version = update.version.as_ref().filter(|version| version.replaced.is_some());
+            let object = version.and_then(|version| version.object.as_ref());
+            create_object_entry(self.get_key(), &update.label, UPDATE_SUFFIX, object)
+        })
+    }
+}
+
+fn create_object_entry(
+    ObjectKey { bucket, key }: &ObjectKey,
+    label: &VersionLabel,
+    suffix: &str,
+    object: Option<&ObjectInfo>,
+) -> IndexEntry {
+    let summary = object.map(|object| encode_summary(&ObjectSummary::new(object, label, true)));
+    let key = format!("{ALL_OBJECTS_SCOPE}{bucket}?{}{suffix}/{key}", label.get_unique_id());
+    IndexEntry { key: key.into(), summary: summary.unwrap_or_default() }
+}
+
+/// Returns the index key that `index_key` overrides, if it is that of an update.
+fn find_overridden_key(index_key: &[u8]) -> Option<Vec<u8>> {
+    let (scope, key) = index_key.split_at(index_key.iter().position(|&byte| byte == b'/')?);
+    Some([scope.strip_suffix(UPDATE_SUFFIX.as_bytes())?, key].concat())
+}
+
+/// Selects one entry for each object from an ordered scan of [`ALL_OBJECTS_SCOPE`].
+#[derive(Default)]
+pub struct ObjectEntryFilter {
+    /// The index key that the previous entry overrides.
+    overridden: Option<Vec<u8>>,
+}
+
+impl ObjectEntryFilter {
+    pub fn accept_entry(&mut self, index_key: &[u8], summary: &[u8]) -> bool {
+        let previous = std::mem::replace(&mut self.overridden, find_overridden_key(index_key));
+        !summary.is_empty() && previous.as_deref() != Some(index_key)
     }
 }
 
@@ -128,13 +178,13 @@ impl RegisterRecord for VersionRecord {
             summary: encode_summary(&VersionSummary::from(version)),
         }];
         if let Some(object) = self.get_noncurrent_object() {
-            let (ObjectKey { bucket, key }, id) = (&self.key, label.get_unique_id());
-            entries.push(IndexEntry {
-                key: format!("{ALL_OBJECTS_SCOPE}{bucket}?{id}/{key}").into(),
-                summary: encode_summary(&ObjectSummary::new(object, label, true)),
-            });
+            entries.push(create_object_entry(&self.key, label, "", Some(object)));
         }
         entries
+    }
+
+    fn check_transition(&self, previous: &Self) -> Invariants {
+        self.check_invariants(previous)
     }
 }
 
@@ -152,7 +202,7 @@ impl ObjectName {
         let name = str::from_utf8(index_key).ok()?.strip_prefix(ALL_OBJECTS_SCOPE)?;
         let (bucket, key) = name.split_once('/')?;
         let (bucket, version) = match bucket.split_once('?') {
-            Some((bucket, id)) => (bucket, Some(id.parse().ok()?)),
+            Some((bucket, id)) => (bucket, Some(id.trim_end_matches(UPDATE_SUFFIX).parse().ok()?)),
             None => (bucket, None),
         };
         Some(Self { key: ObjectKey::new(bucket, key), version })
@@ -193,7 +243,8 @@ impl HeldObject {
 
     /// `payload` is the value of any register.
     pub fn from_payload(payload: &Payload) -> Result<Option<Self>, DecodeError> {
-        let mut keys = payload.index_entries.iter().map(|entry| &entry.key);
+        let keys = payload.index_entries.iter().map(|entry| &entry.key);
+        let mut keys = keys.filter(|key| find_overridden_key(key).is_none());
         let Some(name) = keys.find_map(|key| ObjectName::from_index_key(key)) else {
             return Ok(None);
         };

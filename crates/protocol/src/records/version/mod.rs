@@ -6,6 +6,7 @@
 //! key's record says or, if that says nothing, what its [`VersionRecord`] says afterwards.
 
 mod index;
+mod invariants;
 mod policy;
 
 use barrow_types::encoding::Versioned;

@@ -5,7 +5,7 @@ mod requests;
 mod reset;
 
 use barrow_protocol::records::{
-    Effect, FileRetention, InvocationId, KeyRecord, Ownership, WriteConditions,
+    Effect, FileRetention, Invocation, KeyRecord, Ownership, WriteConditions,
 };
 use barrow_types::{ManifestHash, UploadId};
 use stateright::{Model, Property};
@@ -128,7 +128,7 @@ struct State {
     rollback: Option<(Set, KeyRecord)>,
     has_partial_change: bool,
     reset: Reset,
-    last_invocation: Option<InvocationId>,
+    last_invocation: Option<Invocation>,
     has_wrong_answer: bool,
 }
 
@@ -215,7 +215,7 @@ impl Scenario {
             }
             Action::EmptyKey(set) => {
                 let record = self.change_record(state, set).filter(|it| !it.is_empty())?;
-                let invocation = Some(InvocationId::from_identity(record));
+                let invocation = Some(Invocation::from_identity(record));
                 let delete = |record: &mut KeyRecord| {
                     record.delete_object(&WriteConditions::default()).map(Effect::Deleted)
                 };

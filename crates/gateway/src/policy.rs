@@ -1,0 +1,56 @@
+//! Reads the bucket's settings and the set's time for a swap on a key.
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{BucketInfo, WritePolicy};
+use barrow_types::Timestamp;
+use tokio::time::Instant;
+
+use crate::located_key::LocatedKey;
+use crate::state::Gateway;
+
+/// A [`WritePolicy`] whose time advances. A swap can wait for other writers, and must not take
+/// their dates for dates in the future.
+#[derive(Clone, Copy)]
+pub(crate) struct PolicyReading {
+    policy: WritePolicy,
+    read_at: Instant,
+}
+
+impl PolicyReading {
+    /// Reads the time of the set of `key` while it waits for `bucket`.
+    pub async fn read_policy(
+        key: &LocatedKey,
+        bucket: impl Future<Output = Result<BucketInfo, StoreError>>,
+    ) -> Result<Self, StoreError> {
+        let read_clock = async { (key.set.read_clock().await, Instant::now()) };
+        let (bucket, (now, read_at)) = futures::join!(bucket, read_clock);
+        Ok(Self { policy: WritePolicy::new(&bucket?, now?), read_at })
+    }
+
+    /// Call this inside the swap.
+    pub fn get_policy(&self) -> WritePolicy {
+        WritePolicy { now: self.get_time(Instant::now()), ..self.policy }
+    }
+
+    /// Converts `instant` to the clock of the set.
+    pub fn get_time(&self, instant: Instant) -> Timestamp {
+        let [later_ms, earlier_ms] =
+            [instant - self.read_at, self.read_at - instant].map(|it| it.as_millis() as u64);
+        Timestamp(self.policy.now.0.saturating_add(later_ms).saturating_sub(earlier_ms))
+    }
+}
+
+impl Gateway {
+    /// Like [`Self::confirm_bucket`], for a swap that can make the bucket nonempty.
+    pub(crate) async fn read_policy(&self, key: &LocatedKey) -> Result<PolicyReading, StoreError> {
+        PolicyReading::read_policy(key, self.confirm_bucket(key)).await
+    }
+
+    /// Like [`Self::read_policy`], for any other swap. It does not cancel a DeleteBucket.
+    pub(crate) async fn read_unconfirmed_policy(
+        &self,
+        key: &LocatedKey,
+    ) -> Result<PolicyReading, StoreError> {
+        PolicyReading::read_policy(key, self.get_key_bucket(key)).await
+    }
+}

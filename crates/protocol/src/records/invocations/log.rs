@@ -1,0 +1,115 @@
+//! Which answers a record retains.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::answers::KeyAnswer;
+use super::{Attempt, Invocation, InvocationId, v2};
+
+/// Measured between signing times, so that the log needs no clock. Each of two valid signatures is
+/// within 15 minutes of the true time, which leaves an answer at least 15 minutes.
+pub const ANSWER_LIFETIME: Duration = Duration::from_mins(45);
+/// Every read and change transfers the whole record, so the log of a hot key must stay bounded.
+pub const MAX_ANSWER_COUNT: usize = 1024;
+
+/// The request that got an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Caller {
+    /// All that cluster version 2 records.
+    Id(InvocationId),
+    Attempt {
+        id_prefix: [u8; 8],
+        attempt: Attempt,
+    },
+}
+
+impl Caller {
+    fn new(id: InvocationId, attempt: Attempt) -> Self {
+        Self::Attempt { id_prefix: std::array::from_fn(|index| id.0[index]), attempt }
+    }
+
+    fn is_same_call(&self, request: Invocation) -> bool {
+        let (has_same_id, logged) = match *self {
+            Self::Id(id) => (id == request.id, request.attempt.map(remove_number)),
+            Self::Attempt { id_prefix, attempt } => {
+                (request.id.0.starts_with(&id_prefix), Some(attempt))
+            }
+        };
+        let attempts = request.attempt.zip(logged);
+        has_same_id
+            && attempts.is_none_or(|(it, logged)| it.is_same_call(&logged, request.has_random_id))
+    }
+
+    fn get_attempt(&self) -> Option<&Attempt> {
+        if let Self::Attempt { attempt, .. } = self { Some(attempt) } else { None }
+    }
+}
+
+/// Describes an unknown attempt that counts as signed together with `attempt`.
+fn remove_number(attempt: Attempt) -> Attempt {
+    Attempt { number: 0, nonce: [0; 4], ..attempt }
+}
+
+/// Oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(in crate::records) struct InvocationLog<A = KeyAnswer>(VecDeque<(Caller, A)>);
+
+impl<A> Default for InvocationLog<A> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<A> InvocationLog<A> {
+    pub fn find_entry(&self, invocation: Invocation) -> Option<&A> {
+        self.0.iter().rfind(|(caller, _)| caller.is_same_call(invocation)).map(|(_, answer)| answer)
+    }
+
+    pub fn add_entry(&mut self, Invocation { id, attempt, .. }: Invocation, answer: A) {
+        if let Some(attempt) = attempt {
+            self.remove_expired_entries(attempt);
+        }
+        self.0.push_back((attempt.map_or(Caller::Id(id), |it| Caller::new(id, it)), answer));
+        let has_attempts = self.0.iter().any(|(caller, _)| caller.get_attempt().is_some());
+        if self.0.len() > if has_attempts { MAX_ANSWER_COUNT } else { v2::LOG_LENGTH } {
+            // The predecessor of a retry may still arrive, so the answer to a retry is dropped last.
+            let is_retry = |caller: &Caller| caller.get_attempt().is_some_and(|it| it.number > 1);
+            let mut older = self.0.iter().take(self.0.len() / 2);
+            self.0.remove(older.position(|(caller, _)| !is_retry(caller)).unwrap_or(0));
+        }
+    }
+
+    pub(super) fn get_entry_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the answers, newest first.
+    pub(super) fn iterate_answers_mut(&mut self) -> impl Iterator<Item = &mut A> {
+        self.0.iter_mut().rev().map(|(_, answer)| answer)
+    }
+
+    pub fn from_v2<B>(log: v2::InvocationLog<B>, convert_answer: fn(B) -> A) -> Self {
+        Self(log.0.into_iter().map(|(id, it)| (Caller::Id(id), convert_answer(it))).collect())
+    }
+
+    /// Returns `None` if cluster version 2 cannot represent an entry.
+    pub fn to_v2<B>(&self, convert_answer: fn(&A) -> Option<B>) -> Option<v2::InvocationLog<B>> {
+        let convert_entry = |(caller, answer): &(Caller, A)| match caller {
+            Caller::Id(id) => Some((*id, convert_answer(answer)?)),
+            Caller::Attempt { .. } => None,
+        };
+        self.0.iter().map(convert_entry).collect::<Option<_>>().map(v2::InvocationLog)
+    }
+
+    /// The lifetime of an entry without a signing time starts with `latest`.
+    fn remove_expired_entries(&mut self, latest: Attempt) {
+        self.0.retain_mut(|(caller, _)| {
+            if let Caller::Id(id) = *caller {
+                *caller = Caller::new(id, remove_number(latest));
+            }
+            caller.get_attempt().is_some_and(|attempt| !attempt.is_expired(&latest))
+        });
+    }
+}
