@@ -13,14 +13,14 @@ use std::time::Duration;
 
 use barrow_tls::TlsStream;
 use futures::FutureExt;
-use http::Request;
+use http::{Request, Version};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::slots::Slot;
@@ -45,6 +45,9 @@ pub(crate) const MAX_DISCARD_SIZE: u64 = 1 << 30;
 pub(crate) const DISCARD_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) const DISCARD_BUFFER_SIZE: usize = 32 << 10;
+
+/// Longer than the delay of an early 200, so that a client gets only one of the two.
+const MIN_INTERIM_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Is dropped with the body of a response.
 pub(crate) struct ResponseGuard(Arc<ConnectionState>);
@@ -166,11 +169,25 @@ impl Connection {
         self.state.is_upload_answered.store(false, Relaxed);
         self.state.is_response_buffered.store(false, Relaxed);
         self.state.slot.set_idle(false);
-        let response = self.service.handle_request(request, self.state.clone()).await;
+        let accepts_interim_responses = request.version() > Version::HTTP_10;
+        let response = tokio::select! {
+            biased;
+            response = self.service.handle_request(request, self.state.clone()) => response,
+            never = self.send_interim_responses(), if accepts_interim_responses => match never {},
+        };
         // A response without a body is complete at hyper's next flush.
         self.state.is_upload_answered.store(is_large && response.is_end_stream(), Relaxed);
         self.state.is_flushed.store(false, Relaxed);
         Ok(response.hold_until_sent(ResponseGuard(self.state.clone())))
+    }
+
+    /// Repeats `100 Continue` during a long operation, such as a copy whose client cannot take an
+    /// early 200. A load balancer would otherwise take this node for frozen.
+    async fn send_interim_responses(&self) -> Infallible {
+        loop {
+            sleep(self.service.config.idle_timeout.max(MIN_INTERIM_INTERVAL)).await;
+            self.state.needs_continue.fetch_or(!self.state.has_unread_body.load(Relaxed), Relaxed);
+        }
     }
 }
 

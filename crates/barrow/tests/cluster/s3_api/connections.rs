@@ -6,7 +6,7 @@ use barrow_testkit::{Cluster, wait_until};
 
 use super::start_small_cluster;
 use super::wire::{CONTINUE, RawConnection, sign_head};
-use crate::{BUCKET, KIB};
+use crate::{BUCKET, KIB, MIB};
 
 /// A header of the PROXY protocol for a TCP client at 192.0.2.7:4660.
 pub(super) const PROXY_HEADER: &[u8] =
@@ -103,6 +103,25 @@ async fn an_unread_log_pipe_stops_neither_requests_nor_shutdown() -> Result<()> 
     }
     check_first_node(&cluster).await?;
     cluster.stop_node(0).await
+}
+
+#[tokio::test]
+async fn a_long_copy_is_never_silent_for_longer_than_the_load_balancer_waits() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[("s3.idle_timeout", "30s")]).await?;
+    client.put_object(BUCKET, "source", Content::new(1, 64 * MIB)).await?;
+    cluster.set_fault("all", "--bandwidth 200KB").await?;
+    let head =
+        sign_head(&cluster, "PUT /masters/copy", &[("x-amz-copy-source", "masters/source")])?;
+    let mut connection = RawConnection::open(&cluster, &head).await?;
+    connection.expect_response(CONTINUE).await?;
+    cluster.clear_fault("all").await?;
+    loop {
+        let response = connection.read_response().await?;
+        if response != CONTINUE {
+            assert!(response.contains("<CopyObjectResult"), "{response}");
+            return Ok(());
+        }
+    }
 }
 
 async fn send_proxied_request(cluster: &Cluster) -> Result<String> {
