@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 
-use barrow_config::S3Config;
+use barrow_config::{AccessKey, Right, S3Config};
 use barrow_types::{ObjectKey, VersionId};
 use http::Method;
 use http::request::Parts;
@@ -14,7 +14,10 @@ use crate::admin_handler::AdminAccess;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::Operation;
 use crate::protocol::query::Query;
-use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER};
+use crate::protocol::versions::{
+    DATE_HEADER, DELETE_MARKER_HEADER, LEGAL_HOLD_HEADER, MODE_HEADER, VERSION_HEADER,
+};
+use crate::request::Request;
 use crate::request_id::RequestId;
 use crate::response::Response;
 
@@ -28,10 +31,25 @@ pub(crate) struct AuditRecord {
     fields: Mutex<AuditFields>,
 }
 
+/// The outcomes of a request that get a line.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum AuditLevel {
+    Nothing,
+    #[default]
+    Errors,
+    Everything,
+}
+
+impl AuditLevel {
+    fn for_metadata_read(config: &S3Config) -> Self {
+        if config.audit_reads { Self::Everything } else { Self::Errors }
+    }
+}
+
 /// What a request reveals step by step.
 #[derive(Clone, Default)]
 pub(crate) struct AuditFields {
-    is_enabled: bool,
+    pub level: AuditLevel,
     /// Set by an operation that records its own outcome.
     pub ignores_response: bool,
     omits_document: bool,
@@ -39,7 +57,9 @@ pub(crate) struct AuditFields {
     fails_atomically: bool,
     operation: Option<&'static str>,
     /// Only set once the signature has been verified.
-    pub access_key: Option<String>,
+    access_key: Option<String>,
+    /// Set if the signature was not accepted.
+    claimed_access_key: Option<String>,
     bucket: Option<String>,
     key: Option<String>,
     /// The name of an admin call.
@@ -50,6 +70,15 @@ pub(crate) struct AuditFields {
     source: Option<String>,
     source_version_id: Option<String>,
     document: Option<String>,
+    lock_mode: Option<String>,
+    retain_until: Option<String>,
+    legal_hold: Option<String>,
+    /// The signer of a request that asks to bypass governance. Its right depends on the object's key.
+    bypassing_key: Option<AccessKey>,
+    /// The bytes that a write has received, or that a response announces.
+    pub size: Option<u64>,
+    pub etag: Option<String>,
+    range: Option<String>,
     /// `None` if the request was cancelled.
     result: Option<Result<Effect>>,
 }
@@ -63,8 +92,11 @@ pub(crate) struct Effect {
 
 impl AuditRecord {
     pub fn new(request_id: RequestId, client: SocketAddr, head: &Parts, config: &S3Config) -> Self {
-        let is_enabled = config.audit_reads || !head.method.is_safe();
-        let fields = Mutex::new(AuditFields { is_enabled, ..Default::default() });
+        let is_read = head.method.is_safe();
+        let level =
+            if is_read { AuditLevel::for_metadata_read(config) } else { AuditLevel::Everything };
+        let fields =
+            Mutex::new(AuditFields { level, fails_atomically: is_read, ..Default::default() });
         Self { request_id, client, method: head.method.clone(), fields }
     }
 
@@ -75,9 +107,10 @@ impl AuditRecord {
     /// Returns the record for one key of a request with many, which then has no line of its own.
     pub fn split_off_key(&self, key: &str, version_id: Option<&str>) -> Self {
         let mut fields = self.lock_fields();
-        fields.is_enabled = false;
+        fields.level = AuditLevel::Nothing;
         let (key, version_id) = (Some(truncate_text(key)), version_id.map(truncate_text));
-        let fields = AuditFields { is_enabled: true, key, version_id, ..fields.clone() }.into();
+        let fields =
+            AuditFields { level: AuditLevel::Everything, key, version_id, ..fields.clone() }.into();
         Self { method: self.method.clone(), fields, ..*self }
     }
 
@@ -87,11 +120,16 @@ impl AuditRecord {
 
     pub fn record_response(&self, result: &Result<Response>) {
         let mut fields = self.lock_fields();
-        if !fields.is_enabled || fields.ignores_response {
+        if fields.ignores_response {
             return;
         }
         fields.result = Some(result.as_ref().map_err(S3Error::clone).map(|response| {
             let get_header = |name| response.headers().get(name)?.to_str().ok();
+            if self.method == Method::GET {
+                fields.size = get_header("content-length").and_then(|text| text.parse().ok());
+                fields.etag = get_header("etag").map(|text| text.trim_matches('"').to_owned());
+                fields.range = get_header("content-range").map(str::to_owned);
+            }
             Effect {
                 version_id: get_header(VERSION_HEADER).map(str::to_owned),
                 is_delete_marker: get_header(DELETE_MARKER_HEADER) == Some("true"),
@@ -109,37 +147,55 @@ impl AuditFields {
         config: &S3Config,
     ) {
         if let Some(access) = admin_access {
-            self.is_enabled = match access {
-                AdminAccess::Monitor => false,
-                AdminAccess::Read => config.audit_reads,
-                AdminAccess::Change => true,
+            self.level = match access {
+                AdminAccess::Monitor => AuditLevel::Errors,
+                AdminAccess::Read => AuditLevel::for_metadata_read(config),
+                AdminAccess::Change => AuditLevel::Everything,
             };
             self.operation = Some("Admin");
-            self.call = target.key.rsplit('/').next().map(str::to_owned);
-        } else if self.is_enabled {
+            self.call = target.key.rsplit('/').next().map(truncate_text);
+        } else {
             let copy_name = |name: &str| (!name.is_empty()).then(|| truncate_text(name));
             (self.bucket, self.key) = (copy_name(&target.bucket), copy_name(&target.key));
         }
     }
 
     pub fn set_query(&mut self, query: &Query) {
-        if self.is_enabled {
-            [self.version_id, self.upload_id, self.prefix] = ["versionId", "uploadId", "prefix"]
-                .map(|name| query.get_value(name).map(truncate_text));
-        }
+        [self.version_id, self.upload_id, self.prefix] = ["versionId", "uploadId", "prefix"]
+            .map(|name| query.get_value(name).map(truncate_text));
     }
 
-    pub fn set_operation(&mut self, operation: Operation, config: &S3Config) {
+    pub fn set_claimed_key(&mut self, key_id: Option<&str>) {
+        self.claimed_access_key = key_id.map(truncate_text);
+    }
+
+    pub fn set_authenticated_request(&mut self, request: &Request) {
+        self.access_key = Some(request.access_key.id.clone());
+        [self.lock_mode, self.retain_until, self.legal_hold] =
+            [MODE_HEADER, DATE_HEADER, LEGAL_HOLD_HEADER]
+                .map(|name| request.get_header(name).ok().flatten().map(truncate_text));
+        let asks_for_bypass =
+            request.parse_flag("x-amz-bypass-governance-retention").unwrap_or(false);
+        self.bypassing_key = asks_for_bypass.then(|| request.access_key.clone());
+    }
+
+    /// Returns `None` unless the request asks to bypass governance for an object.
+    fn is_bypass_granted(&self) -> Option<bool> {
+        let (bucket, key) = (self.bucket.as_ref()?, self.key.as_ref()?);
+        Some(self.bypassing_key.as_ref()?.has_right(bucket, key, Right::BypassGovernance))
+    }
+
+    pub fn set_operation(&mut self, operation: Operation) {
         use Operation::*;
         self.operation = Some(operation.get_name());
-        self.fails_atomically = matches!(
+        self.fails_atomically |= matches!(
             operation,
             PutObject | CopyObject | CompleteMultipartUpload | DeleteObject | DeleteObjects
         );
         match operation {
             // A part changes no object, but its copy reads one.
-            UploadPart => self.is_enabled = false,
-            UploadPartCopy => self.is_enabled = config.audit_reads,
+            UploadPart => self.level = AuditLevel::Errors,
+            GetObject => self.level = AuditLevel::Everything,
             CompleteMultipartUpload | DeleteObjects => {
                 self.omits_document = true;
             }
@@ -163,7 +219,7 @@ impl AuditFields {
 
     /// Records the body that states a new setting, or the arguments of an admin call.
     pub fn set_document(&mut self, body: &[u8]) {
-        if self.is_enabled && !self.omits_document && !body.is_empty() {
+        if !self.omits_document && !body.is_empty() {
             self.document = Some(truncate_text(&String::from_utf8_lossy(body)));
         }
     }
@@ -172,8 +228,9 @@ impl AuditFields {
 impl Drop for AuditRecord {
     fn drop(&mut self) {
         let fields = self.fields.get_mut();
-        if !fields.is_enabled {
-            return;
+        match (fields.level, &fields.result) {
+            (AuditLevel::Everything, _) | (AuditLevel::Errors, Some(Err(_))) => {}
+            _ => return,
         }
         let (outcome, effect, error) = match &fields.result {
             Some(Ok(effect)) => ("succeeded", Some(effect), None),
@@ -194,10 +251,18 @@ impl Drop for AuditRecord {
             upload_id = fields.upload_id,
             source = fields.source,
             source_version_id = fields.source_version_id,
+            size = fields.size,
+            etag = fields.etag,
+            range = fields.range,
+            lock_mode = fields.lock_mode,
+            retain_until = fields.retain_until,
+            legal_hold = fields.legal_hold,
+            bypass_governance = fields.is_bypass_granted(),
             prefix = fields.prefix,
             call = fields.call,
             document = fields.document,
             access_key = fields.access_key,
+            claimed_access_key = fields.claimed_access_key,
             client = %self.client.ip(),
             method = self.method.as_str(),
             request_id = %self.request_id,

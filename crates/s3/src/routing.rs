@@ -1,12 +1,14 @@
 //! Selects the operation of a request, and refuses what would otherwise be silently ignored.
 
 use Operation::*;
+use barrow_types::ObjectKey;
 use http::Method;
+use http::request::Parts;
 
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::{FixedSetting, Operation, StoredSetting};
 use crate::protocol::normalization::is_query_header;
-use crate::protocol::query::SUBRESOURCES;
+use crate::protocol::query::{Query, SUBRESOURCES};
 use crate::protocol::values::{parse_keyword, split_list};
 use crate::protocol::versions::LOCK_HEADERS;
 use crate::protocol::versions::omit_null_version;
@@ -97,20 +99,7 @@ const FIXED_SETTINGS: &[(&str, FixedSetting)] = {
 pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
     check_headers(request)?;
     check_arguments(request)?;
-    let (method, subresource) = (&request.head.method, find_subresource(request)?);
-    let operation = if request.target.bucket.is_empty() {
-        (method == Method::GET && subresource.is_none()).then_some(ListBuckets)
-    } else if request.target.key.is_empty() {
-        select_bucket_operation(request, subresource)
-    } else {
-        select_object_operation(request, subresource)
-    };
-    let operation = operation.ok_or_else(|| match subresource {
-        Some(name) => S3Error::from_unsupported(format!("{method} of the sub-resource {name:?}")),
-        None if method == Method::POST => S3Error::from_unsupported("Upload by form POST"),
-        None => ErrorCode::MethodNotAllowed
-            .with_message(format!("{method} is not allowed with this path and these parameters.")),
-    })?;
+    let operation = identify_operation(&request.head, &request.query, &request.target)?;
     if omit_null_version(request.get_version_id()?).is_some() && !operation.accepts_version_id() {
         let message = format!("{} does not accept a versionId.", operation.get_name());
         return Err(ErrorCode::InvalidArgument.with_message(message));
@@ -123,13 +112,39 @@ pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
     }
 }
 
-fn select_bucket_operation(request: &Request, subresource: Option<&str>) -> Option<Operation> {
-    Some(match (request.head.method.as_str(), subresource) {
+/// Returns the operation that a request names, whether or not the rest of it is valid.
+pub(crate) fn identify_operation(
+    head: &Parts,
+    query: &Query,
+    target: &ObjectKey,
+) -> Result<Operation> {
+    let (method, subresource) = (&head.method, find_subresource(&head.method, query)?);
+    let operation = if target.bucket.is_empty() {
+        (method == Method::GET && subresource.is_none()).then_some(ListBuckets)
+    } else if target.key.is_empty() {
+        select_bucket_operation(head, query, subresource)
+    } else {
+        select_object_operation(head, query, subresource)
+    };
+    operation.ok_or_else(|| match subresource {
+        Some(name) => S3Error::from_unsupported(format!("{method} of the sub-resource {name:?}")),
+        None if method == Method::POST => S3Error::from_unsupported("Upload by form POST"),
+        None => ErrorCode::MethodNotAllowed
+            .with_message(format!("{method} is not allowed with this path and these parameters.")),
+    })
+}
+
+fn select_bucket_operation(
+    head: &Parts,
+    query: &Query,
+    subresource: Option<&str>,
+) -> Option<Operation> {
+    Some(match (head.method.as_str(), subresource) {
         ("PUT", None) => CreateBucket,
         ("HEAD", None) => HeadBucket,
         ("DELETE", None) => DeleteBucket,
         ("POST", Some("delete")) => DeleteObjects,
-        ("GET", None) if request.query.get_value("list-type") == Some("2") => ListObjectsV2,
+        ("GET", None) if query.get_value("list-type") == Some("2") => ListObjectsV2,
         ("GET", None) => ListObjects,
         ("GET", Some("versions")) => ListObjectVersions,
         ("GET", Some("uploads")) => ListMultipartUploads,
@@ -172,13 +187,17 @@ fn select_setting_operation(method: &str, subresource: &str) -> Option<Operation
     }
 }
 
-fn select_object_operation(request: &Request, subresource: Option<&str>) -> Option<Operation> {
-    let is_copy = request.head.headers.contains_key("x-amz-copy-source");
-    Some(match (request.head.method.as_str(), subresource) {
+fn select_object_operation(
+    head: &Parts,
+    query: &Query,
+    subresource: Option<&str>,
+) -> Option<Operation> {
+    let is_copy = head.headers.contains_key("x-amz-copy-source");
+    Some(match (head.method.as_str(), subresource) {
         ("GET", None) => GetObject,
         ("HEAD", None) => HeadObject,
         // A part whose upload id is missing must not replace or delete the object.
-        (_, None) if request.query.contains("partNumber") => return None,
+        (_, None) if query.contains("partNumber") => return None,
         ("PUT", None) if is_copy => CopyObject,
         ("PUT", None) => PutObject,
         ("DELETE", None) => DeleteObject,
@@ -204,9 +223,9 @@ fn select_object_operation(request: &Request, subresource: Option<&str>) -> Opti
 
 /// Treats every unknown parameter of a write as a sub-resource, so that an operation which S3 adds
 /// later is never mistaken for PutObject or a deletion.
-fn find_subresource(request: &Request) -> Result<Option<&str>> {
-    let is_read = request.head.method.is_safe();
-    let mut names = request.query.iter().filter_map(|(name, value)| {
+fn find_subresource<'a>(method: &Method, query: &'a Query) -> Result<Option<&'a str>> {
+    let is_read = method.is_safe();
+    let mut names = query.iter().filter_map(|(name, value)| {
         let is_argument = ARGUMENT_NAMES.contains(&name)
             || name.starts_with("x-")
             || name.starts_with("X-")

@@ -16,8 +16,8 @@ use tracing::field::Empty;
 use tracing::{Instrument, Span, debug, info, info_span, warn};
 
 use crate::admin_handler::AdminAccess;
-use crate::audit::AuditRecord;
-use crate::authentication::{Authentication, authenticate_request};
+use crate::audit::{AuditLevel, AuditRecord};
+use crate::authentication::{Authentication, authenticate_request, find_claimed_key_id};
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operations::run_operation;
@@ -29,7 +29,7 @@ use crate::request_count::count_request;
 use crate::request_id::RequestId;
 use crate::response::{Response, ResponseExt};
 use crate::revocation::check_known_revocations;
-use crate::routing::select_operation;
+use crate::routing::{identify_operation, select_operation};
 use crate::state::Service;
 
 /// Bucket names cannot contain an underscore, so this never hides a path-style request.
@@ -104,6 +104,7 @@ impl Service {
         exchange.audit.lock_fields().set_target(&target, admin_access, &self.config);
         if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
             exchange.operation = "Monitor";
+            exchange.audit.lock_fields().level = AuditLevel::Nothing;
             if head.uri.path() == HEALTH_PATH && self.gateway.load.lock().is_withdrawn {
                 let message = "Please use another node: this one is far slower than its peers.";
                 return Err(ErrorCode::ServiceUnavailable.with_message(message));
@@ -119,15 +120,21 @@ impl Service {
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
         exchange.audit.lock_fields().set_query(&query);
-        let Authentication { access_key, signing } = authenticate_request(
+        let authentication = authenticate_request(
             &mut head,
             &query,
             &target,
             &self.access_keys.borrow(),
             SystemTime::now(),
-        )?;
+        );
+        if !is_admin_call && let Ok(operation) = identify_operation(&head, &query, &target) {
+            exchange.audit.lock_fields().set_operation(operation);
+        }
+        let Authentication { access_key, signing } = authentication.inspect_err(|_| {
+            let key_id = find_claimed_key_id(&head, &query, &self.access_keys.borrow());
+            exchange.audit.lock_fields().set_claimed_key(key_id);
+        })?;
         Span::current().record("access_key", &access_key.id);
-        exchange.audit.lock_fields().access_key = Some(access_key.id.clone());
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
         let (isolation, audit) = (self.isolation.start_watch(), exchange.audit.clone());
@@ -143,6 +150,7 @@ impl Service {
             isolation,
             service,
         };
+        exchange.audit.lock_fields().set_authenticated_request(&request);
 
         let revocation = check_known_revocations(&self.gateway, &request.access_key.id);
         if let Some(access) = admin_access {
@@ -155,11 +163,7 @@ impl Service {
             return self.admin.handle_request(&request.head, &body, &request.access_key.id).await;
         }
 
-        let operation = select_operation(&request);
-        if let Ok(operation) = operation {
-            exchange.audit.lock_fields().set_operation(operation, &self.config);
-        }
-        let operation = revocation.and(operation)?;
+        let operation = revocation.and(select_operation(&request))?;
         exchange.operation = operation.get_name();
         request.authorize_operation(operation)?;
         if exchange.connection.slot.is_reserve_in_use() {

@@ -9,6 +9,7 @@ use barrow_config::AccessKey;
 use barrow_signature::ALGORITHM;
 use barrow_types::ObjectKey;
 use http::request::Parts;
+use sha1::{Digest, Sha1};
 
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::PayloadSigning;
@@ -40,6 +41,22 @@ pub(crate) fn authenticate_request(
     };
     normalize_headers(&mut head.headers);
     Ok(authentication)
+}
+
+/// Returns the key id that a request states, unless its client has sent a secret in its place.
+pub(crate) fn find_claimed_key_id<'a>(
+    head: &'a Parts,
+    query: &'a Query,
+    access_keys: &[AccessKey],
+) -> Option<&'a str> {
+    // Comparing digests keeps the time independent of a common prefix.
+    let compute_digest = |text: &str| text.split('/').next().map(Sha1::digest);
+    let credential =
+        query.get_value("AWSAccessKeyId").or(v4::find_credential(&head.headers, query))?;
+    let digest = compute_digest(credential);
+    let is_secret =
+        access_keys.iter().any(|key| compute_digest(key.secret.expose_value()) == digest);
+    credential.split('/').next().filter(|_| !is_secret)
 }
 
 fn find_access_key<'a>(access_keys: &'a [AccessKey], id: &str) -> Result<&'a AccessKey> {

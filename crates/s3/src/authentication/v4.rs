@@ -99,6 +99,19 @@ fn strip_algorithm(authorization: &str) -> Option<&str> {
     scheme.eq_ignore_ascii_case(ALGORITHM).then_some(fields)
 }
 
+fn find_field<'a>(fields: &'a str, name: &str) -> Option<&'a str> {
+    fields.split(',').find_map(|field| {
+        let (field_name, value) = field.split_once('=')?;
+        field_name.trim().eq_ignore_ascii_case(name).then(|| value.trim().trim_matches('"'))
+    })
+}
+
+/// Returns the unverified `ACCESS_KEY/DATE/REGION/s3/aws4_request`.
+pub(super) fn find_credential<'a>(headers: &'a HeaderMap, query: &'a Query) -> Option<&'a str> {
+    let fields = headers.get_text("authorization").ok().flatten().and_then(strip_algorithm);
+    fields.and_then(|it| find_field(it, "Credential")).or(query.get_value("X-Amz-Credential"))
+}
+
 fn parse_header_time(headers: &HeaderMap) -> Result<SystemTime> {
     let time = headers.get_text("x-amz-date")?.or(headers.get_text("date")?).and_then(parse_date);
     time.ok_or_else(|| {
@@ -114,11 +127,7 @@ fn parse_header_claim<'a>(
     let malformed_code = ErrorCode::AuthorizationHeaderMalformed;
     let fields = strip_algorithm(authorization).ok_or_else(create_algorithm_error)?;
     let get_field = |name: &str| {
-        let get_value = |field: &'a str| {
-            let (field_name, value) = field.split_once('=')?;
-            field_name.trim().eq_ignore_ascii_case(name).then(|| value.trim().trim_matches('"'))
-        };
-        let value = fields.split(',').find_map(get_value);
+        let value = find_field(fields, name);
         value.ok_or_else(|| malformed_code.with_message(format!("Authorization has no {name}.")))
     };
     let time = parse_header_time(headers)?;

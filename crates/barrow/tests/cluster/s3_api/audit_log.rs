@@ -74,6 +74,8 @@ async fn every_change_has_one_line_per_key() -> Result<()> {
         json!({"operation": "PutObject", "bucket": BUCKET, "key": KEY, "outcome": "succeeded",
             "access_key": "render", "client": "127.0.0.1", "version_id": put_version,
             "request_id": put.get_header("x-amz-request-id")}),
+        json!({"operation": "GetObject", "key": "source", "version_id": version, "size": 7,
+            "etag": "9a0364b9e99bb480dd25e1f0284c8555"}),
         json!({"operation": "CopyObject", "key": "copy", "source": "masters/source",
             "version_id": copy_version}),
         json!({"operation": "CreateMultipartUpload", "key": "master", "upload_id": upload.id}),
@@ -92,7 +94,7 @@ async fn every_change_has_one_line_per_key() -> Result<()> {
     }
     let text = read_logs(&cluster)?;
     assert!(!text.contains(['\u{1b}', '\u{9b}', '\u{2028}']));
-    for absent in [json!({"method": "GET"}), json!({"operation": "UploadPart"})] {
+    for absent in [json!({"method": "HEAD"}), json!({"operation": "UploadPart"})] {
         assert_eq!(find_lines(&text, &absent), [] as [Value; 0]);
     }
     assert_eq!(find_lines(&text, &json!({"operation": "DeleteObjects"})).len(), 2);
@@ -100,15 +102,65 @@ async fn every_change_has_one_line_per_key() -> Result<()> {
 }
 
 #[tokio::test]
-async fn read_has_a_line_on_request_with_the_address_behind_the_proxy() -> Result<()> {
+async fn every_refusal_has_a_line_with_the_claimed_key_and_no_secret() -> Result<()> {
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    let render = add_render_key(&cluster).await?;
+    let wrong_secret = render.with_options(|it| it.credentials.secret_key = "wrong".into())?;
+    let secret = &cluster.credentials.secret_key;
+    let swapped = admin.with_options(|it| it.credentials.access_key.clone_from(secret))?;
+    let upload = render.create_upload(BUCKET, "master").await?;
+    render.head_object(BUCKET, "denied").await.unwrap_err();
+    wrong_secret.upload_part(&upload, 1, "part").await.unwrap_err();
+    wrong_secret.list_objects(BUCKET, "show/").await.unwrap_err();
+    swapped.get_object(BUCKET, "swapped").await.unwrap_err();
+    for expected in [
+        json!({"operation": "HeadObject", "key": "denied", "access_key": "render"}),
+        json!({"operation": "UploadPart", "claimed_access_key": "render", "access_key": null}),
+        json!({"prefix": "show/", "error": "SignatureDoesNotMatch"}),
+        json!({"operation": "GetObject", "key": "swapped", "error": "InvalidAccessKeyId"}),
+    ] {
+        assert_eq!(wait_for_line(&cluster, expected).await?["outcome"], "refused");
+    }
+    assert!(!read_logs(&cluster)?.contains(secret));
+    Ok(())
+}
+
+#[tokio::test]
+async fn lock_and_its_bypass_are_marked() -> Result<()> {
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    admin.set_versioning(BUCKET, "Enabled").await?;
+    admin.enable_object_lock(BUCKET).await?;
+    let put = build_request(Method::PUT, "locked")
+        .with_header("x-amz-object-lock-mode", "GOVERNANCE")
+        .with_header("x-amz-object-lock-retain-until-date", "2099-01-01T00:00:00Z");
+    let response = admin.send(&put).await?;
+    let version = response.get_header("x-amz-version-id").unwrap();
+    let deletion = build_request(Method::DELETE, "locked").with_query("versionId", version);
+    admin.send(&deletion).await.unwrap_err();
+    for request in [deletion, build_deletion(&["listed"])] {
+        admin.send(&request.with_header("x-amz-bypass-governance-retention", "true")).await?;
+    }
+    for expected in [
+        json!({"operation": "PutObject", "lock_mode": "GOVERNANCE"}),
+        json!({"operation": "DeleteObject", "outcome": "refused", "bypass_governance": null}),
+        json!({"operation": "DeleteObject", "outcome": "succeeded", "bypass_governance": true}),
+        json!({"operation": "DeleteObjects", "key": "listed", "bypass_governance": true}),
+    ] {
+        wait_for_line(&cluster, expected).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn metadata_read_has_a_line_on_request_with_the_address_behind_the_proxy() -> Result<()> {
     let settings = [("s3.audit_reads", "true"), ("s3.trusted_proxies", "['127.0.0.1']")];
     let (cluster, client) = start_small_cluster(&settings).await?;
     client.put_object(BUCKET, "master", "content").await?;
-    let head = sign_head(&cluster, "GET /masters/master", &[])?;
+    let head = sign_head(&cluster, "GET /masters/master?tagging", &[])?;
     let mut connection = RawConnection::open(&cluster, "").await?;
     connection.send_bytes(&[PROXY_HEADER, head.as_bytes()].concat()).await?;
-    connection.expect_response("content").await?;
-    let expected = json!({"operation": "GetObject", "key": "master", "client": "192.0.2.7"});
+    connection.expect_response("TagSet").await?;
+    let expected = json!({"operation": "GetObjectTagging", "key": "master", "client": "192.0.2.7"});
     wait_for_line(&cluster, expected).await.map(drop)
 }
 
@@ -141,26 +193,29 @@ async fn completion_that_outlives_its_client_has_its_final_outcome() -> Result<(
 
 #[tokio::test]
 async fn slow_copy_has_its_outcome_after_status_200_and_after_its_client_left() -> Result<()> {
-    let (cluster, client) = start_small_cluster(&[]).await?;
-    client.put_object(BUCKET, "source", Content::new(1, 64 * MIB)).await?;
-    cluster.set_fault("all", "--bandwidth 400KB").await?;
-    let mut connections = Vec::new();
-    for key in ["abandoned", "late"] {
-        let headers = [("x-amz-copy-source", "masters/source")];
-        let head = sign_head(&cluster, &format!("PUT /masters/{key}"), &headers)?;
-        connections.push(RawConnection::open(&cluster, &head).await?);
-    }
-    for connection in &mut connections {
-        connection.expect_response("200 OK").await?;
-    }
-    assert_eq!(find_lines(&read_logs(&cluster)?, &json!({"source": "masters/source"})).len(), 0);
-    drop(connections.remove(0));
-    cluster.clear_fault("all").await?;
-
-    wait_for_line(&cluster, json!({"key": "late", "outcome": "succeeded"})).await?;
-    wait_for_line(&cluster, json!({"key": "abandoned", "outcome": "refused"})).await?;
-    assert_eq!(get_code(client.get_object(BUCKET, "abandoned").await), "NoSuchKey");
-    Ok(client.verify_object(BUCKET, "late", Content::new(1, 64 * MIB)).await?)
+    let check_copy = async |client_leaves: bool| {
+        let (cluster, client) = start_small_cluster(&[]).await?;
+        client.put_object(BUCKET, "source", Content::new(1, 64 * MIB)).await?;
+        cluster.set_fault("all", "--bandwidth 200KB").await?;
+        let headers = [("x-amz-copy-source", "masters/source"), ("user-agent", "Botocore/1.45")];
+        let head = sign_head(&cluster, "PUT /masters/copy", &headers)?;
+        let mut connection = Some(RawConnection::open(&cluster, &head).await?);
+        connection.as_mut().unwrap().expect_response("200 OK").await?;
+        assert_eq!(
+            find_lines(&read_logs(&cluster)?, &json!({"source": "masters/source"})).len(),
+            0
+        );
+        connection.take_if(|_| client_leaves);
+        cluster.clear_fault("all").await?;
+        if client_leaves {
+            wait_for_line(&cluster, json!({"key": "copy", "outcome": "refused"})).await?;
+            assert_eq!(get_code(client.get_object(BUCKET, "copy").await), "NoSuchKey");
+            return anyhow::Ok(());
+        }
+        wait_for_line(&cluster, json!({"key": "copy", "outcome": "succeeded"})).await?;
+        Ok(client.verify_object(BUCKET, "copy", Content::new(1, 64 * MIB)).await?)
+    };
+    tokio::try_join!(check_copy(true), check_copy(false)).map(drop)
 }
 
 #[tokio::test]
