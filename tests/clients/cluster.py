@@ -93,8 +93,11 @@ def run_cluster(
 
 
 def find_base_port(port_count: int) -> int:
+    """Each process of a parallel run has its own range, because the ports are bound only later."""
+    range_size = 11_000 // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     while True:
-        base_port = random.randrange(20_000, 31_000)
+        base_port = 20_000 + worker_index * range_size + random.randrange(range_size - port_count)
         try:
             for port in range(base_port, base_port + port_count):
                 socket.create_server(("127.0.0.1", port)).close()

@@ -1,0 +1,42 @@
+"""The documented procedures for a lost set, as they are printed."""
+
+import json
+
+from cluster import run_cluster, wait_until
+from procedures import deploy_site, read_blocks, read_object, split_commands, upload_master
+
+
+def test_survivors_are_copied_out_and_lost_masters_are_restored():
+    contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
+    settings = "placement.sample_count = 1"
+    with deploy_site(settings, disk_count=6) as site, run_cluster("http") as other_store:
+        s3, backup = site.create_client(), other_store.create_client()
+        site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
+        key = (other_store.access_key, other_store.secret_key)
+        site.add_rclone_remote("backup", other_store.endpoint, key)
+        for name, content in contents.items():
+            upload_master(s3, "masters", name, content)
+        site.run_section("backup.md#back-up")
+        site.wait_until_healthy()
+
+        status = json.loads(site.run_commands("barrow admin status --json"))
+        site.run_commands("push_files stop")
+        for disk in status["sets"][1]["disks"][:5]:
+            host, index = disk.split("/disk")
+            number = site.disk_numbers[int(index)]
+            replacements = {"disk4": f"disk{number}", "sde": f"sde{number}"}
+            site.run_commands(read_blocks("runbook.md#replace-a-disk")[0], replacements, host)
+        site.run_commands("push_files enable --now")
+        wait_until(lambda: '"name"' in site.try_command("barrow admin list masters --json")[1])
+
+        site.run_section("backup.md#copy-out-while-a-set-is-lost", {"backup:masters": "backup:out"})
+        survivors = [entry["Key"] for entry in backup.list_objects_v2(Bucket="out")["Contents"]]
+        assert survivors == sorted((site.workstation / "keys.txt").read_text().split())
+        assert len(survivors) < len(contents)
+
+        site.run_section("runbook.md#lost-set", {"17": "1"})
+        listing, deletion = read_blocks("runbook.md#restore-lost-objects")
+        assert [site.try_command(command)[0] for command in split_commands(listing)] == [2, 2]
+        site.run_commands(deletion)
+        site.run_commands(read_blocks("backup.md#restore-from-the-backup")[0].splitlines()[0])
+        assert all(read_object(s3, "masters", name) == contents[name] for name in contents)

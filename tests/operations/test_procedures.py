@@ -1,0 +1,215 @@
+"""The documented procedures, as they are printed. Each test first follows deployment.md."""
+
+import json
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from botocore.exceptions import ClientError
+from cluster import TIMEOUT_SECONDS, run_cluster, wait_until
+from procedures import (
+    ADDED_NODE_NUMBERS,
+    NODE_NUMBERS,
+    deploy_site,
+    read_blocks,
+    read_object,
+    read_sections,
+    split_commands,
+    upload_master,
+)
+
+# HAProxy takes a node out after two failed checks, a second apart.
+HEALTH_CHECK_SECONDS = 3
+PRINTED_TIME = "2027-01-08T12:00:00Z"
+MASTER_KEY = "film/master.mov"
+
+
+@pytest.fixture
+def site():
+    with deploy_site() as site, site.run_client():
+        yield site
+
+
+def read_log(site, host, unit):
+    return (site.get_machine(host) / f"{unit}.log").read_text()
+
+
+def list_process_ids(site, numbers):
+    return [(site.get_machine(f"store{number}") / "barrow.pid").read_text() for number in numbers]
+
+
+def test_every_section_with_commands_is_in_a_test():
+    sources = "".join(path.read_text() for path in Path(__file__).parent.glob("*.py"))
+    pages = ["deployment.md", "security.md", "runbook.md", "backup.md"]
+    links = [link for page in pages for link in read_sections(page)]
+    assert [link for link in links if f'"{link}"' not in sources] == []
+
+
+def test_added_nodes_get_clients_and_later_files(site):
+    site.prepare_nodes(ADDED_NODE_NUMBERS)
+    config = site.read_config()
+    with pytest.raises(AssertionError, match="would lower the tolerance"):
+        site.run_section("deployment.md#adding-nodes", {" --hosts-per-rack 3": ""})
+    assert site.read_config() == config
+
+    output = site.run_section("deployment.md#adding-nodes")
+    assert "one rack down, a set loses up to 3" in output
+    wait_until(lambda: "CompleteMultipartUpload" in read_log(site, "store52", "barrow"))
+    site.run_section("security.md#rotate-the-cluster-secret")
+
+
+def test_certificates_are_renewed(site):
+    for link, name in [
+        ("security.md#renew-the-nodes-certificates", "nodes/store7.crt"),
+        ("security.md#renew-the-authority", "ca.crt"),
+    ]:
+        path = site.get_machine("store7") / "etc/barrow/tls" / site.localize_text(name)
+        old_certificate = path.read_text()
+        site.run_section(link)
+        assert path.read_text() != old_certificate
+        time.sleep(HEALTH_CHECK_SECONDS)
+
+
+def test_authority_is_replaced(site):
+    path = site.get_machine("render1") / "etc/haproxy/barrow-ca.crt"
+    old_authority = path.read_text()
+    for block in read_blocks("security.md#replace-the-authority"):
+        site.run_commands(block)
+        time.sleep(HEALTH_CHECK_SECONDS)
+    assert old_authority not in path.read_text()
+    assert "no server available" not in read_log(site, "render1", "haproxy")
+
+
+def test_secret_is_rotated_and_failed_pushes_are_reported(site):
+    old_secret = site.read_secret("cluster")
+    site.run_section("security.md#rotate-the-cluster-secret")
+    assert old_secret not in site.run_commands("cat /etc/barrow/secrets/*", host="store7")
+
+    (site.workstation / site.localize_text("site/tls/nodes/store2.key")).unlink()
+    with pytest.raises(AssertionError, match=site.localize_text("Stopped at store2")):
+        site.run_commands("push_files reload")
+    site.run_commands("BARROW_SKIP_NODES=store2 push_files reload")
+    with pytest.raises(AssertionError, match="Not updated: render1 render2"):
+        site.run_commands("BARROW_CONFIG=absent.toml push_haproxy")
+
+
+def test_leaked_key_is_revoked_and_its_requests_are_found(site):
+    site.prepare_edit(site.read_config() + read_blocks("security.md#access-keys", "toml")[0])
+    site.run_section("security.md#add-or-change-a-key")
+    site.wait_until_healthy()
+    site.create_client().create_bucket(Bucket="scratch-1")
+    leaked = site.create_client(("render", site.read_secret("render")))
+    leaked.put_object(Bucket="scratch-1", Key="cut", Body=b"content")
+    assert read_object(leaked, "scratch-1", "cut") == b"content"
+    site.run_section("security.md#revoke-a-key")
+    with pytest.raises(ClientError, match="revoked"):
+        read_object(leaked, "scratch-1", "cut")
+
+    def list_requests():
+        lines = map(json.loads, site.run_section("runbook.md#leaked-key").splitlines())
+        return sorted(f"{line['operation']} {line['outcome']}" for line in lines)
+
+    expected = ["GetObject refused", "GetObject succeeded", "PutObject succeeded"]
+    wait_until(lambda: list_requests() == expected)
+
+
+def test_disk_is_replaced(site):
+    on_node, on_workstation = read_blocks("runbook.md#replace-a-disk")
+    site.run_commands(on_node, host="store7")
+    site.run_commands(on_workstation)
+    files = (site.get_machine("store7") / "dev/sde").rglob("*.shard")
+    assert next(files, None)
+
+
+def test_node_is_replaced_at_a_new_address_without_other_restarts(site):
+    process_ids = list_process_ids(site, [1, 2, 3])
+    site.run_commands("barrow admin can-stop store7 --wait 1h")
+    site.run_commands("systemctl stop barrow", host="store7")
+    site.get_machine("store7").rename(site.get_machine("store77"))
+    old_host, new_host = map(site.localize_text, ['host = "store7"', 'host = "store77"'])
+    site.prepare_edit(site.read_config().replace(old_host, new_host))
+    (site.get_machine("store77") / "barrow.log").unlink()
+    site.run_section("runbook.md#replace-a-node")
+    wait_until(lambda: "CompleteMultipartUpload" in read_log(site, "store77", "barrow"))
+    assert list_process_ids(site, [1, 2, 3]) == process_ids
+
+
+def test_nodes_restart_in_turn(site):
+    process_ids = list_process_ids(site, NODE_NUMBERS)
+    (site.workstation / "barrow.deb").touch()
+    site.run_section("runbook.md#upgrade-or-restart")
+    assert set(process_ids).isdisjoint(list_process_ids(site, NODE_NUMBERS))
+
+
+def test_haproxy_ends_the_requests_of_a_frozen_node_and_is_not_root():
+    settings = "s3.idle_timeout = '30s'\nadmission.queue_timeout = '5s'"
+    with ThreadPoolExecutor(8) as executor, deploy_site(settings) as site, site.run_client():
+        clients = {f"master{index}": site.create_client() for index in range(8)}
+        site.run_commands("systemctl kill --signal STOP barrow", host="store7")
+        uploads = [
+            executor.submit(upload_master, s3, "masters", key, b"content")
+            for key, s3 in clients.items()
+        ]
+        for upload in uploads:
+            upload.result(TIMEOUT_SECONDS)
+        timeout_line = site.localize_text(r"barrow/store7 \S+ \d+ [cs]D ")
+        assert re.search(timeout_line, read_log(site, "render1", "haproxy"))
+        site.run_section("runbook.md#frozen-node")
+
+        worker_id = re.findall(r"New worker \((\d+)\)", read_log(site, "render1", "haproxy"))[-1]
+        assert "\nUid:\t0\t" not in Path(f"/proc/{worker_id}/status").read_text()
+
+
+def mark_time():
+    """Returns a whole second that separates the earlier writes from the later ones."""
+    time.sleep(1.1)
+    text = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+    time.sleep(1.1)
+    return text
+
+
+def test_masters_are_migrated_backed_up_and_restored(site):
+    with run_cluster("http") as other_store:
+        s3, other = site.create_client(), other_store.create_client()
+        site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
+        for name in ["old", "backup"]:
+            key = (other_store.access_key, other_store.secret_key)
+            site.add_rclone_remote(name, other_store.endpoint, key)
+        other.create_bucket(Bucket="masters")
+        upload_master(other, "masters", MASTER_KEY, b"first")
+        site.run_section("backup.md#migrate-in")
+        other.delete_object(Bucket="masters", Key=MASTER_KEY)
+
+        other.put_bucket_versioning(Bucket="masters", VersioningConfiguration={"Status": "Enabled"})
+        site.run_section("backup.md#back-up")
+        restore_time = mark_time()
+        upload_master(s3, "masters", MASTER_KEY, b"later")
+        _, check = split_commands(*read_blocks("backup.md#back-up"))
+        assert "1 differences found" in site.try_command(check)[1]
+        site.run_section("backup.md#back-up")
+        s3.delete_object(Bucket="masters", Key=MASTER_KEY)
+        site.run_section("backup.md#restore-from-the-backup", {PRINTED_TIME: restore_time})
+        assert read_object(s3, "masters", MASTER_KEY) == b"later"
+        assert read_object(s3, "restored", MASTER_KEY) == b"first"
+
+
+def test_deleted_and_overwritten_masters_are_restored(site):
+    s3 = site.create_client()
+    site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
+    blocks = read_blocks("backup.md#restore-a-deleted-or-overwritten-master")
+    find_version, delete_version, copy, list_versions, download = split_commands("".join(blocks))
+    upload_master(s3, "masters", MASTER_KEY, b"right")
+    restore_time = mark_time()
+    s3.delete_object(Bucket="masters", Key=MASTER_KEY)
+    site.run_commands(delete_version, {"ID": site.run_commands(find_version).strip()})
+    assert read_object(s3, "masters", MASTER_KEY) == b"right"
+
+    upload_master(s3, "masters", MASTER_KEY, b"wrong")
+    site.run_commands(copy, {PRINTED_TIME: restore_time})
+    assert read_object(s3, "masters", MASTER_KEY) == b"right"
+    oldest_name = min(site.run_commands(list_versions).split())
+    site.run_commands(download, {"master-v2027-01-08-114600-123.mov": oldest_name})
+    assert (site.workstation / oldest_name).read_bytes() == b"right"
