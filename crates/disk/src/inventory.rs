@@ -60,6 +60,14 @@ impl Inventory {
     }
 }
 
+impl FromIterator<UploadFile> for Inventory {
+    fn from_iter<I: IntoIterator<Item = UploadFile>>(files: I) -> Self {
+        let mut inventory = Self::default();
+        files.into_iter().for_each(|file| inventory.set_presence(&file, true));
+        inventory
+    }
+}
+
 fn update_sorted_list<T: Ord + Clone>(list: &mut Vec<T>, item: &T, is_present: bool) {
     match list.binary_search(item) {
         Err(index) if is_present => list.insert(index, item.clone()),

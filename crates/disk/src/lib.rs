@@ -10,6 +10,7 @@ mod files;
 mod format;
 mod inventory;
 mod io;
+mod read_only;
 pub mod registers;
 mod report;
 mod space;
@@ -20,12 +21,13 @@ mod volume;
 pub use disk::Disk;
 pub use disk::activity::{ActivityRecord, UploadActivity};
 pub use disk::opening::VolumeContents;
-pub use disk::uploads::{DamageRecord, Deletion, ShardWriter, StagedShard};
+pub use disk::uploads::{DamageRecord, Deletion, FailedRead, ShardWriter, StagedShard};
 pub use disk::write_meter::MeteredShard;
 pub use error::{DiskError, DiskResult};
 pub use format::{Label, ScrubProgress, ShardFooter, UploadFile, parse_upload_name};
 pub use inventory::Inventory;
 pub use io::{DiskIo, IoClass};
+pub use read_only::ReadOnlyDisk;
 pub use report::{
     DiskLoad, DiskReport, DiskState, STALL_THRESHOLD, ServiceRate, Space, WriteEstimate,
 };

@@ -119,6 +119,10 @@ impl SpaceAccount {
         result
     }
 
+    pub fn has_room_for_metadata(&self) -> bool {
+        self.0.lock().charge_reserve(0).is_ok()
+    }
+
     /// Fails unless there is room for a manifest or another record file of `size` bytes.
     pub fn charge_record_file(&self, size: u64) -> DiskResult<()> {
         self.0.lock().charge_reserve(size.next_multiple_of(barrow_buffer::ALIGNMENT as u64))

@@ -1,15 +1,17 @@
 //! Calls that check a disk and the files on it. Whatever damage they find goes to repair.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_disk::registers::ScanStep;
-use barrow_disk::{DiskError, DiskResult, IoClass};
+use barrow_disk::{DiskError, DiskResult, FailedRead, IoClass};
 use barrow_protocol::messages::{
     DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock, ReadFormatState,
     VerifyManifest, VerifyRegister, VerifyShard,
 };
 use barrow_types::{PartInfo, Timestamp, UploadRef};
 use bytes::Bytes;
+use tokio::time::sleep;
 
 use crate::handler::DiskHandler;
 use crate::replica::Replica;
@@ -37,8 +39,32 @@ impl DiskHandler<DiscardWrongShard> for Replica {
 
 /// A shard that fails this many reads in a row on a working disk lies on a bad sector.
 const READ_ATTEMPT_COUNT: usize = 3;
+const CHECK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Replica {
+    /// Checks each file whose read has failed. It runs while the disk is open.
+    pub(crate) async fn run_read_checks(self: Arc<Self>) {
+        let worker = self.workers.register_worker("read-checks");
+        loop {
+            let mut result = Ok(());
+            for read in self.disk.wait_for_failed_reads().await {
+                result = result.and(worker.track_step(self.check_failed_read(&read)).await);
+            }
+            if worker.record_run(result).is_none() {
+                sleep(CHECK_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn check_failed_read(&self, read: &FailedRead) -> DiskResult<()> {
+        match &read.shard {
+            Some(part) => _ = self.scrub_shard(read.upload, part, IoClass::Repair).await?,
+            None => self.report_damage(read.upload),
+        }
+        self.disk.remove_failed_read(read);
+        Ok(())
+    }
+
     /// Has repair check the files of `upload`, whether its version is current or not.
     pub fn report_damage(&self, upload: UploadRef) {
         for register in upload.list_registers() {

@@ -198,6 +198,7 @@ async fn serve_disk(opening: &Arc<impl Opening>) -> ClosedDisk {
         replica.environment.spawn_scoped(keep_caught_up(replica.clone())),
         replica.environment.spawn_scoped(replica.clone().run_anti_entropy()),
         replica.environment.spawn_scoped(monitor_disk(replica.clone())),
+        replica.environment.spawn_scoped(replica.clone().run_read_checks()),
     ];
     let _other_tasks = opening.start_workers();
     tokio::select! {

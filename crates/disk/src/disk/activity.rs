@@ -7,7 +7,7 @@ use barrow_types::UploadRef;
 use barrow_types::encoding::Versioned;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::opening::read_root_record;
+use crate::disk::opening::read_optional_record;
 use crate::format::{ACTIVITY_FILE, encode_sealed};
 use crate::{Disk, DiskResult, FileSystem, IoClass};
 
@@ -35,8 +35,9 @@ impl Versioned for ActivityRecord {
 impl Disk {
     /// Returns the empty record if no intact one is stored.
     pub async fn read_activity(&self) -> DiskResult<ActivityRecord> {
-        let read =
-            |_: &Disk, file_system: &dyn FileSystem| read_root_record(file_system, ACTIVITY_FILE);
+        let read = |_: &Disk, file_system: &dyn FileSystem| {
+            read_optional_record(file_system, ACTIVITY_FILE)
+        };
         Ok(self.run_job(IoClass::Metadata, read).await?.unwrap_or_default())
     }
 

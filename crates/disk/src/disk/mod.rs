@@ -21,9 +21,9 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::probe::{Probes, probe_reads};
-use crate::disk::opening::{lock_volume, prepare_volume, read_root_record};
+use crate::disk::opening::{lock_volume, prepare_volume, read_optional_record};
 use crate::disk::temporary::TemporaryFiles;
-use crate::disk::uploads::Uploads;
+use crate::disk::uploads::{DamageRecord, Uploads};
 use crate::disk::write_meter::WriteMeter;
 use crate::files::ignore_error;
 use crate::format::DATABASE_PATH;
@@ -56,6 +56,7 @@ pub(crate) struct OpenDisk {
     probes: Probes,
     pub space: Arc<SpaceAccount>,
     pub uploads: Uploads,
+    initial_damage: DamageRecord,
     pub temporary_files: TemporaryFiles,
     registers: Registers,
     /// The name of a file that only this opening has created.
@@ -93,9 +94,9 @@ impl Disk {
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
             probe_reads(file_system)?;
             prepare_volume(file_system, &token, is_labelled.then_some(&current_label))?;
-            Ok((token, file_system.get_space()?))
+            Ok((token, DamageRecord::load(file_system)?, file_system.get_space()?))
         });
-        let (token, space) = preparation.await?;
+        let (token, initial_damage, space) = preparation.await?;
         let space = Arc::new(SpaceAccount::new(space));
         Ok(Self(Arc::new(OpenDisk {
             registers: Registers::open(io.clone(), environment.clone(), space.clone()).await?,
@@ -106,6 +107,7 @@ impl Disk {
             probes: Probes::default(),
             space,
             uploads: Uploads::new(),
+            initial_damage,
             temporary_files: TemporaryFiles::new(opening_id),
             token,
             is_labelled: AtomicBool::new(is_labelled),
@@ -169,6 +171,9 @@ impl Disk {
                 return Err(disk.mark_replaced());
             }
             disk.0.space.set_space(file_system.get_space()?);
+            if disk.0.space.has_room_for_metadata() && disk.0.probes.check_writes().is_ok() {
+                disk.0.registers.end_frozen_opening();
+            }
             disk.remove_abandoned_files();
             disk.0.probes.check_reads()
         })
@@ -232,8 +237,10 @@ impl Disk {
 
     /// Returns `None` if no intact record is stored.
     pub async fn read_scrub_progress(&self) -> DiskResult<Option<ScrubProgress>> {
-        self.run_job(IoClass::Metadata, |_, file_system| read_root_record(file_system, SCRUB_FILE))
-            .await
+        self.run_job(IoClass::Metadata, |_, file_system| {
+            read_optional_record(file_system, SCRUB_FILE)
+        })
+        .await
     }
 
     pub async fn store_scrub_progress(&self, progress: ScrubProgress) -> DiskResult<()> {

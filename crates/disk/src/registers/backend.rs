@@ -4,9 +4,11 @@
 //! abort the process. So this layer remembers a CRC of each page, from when redb wrote it or
 //! verified it, and checks every later read against that. The CRCs live only in memory, which
 //! leaves torn writes to redb's own recovery.
+//!
+//! A *frozen* file stays as it is, as after a crash, and redb's writes go to an [`Overlay`].
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
@@ -15,6 +17,7 @@ use tokio::sync::{RwLock, SetOnce};
 
 use super::create_corruption_error;
 use super::format::LOG_PATH;
+use super::overlay::Overlay;
 use crate::error::is_out_of_space;
 use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, DiskState, File, FileSystem, OpenMode};
@@ -32,7 +35,12 @@ pub(super) struct CheckedFile(Arc<Shared>);
 struct Shared {
     /// Operations hold the read lock, so that `close` can wait for them.
     file: RwLock<Box<dyn File>>,
-    log: Box<dyn File>,
+    /// `None` in a read-only opening.
+    log: Option<Box<dyn File>>,
+    /// Set once the file is frozen.
+    overlay: OnceLock<Mutex<Overlay>>,
+    /// Whether a lack of space freezes the file. Otherwise it is a failure.
+    may_freeze: AtomicBool,
     /// Held while `file` is resized or releases its preallocation.
     resize_lock: Mutex<()>,
     /// By page index. `None` if the page was never touched or is being written.
@@ -44,16 +52,31 @@ struct Shared {
 }
 
 impl CheckedFile {
-    pub fn new(file: Box<dyn File>, log: Box<dyn File>) -> Self {
+    pub fn new(file: Box<dyn File>, log: Option<Box<dyn File>>) -> Self {
         Self(Arc::new(Shared {
             file: RwLock::new(file),
             log,
+            overlay: OnceLock::new(),
+            may_freeze: AtomicBool::new(true),
             resize_lock: Mutex::default(),
             checksums: Mutex::default(),
             failure: SetOnce::new(),
             has_failed_sync: AtomicBool::new(false),
             written_bytes: AtomicU64::new(0),
         }))
+    }
+
+    pub fn freeze_file(&self) -> DiskResult<()> {
+        self.run_operation(|file| Ok(self.create_overlay(file).map(drop)?))
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.0.overlay.get().is_some()
+    }
+
+    /// Must precede the first commit of a change that is not durable elsewhere.
+    pub fn forbid_freezing(&self) {
+        self.0.may_freeze.store(false, Ordering::Release);
     }
 
     pub fn check_health(&self) -> DiskResult<()> {
@@ -76,7 +99,8 @@ impl CheckedFile {
     /// A failure ends the disk's vote until it has caught up again. So `access` is repeated, and
     /// must itself write whatever it fsyncs.
     pub fn access_log<T>(&self, access: impl Fn(&dyn File) -> io::Result<T>) -> DiskResult<T> {
-        let access = || access(&*self.0.log);
+        let log = self.0.log.as_deref().ok_or(CLOSED_ERROR)?;
+        let access = || access(log);
         self.run_operation(|_| Ok(access().or_else(|_| access()).or_else(|_| access())?))
     }
 
@@ -105,6 +129,10 @@ impl CheckedFile {
         file_system: &dyn FileSystem,
         offset: u64,
     ) -> DiskResult<Option<u64>> {
+        // The checksums describe the overlay, and the next opening verifies the file.
+        if self.is_frozen() {
+            return Ok(None);
+        }
         self.run_operation(|_| {
             let page_count = EXTENT_SIZE as usize / PAGE_SIZE;
             let before = self.get_checksums(offset, page_count);
@@ -135,6 +163,36 @@ impl CheckedFile {
         let file = self.0.file.try_read().map_err(|_| CLOSED_ERROR)?;
         self.check_health()?;
         operation(&**file).map_err(|error| self.record_failure(error))
+    }
+
+    fn create_overlay(&self, file: &dyn File) -> io::Result<&Mutex<Overlay>> {
+        if self.0.log.is_some() {
+            // redb may recover a commit that an earlier opening wrote but did not fsync.
+            self.sync_file(file)?;
+        }
+        let overlay = Overlay::new(file)?;
+        Ok(self.0.overlay.get_or_init(|| Mutex::new(overlay)))
+    }
+
+    /// Runs `change`, or returns the overlay that must get the change instead.
+    fn change_unless_frozen(
+        &self,
+        file: &dyn File,
+        change: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<Option<&Mutex<Overlay>>> {
+        if self.is_frozen() {
+            return Ok(self.0.overlay.get());
+        }
+        match change() {
+            Err(error) if is_out_of_space(&error) && self.0.may_freeze.load(Ordering::Acquire) => {
+                self.create_overlay(file).map(Some)
+            }
+            result => result.map(|()| None),
+        }
+    }
+
+    fn sync_file(&self, file: &dyn File) -> io::Result<()> {
+        file.sync_data().inspect_err(|_| self.0.has_failed_sync.store(true, Ordering::Release))
     }
 
     /// The file's preallocated blocks lie beyond its end, but redb fills the holes of a sparse file
@@ -171,12 +229,19 @@ impl CheckedFile {
 
 impl StorageBackend for CheckedFile {
     fn len(&self) -> Result<u64, BackendError> {
-        self.run_operation(|file| Ok(file.get_size()?)).map_err(convert_error)
+        let size = self.run_operation(|file| match self.0.overlay.get() {
+            Some(overlay) => Ok(overlay.lock().get_size()),
+            None => Ok(file.get_size()?),
+        });
+        size.map_err(convert_error)
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
         let result = self.run_operation(|file| {
-            file.read_exact_at(buffer, offset)?;
+            match self.0.overlay.get() {
+                Some(overlay) => overlay.lock().read_exact_at(file, buffer, offset)?,
+                None => file.read_exact_at(buffer, offset)?,
+            }
             let actual = compute_checksums(buffer);
             let mismatch = self.access_checksums(offset, actual.len(), |checksums| {
                 let mut pairs = checksums.iter_mut().zip(actual);
@@ -191,7 +256,10 @@ impl StorageBackend for CheckedFile {
         let result = self.run_operation(|file| {
             let page_count = data.len().div_ceil(PAGE_SIZE);
             self.access_checksums(offset, page_count, |checksums| checksums.fill(None));
-            self.write_pages(file, data, offset)?;
+            let write = || self.write_pages(file, data, offset);
+            if let Some(overlay) = self.change_unless_frozen(file, write)? {
+                overlay.lock().write_all_at(file, data, offset)?;
+            }
             self.0.written_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
             let written = compute_checksums(data);
             self.access_checksums(offset, written.len(), |checksums| {
@@ -205,13 +273,18 @@ impl StorageBackend for CheckedFile {
     fn set_len(&self, size: u64) -> Result<(), BackendError> {
         self.0.checksums.lock().truncate(size as usize / PAGE_SIZE);
         let _resize_guard = self.0.resize_lock.lock();
-        self.run_operation(|file| Ok(file.set_size(size)?)).map_err(convert_error)
+        let result = self.run_operation(|file| {
+            if let Some(overlay) = self.change_unless_frozen(file, || file.set_size(size))? {
+                overlay.lock().set_size(size);
+            }
+            Ok(())
+        });
+        result.map_err(convert_error)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        let record_failed_sync = |_: &_| self.0.has_failed_sync.store(true, Ordering::Release);
-        self.run_operation(|file| Ok(file.sync_data().inspect_err(record_failed_sync)?))
-            .map_err(convert_error)
+        let sync = |file: &dyn File| if self.is_frozen() { Ok(()) } else { self.sync_file(file) };
+        self.run_operation(|file| Ok(sync(file)?)).map_err(convert_error)
     }
 }
 

@@ -2,12 +2,14 @@
 
 use barrow_consensus::AcceptorState;
 use barrow_types::RegisterId;
+use barrow_types::encoding::encode_value;
 
 use super::database::Database;
 use super::digests::RegisterVersion;
 use super::failure::Failure;
 use super::format::{MemberState, RegisterKey, decode_key, encode_key};
 use super::log::{LogFrame, RegisterMap};
+use crate::{DiskError, DiskResult};
 
 /// Changes that become durable together.
 pub(super) struct Batch<'a> {
@@ -18,10 +20,51 @@ pub(super) struct Batch<'a> {
     /// The registers whose accepted proposal has changed.
     pub changed_registers: Vec<RegisterId>,
     pub needs_checkpoint: bool,
+    /// In a frozen database, what the log will hold at most after this batch.
+    log_size: u64,
 }
 
-impl Batch<'_> {
-    pub fn update_register<T>(
+impl<'a> Batch<'a> {
+    pub fn new(database: &'a Database, log_size: u64) -> Self {
+        Self {
+            database,
+            updates: RegisterMap::new(),
+            digest_changes: Vec::new(),
+            member_state: database.get_member_state(),
+            changed_registers: Vec::new(),
+            needs_checkpoint: false,
+            log_size,
+        }
+    }
+
+    /// Runs `update`, whose own failure leaves the batch intact. A frozen database refuses a change
+    /// that would take its log beyond `max_log_size`.
+    pub fn try_update_register<T>(
+        &mut self,
+        id: RegisterId,
+        max_log_size: u64,
+        update: impl FnOnce(&mut AcceptorState) -> DiskResult<T>,
+    ) -> Result<DiskResult<T>, Failure> {
+        if !self.database.file.is_frozen() {
+            return self.update_register(id, update);
+        }
+        let mut log_size = self.log_size;
+        let result = self.update_register(id, |state| {
+            let mut updated = state.clone();
+            let output = update(&mut updated)?;
+            if updated != *state {
+                let size = log_size + encode_value(&(id, &updated)).len() as u64;
+                log_size =
+                    Some(size).filter(|&size| size <= max_log_size).ok_or(DiskError::Full)?;
+                *state = updated;
+            }
+            Ok(output)
+        });
+        self.log_size = log_size;
+        result
+    }
+
+    fn update_register<T>(
         &mut self,
         id: RegisterId,
         update: impl FnOnce(&mut AcceptorState) -> T,
@@ -52,7 +95,6 @@ impl Batch<'_> {
                 }
             })?;
         }
-        self.needs_checkpoint = true;
         Ok(())
     }
 }

@@ -1,12 +1,17 @@
 //! One opening of the database file. Everything here blocks.
+//!
+//! If the file system has no room for a checkpoint, the next opening freezes the file. Checkpoints
+//! then stay in memory, so every change is logged and the log is never emptied. The disk still
+//! votes and answers, and refuses changes once its log is full.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::ops::{Bound, RangeInclusive};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use barrow_consensus::AcceptorState;
-use barrow_types::RegisterId;
+use barrow_consensus::{AcceptorState, StartVector};
 use barrow_types::encoding::Versioned;
+use barrow_types::{Limit, RegisterId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table};
@@ -20,15 +25,16 @@ use super::format::{
     REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key, encode_key,
 };
 use super::log::{LogFrame, MemoryTable, RegisterMap};
-use super::{check_register_formats, create_corruption_error};
+use super::{check_register_formats, create_corruption_error, starts_file};
 use crate::error::is_out_of_space;
+use crate::files::{ignore_error, read_record_file};
 use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
 
 /// Enough for the branch pages. Leaves come from the kernel's page cache, which all disks share.
 const CACHE_SIZE: usize = 2 << 20;
 /// Either limit triggers a checkpoint. Writes wait for it, so it must stay short on a hard disk.
-const MAX_LOGGED_REGISTERS: usize = 64;
+const MAX_LOGGED_REGISTERS: Limit<usize> = Limit::new(64, 2);
 const MAX_LOG_SIZE: u64 = 256 << 10;
 /// The log grows by zeros in steps of this size. An fsync that changes no file size does not write
 /// the file system's journal, which saves a hard disk two seeks.
@@ -53,25 +59,12 @@ pub(super) struct Database {
     pub digests: Mutex<DigestTree>,
     member_state: Mutex<MemberState>,
     is_voting: AtomicBool,
-    /// Whether the registers changed between two openings since the database became blank.
-    pub has_lost_copies: bool,
 }
 
 impl Database {
     /// Opens the database, or creates a blank one if it is missing or corrupt.
     pub fn open(file_system: &dyn FileSystem) -> DiskResult<Self> {
-        check_register_formats(file_system)?;
-        let database = match Self::open_file(file_system) {
-            Err(error @ DiskError::Corrupt(_)) => {
-                metrics::counter!("barrow_register_database_corruptions_total").increment(1);
-                tracing::error!(%error, "renaming the database to {CORRUPT_DATABASE_PATH}");
-                file_system.rename_file(DATABASE_PATH, CORRUPT_DATABASE_PATH)?;
-                Self::open_file(file_system)?
-            }
-            result => result?,
-        };
-        file_system.sync_directory("")?;
-        Ok(database)
+        Self::open_or_replace(file_system, false)
     }
 
     /// Returns the successor of this failed and closed opening.
@@ -79,24 +72,71 @@ impl Database {
         if self.file.has_failed_sync() {
             rewrite_file(&*file_system.open_file(DATABASE_PATH, OpenMode::ReadWrite)?)?;
         }
-        self.open_successor(file_system)
+        // The replay may fit into the file, but the checkpoint that has failed would fail again.
+        Self::open_or_replace(file_system, self.file.check_health() == Err(DiskError::Full))
     }
 
-    /// Opens the file of this closed opening again.
-    pub fn open_successor(&self, file_system: &dyn FileSystem) -> DiskResult<Self> {
-        let mut successor = Self::open(file_system)?;
-        let get_digests = |database: &Self| database.digests.lock().get_group_digests();
-        successor.has_lost_copies = self.get_member_state().is_blank
-            && (self.has_lost_copies || get_digests(self) != get_digests(&successor));
-        Ok(successor)
+    /// Opens the files at these paths without writing to them.
+    pub fn open_read_only(
+        file_system: &dyn FileSystem,
+        database_path: &str,
+        log_path: &str,
+    ) -> DiskResult<Self> {
+        let file = CheckedFile::new(file_system.open_file(database_path, OpenMode::Read)?, None);
+        file.freeze_file()?;
+        let log = ignore_error(ErrorKind::NotFound, read_record_file(file_system, log_path))?;
+        let (frames, _) = LogFrame::decode_log(&log.unwrap_or_default())?;
+        Self::recover_state(file, frames, &StartVector::default())
     }
 
-    fn open_file(file_system: &dyn FileSystem) -> DiskResult<Self> {
+    fn open_or_replace(file_system: &dyn FileSystem, is_frozen: bool) -> DiskResult<Self> {
+        check_register_formats(file_system)?;
+        let database = match Self::open_files(file_system, is_frozen) {
+            Err(error @ DiskError::Corrupt(_)) => {
+                metrics::counter!("barrow_register_database_corruptions_total").increment(1);
+                tracing::error!(%error, "renaming the database to {CORRUPT_DATABASE_PATH}");
+                file_system.rename_file(DATABASE_PATH, CORRUPT_DATABASE_PATH)?;
+                Self::open_files(file_system, is_frozen)?
+            }
+            result => result?,
+        };
+        file_system.sync_directory("")?;
+        Ok(database)
+    }
+
+    fn open_files(file_system: &dyn FileSystem, is_frozen: bool) -> DiskResult<Self> {
         let open = |path| file_system.open_file(path, OpenMode::ReadWrite);
         let database_file = open(DATABASE_PATH)?;
         // redb reports a bad sector itself, if it uses that page.
         let _ = preload_file(&*database_file);
-        let file = CheckedFile::new(database_file, open(LOG_PATH)?);
+        let file = CheckedFile::new(database_file, Some(open(LOG_PATH)?));
+        if is_frozen {
+            file.freeze_file()?;
+        }
+        let log = file.access_log(|log| {
+            let mut bytes = vec![0; log.get_size()? as usize];
+            log.read_exact_at(&mut bytes, 0).map(|()| bytes)
+        })?;
+        let (frames, frames_end) = LogFrame::decode_log(&log)?;
+        let (starts_names, starts) = starts_file::read_starts(file_system)?;
+        let database = Self::recover_state(file, frames, &starts)?;
+        database.log_offset.store(log.len() as u64, Ordering::Release);
+        if database.file.is_frozen() {
+            tracing::warn!("the register database has no room to grow, and is frozen");
+            database.zero_log(frames_end)?;
+        } else {
+            database.zero_log(0)?;
+            starts_file::remove_files(file_system, &starts_names)?;
+        }
+        Ok(database)
+    }
+
+    /// Opens redb, and commits `frames` and `starts` to it.
+    fn recover_state(
+        file: CheckedFile,
+        frames: Vec<LogFrame>,
+        starts: &StartVector,
+    ) -> DiskResult<Self> {
         let redb = redb::Builder::new()
             .set_cache_size(CACHE_SIZE)
             .set_check_integrity_on_open(true)
@@ -110,10 +150,19 @@ impl Database {
             digests: Mutex::new(DigestTree::new()),
             member_state: Mutex::default(),
             is_voting: AtomicBool::new(false),
-            has_lost_copies: false,
         };
-        database.run_transaction(|| database.load_tables())?;
-        database.replay_log()?;
+        database.run_transaction(|| {
+            database.load_tables()?;
+            let mut batch = Batch::new(&database, 0);
+            batch.replay_frames(frames)?;
+            batch.member_state.starts.merge(starts);
+            if !batch.updates.is_empty() || batch.member_state != database.get_member_state() {
+                database.write_checkpoint(batch.updates, &batch.member_state)?;
+            }
+            database.publish_changes(&batch.digest_changes, batch.member_state);
+            Ok(())
+        })?;
+        database.file.forbid_freezing();
         Ok(database)
     }
 
@@ -135,6 +184,12 @@ impl Database {
 
     pub fn get_member_state(&self) -> MemberState {
         self.member_state.lock().clone()
+    }
+
+    /// Only a checkpoint stores the blank marker, so a frozen database stays blank.
+    pub fn check_blank_marker_writable(&self) -> DiskResult<()> {
+        let is_refused = self.file.is_frozen() && self.get_member_state().is_blank;
+        if is_refused { Err(DiskError::Full) } else { Ok(()) }
     }
 
     pub fn start_voting(&self) {
@@ -242,45 +297,64 @@ impl Database {
     /// Runs `write` and makes its changes durable. Calls must not overlap.
     pub fn write_batch<T>(
         &self,
+        file_system: &dyn FileSystem,
         write: impl FnOnce(&mut Batch) -> Result<T, Failure>,
     ) -> DiskResult<T> {
         self.run_transaction(|| {
-            let mut batch = Batch {
-                database: self,
-                updates: RegisterMap::new(),
-                digest_changes: Vec::new(),
-                member_state: self.get_member_state(),
-                changed_registers: Vec::new(),
-                needs_checkpoint: false,
-            };
+            let mut batch = Batch::new(self, self.log_offset.load(Ordering::Acquire));
             let result = write(&mut batch)?;
             let Batch { updates, member_state, digest_changes, needs_checkpoint, .. } = batch;
             let logged_count = self.memory.lock().logged.len();
-            let is_log_full = logged_count >= MAX_LOGGED_REGISTERS
-                || self.log_offset.load(Ordering::Acquire) >= MAX_LOG_SIZE;
-            let frame = LogFrame(updates);
+            let (frame, is_frozen) = (LogFrame(updates), self.file.is_frozen());
+            if is_frozen {
+                self.store_beside_frozen_file(file_system, &frame, &member_state)?;
+            }
             if member_state != self.get_member_state()
-                || is_log_full
+                || logged_count >= MAX_LOGGED_REGISTERS.get()
                 || (needs_checkpoint && logged_count + frame.0.len() > 0)
-                || (!frame.0.is_empty() && !self.try_append_to_log(&frame)?)
+                || !(is_frozen || self.try_append_to_log(&frame, MAX_LOG_SIZE)?)
             {
                 self.write_checkpoint(frame.0, &member_state)?;
+                if !is_frozen {
+                    self.zero_log(0)?;
+                }
             } else {
                 self.memory.lock().logged.extend(frame.0);
             }
-
-            // A peer that sees its start in `member_state` relies on the digests being as new.
-            let mut digests = self.digests.lock();
-            digest_changes.iter().for_each(|(key, hash)| digests.toggle_hash(key, *hash));
-            *self.member_state.lock() = member_state;
+            self.publish_changes(&digest_changes, member_state);
             Ok(result)
         })
     }
 
-    /// Returns `false` if the file system is full, and a checkpoint must follow. Each truncation frees
-    /// the log's blocks for another program to take, whereas redb reuses its pages.
-    fn try_append_to_log(&self, frame: &LogFrame) -> DiskResult<bool> {
+    fn publish_changes(&self, digest_changes: &[(RegisterKey, u64)], member_state: MemberState) {
+        // A peer that sees its start in `member_state` relies on the digests being as new.
+        let mut digests = self.digests.lock();
+        digest_changes.iter().for_each(|(key, hash)| digests.toggle_hash(key, *hash));
+        *self.member_state.lock() = member_state;
+    }
+
+    fn store_beside_frozen_file(
+        &self,
+        file_system: &dyn FileSystem,
+        frame: &LogFrame,
+        member_state: &MemberState,
+    ) -> DiskResult<()> {
+        let previous = self.get_member_state();
+        if member_state.starts != previous.starts {
+            starts_file::store_starts(file_system, &member_state.starts)?;
+        }
+        if self.try_append_to_log(frame, u64::MAX)? { Ok(()) } else { Err(DiskError::Full) }
+    }
+
+    /// Returns `false` if the log would exceed `max_size`, or if the file system is full.
+    fn try_append_to_log(&self, frame: &LogFrame, max_size: u64) -> DiskResult<bool> {
+        if frame.0.is_empty() {
+            return Ok(true);
+        }
         let mut bytes = frame.encode_with_header();
+        if self.log_offset.load(Ordering::Acquire) + bytes.len() as u64 > max_size {
+            return Ok(false);
+        }
         let offset = self.log_offset.fetch_add(bytes.len() as u64, Ordering::AcqRel);
         let padded_size = (offset + bytes.len() as u64).next_multiple_of(LOG_GROWTH_BYTES);
         if padded_size > offset.next_multiple_of(LOG_GROWTH_BYTES) {
@@ -296,7 +370,7 @@ impl Database {
         Ok(is_appended)
     }
 
-    /// Commits the logged registers, `updates` and `member_state` to redb, and empties the log.
+    /// Commits the logged registers, `updates` and `member_state` to redb.
     fn write_checkpoint(
         &self,
         updates: RegisterMap,
@@ -317,25 +391,21 @@ impl Database {
         transaction.commit()?;
         metrics::counter!("barrow_register_checkpoints_total").increment(1);
         self.memory.lock().finish_checkpoint();
-        Ok(self.truncate_log()?)
+        Ok(())
     }
 
-    /// Overwriting instead would let replay mistake the bytes of an old inline object for a frame.
-    fn truncate_log(&self) -> DiskResult<()> {
-        if self.log_offset.swap(0, Ordering::AcqRel) == 0 {
+    /// Empties the log from `offset` on. Replay could mistake the bytes of an old inline object for a
+    /// frame, and a truncation would free the log's blocks for another program to take.
+    fn zero_log(&self, offset: u64) -> DiskResult<()> {
+        let end = self.log_offset.swap(offset, Ordering::AcqRel);
+        if end == 0 {
             return Ok(());
         }
-        self.file.access_log(|log| log.set_size(0).and_then(|()| log.sync_data()))
-    }
-
-    fn replay_log(&self) -> DiskResult<()> {
-        let log = self.file.access_log(|log| {
-            let mut bytes = vec![0; log.get_size()? as usize];
-            log.read_exact_at(&mut bytes, 0).map(|()| bytes)
-        })?;
-        self.log_offset.store(log.len() as u64, Ordering::Release);
-        self.write_batch(|batch| batch.replay_frames(LogFrame::decode_log(&log)?))?;
-        self.truncate_log()
+        self.file.access_log(|log| {
+            // An append that found no space ends beyond the file.
+            let length = end.min(log.get_size()?).saturating_sub(offset);
+            log.write_all_at(&vec![0; length as usize], offset).and_then(|()| log.sync_data())
+        })
     }
 
     fn read_snapshot<T>(

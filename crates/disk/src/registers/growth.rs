@@ -12,6 +12,10 @@ use crate::space::SpaceAccount;
 const REGISTER_OVERHEAD_BYTES: usize = 256;
 /// Completing, aborting and deleting add less than this to a register, and are never refused.
 const FREE_GROWTH_BYTES: usize = 1024;
+/// A frozen database logs proposals up to this size, which leaves room for some deletions.
+pub(super) const MAX_FROZEN_LOG_SIZE: u64 = 352 << 10;
+/// The same for copies, which a disk needs to vote again. It fits into the preallocated blocks.
+pub(super) const MAX_FROZEN_LOG_SIZE_WITH_COPIES: u64 = 504 << 10;
 
 pub(super) fn charge_request(
     space: &SpaceAccount,

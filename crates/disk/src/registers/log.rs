@@ -1,7 +1,7 @@
 //! The write-ahead log, and the memory that serves its contents until the next checkpoint.
 //!
 //! A redb commit writes many scattered pages. A batch therefore costs only one append to the
-//! log, and a checkpoint moves many registers into redb at once. The log is then truncated. A crash
+//! log, and a checkpoint moves many registers into redb at once. The log is then zeroed. A crash
 //! in between is harmless, since replay only moves a register forward. A corrupt frame ends the
 //! replay, which is a rollback like any other.
 
@@ -36,15 +36,19 @@ impl LogFrame {
     }
 
     /// Decodes the frames before the first one that is torn or corrupt, or the zeros at the end.
-    pub fn decode_log(mut log: &[u8]) -> Result<Vec<Self>, DecodeError> {
+    /// Also returns the offset at which they end.
+    pub fn decode_log(log: &[u8]) -> Result<(Vec<Self>, u64), DecodeError> {
+        let mut offset = 0;
         let take_body = || {
-            let (length, rest) = log.split_first_chunk()?;
+            let (length, rest) = log[offset..].split_first_chunk()?;
             let (crc, rest) = rest.split_first_chunk()?;
             let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            log = rest;
-            (!body.is_empty() && crc_fast::crc32_iscsi(body).to_le_bytes() == *crc).then_some(body)
+            let is_intact = !body.is_empty() && crc_fast::crc32_iscsi(body).to_le_bytes() == *crc;
+            offset = is_intact.then_some(log.len() - rest.len())?;
+            Some(body)
         };
-        std::iter::from_fn(take_body).map(Self::from_bytes).collect()
+        let frames: Result<_, _> = std::iter::from_fn(take_body).map(Self::from_bytes).collect();
+        Ok((frames?, offset as u64))
     }
 }
 

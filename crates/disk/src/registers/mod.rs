@@ -14,11 +14,15 @@ mod failure;
 mod format;
 mod growth;
 mod log;
+mod overlay;
+mod read_only;
+mod starts_file;
 #[cfg(test)]
 mod tests;
 mod writer;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_consensus::{AcceptorState, Reply, Request, StartVector, Vote};
 use barrow_runtime::Environment;
@@ -35,10 +39,14 @@ pub use database::ScanStep;
 pub use digests::{DigestGroup, Digests, RegisterVersion};
 pub use format::IndexRow;
 pub(crate) use format::LOG_PATH;
+use growth::{MAX_FROZEN_LOG_SIZE, MAX_FROZEN_LOG_SIZE_WITH_COPIES};
+pub(crate) use read_only::ReadOnlyRegisters;
 use writer::Writer;
 
 /// Notifications that a subscriber may fall behind by.
 const CHANGE_CHANNEL_CAPACITY: usize = 1024;
+/// Free space can be misleading, as under a quota, and each new opening interrupts the vote.
+const MIN_FROZEN_TIME: Duration = Duration::from_secs(10);
 
 /// A cheap handle to the registers of one disk.
 #[derive(Clone)]
@@ -57,14 +65,11 @@ struct Shared {
 
 /// The life cycle.
 impl Registers {
-    /// Clears the blank marker of the closed database. Fails if it has lost registers while it was
-    /// blank, because a reset may have stored them.
+    /// Clears the blank marker of the closed database.
     pub(crate) fn format(&self, file_system: &dyn FileSystem) -> DiskResult<()> {
-        let database = self.get_database().open_successor(file_system)?;
-        if database.has_lost_copies {
-            return Err(create_corruption_error("it lost registers while the disk was blank"));
-        }
-        database.write_batch(|batch| {
+        let database = Database::open(file_system)?;
+        database.check_blank_marker_writable()?;
+        database.write_batch(file_system, |batch| {
             batch.member_state.is_blank = false;
             Ok(())
         })
@@ -106,6 +111,14 @@ impl Registers {
         Ok(())
     }
 
+    /// Ends an opening whose file is frozen, so that the next one writes it again.
+    pub(crate) fn end_frozen_opening(&self) {
+        let Writer { database, opened_at, .. } = self.get_writer();
+        if database.file.is_frozen() && opened_at.elapsed() >= MIN_FROZEN_TIME {
+            database.file.refuse_operations();
+        }
+    }
+
     /// Refuses further work, and returns once nothing can touch the file any more.
     pub async fn close(&self) {
         let mut is_closed = self.0.is_closed.lock().await;
@@ -120,6 +133,7 @@ impl Registers {
 
     pub async fn clear_blank_marker(&self) -> DiskResult<()> {
         let writer = self.get_writer();
+        writer.database.check_blank_marker_writable()?;
         let cleared = writer.submit_operation(|batch| {
             batch.member_state.is_blank = false;
             Ok(())
@@ -216,7 +230,7 @@ impl Registers {
             if fence.is_some_and(|fence| !fence.includes(&starts)) {
                 return Ok(Ok((Reply::Rejected(request.get_ballot()), starts)));
             }
-            let reply = batch.update_register(id, |state| {
+            let reply = batch.try_update_register(id, MAX_FROZEN_LOG_SIZE, |state| {
                 growth::charge_request(&space, state, &request)
                     .map(|()| state.handle_request(request))
             })?;
@@ -365,11 +379,13 @@ impl Registers {
             // The copies that fit are merged in any case, because deletions are among them.
             let mut result = Ok(());
             for (id, copy) in copies {
-                result = result.and(batch.update_register(id, |state| {
-                    let charge =
-                        growth::charge_payload(&space, state, &copy.accepted.value.payload);
-                    charge.map(|()| state.merge(copy))
-                })?);
+                let merged =
+                    batch.try_update_register(id, MAX_FROZEN_LOG_SIZE_WITH_COPIES, |state| {
+                        let charge =
+                            growth::charge_payload(&space, state, &copy.accepted.value.payload);
+                        charge.map(|()| state.merge(copy))
+                    });
+                result = result.and(merged?);
             }
             Ok(result)
         });

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use barrow_runtime::Environment;
 use barrow_types::RegisterId;
 use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::batch::Batch;
 use super::database::Database;
@@ -24,6 +25,7 @@ type Completion = Box<dyn FnOnce() + Send>;
 #[derive(Clone)]
 pub(super) struct Writer {
     pub database: Arc<Database>,
+    pub opened_at: Instant,
     queue: mpsc::Sender<Operation>,
 }
 
@@ -39,7 +41,7 @@ impl Writer {
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (io, space, changes) = (io.clone(), space.clone(), changes.clone());
         environment.spawn_task(run_writer(database.clone(), io, space, receiver, changes));
-        Self { database, queue }
+        Self { database, opened_at: Instant::now(), queue }
     }
 
     /// Returns the result of `operation` once its effect is durable.
@@ -78,7 +80,7 @@ async fn run_writer(
         let (database, space) = (database.clone(), space.clone());
         let commit = io.run_job(IoClass::Metadata, move |file_system| {
             let written_bytes = database.file.get_written_bytes();
-            let result = database.write_batch(|batch| {
+            let result = database.write_batch(file_system, |batch| {
                 let results = operations.into_iter().map(|operation| operation(batch));
                 let completions = results.collect::<Result<Vec<_>, _>>()?;
                 Ok((completions, std::mem::take(&mut batch.changed_registers)))

@@ -1,8 +1,13 @@
+use std::collections::BTreeMap;
+use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::symlink;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use barrow_consensus::{Ballot, Proposal, Request};
+use barrow_consensus::{Ballot, Proposal, Request, StartVector, Vote};
 use barrow_types::RegisterId;
+use futures::FutureExt;
 
 use super::fixture::*;
 use crate::*;
@@ -80,4 +85,102 @@ async fn sparse_register_database_takes_changes_without_a_free_block() {
     fixture.reopen_disk().await;
     let state = fixture.disk.get_registers().read_local(create_id(315)).await.unwrap();
     assert_eq!(state.accepted.value.payload.body, proposal.value.payload.body);
+}
+
+fn create_accept(counter: u64, body_size: usize) -> Request {
+    let mut proposal: Proposal =
+        Proposal { ballot: Ballot::new(counter, 0), ..Proposal::default() };
+    proposal.value.payload.body = vec![1; body_size].into();
+    Request::Accept(proposal)
+}
+
+#[tokio::test]
+async fn registers_that_outgrow_their_blocks_still_vote_and_lose_nothing() {
+    let mut fixture = Fixture::new().await;
+    fixture.set_faults(Faults { capacity: Some(1 << 30), ..Faults::default() });
+    let ids: Vec<_> = (0..300).map(|index| RegisterId::for_bucket(&index.to_string())).collect();
+    let registers = fixture.disk.get_registers().clone();
+    let (mut acknowledged, mut failure_count) = (BTreeMap::new(), 0);
+    for (counter, &id) in (1..).flat_map(|counter| ids.iter().map(move |id| (counter, id))) {
+        if counter == 2 {
+            fixture.set_faults(Faults { capacity: Some(1), ..Faults::default() });
+        }
+        match registers.handle_request(id, create_accept(counter, 1000 * counter as usize)).await {
+            Ok(_) => _ = acknowledged.insert(id, Ballot::new(counter, 0)),
+            Err(DiskError::Full) if registers.is_voting() => break,
+            Err(error) => {
+                failure_count += 1;
+                assert_eq!((error, failure_count), (DiskError::Full, 1));
+                registers.reopen_if_failed().await.unwrap();
+                registers.start_voting().await.unwrap();
+            }
+        }
+    }
+    assert_eq!(failure_count, 1, "a checkpoint must have found no space");
+
+    let mut starts = StartVector::default();
+    for has_space in [false, false, true, true] {
+        (0..12).for_each(|member| starts.record_start(member, u32::MAX));
+        fixture.disk.get_registers().merge_starts(starts.clone()).await.unwrap();
+        if has_space {
+            fixture.io.change_faults(&FaultChange::Clear).unwrap();
+        }
+        fixture.reopen_disk().await;
+        let registers = fixture.disk.get_registers();
+        for (&id, &ballot) in &acknowledged {
+            let (vote, stored_starts) = registers.read_vote(id).await.unwrap();
+            assert!(matches!(vote, Vote::Accepted(proposal) if proposal.ballot >= ballot));
+            assert_eq!(stored_starts, starts);
+        }
+    }
+    fixture.disk.get_registers().handle_request(ids[0], create_accept(99, 9000)).await.unwrap();
+}
+
+#[tokio::test]
+async fn failed_fsync_fails_the_shards_that_were_written_before_it_and_no_later_one() {
+    let fixture = Fixture::new().await;
+    // The first extent of this shard is written before it is staged.
+    let (part, shard) = encode_part(1, 0, 65 << 20);
+    let mut writer = fixture.create_writer(&part).unwrap();
+    writer.append(shard).await.unwrap();
+    fixture.interceptor.fails_directory_syncs.store(true, SeqCst);
+    assert!(fixture.commit_part(2, 0, 100).await.is_err());
+    fixture.interceptor.fails_directory_syncs.store(false, SeqCst);
+
+    assert!(matches!(writer.stage(part).await, Err(DiskError::Io(_))));
+    fixture.commit_part(3, 0, 1 << 20).await.unwrap();
+}
+
+#[tokio::test]
+async fn unreadable_progress_records_are_absent_and_lost_damage_clears_the_checked_flag() {
+    let mut fixture = Fixture::new().await;
+    for name in ["scrub", "activity", "damage"] {
+        for is_readable in [true, false] {
+            let path = fixture.root.path().join(name);
+            let _ = fs::remove_file(&path);
+            // A link to itself cannot be opened.
+            if is_readable { fs::write(&path, "corrupt") } else { symlink(name, &path) }.unwrap();
+            fixture.disk.set_checked_flag().await.unwrap();
+            fixture.reopen_disk().await;
+            assert_eq!(fixture.disk.clear_checked_flag().await, Ok(name != "damage"));
+            assert_eq!(fixture.disk.read_scrub_progress().await, Ok(None));
+            assert_eq!(fixture.disk.read_activity().await, Ok(ActivityRecord::default()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn read_that_fails_after_its_caller_has_left_is_recorded() {
+    let fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 0, 800).await.unwrap();
+    fixture.set_faults(Faults { stall: Some(true), error_rate: Some(1.0), ..Faults::default() });
+    assert!(fixture.disk.read_shard(UPLOAD, &part, 0..1, IoClass::Client).now_or_never().is_none());
+    fixture.set_faults(Faults { stall: Some(false), ..Faults::default() });
+
+    let read = FailedRead { upload: UPLOAD, shard: Some(part) };
+    assert_eq!(fixture.disk.wait_for_failed_reads().await, [read.clone()].into());
+    let mut checked = Box::pin(fixture.disk.wait_until_failed_reads_checked());
+    assert!((&mut checked).now_or_never().is_none());
+    fixture.disk.remove_failed_read(&read);
+    checked.await;
 }

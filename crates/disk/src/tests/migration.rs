@@ -229,3 +229,25 @@ async fn cluster_version_is_stored_in_the_label() {
     let expected = VolumeContents::Labelled(Label { cluster_version, ..create_label() });
     assert_eq!(fixture.io.inspect_volume().await, Ok(expected));
 }
+
+#[tokio::test]
+async fn read_only_opening_replays_the_log_and_changes_no_file() {
+    let fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 1, 100).await.unwrap();
+    let ballot = Ballot::new(7, 0);
+    let prepare = Request::Prepare(ballot);
+    fixture.disk.get_registers().handle_request(UPLOAD.register, prepare).await.unwrap();
+    fixture.disk.close().await;
+    let root = fixture.root.path();
+    let expected_files = read_files(root);
+
+    let io = DiskIo::new(Volume::from_directory(root.parent().unwrap()));
+    let disk = ReadOnlyDisk::open(io, root.file_name().unwrap().to_str().unwrap()).await.unwrap();
+    assert_eq!(disk.get_label(), Some(&create_label()));
+    assert_eq!(disk.read_register(UPLOAD.register).await.unwrap().promised, ballot);
+    let blocks = disk.read_shard(UPLOAD, &part, 0..10).await.unwrap().into_bytes().unwrap();
+    assert_eq!(blocks, encode_part(1, 1, 100).1[..10]);
+    assert_eq!(disk.get_inventory(UPLOAD).await.unwrap().committed, [part]);
+    drop(disk);
+    assert!(read_files(root) == expected_files);
+}

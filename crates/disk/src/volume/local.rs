@@ -205,10 +205,17 @@ impl LocalFile {
         let missing_bytes = size.saturating_sub(self.file.metadata()?.blocks() * STAT_BLOCK_SIZE);
         let available_bytes = convert_space(&rustix::fs::fstatvfs(&self.file)?).available_bytes;
         let max_growth = available_bytes / MAX_GROWTH_DIVISOR;
-        let offset = if missing_bytes > max_growth { size } else { 0 };
         let extra_bytes = size.min(max_growth).clamp(PREALLOCATED_BYTES, MAX_PREALLOCATED_BYTES);
-        let length = size - offset + extra_bytes;
-        let _ = rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
+        let allocate = |offset, length| {
+            let _ = rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
+        };
+        if missing_bytes <= max_growth {
+            // XFS needs free space for the whole range of a call, even if the file has those blocks.
+            for offset in (0..size).step_by(extra_bytes as usize) {
+                allocate(offset, extra_bytes.min(size - offset));
+            }
+        }
+        allocate(size, extra_bytes);
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! it. Production uses a directory and a thread pool; the simulation replaces both.
 
 mod faults;
+mod flushes;
 mod local;
 mod retrying;
 mod thread_pool;
@@ -117,25 +118,22 @@ pub struct Volume {
 }
 
 impl Volume {
-    pub fn new(file_system: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
-        Self { device: file_system.clone(), file_system, executor, injector: None }
+    pub fn new(device: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
+        let file_system = Arc::new(Retrying::new(device.clone()));
+        Self { device, file_system, executor, injector: None }
     }
 
     /// Makes the volume accept injected faults. Without this it has no code path that injects one.
     pub fn with_fault_injection(self) -> Self {
         let injector = Arc::new(FaultInjector::default());
         let device = Arc::new(FaultyFileSystem { inner: self.device, injector: injector.clone() });
-        Self { device, injector: Some(injector), ..self }.with_retries()
+        Self { injector: Some(injector), ..Self::new(device, self.executor) }
     }
 
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.
     pub fn from_directory(root: impl Into<PathBuf>) -> Self {
         let root = root.into();
         let threads = ThreadPool::new(tracing::error_span!("disk", directory = ?root));
-        Self::new(Arc::new(LocalFileSystem::new(root)), Arc::new(threads)).with_retries()
-    }
-
-    fn with_retries(self) -> Self {
-        Self { file_system: Arc::new(Retrying(self.device.clone())), ..self }
+        Self::new(Arc::new(LocalFileSystem::new(root)), Arc::new(threads))
     }
 }

@@ -3,7 +3,8 @@
 //!
 //! Storing a manifest or catching up takes thousands of operations, so on a disk that fails one in
 //! a hundred they would never finish. An fsync is not repeated: after its failure the kernel marks
-//! the unwritten pages as clean, and a second one would succeed without storing them.
+//! the unwritten pages as clean, and a second one would succeed without storing them. The failure
+//! also [spreads](super::flushes) to the other files with unsynced writes.
 
 use std::io;
 use std::sync::Arc;
@@ -12,15 +13,26 @@ use barrow_buffer::FileBytes;
 use bytes::Bytes;
 use rustix::io::Errno;
 
+use super::flushes::{FlushFailures, UnsyncedWrites};
 use crate::{File, FileSystem, OpenMode, RootLock, Space};
 
 const ATTEMPT_COUNT: usize = 3;
 
-pub struct Retrying(pub Arc<dyn FileSystem>);
+pub struct Retrying {
+    device: Arc<dyn FileSystem>,
+    flush_failures: FlushFailures,
+}
+
+impl Retrying {
+    pub fn new(device: Arc<dyn FileSystem>) -> Self {
+        Self { device, flush_failures: FlushFailures::default() }
+    }
+}
 
 struct RetryingFile {
     file: Box<dyn File>,
     path: String,
+    unsynced: UnsyncedWrites,
 }
 
 /// Errors that callers recognize by their errno, or expect in normal operation, stay as they are.
@@ -41,48 +53,49 @@ fn retry_operation<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::Resul
 
 impl FileSystem for Retrying {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        let file = add_path(path, retry_operation(|| self.0.open_file(path, mode)))?;
-        Ok(Box::new(RetryingFile { file, path: path.to_owned() }))
+        let file = add_path(path, retry_operation(|| self.device.open_file(path, mode)))?;
+        let unsynced = self.flush_failures.track_file();
+        Ok(Box::new(RetryingFile { file, path: path.to_owned(), unsynced }))
     }
 
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
-        add_path(path, retry_operation(|| self.0.get_file_size(path)))
+        add_path(path, retry_operation(|| self.device.get_file_size(path)))
     }
 
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
-        add_path(destination, self.0.rename_file(source, destination))
+        add_path(destination, self.device.rename_file(source, destination))
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.0.remove_file(path))
+        add_path(path, self.device.remove_file(path))
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.0.create_directory(path))
+        add_path(path, self.device.create_directory(path))
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
-        add_path(path, retry_operation(|| self.0.list_directory(path)))
+        add_path(path, retry_operation(|| self.device.list_directory(path)))
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.0.sync_directory(path))
+        add_path(path, self.flush_failures.record_result(self.device.sync_directory(path)))
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.0.remove_directory(path))
+        add_path(path, self.device.remove_directory(path))
     }
 
     fn get_space(&self) -> io::Result<Space> {
-        retry_operation(|| self.0.get_space())
+        retry_operation(|| self.device.get_space())
     }
 
     fn is_mount_point(&self) -> io::Result<bool> {
-        retry_operation(|| self.0.is_mount_point())
+        retry_operation(|| self.device.is_mount_point())
     }
 
     fn lock_root(&self) -> io::Result<RootLock> {
-        self.0.lock_root()
+        self.device.lock_root()
     }
 }
 
@@ -100,10 +113,12 @@ impl File for RetryingFile {
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.unsynced.begin_write();
         add_path(&self.path, retry_operation(|| self.file.write_all_at(data, offset)))
     }
 
     fn write_extent_at(&self, chunks: &[&[u8]], offset: u64) -> io::Result<()> {
+        self.unsynced.begin_write();
         add_path(&self.path, retry_operation(|| self.file.write_extent_at(chunks, offset)))
     }
 
@@ -120,7 +135,7 @@ impl File for RetryingFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        add_path(&self.path, self.file.sync_data())
+        add_path(&self.path, self.unsynced.sync_writes(|| self.file.sync_data()))
     }
 }
 

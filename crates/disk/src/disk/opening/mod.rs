@@ -23,7 +23,7 @@ use crate::{
     ActivityRecord, DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock,
 };
 
-const ORPHAN_SUFFIX: &str = ".orphaned";
+pub const ORPHAN_SUFFIX: &str = ".orphaned";
 
 /// What is on a volume.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,9 +62,9 @@ fn inspect_volume(file_system: &dyn FileSystem) -> DiskResult<VolumeContents> {
 /// Checks the other files also without a label, because opening a blank disk sets them aside.
 fn read_label_and_check_formats(file_system: &dyn FileSystem) -> DiskResult<Option<Label>> {
     let label = read_root_record(file_system, LABEL_FILE)?;
-    read_root_record::<ScrubProgress>(file_system, SCRUB_FILE)?;
-    read_root_record::<ActivityRecord>(file_system, ACTIVITY_FILE)?;
-    read_root_record::<DamageRecord>(file_system, DAMAGE_FILE)?;
+    read_optional_record::<ScrubProgress>(file_system, SCRUB_FILE)?;
+    read_optional_record::<ActivityRecord>(file_system, ACTIVITY_FILE)?;
+    read_optional_record::<DamageRecord>(file_system, DAMAGE_FILE)?;
     check_register_formats(file_system)?;
     Ok(label)
 }
@@ -78,6 +78,17 @@ pub fn read_root_record<R: Versioned>(
     match contents.as_deref().map(decode_sealed).transpose() {
         Err(DecodeError::Malformed { .. }) => Ok(None),
         result => Ok(result?),
+    }
+}
+
+/// Like [`read_root_record`], for a record that the disk can do without. An unreadable one is absent.
+pub fn read_optional_record<R: Versioned>(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> DiskResult<Option<R>> {
+    match read_root_record(file_system, name) {
+        Err(DiskError::Io(_) | DiskError::Corrupt(_)) => Ok(None),
+        result => result,
     }
 }
 

@@ -7,10 +7,10 @@ use barrow_types::RegisterId;
 use barrow_types::encoding::Versioned;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::opening::read_root_record;
-use crate::files::ignore_error;
+use crate::disk::opening::read_optional_record;
+use crate::files::{ignore_error, remove_if_present};
 use crate::format::{CHECKED_FILE, DAMAGE_FILE, encode_sealed};
-use crate::{Disk, DiskResult, IoClass, OpenMode};
+use crate::{Disk, DiskResult, FileSystem, IoClass, OpenMode};
 
 /// The registers that name the disk as a holder of an object whose files failed their last check.
 #[derive(Default, Serialize, Deserialize)]
@@ -21,13 +21,25 @@ impl Versioned for DamageRecord {
     const FORMAT_VERSION: u8 = 1;
 }
 
+impl DamageRecord {
+    /// Reads the record of a disk that is being opened. If it is corrupt or unreadable, the damage
+    /// in it is forgotten, so it is removed together with the checked flag.
+    pub(crate) fn load(file_system: &dyn FileSystem) -> DiskResult<Self> {
+        let record = read_optional_record(file_system, DAMAGE_FILE)?;
+        if record.is_none() && file_system.list_directory("")?.iter().any(|it| it == DAMAGE_FILE) {
+            remove_if_present(file_system, CHECKED_FILE)?;
+            file_system.sync_directory("")?;
+            // If the file stays, the next opening removes the flag again.
+            let _ = file_system.remove_file(DAMAGE_FILE);
+        }
+        Ok(record.unwrap_or_default())
+    }
+}
+
 impl Disk {
-    /// Returns the empty set if no intact record is stored.
+    /// Returns the record as it was when the disk was opened.
     pub async fn read_damaged_objects(&self) -> DiskResult<BTreeSet<RegisterId>> {
-        let read = self.run_job(IoClass::Metadata, |_, file_system| {
-            read_root_record::<DamageRecord>(file_system, DAMAGE_FILE)
-        });
-        Ok(read.await?.unwrap_or_default().0)
+        Ok(self.0.initial_damage.0.clone())
     }
 
     pub async fn store_damaged_objects(&self, registers: BTreeSet<RegisterId>) -> DiskResult<()> {

@@ -9,24 +9,27 @@ mod damage;
 mod deletion;
 mod directory;
 mod extent;
+mod failed_reads;
 mod group_commit;
 mod queries;
-mod reader;
-mod records;
+pub(crate) mod reader;
+pub(crate) mod records;
 mod writer;
 mod wrong_shards;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use barrow_types::UploadRef;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use commit::StagedShard;
 pub use damage::DamageRecord;
 pub use deletion::Deletion;
+pub use failed_reads::FailedRead;
 pub use writer::ShardWriter;
 
 use crate::{Disk, DiskResult, FileSystem, IoClass};
@@ -41,6 +44,7 @@ pub(crate) struct Uploads {
     directories: Mutex<BTreeMap<UploadRef, Arc<Directory>>>,
     retentions: Mutex<BTreeMap<UploadRef, DeletionDelays>>,
     changes: Mutex<ChangeLog>,
+    failed_reads: watch::Sender<BTreeSet<FailedRead>>,
     /// Which prefix directories are known to be durable.
     durable_prefixes: [AtomicBool; 256],
     pub group_commit: GroupCommit,
@@ -55,6 +59,7 @@ impl Uploads {
             directories: Mutex::default(),
             retentions: Mutex::default(),
             changes: Mutex::default(),
+            failed_reads: watch::Sender::default(),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             group_commit: GroupCommit::default(),
             writer_count: AtomicUsize::new(0),

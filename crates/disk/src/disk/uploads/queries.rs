@@ -48,9 +48,7 @@ impl Disk {
 
     /// Lists the upload's files for background work. It needs no fsync, and so proves no durability.
     pub async fn get_unsynced_inventory(&self, upload: UploadRef) -> DiskResult<Inventory> {
-        let mut inventory = Inventory::default();
-        self.find_files(upload).await?.iter().for_each(|file| inventory.set_presence(file, true));
-        Ok(inventory)
+        Ok(self.find_files(upload).await?.into_iter().collect())
     }
 
     /// Returns up to `limit` uploads that have a directory, in ascending order after `after`.

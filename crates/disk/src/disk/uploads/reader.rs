@@ -30,20 +30,17 @@ impl Disk {
         range: Range<u64>,
         class: IoClass,
     ) -> DiskResult<FileBytes> {
-        let length = PartLayout::new(part.size).get_shard_length();
-        let size = range.end.checked_sub(range.start);
-        let Some(size) = size.filter(|&size| size <= MAX_READ_SIZE && range.end <= length) else {
-            return Err(DiskError::InvalidArgument(format!(
-                "range {range:?} exceeds the shard length {length} or {MAX_READ_SIZE} bytes"
-            )));
-        };
-        let part = part.clone();
-        self.run_request(Request::new(class, Transfer::Read(size)), move |_, file_system| {
-            let open =
-                |file: UploadFile| file_system.open_file(&file.get_path(upload), OpenMode::Read);
-            let file = ignore_error(ErrorKind::NotFound, open(UploadFile::Shard(part.clone())))?;
-            let file = file.map_or_else(|| open(UploadFile::Corrupt(part)), Ok)?;
-            Ok(file.read_for_sending(range.start, size as usize)?)
+        let (size, part) = (check_read_range(part, &range)?, part.clone());
+        self.run_request(Request::new(class, Transfer::Read(size)), move |disk, file_system| {
+            let read = |kind: fn(PartInfo) -> UploadFile| -> DiskResult<_> {
+                let path = kind(part.clone()).get_path(upload);
+                let file = file_system.open_file(&path, OpenMode::Read)?;
+                Ok(file.read_for_sending(range.start, size as usize)?)
+            };
+            read(UploadFile::Shard).or_else(|error| {
+                disk.record_read_error(upload, Some(&part), &error);
+                if error == DiskError::NotFound { read(UploadFile::Corrupt) } else { Err(error) }
+            })
         })
         .await
     }
@@ -120,6 +117,17 @@ impl DirectoryAccess<'_> {
         ignore_error(ErrorKind::NotFound, self.sync_entries())?;
         Ok(renames?)
     }
+}
+
+/// Returns the size of `range`, if one read of a shard of `part` can return it.
+pub fn check_read_range(part: &PartInfo, range: &Range<u64>) -> DiskResult<u64> {
+    let length = PartLayout::new(part.size).get_shard_length();
+    let size = range.end.checked_sub(range.start);
+    size.filter(|&size| size <= MAX_READ_SIZE && range.end <= length).ok_or_else(|| {
+        DiskError::InvalidArgument(format!(
+            "range {range:?} exceeds the shard length {length} or {MAX_READ_SIZE} bytes"
+        ))
+    })
 }
 
 /// Verifies the blocks in `range` and, if they are the last ones, the rest of the file.

@@ -63,8 +63,9 @@ impl Disk {
 
     /// Returns the encoded manifest, verified against `hash`.
     pub async fn read_manifest(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<Bytes> {
-        self.run_job(IoClass::Metadata, move |_, file_system| {
+        self.run_job(IoClass::Metadata, move |disk, file_system| {
             read_manifest(file_system, upload, hash)
+                .inspect_err(|error| disk.record_read_error(upload, None, error))
         })
         .await
     }
@@ -75,7 +76,14 @@ pub fn read_manifest(
     upload: UploadRef,
     hash: ManifestHash,
 ) -> DiskResult<Bytes> {
-    let path = UploadFile::Manifest(hash).get_path(upload);
+    read_manifest_file(file_system, UploadFile::Manifest(hash).get_path(upload), hash)
+}
+
+pub fn read_manifest_file(
+    file_system: &dyn FileSystem,
+    path: String,
+    hash: ManifestHash,
+) -> DiskResult<Bytes> {
     let contents = read_record_file(file_system, &path)?;
     if ManifestHash::from_encoded(&contents) != hash {
         return Err(DiskError::Corrupt(path));

@@ -1,0 +1,97 @@
+//! An opening that never writes, for the disks of a retired set.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+
+use barrow_buffer::FileBytes;
+use barrow_types::{ManifestHash, PartInfo, UploadRef};
+use bytes::Bytes;
+
+use crate::disk::opening::read_root_record;
+use crate::disk::uploads::reader::check_read_range;
+use crate::disk::uploads::records::read_manifest_file;
+use crate::files::ignore_error;
+use crate::format::{LABEL_FILE, get_upload_path};
+use crate::registers::ReadOnlyRegisters;
+use crate::{DiskIo, DiskResult, FileSystem, Inventory, IoClass, Label, OpenMode, UploadFile};
+
+/// A cheap handle to the files of a disk. It takes no lock, so nothing else may change them.
+#[derive(Clone)]
+pub struct ReadOnlyDisk(Arc<Contents>);
+
+struct Contents {
+    io: DiskIo,
+    /// Precedes every path.
+    prefix: String,
+    label: Option<Label>,
+    /// The shards are readable without them.
+    registers: DiskResult<ReadOnlyRegisters>,
+}
+
+impl ReadOnlyDisk {
+    /// Opens the disk in `directory` of the volume, whose root is `""`.
+    pub async fn open(io: DiskIo, directory: &str) -> DiskResult<Self> {
+        let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
+        let scheduler = io.clone();
+        let open = move |file_system: &dyn FileSystem| {
+            let label = read_root_record(file_system, &format!("{prefix}{LABEL_FILE}"))?;
+            let registers = ReadOnlyRegisters::open(file_system, &prefix);
+            Ok(Self(Arc::new(Contents { io, prefix, label, registers })))
+        };
+        scheduler.run_job(IoClass::Metadata, open).await
+    }
+
+    /// Returns `None` if the label is missing or corrupt.
+    pub fn get_label(&self) -> Option<&Label> {
+        self.0.label.as_ref()
+    }
+
+    pub async fn get_inventory(&self, upload: UploadRef) -> DiskResult<Inventory> {
+        let path = self.0.prefix.clone() + &get_upload_path(upload);
+        let names = self.0.io.run_job(IoClass::Metadata, move |file_system| {
+            Ok(ignore_error(ErrorKind::NotFound, file_system.list_directory(&path))?)
+        });
+        Ok(names.await?.iter().flatten().filter_map(|name| UploadFile::parse_name(name)).collect())
+    }
+
+    /// Returns the encoded manifest, verified against `hash`.
+    pub async fn read_manifest(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<Bytes> {
+        let path = self.get_path(upload, &UploadFile::Manifest(hash));
+        let read = move |file_system: &dyn FileSystem| read_manifest_file(file_system, path, hash);
+        self.0.io.run_job(IoClass::Metadata, read).await
+    }
+
+    /// See [`Disk::read_shard`](crate::Disk::read_shard).
+    pub async fn read_shard(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        range: Range<u64>,
+    ) -> DiskResult<FileBytes> {
+        let size = check_read_range(part, &range)?;
+        let [shard_path, corrupt_path] = [UploadFile::Shard, UploadFile::Corrupt]
+            .map(|kind| self.get_path(upload, &kind(part.clone())));
+        let read = move |file_system: &dyn FileSystem| {
+            let open = |path| file_system.open_file(path, OpenMode::Read);
+            let file = ignore_error(ErrorKind::NotFound, open(&shard_path))?;
+            let file = file.map_or_else(|| open(&corrupt_path), Ok)?;
+            Ok(file.read_for_sending(range.start, size as usize)?)
+        };
+        self.0.io.run_job(IoClass::Repair, read).await
+    }
+
+    pub(crate) async fn access_registers<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&ReadOnlyRegisters) -> DiskResult<T> + Send + 'static,
+    ) -> DiskResult<T> {
+        let contents = self.0.clone();
+        let job =
+            move |_: &dyn FileSystem| read(contents.registers.as_ref().map_err(Clone::clone)?);
+        self.0.io.run_job(IoClass::Metadata, job).await
+    }
+
+    fn get_path(&self, upload: UploadRef, file: &UploadFile) -> String {
+        self.0.prefix.clone() + &file.get_path(upload)
+    }
+}
