@@ -55,8 +55,11 @@ impl AdminCall for GetNodeReport {
     type Reply = NodeReport;
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct GetClusterStatus;
+#[derive(Default, Serialize, Deserialize)]
+pub struct GetClusterStatus {
+    /// Whether to ignore work in progress, instead of waiting until it is durable.
+    pub is_sample: bool,
+}
 
 impl AdminCall for GetClusterStatus {
     const NAME: &str = "status";

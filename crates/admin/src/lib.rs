@@ -111,7 +111,12 @@ impl AdminApi {
         match name {
             GetNodeReport::NAME => encode_reply::<GetNodeReport>(self.get_node_report()),
             GetClusterStatus::NAME => {
-                encode_reply::<GetClusterStatus>(administration.get_cluster_status().await)
+                // The command of 0.2 sends no arguments.
+                let call: GetClusterStatus = decode_call(body).unwrap_or_default();
+                encode_reply::<GetClusterStatus>(match call.is_sample {
+                    true => administration.sample_cluster_status().await,
+                    false => administration.get_cluster_status().await,
+                })
             }
             CheckStop::NAME => encode_reply::<CheckStop>(
                 decode_call::<CheckStop>(body)?.execute(&self.node).await?,

@@ -3,6 +3,7 @@
 use barrow_maintenance::StopCheck;
 use barrow_node::Node;
 use barrow_s3::{Result, S3Error};
+use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 use http::Method;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,8 @@ use crate::calls::AdminCall;
 #[derive(Serialize, Deserialize)]
 pub struct CheckStop {
     pub nodes: Vec<String>,
+    /// The live holders that every object and part must keep. The default is a write quorum.
+    pub min_holders: Option<usize>,
 }
 
 impl AdminCall for CheckStop {
@@ -22,6 +25,10 @@ impl AdminCall for CheckStop {
 
 impl CheckStop {
     pub(crate) async fn execute(&self, node: &Node) -> Result<StopCheck> {
+        let min_holders = self.min_holders.unwrap_or(WRITE_QUORUM);
+        if !(READ_QUORUM..SET_SIZE).contains(&min_holders) {
+            return Err(S3Error::from_invalid_value("min_holders", &min_holders.to_string()));
+        }
         // An expansion adds no set to an earlier node, so a map that has the nodes is recent enough.
         if self.nodes.iter().any(|name| node.cluster.get_map().find_node(name).is_none()) {
             node.cluster.attempt_map_refresh().await;
@@ -31,6 +38,6 @@ impl CheckStop {
             map.find_node(name).ok_or_else(|| S3Error::from_invalid_value("node", name))
         };
         let nodes: Vec<_> = self.nodes.iter().map(find_node).collect::<Result<_>>()?;
-        Ok(node.administration.check_stop(&nodes).await)
+        Ok(node.administration.check_stop(&nodes, min_holders).await)
     }
 }

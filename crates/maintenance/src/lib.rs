@@ -6,6 +6,7 @@
 
 mod administration;
 mod backfill;
+mod confirmation;
 mod garbage;
 mod gauges;
 mod idle_times;

@@ -12,6 +12,7 @@ use barrow_types::MemberIndex;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::confirmation::Confirmation;
 use crate::idle_times::IdleTimes;
 use crate::repair_queue::RepairQueue;
 use crate::scrub_state::Scrubber;
@@ -21,6 +22,7 @@ pub struct MaintainedReplica {
     pub replica: Arc<Replica>,
     pub gateway: Arc<Gateway>,
     pub repair_queue: Arc<RepairQueue>,
+    pub confirmation: Confirmation,
     pub scrubber: Scrubber,
     pub backfill: BackfillState,
     pub idle_times: IdleTimes,
@@ -35,6 +37,7 @@ impl MaintainedReplica {
             replica: Arc::new(Replica::new(set, member, disk, repair_queue.clone())),
             gateway,
             repair_queue,
+            confirmation: Confirmation::default(),
             scrubber: Scrubber::default(),
             backfill: BackfillState::default(),
             idle_times: IdleTimes::default(),

@@ -11,6 +11,7 @@ use crate::backfill::run_backfill;
 use crate::maintained::MaintainedReplica;
 use crate::repair::run_repair;
 use crate::scrub::run_scrub;
+use crate::set_summary::gauges::export_set_gauges;
 
 impl Opening for MaintainedReplica {
     fn get_replica(&self) -> &Arc<Replica> {
@@ -21,6 +22,8 @@ impl Opening for MaintainedReplica {
         vec![
             self.environment.spawn_scoped(run_repair(self.clone())),
             self.environment.spawn_scoped(run_backfill(self.clone())),
+            self.environment.spawn_scoped(self.clone().run_confirmations()),
+            self.environment.spawn_scoped(export_set_gauges(self.clone())),
             self.environment.spawn_scoped(run_scrub(self.clone())),
             self.environment.spawn_scoped(self.clone().run_sweeps()),
             self.environment.spawn_scoped(self.clone().run_flushes()),
@@ -52,8 +55,11 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
             .describe_fault()
             .or_else(|| replica.workers.get_current_error(CATCH_UP_WORKER)),
         lagging_registers: replica.get_lagging_register_count(),
+        is_behind: replica.confirmation.is_overdue() || replica.lacks_markers(),
+        is_unchecked: !replica.repair_queue.has_finished_pass(),
         workers: replica.workers.list_statuses(),
         is_slow: report.is_slow,
+        slow_seconds: replica.activity.slow_since.lock().map(|time| time.elapsed().as_secs()),
         is_stalled: report.load.is_stalled(),
         is_full: report.is_full,
         total_bytes: report.space.total_bytes,
@@ -61,7 +67,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         backlog_bytes: report.load.backlog_bytes,
         write_bytes_per_second: report.load.write_rate.map(get_value),
         read_bytes_per_second: report.load.read_rate.map(get_value),
-        repair: replica.repair_queue.get_status(),
+        repair: replica.repair_queue.get_status(report.get_usable_space().available_bytes),
         scrub: ScrubStatus {
             corrupt_shards: replica.disk.get_corrupt_shard_count(),
             ..replica.scrubber.get_status()

@@ -1,27 +1,35 @@
 //! Merges the repair queues of a set's members into the live holders of each object.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::{DiskReport, DiskResult};
+use barrow_disk::{DiskReport, DiskResult, Space};
 use barrow_protocol::messages::{ListMissingHolders, MissingHolders, MissingHoldersPage};
 use barrow_protocol::records::KeyRecord;
+use barrow_protocol::reports::{LATE_THRESHOLD, v2};
 use barrow_replica::DiskHandler;
 use barrow_set_client::CallError;
-use barrow_types::{MemberIndex, MemberSet, RegisterId, UploadRef};
+use barrow_types::{
+    Limit, MemberIndex, MemberSet, RegisterId, SET_SIZE, UploadId, UploadRef, WRITE_QUORUM,
+};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use crate::confirmation::get_past_instant;
 use crate::maintained::MaintainedReplica;
 use crate::repair_queue::Check;
 
 const READ_CONCURRENCY: usize = 8;
-const PAGE_SIZE: usize = 16_384;
+const PAGE_SIZE: Limit<usize> = Limit::new(16_384, 2);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A disk that has had client I/O within this time counts as busy.
 const CLIENT_IDLE_THRESHOLD: Duration = Duration::from_secs(3);
+
+pub(crate) fn is_serving_clients(report: &DiskReport) -> bool {
+    report.load.client_idle_time.is_some_and(|time| time < CLIENT_IDLE_THRESHOLD)
+}
 
 #[derive(Default)]
 pub struct SetScan {
@@ -31,7 +39,15 @@ pub struct SetScan {
     pub audited: MemberSet,
     /// The live members whose reports may omit objects that have changed recently.
     pub checking: MemberSet,
+    /// The live members that have not finished their first inventory pass.
+    pub unchecked: MemberSet,
+    /// The live members that may lack a record from before the barrier, or its check.
+    pub unconfirmed: MemberSet,
+    /// Those whose confirmation is overdue.
+    pub behind: MemberSet,
     pub is_serving_clients: bool,
+    /// The space for shards on the live member that has the least available.
+    pub least_space: Option<Space>,
     pub missing_holders: BTreeMap<RegisterId, MissingHolders>,
 }
 
@@ -39,6 +55,28 @@ impl SetScan {
     /// Returns the live members that are not known to lack the register's object.
     pub(crate) fn get_sources(&self, register: RegisterId) -> MemberSet {
         self.missing_holders.get(&register).map_or(self.live, |missing| self.live - missing.lacking)
+    }
+
+    /// Returns whether the scan has every object that was published before it began. 9 members have
+    /// an object's record, and each of them reports all holders that it lacks.
+    pub(crate) fn has_recent_objects(&self) -> bool {
+        (self.audited - self.checking).len() + WRITE_QUORUM > SET_SIZE
+    }
+
+    /// Returns the live members that are known to have the objects that `missing` describes.
+    pub(crate) fn select_holders(&self, missing: &MissingHolders) -> MemberSet {
+        self.audited - missing.lacking
+    }
+
+    /// Returns whether the objects are new and safe, and only wait for shards on live members.
+    pub(crate) fn is_in_progress(&self, missing: &MissingHolders) -> bool {
+        let holders = self.select_holders(missing);
+        !missing.is_overdue && holders != self.audited && holders.len() >= WRITE_QUORUM
+    }
+
+    pub(crate) fn list_uploads_in_progress(&self) -> BTreeSet<UploadId> {
+        let in_progress = self.missing_holders.values().filter(|it| self.is_in_progress(it));
+        in_progress.flat_map(|missing| &missing.recent_uploads).copied().collect()
     }
 }
 
@@ -48,49 +86,70 @@ impl MaintainedReplica {
     pub(crate) async fn scan_uploads_and_objects<T>(
         &self,
         members: MemberSet,
+        barrier: Option<Instant>,
         describe_uploads: impl Fn(MemberSet) -> T,
     ) -> DiskResult<(T, SetScan)> {
-        let polled = self.refresh_uploads(members).await?;
+        let polled = self.refresh_uploads(members, barrier).await?;
         let uploads = describe_uploads(polled);
-        let scan = self.scan_set(polled).await;
+        let scan = self.scan_set(polled, barrier).await;
         // A member answers a poll from memory, but a scan only if its device works.
         Ok((if scan.live == polled { uploads } else { describe_uploads(scan.live) }, scan))
     }
 
-    pub(crate) async fn scan_set(&self, members: MemberSet) -> SetScan {
-        let queues =
-            join_all(members.iter().map(|member| self.fetch_missing_holders(member))).await;
+    /// Asks `members` to confirm everything that was acknowledged before `barrier`.
+    pub(crate) async fn scan_set(&self, members: MemberSet, barrier: Option<Instant>) -> SetScan {
+        let age = barrier.map_or(LATE_THRESHOLD, |time| time.elapsed());
+        let queues = join_all(members.iter().map(|member| self.fetch_queue(member, age))).await;
         let mut scan = SetScan::default();
         for (member, queue) in members.iter().zip(queues) {
             let Ok((report, page)) = queue else { continue };
-            scan.live.insert(member);
-            if page.is_audited {
-                scan.audited.insert(member);
+            for (members, is_included) in [
+                (&mut scan.live, true),
+                (&mut scan.audited, page.is_audited),
+                (&mut scan.checking, page.has_pending_checks),
+                (&mut scan.unchecked, !page.has_finished_pass),
+                (&mut scan.unconfirmed, !page.is_confirmed),
+                (&mut scan.behind, page.is_behind),
+            ] {
+                if is_included {
+                    members.insert(member);
+                }
             }
-            if page.has_pending_checks {
-                scan.checking.insert(member);
-            }
-            scan.is_serving_clients |=
-                report.load.client_idle_time.is_some_and(|time| time < CLIENT_IDLE_THRESHOLD);
+            scan.is_serving_clients |= is_serving_clients(&report);
+            let spaces = scan.least_space.into_iter().chain([report.get_usable_space()]);
+            scan.least_space = spaces.min_by_key(|space| space.available_bytes);
             for (register, missing) in page.missing_holders {
                 let merged = scan.missing_holders.entry(register).or_default();
                 merged.lacking = merged.lacking | missing.lacking;
                 merged.repair_error = merged.repair_error.take().or(missing.repair_error);
+                merged.is_overdue |= missing.is_overdue;
+                merged.recent_uploads.extend(missing.recent_uploads);
             }
         }
         scan
     }
 
-    async fn fetch_missing_holders(
+    /// Returns all pages of `member` as one.
+    async fn fetch_queue(
         &self,
         member: MemberIndex,
+        confirmation_age: Duration,
     ) -> Result<(DiskReport, MissingHoldersPage), CallError> {
-        let first = self.set.call_member(member, &ListMissingHolders { after: None }).await?;
-        let (mut merged, report) = (first.value, first.report);
+        let fetch_page = async |after| {
+            let call = ListMissingHolders { after, confirmation_age };
+            match self.set.call_member(member, &call).await {
+                Err(error) if error.is_unsupported() => {
+                    let reply = self.set.call_member(member, &v2::ListMissingHolders { after });
+                    reply.await.map(|reply| (reply.report, reply.value.into()))
+                }
+                reply => reply.map(|reply| (reply.report, reply.value)),
+            }
+        };
+        let (report, mut merged): (_, MissingHoldersPage) = fetch_page(None).await?;
         let mut page_length = merged.missing_holders.len();
-        while page_length == PAGE_SIZE {
+        while page_length == PAGE_SIZE.get() {
             let after = merged.missing_holders.last().map(|(register, _)| *register);
-            let page = self.set.call_member(member, &ListMissingHolders { after }).await?.value;
+            let (_, page) = fetch_page(after).await?;
             page_length = page.missing_holders.len();
             merged.missing_holders.extend(page.missing_holders);
         }
@@ -134,23 +193,34 @@ impl DiskHandler<ListMissingHolders> for MaintainedReplica {
         self: &Arc<Self>,
         call: ListMissingHolders,
     ) -> DiskResult<MissingHoldersPage> {
-        let (mut knows_all_objects, mut has_pending_checks) = (true, false);
+        let (queue, mut page) = (&self.repair_queue, MissingHoldersPage::default());
         if call.after.is_none() {
+            let barrier = get_past_instant(call.confirmation_age);
             // The repair queue is in memory, and would answer for a disk that has just died.
             self.disk.check_volume().await?;
-            let (flush, is_checked) = tokio::join!(
+            let (is_flushed, is_checked, confirmation) = tokio::join!(
                 biased;
-                timeout(FLUSH_TIMEOUT, self.repair_queue.flush_checks()),
+                timeout(FLUSH_TIMEOUT, self.finish_checks()),
                 timeout(FLUSH_TIMEOUT, self.check_interrupted_uploads()),
+                timeout(FLUSH_TIMEOUT, self.confirmation.wait_until_confirmed(barrier)),
             );
-            knows_all_objects = is_checked == Ok(true);
-            has_pending_checks = flush.is_err();
+            page.is_audited = is_checked == Ok(true) && queue.is_complete();
+            page.has_finished_pass = queue.has_finished_pass();
+            page.has_pending_checks = is_flushed != Ok(true);
+            page.is_confirmed = confirmation.is_ok();
+            page.is_behind = self.confirmation.is_overdue();
         }
-        let is_audited = knows_all_objects && self.repair_queue.is_complete();
-        Ok(MissingHoldersPage {
-            is_audited,
-            has_pending_checks,
-            missing_holders: self.repair_queue.list_missing_holders(call.after, PAGE_SIZE),
-        })
+        page.missing_holders = queue.list_missing_holders(call.after, PAGE_SIZE.get());
+        Ok(page)
+    }
+}
+
+impl DiskHandler<v2::ListMissingHolders> for MaintainedReplica {
+    async fn handle_call(
+        self: &Arc<Self>,
+        v2::ListMissingHolders { after }: v2::ListMissingHolders,
+    ) -> DiskResult<v2::MissingHoldersPage> {
+        let call = ListMissingHolders { after, confirmation_age: LATE_THRESHOLD };
+        Ok(self.handle_call(call).await?.into())
     }
 }

@@ -35,6 +35,8 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<MaintainedReplica, ListUploadProgress>();
     router.add_node_call::<reports::v2::ListDiskStatuses>();
     router.add_disk_call::<MaintainedReplica, reports::v2::SummarizeSet>();
+    router.add_disk_call::<MaintainedReplica, reports::v2::AssessStop>();
+    router.add_disk_call::<MaintainedReplica, reports::v2::ListMissingHolders>();
 
     router.add_disk_call::<Replica, ExchangeStarts>();
     router.add_disk_call::<Replica, ListVersions>();
@@ -79,6 +81,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_stream_call::<Replica, WriteRebuiltShard>();
     router.add_disk_call::<Replica, ClaimShard>();
     router.add_disk_call::<MaintainedReplica, ListMissingHolders>();
+    router.add_disk_call::<MaintainedReplica, ReadCoordinatorState>();
 
     router.add_disk_call::<Replica, CancelShard>();
     router.add_stream_call::<Replica, WriteShard>();

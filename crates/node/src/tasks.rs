@@ -32,6 +32,6 @@ impl Node {
         environment.spawn_task(watch_map(self.clone()));
         environment.spawn_task(spread_revocations(self.gateway.clone()));
         environment.spawn_task(raise_cluster_version(self.cluster.clone()));
-        environment.spawn_task(export_gauges(environment.clone(), self.slots.clone()));
+        environment.spawn_task(export_gauges(self.cluster.clone(), self.slots.clone()));
     }
 }

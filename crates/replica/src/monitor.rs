@@ -27,6 +27,7 @@ const MIN_LAG: Duration = Duration::from_millis(500);
 const CONFIRMATION_COUNT: usize = 2;
 
 pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
+    let worker = replica.workers.register_worker("speed-monitor");
     loop {
         replica.activity.shard_started.notified().await;
         let (mut classifier, mut peers) = (Classifier::default(), None::<(WriteEstimate, Instant)>);
@@ -42,7 +43,7 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
                 own.delay < MIN_LAG || recent.is_some_and(|(median, _)| !is_slower(own, median));
             if is_plainly_normal && !classifier.is_slow {
                 classifier = Classifier::default();
-            } else if let Some(median) = read_peer_median(&replica).await {
+            } else if let Some(median) = worker.track_run(read_peer_median(&replica)).await {
                 peers = Some((median, Instant::now()));
                 let own = replica.disk.get_report().writes;
                 classifier.record_comparison(own, median, group_interval);
@@ -54,22 +55,25 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
 }
 
 /// Returns the median delay and the median rate of the peers that answer promptly.
-async fn read_peer_median(replica: &Replica) -> Option<WriteEstimate> {
+async fn read_peer_median(replica: &Replica) -> Result<WriteEstimate, &'static str> {
     let peers = MemberSet::ALL - MemberSet::from_iter([replica.member]);
     let replies = replica.set.call_members(peers, &Ping).take_until(sleep(CHECK_INTERVAL));
     let replies: Vec<_> = replies.collect().await;
     let estimates =
         replies.iter().filter_map(|(_, reply)| Some(reply.as_ref().ok()?.report.writes));
-    Some(WriteEstimate {
-        delay: compute_median(estimates.clone().map(|it| it.delay))?,
-        bytes_per_second: compute_median(estimates.map(|it| it.bytes_per_second))?,
-    })
+    let delay = compute_median(estimates.clone().map(|it| it.delay));
+    let rate = compute_median(estimates.map(|it| it.bytes_per_second));
+    let (delay, bytes_per_second) = delay.zip(rate).ok_or("no peer answers promptly")?;
+    Ok(WriteEstimate { delay, bytes_per_second })
 }
 
 fn publish_state(replica: &Replica, is_slow: bool) {
     let (disk, report) = (replica.get_name(), replica.disk.get_report());
     let (directory, bytes_per_second) = (replica.get_directory(), report.writes.bytes_per_second);
     replica.disk.set_slow(is_slow);
+    if is_slow != report.is_slow {
+        *replica.activity.slow_since.lock() = is_slow.then(Instant::now);
+    }
     if is_slow && !report.is_slow {
         metrics::counter!("barrow_disk_exclusions_total").increment(1);
         tracing::warn!(disk, directory, bytes_per_second, "some uploads now skip a slow disk");

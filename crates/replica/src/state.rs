@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use barrow_consensus::StartVector;
 use barrow_disk::registers::DigestGroup;
-use barrow_types::{PartNumber, Timestamp, UploadRef};
+use barrow_types::{PartNumber, SET_SIZE, Timestamp, UploadRef};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -18,6 +18,8 @@ use tokio::time::Instant;
 pub struct Backlog {
     /// Registers in which a peer was found to be ahead.
     pub lagging_counts: BTreeMap<DigestGroup, usize>,
+    /// When the last successful comparison with each serving peer began.
+    pub compared_at: [Option<Instant>; SET_SIZE],
     /// Uploads whose markers depend on a peer that did not answer.
     pub undecided_uploads: BTreeSet<UploadRef>,
     /// Uploads whose markers are copied after the catch-up, each with the peers that it needs.
@@ -39,6 +41,8 @@ pub struct Activity {
     pub shard_started: Notify,
     /// The start time of the latest client shard.
     last_shard: Mutex<Option<Instant>>,
+    /// Since when the disk has been slow without interruption.
+    pub slow_since: Mutex<Option<Instant>>,
     /// When each upload last opened a shard while space was scarce.
     pub competing_uploads: Mutex<BTreeMap<UploadRef, Instant>>,
 }

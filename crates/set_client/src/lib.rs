@@ -19,6 +19,7 @@
 mod client;
 mod clock;
 mod cluster;
+mod coordinator;
 mod directories;
 mod error;
 mod health;

@@ -97,7 +97,7 @@ async fn wait_for_work(
     let spinner = ProgressBar::new_spinner();
     spinner.enable_steady_tick(MIN_POLL_INTERVAL);
     loop {
-        let status = client.call_cluster(&GetClusterStatus).await?;
+        let status = client.call_cluster(&GetClusterStatus { is_sample: true }).await?;
         match get_progress(&status) {
             Some(progress) => spinner.set_message(progress),
             None if status.health == Health::Healthy || spinner.elapsed() > DISK_DETECTION_TIME => {

@@ -54,11 +54,11 @@ impl StatusReport {
     }
 }
 
-pub async fn fetch_status(client: &AdminClient) -> Result<StatusReport> {
+pub async fn fetch_status(client: &AdminClient, call: &GetClusterStatus) -> Result<StatusReport> {
     let fetch_gateway =
         |node| client.call_node(node, &GetNodeReport).map_ok(|report| report.gateway);
     let gateways = join_all(client.map.list_nodes().map(fetch_gateway));
-    let (cluster, gateways) = tokio::join!(client.call_cluster(&GetClusterStatus), gateways);
+    let (cluster, gateways) = tokio::join!(client.call_cluster(call), gateways);
     let cluster = cluster?;
     let loads = cluster.sets.iter().map(|set| set.load);
     let usable_free_bytes = loads.clone().map(|load| load.free_bytes).sum();
@@ -79,7 +79,7 @@ pub async fn fetch_status(client: &AdminClient) -> Result<StatusReport> {
 }
 
 pub async fn print_status(client: &AdminClient, is_json: bool) -> Result<ExitCode> {
-    let report = fetch_status(client).await.inspect_err(|error| {
+    let report = fetch_status(client, &GetClusterStatus::default()).await.inspect_err(|error| {
         if is_json {
             let error = format!("{error:#}");
             println!(

@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use barrow_admin::CheckStop;
 use barrow_admin::calls::GetNodeReport;
 use barrow_maintenance::StopCheck;
-use barrow_types::{NodeId, SET_SIZE, WRITE_QUORUM};
-use clap::Args;
+use barrow_types::{NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+use clap::{Args, value_parser};
 use tokio::time::{Instant, sleep};
 
 use super::output::{print_report, summarize_lines};
@@ -27,6 +27,9 @@ pub struct CanStopArguments {
     /// Also require that this node, which was restarted before, is up and has caught up
     #[arg(long, value_name = "NODE")]
     after: Vec<String>,
+    /// The live holders that every object must keep; with 8, one more failure makes it unreadable
+    #[arg(long, value_name = "COUNT", default_value_t = 9, value_parser = value_parser!(u8).range(8..=11))]
+    min_holders: u8,
     /// Repeat the check for up to this long, until the answer is yes
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
     wait: Duration,
@@ -35,7 +38,7 @@ pub struct CanStopArguments {
 }
 
 pub async fn print_stop_check(arguments: CanStopArguments) -> Result<ExitCode> {
-    let CanStopArguments { nodes, after, wait, report } = arguments;
+    let CanStopArguments { nodes, after, min_holders, wait, report } = arguments;
     let client = report.config.create_admin_client()?;
     let find_nodes = |names: &[String]| -> Result<Vec<NodeId>> {
         let find_node = |name: &String| {
@@ -45,7 +48,8 @@ pub async fn print_stop_check(arguments: CanStopArguments) -> Result<ExitCode> {
         names.iter().map(find_node).collect()
     };
     find_nodes(&nodes)?;
-    let (restarted_nodes, call) = (find_nodes(&after)?, CheckStop { nodes });
+    let restarted_nodes = find_nodes(&after)?;
+    let call = CheckStop { nodes, min_holders: Some(min_holders.into()) };
 
     let started_at = Instant::now();
     let (mut printed_reasons, mut next_print_at) = (Vec::new(), started_at);
@@ -97,5 +101,12 @@ fn write_stop_check(output: &mut dyn Write, check: &StopCheck) -> io::Result<()>
         "Yes: each affected set keeps at least {} of {SET_SIZE} disks, and writes need \
          {WRITE_QUORUM}.",
         check.remaining_disk_count
+    )?;
+    let holder_count = check.fewest_holders.unwrap_or(READ_QUORUM);
+    let note = if check.fewest_holders.is_none() { " Nodes of 0.2 check no more." } else { "" };
+    writeln!(
+        output,
+        "Each readable object and part keeps at least {holder_count} live holders, and reads need \
+         {READ_QUORUM}.{note}"
     )
 }

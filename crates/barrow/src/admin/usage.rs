@@ -36,7 +36,7 @@ pub async fn print_usage(
     UsageArguments { report, prometheus }: UsageArguments,
 ) -> Result<ExitCode> {
     let client = report.config.create_admin_client()?;
-    let status = client.call_cluster(&GetClusterStatus).await?;
+    let status = client.call_cluster(&GetClusterStatus { is_sample: true }).await?;
     let unavailable = status.sets.iter().filter(|set| !set.has_answered);
     let usage = UsageReport {
         buckets: sum_bucket_usages(&status),

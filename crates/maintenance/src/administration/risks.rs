@@ -5,16 +5,15 @@ use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
 use barrow_protocol::records::{DeleteRequest, KeyRecord, Version};
 use barrow_protocol::reports::{Availability, KeyAtRisk};
 use barrow_set_client::SetClient;
-use barrow_types::{
-    ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, SetId, UploadId, UploadRef, VersionId,
-};
+use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, SetId, UploadId, UploadRef, VersionId};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::Administration;
+use super::responsive::Reporters;
+use crate::garbage::AuditedDeletion;
 
 const CHECK_CONCURRENCY: usize = 16;
-use crate::garbage::AuditedDeletion;
 
 /// What [`Administration::delete_lost_object`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,20 +36,8 @@ impl Administration {
         start: RiskCursor,
     ) -> Result<RiskPage, StoreError> {
         let set = self.cluster.get_set(id);
-        let (health, call) = (set.get_health(), ListKeysAtRisk(start));
-        let mut members: Vec<_> = (0..SET_SIZE).collect();
-        members.sort_by_key(|&member| (health.slow | health.failed).contains(member));
-        // A member that has not caught up answers only if no other does.
-        let mut page = None;
-        for member in members {
-            let Ok(reply) = set.call_member(member, &call).await else {
-                continue;
-            };
-            page = reply.value.or(page);
-            if reply.report.state == barrow_disk::DiskState::Serving {
-                break;
-            }
-        }
+        let reporters = Reporters::from_pings(&set).await;
+        let page = reporters.request_report(|_| ListKeysAtRisk(start.clone()), |page| page).await;
         let no_quorum = StoreError::NoQuorum { set: id, available_count: 0, required_count: 1 };
         let (mut page, live_count) = page.ok_or(no_quorum)?;
         if live_count >= READ_QUORUM {

@@ -1,25 +1,42 @@
 //! The status of the whole cluster.
 
+use std::time::Duration;
+
 use barrow_disk::DiskState;
 use barrow_placement::ClusterMap;
-use barrow_protocol::messages::{GetNodeStatus, SummarizeSet};
+use barrow_protocol::messages::{Barrier, GetNodeStatus, SetSummary, SummarizeSet};
 use barrow_protocol::reports::{
-    ClusterStatus, DiskStatus, Health, HolderHistogram, NodeStatus, RepairStatus, SetStatus,
-    convert_report, v2,
+    ClusterStatus, ConfigurationStatus, DiskStatus, Health, HolderHistogram, JsonReport,
+    LATE_THRESHOLD, NodeStatus, RepairStatus, SetStatus, convert_report, v2,
 };
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
 use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 
 use super::Administration;
-use super::responsive::request_report;
+use super::responsive::Reporters;
 use crate::set_summary::create_set_status;
 
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
 impl Administration {
+    /// Reports `Healthy` only if everything that was acknowledged before the call is fsynced on 12
+    /// disks. It waits up to [`LATE_THRESHOLD`] while work in progress can improve the health.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
+        self.get_current_map_status(Some(Instant::now())).await
+    }
+
+    /// Does not wait, and does not count work in progress as lost redundancy.
+    pub async fn sample_cluster_status(&self) -> ClusterStatus {
+        self.get_current_map_status(None).await
+    }
+
+    async fn get_current_map_status(&self, barrier: Option<Instant>) -> ClusterStatus {
         let is_map_current = self.cluster.attempt_map_refresh().await;
         let map = self.cluster.get_map();
-        let status = self.get_map_status(&map).await;
+        let status = self.get_map_status(&map, barrier).await;
         if is_map_current || status.health >= Health::Unknown {
             return status;
         }
@@ -28,58 +45,34 @@ impl Administration {
             return ClusterStatus { health: Health::Unknown, ..status };
         }
         let latest = self.cluster.get_map();
-        if latest.epoch == map.epoch { status } else { self.get_map_status(&latest).await }
+        if latest.epoch == map.epoch { status } else { self.get_map_status(&latest, barrier).await }
     }
 
-    async fn get_map_status(&self, map: &ClusterMap) -> ClusterStatus {
-        let clients: Vec<_> = map.list_sets().map(|id| self.cluster.get_set(id)).collect();
-        let nodes = join_all(map.list_nodes().map(|node| self.get_node_status(node)));
-        let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
-        let get_set_status = |set| {
-            let disks = SetClient::clone(set).disks;
-            let select_members = |is_selected: &dyn Fn(&NodeStatus, &DiskStatus) -> bool| {
-                let is_member_selected = |&member: &usize| {
-                    let node = &nodes[disks[member].node.0 as usize];
-                    is_selected(node, &node.disks[usize::from(disks[member].index)])
-                };
-                MemberSet::from_iter((0..SET_SIZE).filter(is_member_selected))
-            };
-            let unresponsive =
-                select_members(&|node, disk| node.error.is_some() || disk.is_stalled);
-            let candidates = [DiskState::Serving, DiskState::CatchingUp]
-                .map(|state| select_members(&|_, disk| disk.state == state) - unresponsive);
-            let candidates = candidates.into_iter().find(|members| !members.is_empty());
-            self.get_set_status(set, candidates.unwrap_or_default(), unresponsive)
-        };
-        let sets = join_all(clients.iter().map(get_set_status)).await;
+    async fn get_map_status(&self, map: &ClusterMap, barrier: Option<Instant>) -> ClusterStatus {
+        let sets: Vec<_> = map.list_sets().map(|id| self.cluster.get_set(id)).collect();
+        let mut summaries = Vec::new();
+        loop {
+            let nodes = join_all(map.list_nodes().map(|node| self.get_node_status(node)));
+            let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
+            let mut previous = summaries.into_iter();
+            let updates =
+                sets.iter().map(|set| update_summary(set, &nodes, barrier, previous.next()));
+            summaries = join_all(updates).await;
 
-        let histogram: HolderHistogram = std::array::from_fn(|count| {
-            sets.iter().map(|set| set.objects_by_live_holders[count]).sum()
-        });
-        let upload_histogram: HolderHistogram = std::array::from_fn(|count| {
-            sets.iter().map(|set| set.uploads.by_live_holders[count]).sum()
-        });
-        let disks = nodes.iter().flat_map(|node| &node.disks);
-        let is_degraded = disks
-            .clone()
-            .any(|disk| disk.lagging_registers > 0 || disk.is_full || disk.error.is_some());
-        let is_degraded = is_degraded || !configuration.differences.is_empty();
-        let disk_health = if is_degraded { Health::Degraded } else { Health::Healthy };
-        let mut repair = combine_repair_statuses(disks);
-        repair.is_auditing |= sets.iter().any(|set| set.has_pending_checks);
-        ClusterStatus {
-            health: sets.iter().map(|set| set.health).fold(disk_health, Health::max),
-            object_count: histogram.iter().sum(),
-            degraded_objects: histogram[..SET_SIZE].iter().sum(),
-            at_risk_objects: histogram[..WRITE_QUORUM].iter().sum(),
-            objects_by_live_holders: histogram,
-            degraded_uploads: upload_histogram[..SET_SIZE].iter().sum(),
-            at_risk_uploads: upload_histogram[..WRITE_QUORUM].iter().sum(),
-            uploads_by_live_holders: upload_histogram,
-            repair,
-            configuration,
-            nodes,
-            sets,
+            let is_impaired = |it: &DiskStatus| !it.is_working() || it.is_behind || it.is_full;
+            let is_degraded = nodes.iter().flat_map(|node| &node.disks).any(is_impaired)
+                || summaries.iter().any(|summary| summary.status.load.is_full)
+                || !configuration.differences.is_empty();
+            let least = if is_degraded { Health::Degraded } else { Health::Healthy };
+            let health = summaries.iter().map(|it| it.status.health).fold(least, Health::max);
+            let expected = summaries.iter().map(|it| it.expected_health).fold(least, Health::max);
+            let elapsed = barrier.map_or(LATE_THRESHOLD, |time| time.elapsed());
+            let pause = (elapsed / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+            if health <= expected || elapsed + pause >= LATE_THRESHOLD {
+                let sets = summaries.into_iter().map(|summary| summary.status).collect();
+                return combine_statuses(health, configuration, nodes, sets);
+            }
+            sleep(pause).await;
         }
     }
 
@@ -101,27 +94,118 @@ impl Administration {
         NodeStatus { name: map.get_node(node).name.clone(), ..status }
     }
 
-    pub(super) async fn fetch_node_status(&self, node: NodeId) -> Result<NodeStatus, CallError> {
+    async fn fetch_node_status(&self, node: NodeId) -> Result<NodeStatus, CallError> {
         match self.cluster.call_node(node, &GetNodeStatus).await {
             Err(error) if error.is_unsupported() => {
                 let disks = self.cluster.call_node(node, &v2::ListDiskStatuses).await?;
-                Ok(NodeStatus { disks: convert_report(&disks), ..NodeStatus::default() })
+                let mut disks: Vec<DiskStatus> = convert_report(&disks);
+                disks.iter_mut().for_each(|disk| disk.is_behind = disk.lagging_registers > 0);
+                Ok(NodeStatus { disks, ..NodeStatus::default() })
             }
             reply => Ok(reply?.decode_report()?),
         }
     }
 }
 
+fn combine_statuses(
+    health: Health,
+    configuration: ConfigurationStatus,
+    nodes: Vec<NodeStatus>,
+    sets: Vec<SetStatus>,
+) -> ClusterStatus {
+    let histogram: HolderHistogram = std::array::from_fn(|count| {
+        sets.iter().map(|set| set.objects_by_live_holders[count]).sum()
+    });
+    let upload_histogram: HolderHistogram = std::array::from_fn(|count| {
+        sets.iter().map(|set| set.uploads.by_live_holders[count]).sum()
+    });
+    let mut repair = combine_repair_statuses(nodes.iter().flat_map(|node| &node.disks));
+    repair.is_auditing |= sets.iter().any(|set| set.has_pending_checks);
+    ClusterStatus {
+        health,
+        object_count: sets.iter().map(|set| set.object_count).sum(),
+        objects_in_progress: sets.iter().map(|set| set.objects_in_progress).sum(),
+        degraded_objects: histogram[..SET_SIZE].iter().sum(),
+        at_risk_objects: histogram[..WRITE_QUORUM].iter().sum(),
+        objects_by_live_holders: histogram,
+        degraded_uploads: upload_histogram[..SET_SIZE].iter().sum(),
+        at_risk_uploads: upload_histogram[..WRITE_QUORUM].iter().sum(),
+        uploads_by_live_holders: upload_histogram,
+        repair,
+        configuration,
+        nodes,
+        sets,
+    }
+}
+
 /// Disks are repaired in parallel, so the slowest one determines the time that remains.
 fn combine_repair_statuses<'a>(disks: impl Iterator<Item = &'a DiskStatus>) -> RepairStatus {
-    disks.fold(RepairStatus::default(), |total, DiskStatus { repair, .. }| RepairStatus {
-        is_auditing: total.is_auditing || repair.is_auditing,
-        pending_objects: total.pending_objects + repair.pending_objects,
-        pending_bytes: total.pending_bytes + repair.pending_bytes,
-        repaired_bytes: total.repaired_bytes + repair.repaired_bytes,
-        bytes_per_second: total.bytes_per_second + repair.bytes_per_second,
-        remaining_seconds: total.remaining_seconds.max(repair.remaining_seconds),
-    })
+    let total =
+        disks.fold(RepairStatus::default(), |total, DiskStatus { repair, .. }| RepairStatus {
+            is_auditing: total.is_auditing || repair.is_auditing,
+            pending_objects: total.pending_objects + repair.pending_objects,
+            pending_bytes: total.pending_bytes + repair.pending_bytes,
+            repaired_bytes: total.repaired_bytes + repair.repaired_bytes,
+            bytes_per_second: total.bytes_per_second + repair.bytes_per_second,
+            is_blocked: total.is_blocked || repair.is_blocked,
+            remaining_seconds: total.remaining_seconds.max(repair.remaining_seconds),
+        });
+    RepairStatus {
+        remaining_seconds: total.remaining_seconds.filter(|_| !total.is_blocked),
+        ..total
+    }
+}
+
+/// Summarizes `set`, unless the `previous` summary has the evidence for `barrier` and its disks
+/// have stayed in service.
+async fn update_summary(
+    set: &SetClient,
+    nodes: &[NodeStatus],
+    barrier: Option<Instant>,
+    previous: Option<SetSummary>,
+) -> SetSummary {
+    let disks = set.disks.map(|id| {
+        let node = &nodes[id.node.0 as usize];
+        (node, &node.disks[usize::from(id.index)])
+    });
+    let is_intact = disks.iter().all(|(_, disk)| disk.is_working() && !disk.is_unchecked);
+    let awaited_uploads = match previous {
+        Some(summary) if summary.status.health == Health::Healthy && is_intact => return summary,
+        summary => summary.and_then(|summary| summary.awaited_uploads),
+    };
+    let states =
+        disks.map(|(node, disk)| (node.error.is_none() && !disk.is_stalled).then_some(disk.state));
+    let expected_count = disks.iter().filter(|(_, disk)| disk.is_working()).count();
+    let create_call = |members| {
+        let awaited_uploads = awaited_uploads.clone();
+        let barrier = barrier.map(|time| Barrier { age: time.elapsed(), awaited_uploads });
+        SummarizeSet { members, barrier }
+    };
+    fetch_summary(Reporters { expected_count, ..Reporters::new(set, states) }, create_call).await
+}
+
+async fn fetch_summary(
+    reporters: Reporters<'_>,
+    create_call: impl Fn(MemberSet) -> SummarizeSet,
+) -> SetSummary {
+    let decode_summary = |reply: JsonReport<SetSummary>| {
+        let summary = reply.decode_report().ok()?;
+        let member_count =
+            if summary.is_index_current { summary.status.live_disk_count } else { 0 };
+        Some((summary, member_count))
+    };
+    if let Some((summary, _)) = reporters.request_report(create_call, decode_summary).await {
+        return summary;
+    }
+    let decode_status = |reply: v2::SetStatus| {
+        let status: SetStatus = convert_report(&reply);
+        let member_count = status.live_disk_count;
+        Some((status, member_count))
+    };
+    let report = reporters.request_report(|members| v2::SummarizeSet { members }, decode_status);
+    let status = report.await.map_or_else(|| create_set_status(reporters.set), |report| report.0);
+    let expected_health = status.health;
+    SetSummary { status, expected_health, awaited_uploads: None, is_index_current: false }
 }
 
 impl Administration {
@@ -132,15 +216,7 @@ impl Administration {
         candidates: MemberSet,
         unresponsive: MemberSet,
     ) -> SetStatus {
-        let status = if self.cluster.versions.get_write_version() >= 3 {
-            let create_call = |members| SummarizeSet { members };
-            let reply = request_report(set, candidates, unresponsive, create_call).await;
-            reply.and_then(|reply| reply.decode_report().ok())
-        } else {
-            let create_call = |members| v2::SummarizeSet { members };
-            let reply = request_report(set, candidates, unresponsive, create_call).await;
-            reply.as_ref().map(convert_report)
-        };
-        status.unwrap_or_else(|| create_set_status(set))
+        let reporters = Reporters { set, candidates, unresponsive, expected_count: 0 };
+        fetch_summary(reporters, |members| SummarizeSet { members, barrier: None }).await.status
     }
 }

@@ -2,27 +2,31 @@
 
 use barrow_disk::DiskState;
 use barrow_protocol::messages::{AssessStop, StopImpact};
-use barrow_protocol::reports::DiskStatus;
+use barrow_protocol::reports::{DiskStatus, convert_report, v2};
 use barrow_set_client::SetClient;
-use barrow_types::{MemberSet, NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Administration;
-use super::responsive::request_report;
+use super::responsive::Reporters;
 
 #[derive(Serialize, Deserialize)]
 pub struct StopCheck {
     pub can_stop: bool,
     /// The fewest serving disks that a set of the nodes would keep.
     pub remaining_disk_count: usize,
+    /// The fewest live holders that a readable object or part would keep. `None` if a set did not
+    /// tell, which one of cluster version 2 never does.
+    pub fewest_holders: Option<usize>,
     /// Why the nodes cannot stop.
     pub reasons: Vec<String>,
 }
 
 impl Administration {
-    /// Checks the sets that have a disk on one of `stopping_nodes`. It reserves nothing.
-    pub async fn check_stop(&self, stopping_nodes: &[NodeId]) -> StopCheck {
+    /// Checks the sets that have a disk on one of `stopping_nodes`. The stop must not take an
+    /// object or part below `min_holders` live holders. The check reserves nothing.
+    pub async fn check_stop(&self, stopping_nodes: &[NodeId], min_holders: usize) -> StopCheck {
         // The map may grow in between, so the sets come first.
         let sets = self.cluster.list_sets();
         let nodes = self.cluster.get_map().list_nodes().map(|node| self.get_node_status(node));
@@ -32,24 +36,29 @@ impl Administration {
             let stopping: MemberSet = (0..SET_SIZE).filter(is_stopping).collect();
             let disks =
                 set.disks.map(|disk| &nodes[disk.node.0 as usize].disks[usize::from(disk.index)]);
-            (!stopping.is_empty()).then(|| check_set(set, disks, stopping))
+            (!stopping.is_empty()).then(|| check_set(set, disks, stopping, min_holders))
         });
-        let (counts, reasons): (Vec<_>, Vec<_>) = join_all(checks).await.into_iter().unzip();
-        let reasons: Vec<_> = reasons.into_iter().flatten().collect();
-        StopCheck {
-            can_stop: reasons.is_empty(),
-            remaining_disk_count: counts.into_iter().min().unwrap_or(SET_SIZE),
-            reasons,
-        }
+        let unaffected = StopCheck {
+            can_stop: true,
+            remaining_disk_count: SET_SIZE,
+            fewest_holders: Some(SET_SIZE),
+            reasons: Vec::new(),
+        };
+        join_all(checks).await.into_iter().fold(unaffected, |total, check| StopCheck {
+            can_stop: total.can_stop && check.can_stop,
+            remaining_disk_count: total.remaining_disk_count.min(check.remaining_disk_count),
+            fewest_holders: total.fewest_holders.min(check.fewest_holders),
+            reasons: [total.reasons, check.reasons].concat(),
+        })
     }
 }
 
-/// Returns the number of serving disks that remain, and why `stopping` cannot stop.
 async fn check_set(
     set: &SetClient,
     disks: [&DiskStatus; SET_SIZE],
     stopping: MemberSet,
-) -> (usize, Option<String>) {
+    min_holders: usize,
+) -> StopCheck {
     let select_members = |is_selected: fn(&DiskStatus) -> bool| -> MemberSet {
         (0..SET_SIZE).filter(|&member| is_selected(disks[member])).collect()
     };
@@ -61,6 +70,7 @@ async fn check_set(
         false => (serving, "not serving"),
     };
     let usable_count = (usable - stopping).len();
+    let mut fewest_holders = None;
     let reason = if usable_count < WRITE_QUORUM {
         let unusable = set.describe_members(!(usable | stopping)).join(", ");
         let cause = if unusable.is_empty() { unusable } else { format!(" ({state}: {unusable})") };
@@ -68,29 +78,58 @@ async fn check_set(
     } else {
         let unresponsive =
             select_members(|disk| disk.state != DiskState::Serving || disk.is_stalled);
-        let create_call = |members| AssessStop { members, stopping };
-        match request_report(set, serving, unresponsive, create_call).await {
-            Some(impact) => describe_impact(impact),
+        let expected_count = (serving - stopping).len();
+        let reporters = Reporters { set, candidates: serving, unresponsive, expected_count };
+        match fetch_impact(reporters, stopping, min_holders).await {
+            Some(impact) => {
+                fewest_holders = impact.fewest_holders;
+                describe_impact(impact, min_holders)
+            }
             None => Some("no disk reports on its objects".to_owned()),
         }
     };
-    ((serving - stopping).len(), reason.map(|reason| format!("set {}: {reason}", set.id.0)))
+    StopCheck {
+        can_stop: reason.is_none(),
+        remaining_disk_count: (serving - stopping).len(),
+        fewest_holders,
+        reasons: Vec::from_iter(reason.map(|reason| format!("set {}: {reason}", set.id.0))),
+    }
 }
 
-fn describe_impact(impact: StopImpact) -> Option<String> {
-    let StopImpact { audited_count, has_pending_checks, object_count, upload_count } = impact;
-    if audited_count < READ_QUORUM {
+async fn fetch_impact(
+    reporters: Reporters<'_>,
+    stopping: MemberSet,
+    min_holders: usize,
+) -> Option<StopImpact> {
+    let rank_impact = |impact: StopImpact| {
+        let member_count = if impact.has_pending_checks { 0 } else { impact.audited_count };
+        Some((impact, member_count))
+    };
+    let create_call = |members| AssessStop { members, stopping, min_holders };
+    let mut report = reporters.request_report(create_call, rank_impact).await;
+    if report.is_none() {
+        let create_call = |members| v2::AssessStop { members, stopping };
+        report = reporters.request_report(create_call, |it| rank_impact(convert_report(&it))).await;
+    }
+    report.map(|(impact, _)| impact)
+}
+
+fn describe_impact(impact: StopImpact, min_holders: usize) -> Option<String> {
+    let StopImpact { audited_count, object_count, upload_count, .. } = impact;
+    if audited_count < min_holders {
         return Some(format!(
-            "{audited_count} other disks have checked their files, and reads need {READ_QUORUM}"
+            "{audited_count} other disks have checked their files, and {min_holders} must have"
         ));
     }
-    if has_pending_checks {
+    if impact.has_pending_checks {
         return Some("the disks are still checking recent objects".to_owned());
     }
+    let fewest = impact.fewest_holders.map(|count| format!(" (as few as {count})"));
     (object_count + upload_count > 0).then(|| {
         format!(
             "{object_count} objects and {upload_count} open uploads would have fewer than \
-             {READ_QUORUM} live holders, until repair restores others"
+             {min_holders} live holders{}, until repair restores others",
+            fewest.unwrap_or_default()
         )
     })
 }

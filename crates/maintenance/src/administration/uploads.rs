@@ -1,13 +1,14 @@
 //! The multipart uploads in progress, over all sets.
 
+use barrow_disk::DiskState;
 use barrow_protocol::messages::ListUploadProgress;
 use barrow_protocol::reports::UploadList;
 use barrow_set_client::SetClient;
-use barrow_types::MemberSet;
+use barrow_types::SET_SIZE;
 use futures::future::join_all;
 
 use super::Administration;
-use super::responsive::request_report;
+use super::responsive::Reporters;
 
 impl Administration {
     /// Describes the `limit` oldest uploads of the sets that answer.
@@ -15,12 +16,14 @@ impl Administration {
         self.cluster.attempt_map_refresh().await;
         let list_set = |set: SetClient| async move {
             let create_call = |members| ListUploadProgress { members, limit };
-            (set.id, request_report(&set, MemberSet::ALL, MemberSet::EMPTY, create_call).await)
+            let reporters = Reporters::new(&set, [Some(DiskState::Serving); SET_SIZE]);
+            // A member whose index is outdated refuses the call.
+            (set.id, reporters.request_report(create_call, |reply| Some((reply, SET_SIZE))).await)
         };
         let mut list = UploadList::default();
         for (set, reply) in join_all(self.cluster.list_sets().into_iter().map(list_set)).await {
             match reply {
-                Some((uploads, upload_count)) => {
+                Some(((uploads, upload_count), _)) => {
                     list.uploads.extend(uploads);
                     list.upload_count += upload_count;
                 }

@@ -1,12 +1,12 @@
 //! Asks the members of a set which uploads have changed, and whether they have restarted.
 
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskResult, STALL_THRESHOLD};
 use barrow_protocol::messages::ListChangedUploads;
 use barrow_replica::list_open_uploads;
+use barrow_set_client::compute_median;
 use barrow_types::MemberSet;
 use futures::future::join_all;
-use tokio::sync::broadcast;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::maintained::MaintainedReplica;
 use crate::upload_tracker::Poll;
@@ -19,25 +19,40 @@ impl MaintainedReplica {
         let calls = members.iter().map(|member| {
             self.set.call_member(member, &ListChangedUploads { after: cursors[member] })
         });
-        let replies: Vec<_> = (members.iter().zip(join_all(calls).await))
-            .filter_map(|(member, reply)| Some((member, reply.ok()?.value)))
-            .collect();
+        let (replies, is_index_current) =
+            tokio::join!(biased; join_all(calls), self.update_index(started_at));
+        let replies = members.iter().zip(replies);
+        let (replies, delays): (Vec<_>, Vec<_>) = replies
+            .filter_map(|(member, reply)| {
+                reply.ok().map(|reply| ((member, reply.value), reply.report.writes.delay))
+            })
+            .unzip();
         let live: MemberSet = replies.iter().map(|&(member, _)| member).collect();
 
-        // After a restart of this disk, the subscription belongs to its previous opening.
-        let is_continuous =
-            replies.iter().any(|(member, reply)| *member == self.member && reply.uploads.is_some());
-        let is_index_unchanged = is_continuous
-            && state.index_changes.lock().as_ref().is_some_and(broadcast::Receiver::is_empty);
+        // The lock keeps an older scan from replacing a newer one.
+        let mut scanned_digests = state.scanned_digests.lock().await;
+        let digests = self.disk.get_registers().get_group_digests();
         let mut open_uploads = None;
-        if !is_index_unchanged {
-            let index_changes = self.disk.get_registers().subscribe_to_changes();
+        if scanned_digests.as_ref() != Some(&digests) {
             open_uploads = Some(list_open_uploads(self.disk.get_registers()).await?);
-            *state.index_changes.lock() = Some(index_changes);
+            *scanned_digests = Some(digests);
         }
         let health = self.set.get_health();
-        let healthy = live - health.slow - health.failed;
-        state.tracker.lock().record_poll(Poll { started_at, replies, healthy, open_uploads });
+        state.tracker.lock().record_poll(Poll {
+            started_at,
+            replies,
+            healthy: live - health.slow - health.failed,
+            write_delay: compute_median(delays.into_iter()).unwrap_or_default(),
+            is_index_current,
+            open_uploads,
+        });
         Ok(live)
+    }
+
+    /// Returns whether this disk's index has every change that was acknowledged before `time`, after
+    /// a short attempt to copy them. Otherwise a report from it has only this member's view.
+    pub(crate) async fn update_index(&self, time: Instant) -> bool {
+        self.is_serving()
+            && timeout(STALL_THRESHOLD, self.synchronize_registers(time)).await == Ok(true)
     }
 }

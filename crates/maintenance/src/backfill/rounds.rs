@@ -16,6 +16,8 @@ use tokio::time::Instant;
 use super::POLL_INTERVAL;
 use crate::maintained::MaintainedReplica;
 
+/// The names of the other workers of backfill start with this one.
+pub(super) const BACKFILL_WORKER: &str = "backfill";
 /// A round starts no shard after this long, so that a more urgent upload need not wait for it, and
 /// no inventory goes stale.
 const ROUND_DURATION: Duration = Duration::from_secs(20);
@@ -26,10 +28,11 @@ const UPLOAD_CONCURRENCY: usize = 32;
 const SATURATED_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run_backfill_rounds(replica: &MaintainedReplica) {
+    let worker = replica.workers.register_worker(BACKFILL_WORKER);
     loop {
         replica.backfill.round_requested.notified().await;
         if replica.is_serving() {
-            BackfillRound::new(replica).run_uploads().await;
+            worker.track_run(BackfillRound::new(replica).run_uploads()).await;
         }
     }
 }
@@ -47,7 +50,8 @@ struct BackfillRound<'a> {
 impl<'a> BackfillRound<'a> {
     fn new(replica: &'a MaintainedReplica) -> Self {
         let health = replica.set.get_health();
-        let is_loaded = replica.activity.has_recent_shard(POLL_INTERVAL);
+        let is_loaded = replica.activity.has_recent_shard(POLL_INTERVAL)
+            || !replica.backfill.tracker.lock().get_write_delay().is_zero();
         Self {
             replica,
             deadline: Instant::now() + ROUND_DURATION,
@@ -57,25 +61,28 @@ impl<'a> BackfillRound<'a> {
         }
     }
 
-    async fn run_uploads(&self) {
+    /// Fails if shards were to be rebuilt and none was.
+    async fn run_uploads(&self) -> Result<(), String> {
         let tracker = &self.replica.backfill.tracker;
         let live = tracker.lock().get_live_members();
         let uploads = tracker.lock().list_rebuilds(live - self.excluded);
         let run_upload = |upload| async move {
-            for _ in 0..MAX_PASS_COUNT {
-                if Instant::now() >= self.deadline {
-                    break;
-                }
-                let Some(result) = self.backfill_upload(upload).await else { break };
-                let has_failed = result.is_err();
-                tracker.lock().record_rebuild(upload, result.err());
-                if has_failed {
+            let mut results = Vec::new();
+            while results.len() < MAX_PASS_COUNT
+                && results.last().is_none_or(Result::is_ok)
+                && Instant::now() < self.deadline
+                && let Some(result) = self.backfill_upload(upload).await
+            {
+                tracker.lock().record_rebuild(upload, result.clone().err());
+                if result.is_err() {
                     metrics::counter!("barrow_repair_failures_total").increment(1);
-                    break;
                 }
+                results.push(result);
             }
+            results
         };
-        stream::iter(uploads).for_each_concurrent(UPLOAD_CONCURRENCY, run_upload).await;
+        let results = stream::iter(uploads).map(run_upload).buffer_unordered(UPLOAD_CONCURRENCY);
+        results.concat().await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
     }
 
     /// Returns `None` if no rebuild was started, and an error if all of them failed.
@@ -129,7 +136,7 @@ impl<'a> BackfillRound<'a> {
     /// While clients saturate the disks, only a part that has no shard to spare gets more.
     fn can_postpone(&self, part: &ResolvedPart) -> bool {
         (part.holders | part.pending).len() > WRITE_QUORUM
-            && self.replica.disk.get_report().writes.delay > SATURATED_DELAY
+            && self.replica.backfill.tracker.lock().get_write_delay() > SATURATED_DELAY
     }
 
     async fn rebuild_shards(

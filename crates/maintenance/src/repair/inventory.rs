@@ -11,7 +11,6 @@ use barrow_disk::DiskResult;
 use barrow_protocol::records::HeldObject;
 use barrow_types::{MemberSet, ObjectData, RegisterId};
 use futures::{StreamExt, stream};
-use tokio::sync::broadcast::error::RecvError;
 use tokio::time::sleep;
 
 use crate::maintained::MaintainedReplica;
@@ -23,20 +22,10 @@ pub(super) const CHECK_CONCURRENCY: usize = 4;
 
 pub(crate) async fn collect_changes(replica: &MaintainedReplica) {
     let mut changes = replica.disk.get_registers().subscribe_to_changes();
-    loop {
-        match changes.recv().await {
-            Ok(register)
-                if replica.repair_queue.is_clear(register)
-                    && is_known_healthy(replica, register) => {}
-            Ok(register) => replica.repair_queue.add_check(register, Check::Record),
-            Err(RecvError::Lagged(_)) => {
-                // A missed change may have replaced a copied record whose files are unchecked.
-                if replica.is_serving() && !replica.repair_queue.is_complete() {
-                    replica.backlog.lock().was_checked = Some(false);
-                }
-                replica.repair_queue.invalidate_entries();
-            }
-            Err(RecvError::Closed) => return,
+    let queue = &replica.repair_queue;
+    while let Some(register) = queue.receive_change(&mut changes, || replica.is_serving()).await {
+        if !(queue.is_clear(register) && is_known_healthy(replica, register)) {
+            queue.add_check(register, Check::Record);
         }
     }
 }
@@ -144,17 +133,19 @@ pub(super) async fn check_register(
         Some(held) => check_object(replica, register, held, check, shard_count).await?,
         None => None,
     };
-    // Until a replaced version has its own register, where it is repaired, it counts for its key.
+    // Until a replaced version has its own register, it is repaired through that of its key.
     for held in unflushed {
-        if let Some(version) = check_object(replica, register, held, check, shard_count).await? {
-            let lacking = version.lacking;
-            let key = result.get_or_insert(CheckResult {
-                needs_repair: false,
-                is_damaged: false,
-                ..version
-            });
-            key.lacking = key.lacking | lacking;
-        }
+        let Some(version) = check_object(replica, register, held, check, shard_count).await? else {
+            continue;
+        };
+        let Some(key) = &mut result else {
+            result = Some(version);
+            continue;
+        };
+        key.other_upload_ids.push(version.upload_id);
+        key.lacking = key.lacking | version.lacking;
+        key.needs_repair |= version.needs_repair;
+        key.is_damaged |= version.is_damaged;
     }
     Ok(result)
 }
@@ -194,6 +185,7 @@ async fn check_object(
         !holders.get_members() | MemberSet::from_iter((!is_holder).then_some(replica.member));
     let result = CheckResult {
         upload_id: upload.id,
+        other_upload_ids: Vec::new(),
         object_size: object.size,
         lacking,
         needs_repair: !is_holder,

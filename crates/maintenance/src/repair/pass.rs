@@ -1,8 +1,9 @@
 //! Inventory passes, which compare every object in a disk's index with its files.
 //!
 //! A pass runs beside the queue of checks and only adds to it, so that status never waits for one.
-//! On a full hard disk a pass takes many minutes. Such a *long* pass compares only names, rests
-//! between objects, and lets the disk count in status before it ends.
+//! On a full hard disk a pass takes many minutes. Such a *long* pass pauses between objects, and
+//! lets the disk count as a holder before it ends. A periodic one also compares only names. The pass
+//! after a start, and one that an operator requests, compare sizes and pause only for clients.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,7 +12,8 @@ use barrow_disk::DiskResult;
 use barrow_disk::registers::IndexRow;
 use barrow_protocol::records::ALL_OBJECTS_SCOPE;
 use barrow_replica::RepairListener;
-use barrow_types::RegisterId;
+use barrow_set_client::Worker;
+use barrow_types::{Limit, RegisterId};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -19,11 +21,13 @@ use tokio::time::{Instant, sleep, timeout};
 use super::inventory::{BATCH_DELAY, CHECK_CONCURRENCY, check_register};
 use crate::maintained::MaintainedReplica;
 use crate::repair_queue::Check;
+use crate::set_scan::is_serving_clients;
 
-const PAGE_SIZE: usize = 256;
+const PAGE_SIZE: Limit<usize> = Limit::new(256, 2);
 /// A pass is long after this time, or after it has checked this many sizes. Each of those leaves
 /// 1.3 KB in the kernel's inode cache.
-const LONG_PASS_DURATION: Duration = Duration::from_secs(15);
+const LONG_PASS_DURATION: Limit<Duration> =
+    Limit::new(Duration::from_secs(15), Duration::from_millis(1));
 const LONG_PASS_SHARD_COUNT: u64 = 100_000;
 /// In a long pass, each of the concurrent checks is followed by this multiple of its duration.
 const REST_FACTOR: u32 = 15;
@@ -40,9 +44,12 @@ pub(super) async fn run_passes(replica: &MaintainedReplica) {
     let (mut pause, mut last_duration) = (interval, Duration::ZERO);
     loop {
         let _ = timeout(pause, queue.wait_for_pass_request()).await;
+        let number = queue.get_next_pass();
         let pass = Pass {
             replica,
-            number: queue.get_next_pass(),
+            worker: &worker,
+            is_requested: queue.is_pass_requested(number),
+            number,
             started_at: Instant::now(),
             object_count: AtomicU64::new(0),
             shard_count: AtomicU64::new(0),
@@ -71,6 +78,9 @@ fn compute_pause(duration: Duration, check_count: u64) -> Duration {
 
 struct Pass<'a> {
     replica: &'a MaintainedReplica,
+    worker: &'a Worker,
+    /// Whether a start or an operator has asked for the pass.
+    is_requested: bool,
     number: u64,
     started_at: Instant,
     object_count: AtomicU64,
@@ -97,7 +107,7 @@ impl Pass<'_> {
         for (register, _) in self.replica.list_unflushed().await? {
             queue.add_check(register, Check::Record);
         }
-        queue.flush_checks().await;
+        self.worker.track_step(queue.flush_checks()).await;
         tokio::select! {
             biased;
             result = self.visit_objects(|register| self.check_files(register)) => result,
@@ -108,9 +118,11 @@ impl Pass<'_> {
     async fn check_files(&self, register: RegisterId) {
         let (queue, started_at) = (&self.replica.repair_queue, Instant::now());
         self.object_count.fetch_add(1, Relaxed);
-        let is_long = self.has_many_shards() || self.started_at.elapsed() > LONG_PASS_DURATION;
-        let check = if is_long { Check::Names } else { Check::Files };
-        match check_register(self.replica, register, check, &self.shard_count).await {
+        let is_long =
+            self.has_many_shards() || self.started_at.elapsed() > LONG_PASS_DURATION.get();
+        let check = if is_long && !self.is_requested { Check::Names } else { Check::Files };
+        let result = check_register(self.replica, register, check, &self.shard_count);
+        match self.worker.track_step(result).await {
             Ok(None) => {}
             // The queue repeats the check, in order with those that later changes cause.
             Ok(Some(result)) if !result.needs_repair => queue.add_check(register, Check::Holders),
@@ -120,7 +132,8 @@ impl Pass<'_> {
                 queue.schedule_file_check(register);
             }
         }
-        if is_long && queue.is_complete() {
+        let is_urgent = self.is_requested && !is_serving_clients(&self.replica.disk.get_report());
+        if is_long && queue.is_complete() && !is_urgent {
             sleep(started_at.elapsed() * REST_FACTOR).await;
         }
     }
@@ -136,7 +149,7 @@ impl Pass<'_> {
                 && queue.is_damage_recorded()
                 && self.replica.backlog.lock().was_checked == Some(true)
         };
-        sleep(LONG_PASS_DURATION).await;
+        sleep(LONG_PASS_DURATION.get()).await;
         if !queue.is_complete() && is_trusted() {
             self.visit_objects(|register| async move { queue.add_check(register, Check::Holders) })
                 .await?;
@@ -157,13 +170,15 @@ impl Pass<'_> {
             self.replica.disk.check_serving()?;
             let collect_row = |rows: &mut Vec<IndexRow>, row| {
                 rows.push(row);
-                rows.len() <= PAGE_SIZE
+                rows.len() <= PAGE_SIZE.get()
             };
-            let rows = self.replica.scan_objects(start, Vec::new(), collect_row).await?;
-            next_key = rows.get(PAGE_SIZE).map(|row| row.key.clone());
-            let registers: Vec<_> = rows.iter().take(PAGE_SIZE).map(|row| row.register).collect();
+            let scan = self.replica.scan_objects(start, Vec::new(), collect_row);
+            let rows = self.worker.track_step(scan).await?;
+            next_key = rows.get(PAGE_SIZE.get()).map(|row| row.key.clone());
+            let registers: Vec<_> =
+                rows.iter().take(PAGE_SIZE.get()).map(|row| row.register).collect();
             stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, &visit).await;
-            self.replica.repair_queue.flush_checks().await;
+            self.worker.track_step(self.replica.repair_queue.flush_checks()).await;
         }
         Ok(())
     }

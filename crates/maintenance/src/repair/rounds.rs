@@ -29,7 +29,7 @@ const BYTES_PER_PERMIT: u64 = 256 << 10;
 pub async fn run_rounds(replica: &MaintainedReplica) {
     let worker = &replica.workers.register_worker("repair");
     loop {
-        let tasks = wait_for_due_tasks(replica).await;
+        let tasks = wait_for_due_tasks(replica, worker).await;
         let started_at = Instant::now();
         let scan = Mutex::new(scan_live_members(replica).await);
         let round = Round { replica, scan, worker, deadline: started_at + ROUND_DURATION };
@@ -49,14 +49,21 @@ pub async fn run_rounds(replica: &MaintainedReplica) {
 
 async fn scan_live_members(replica: &MaintainedReplica) -> SetScan {
     // Calls to failed members would only time out.
-    replica.scan_set(!replica.set.get_health().failed).await
+    replica.scan_set(!replica.set.get_health().failed, None).await
 }
 
-async fn wait_for_due_tasks(replica: &MaintainedReplica) -> Vec<(RegisterId, Task)> {
+async fn wait_for_due_tasks(
+    replica: &MaintainedReplica,
+    worker: &Worker,
+) -> Vec<(RegisterId, Task)> {
     loop {
         let (mut tasks, now) = (replica.repair_queue.list_tasks(), Instant::now());
         match tasks.iter().map(|(_, task)| task.due_at).min() {
-            None => replica.repair_queue.task_added.notified().await,
+            None => {
+                // The tasks that failed have ended, so the worker is no longer failing.
+                worker.record_success();
+                replica.repair_queue.task_added.notified().await;
+            }
             Some(due_at) if due_at > now => {
                 _ = timeout_at(due_at, replica.repair_queue.task_added.notified()).await
             }
@@ -129,7 +136,7 @@ impl Round<'_> {
     }
 
     async fn run_task(&self, register: RegisterId) {
-        let result = ObjectRepair::repair_object(self, register).await;
+        let result = self.worker.track_step(ObjectRepair::repair_object(self, register)).await;
         self.worker.record_run(result.as_ref());
         match result {
             Ok(Outcome::Unfinished) => {}
@@ -161,7 +168,7 @@ mod tests {
         for (index, (lacking, holder_count)) in objects.into_iter().enumerate() {
             let register = RegisterId([index as u8; 32]);
             let missing =
-                MissingHolders { lacking: lacking.into_iter().collect(), repair_error: None };
+                MissingHolders { lacking: lacking.into_iter().collect(), ..Default::default() };
             scan.missing_holders.insert(register, missing);
             tasks.push((register, holder_count));
         }

@@ -1,17 +1,21 @@
 //! What one disk knows about the objects that lack holders. Healthy objects take no memory.
 
 pub(crate) mod checked;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::once;
 use std::ops::Bound;
 use std::time::Duration;
 
 use barrow_protocol::messages::MissingHolders;
-use barrow_protocol::reports::RepairStatus;
+use barrow_protocol::reports::{LATE_THRESHOLD, RepairStatus};
 use barrow_replica::RepairListener;
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId, UploadRef};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{Notify, broadcast, oneshot};
 use tokio::time::Instant;
 
 use self::checked::CheckedObjects;
@@ -43,6 +47,8 @@ pub enum Check {
 /// The outcome of a check that found an object short of holders.
 pub struct CheckResult {
     pub upload_id: UploadId,
+    /// The register's other objects that lack holders.
+    pub other_upload_ids: Vec<UploadId>,
     pub object_size: u64,
     /// The members that the register does not record, and this disk if it must be repaired.
     pub lacking: MemberSet,
@@ -53,8 +59,24 @@ pub struct CheckResult {
 
 struct Entry {
     upload_id: UploadId,
-    missing: MissingHolders,
+    lacking: MemberSet,
+    repair_error: Option<String>,
+    /// When each of the register's objects that lack holders is overdue.
+    deadlines: Vec<(UploadId, Instant)>,
     task: Option<Task>,
+}
+
+impl Entry {
+    fn to_missing_holders(&self, now: Instant) -> MissingHolders {
+        let recent = self.deadlines.iter().filter(|(_, deadline)| now < *deadline);
+        let recent_uploads: BTreeSet<_> = recent.map(|&(id, _)| id).collect();
+        MissingHolders {
+            lacking: self.lacking,
+            repair_error: self.repair_error.clone(),
+            is_overdue: recent_uploads.len() < self.deadlines.len() || self.repair_error.is_some(),
+            recent_uploads,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -88,7 +110,8 @@ struct RepairQueueState {
     /// The registers whose last result was [`CheckResult::is_damaged`].
     damaged: BTreeSet<RegisterId>,
     has_unstored_damage: bool,
-    /// Whether the damage record was full when the disk was opened.
+    /// Whether the damage record was full when the disk was opened, or changes were missed before
+    /// the entries were complete.
     may_lack_damage: bool,
     repaired_bytes: u64,
     /// Two earlier values of `repaired_bytes`, the older one first.
@@ -113,7 +136,8 @@ pub struct RepairQueue {
 }
 
 impl RepairQueue {
-    pub fn get_status(&self) -> RepairStatus {
+    /// `available_bytes` is the disk's space for shards.
+    pub fn get_status(&self, available_bytes: u64) -> RepairStatus {
         let state = self.state.lock();
         let tasks = state.entries.values().filter_map(|entry| entry.task);
         let pending_objects = tasks.clone().count() as u64;
@@ -127,13 +151,16 @@ impl RepairQueue {
             }
             _ => 0,
         };
+        let is_blocked = pending_bytes > available_bytes
+            || state.entries.values().any(|entry| entry.repair_error.is_some());
         RepairStatus {
             is_auditing: state.is_auditing(),
             pending_objects,
             pending_bytes,
             repaired_bytes: state.repaired_bytes,
             bytes_per_second,
-            remaining_seconds: pending_bytes.checked_div(bytes_per_second),
+            is_blocked,
+            remaining_seconds: pending_bytes.checked_div(bytes_per_second).filter(|_| !is_blocked),
         }
     }
 
@@ -173,9 +200,26 @@ impl RepairQueue {
         let _ = receiver.await;
     }
 
-    /// Records that changes were missed.
-    pub(crate) fn invalidate_entries(&self) {
+    /// Returns the next of `changes`, or `None` once they have ended. If some were missed, the
+    /// entries are incomplete until another pass.
+    pub(crate) async fn receive_change(
+        &self,
+        changes: &mut broadcast::Receiver<RegisterId>,
+        is_serving: impl Fn() -> bool,
+    ) -> Option<RegisterId> {
+        loop {
+            match changes.recv().await {
+                Err(RecvError::Lagged(_)) => self.invalidate_entries(is_serving()),
+                result => return result.ok(),
+            }
+        }
+    }
+
+    fn invalidate_entries(&self, is_serving: bool) {
+        // A missed change may have replaced a copied record whose files are unchecked.
+        let may_hide_damage = is_serving && !self.is_complete();
         let mut state = self.state.lock();
+        state.may_lack_damage |= may_hide_damage;
         state.outdated_pass = state.requested_pass;
         state.requested_pass += 1;
         self.pass_requested.notify_one();
@@ -192,6 +236,10 @@ impl RepairQueue {
         self.state.lock().requested_pass
     }
 
+    pub(crate) fn is_pass_requested(&self, pass: u64) -> bool {
+        self.state.lock().finished_pass < pass
+    }
+
     pub(crate) fn complete_entries(&self, pass: u64) {
         self.state.lock().completing_pass = pass;
         self.task_added.notify_one();
@@ -206,11 +254,11 @@ impl RepairQueue {
     pub(crate) fn restore_damage(&self, registers: BTreeSet<RegisterId>) {
         registers.iter().for_each(|&register| self.schedule_file_check(register));
         let mut state = self.state.lock();
-        state.may_lack_damage = registers.len() >= MAX_RECORDED_DAMAGE;
+        state.may_lack_damage |= registers.len() >= MAX_RECORDED_DAMAGE;
         state.damaged = registers;
     }
 
-    /// Returns whether the damage record had room for all damage that was known before the start.
+    /// Returns whether the damage record and the copied records name all that a start must check.
     pub(crate) fn is_damage_recorded(&self) -> bool {
         !self.state.lock().may_lack_damage
     }
@@ -238,6 +286,17 @@ impl RepairQueue {
         state.completing_pass > state.outdated_pass
     }
 
+    /// Returns whether the entries come from a whole pass, and so include the files that vanished
+    /// while the disk was closed.
+    pub(crate) fn has_finished_pass(&self) -> bool {
+        let state = self.state.lock();
+        state.finished_pass > state.outdated_pass
+    }
+
+    pub(crate) fn has_failed_checks(&self) -> bool {
+        self.state.lock().has_failed_checks
+    }
+
     pub(crate) fn has_task(&self, register: RegisterId) -> bool {
         self.state.lock().entries.get(&register).is_some_and(|entry| entry.task.is_some())
     }
@@ -254,13 +313,20 @@ impl RepairQueue {
             Some(result) if result.is_damaged => state.damaged.insert(register),
             _ => state.damaged.remove(&register),
         };
-        let Some(CheckResult { upload_id, object_size, lacking, needs_repair, .. }) = result else {
-            return;
+        let Some(result) = result else { return };
+        let CheckResult { upload_id, object_size, lacking, needs_repair, .. } = result;
+        // Only an object that appears while the disk is watching can be new.
+        let is_new = !result.is_damaged && state.completing_pass > 0;
+        let deadline = Instant::now() + if is_new { LATE_THRESHOLD } else { Duration::ZERO };
+        let find_deadline = |id| {
+            let known = previous.iter().flat_map(|entry| &entry.deadlines).find(|it| it.0 == id);
+            (id, known.map_or(deadline, |it| it.1.min(deadline)))
         };
-        let mut entry = previous
+        let deadlines = once(upload_id).chain(result.other_upload_ids).map(find_deadline).collect();
+        let (task, repair_error) = previous
             .filter(|entry| entry.upload_id == upload_id && needs_repair)
-            .unwrap_or(Entry { upload_id, missing: MissingHolders::default(), task: None });
-        entry.missing.lacking = lacking;
+            .map_or((None, None), |entry| (entry.task, entry.repair_error));
+        let mut entry = Entry { upload_id, lacking, repair_error, deadlines, task };
         if needs_repair && entry.task.is_none() {
             let delay = if check == Check::Record { SETTLE_DELAY } else { Duration::ZERO };
             let pending_bytes = object_size / READ_QUORUM as u64;
@@ -280,7 +346,8 @@ impl RepairQueue {
         let entries = state
             .entries
             .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        entries.take(limit).map(|(&register, entry)| (register, entry.missing.clone())).collect()
+        let now = Instant::now();
+        entries.take(limit).map(|(&id, entry)| (id, entry.to_missing_holders(now))).collect()
     }
 
     pub(crate) fn list_tasks(&self) -> Vec<(RegisterId, Task)> {
@@ -301,13 +368,13 @@ impl RepairQueue {
     /// Schedules the next attempt. Only a check removes a task, so that damage found during an
     /// attempt is not forgotten.
     pub(crate) fn record_attempt(&self, register: RegisterId, error: Option<String>) {
-        if let Some(Entry { task: Some(task), missing, .. }) =
+        if let Some(Entry { task: Some(task), repair_error, .. }) =
             self.state.lock().entries.get_mut(&register)
         {
             let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(task.attempt_count));
             task.due_at = Instant::now() + delay.min(MAX_RETRY_DELAY);
             task.attempt_count += 1;
-            missing.repair_error = error.filter(|_| task.attempt_count >= REPORTED_FAILURE_COUNT);
+            *repair_error = error.filter(|_| task.attempt_count >= REPORTED_FAILURE_COUNT);
         }
         self.schedule_file_check(register);
     }

@@ -1,139 +1,109 @@
-//! Counts the objects of one set by their live holders. One member does it for the set.
+//! The reports on one set. Any member can make them.
+//!
+//! It first merges the registers of 3 peers, so that its index has every acknowledged change, and
+//! then combines that index with the inventories and repair queues of all members.
 
+pub(crate) mod gauges;
+mod objects;
 mod progress;
 pub(crate) mod risks;
 mod stop_impact;
 pub(crate) mod uploads;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use barrow_disk::DiskResult;
-use barrow_disk::registers::IndexRow;
+use barrow_disk::{DiskResult, Space};
 use barrow_protocol::load::SetLoad;
-use barrow_protocol::messages::{MissingHolders, SummarizeSet};
-use barrow_protocol::records::{ALL_OBJECTS_SCOPE, ObjectName};
-use barrow_protocol::reports::{
-    DegradedObject, Health, JsonReport, LoadStatus, SetStatus, convert_report, v2,
-};
+use barrow_protocol::messages::{SetSummary, SummarizeSet};
+use barrow_protocol::reports::{Health, JsonReport, LoadStatus, SetStatus, convert_report, v2};
 use barrow_replica::DiskHandler;
 use barrow_set_client::SetClient;
-use barrow_types::{MemberSet, WRITE_QUORUM};
+use barrow_types::{Limit, MemberSet, READ_QUORUM};
 use tokio::time::Instant;
 
+use self::objects::{Tally, compute_health};
 use self::uploads::summarize_uploads;
+use crate::confirmation::get_past_instant;
 use crate::maintained::MaintainedReplica;
-use crate::set_scan::SetScan;
+use crate::upload_tracker::UploadRedundancy;
 
 pub(crate) const MAX_NAMED_OBJECTS: usize = 100;
-/// An object count of at least this size is reused for `REUSE_FACTOR` times as long as its index
-/// scan took, so that polling cannot occupy a core. Health never depends on that count.
-const MIN_OBJECT_COUNT_FOR_REUSE: u64 = 50_000;
-const REUSE_FACTOR: u32 = 200;
+/// The pause between the scans of a report that waits for work in progress.
+pub(crate) const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// With more uploads in progress than this, a command waits for later ones too.
+const MAX_AWAITED_UPLOADS: Limit<usize> = Limit::new(65_536, 1);
+/// A set is full without room for a part of this size, unless that is a tenth of its capacity.
+const USUAL_PART_SIZE: u64 = 64 << 20;
 
 impl MaintainedReplica {
-    pub(crate) async fn summarize_set(&self, members: MemberSet) -> DiskResult<SetStatus> {
-        let (uploads, scan) = self
-            .scan_uploads_and_objects(members, |live| self.list_upload_redundancies(live))
-            .await?;
-        let mut status = self.summarize_objects(scan).await?;
-        status.health = uploads.iter().map(|it| it.get_health()).fold(status.health, Health::max);
-        status.uploads = summarize_uploads(uploads);
-        Ok(status)
-    }
-
-    async fn summarize_objects(&self, scan: SetScan) -> DiskResult<SetStatus> {
-        let mut tally = Tally { status: create_set_status(&self.set), scan };
-        let cached_counts = self.cached_counts.lock().clone();
-        if let Some((object_count, buckets, expires_at)) = cached_counts
-            && Instant::now() < expires_at
-            && !tally.needs_names()
-        {
-            tally.count_unlisted_objects(object_count);
-            tally.status.buckets = buckets;
-            return Ok(tally.into_status());
-        }
+    pub(crate) async fn summarize_set(&self, call: SummarizeSet) -> DiskResult<SetSummary> {
         let started_at = Instant::now();
-        let status = self
-            .scan_objects(ALL_OBJECTS_SCOPE.into(), tally, Tally::count_object)
-            .await?
-            .into_status();
-        if status.object_count >= MIN_OBJECT_COUNT_FOR_REUSE {
-            let expires_at = Instant::now() + started_at.elapsed() * REUSE_FACTOR;
-            *self.cached_counts.lock() =
-                Some((status.object_count, status.buckets.clone(), expires_at));
+        let barrier = call.barrier.as_ref().map(|barrier| get_past_instant(barrier.age));
+        let describe_uploads = |live| {
+            let tracker = self.backfill.tracker.lock();
+            let lists = [barrier, None].map(|barrier| tracker.list_redundancies(live, barrier));
+            (lists, tracker.has_uploads_before(started_at))
+        };
+        let (scan, load) = tokio::join!(
+            biased;
+            self.scan_uploads_and_objects(call.members, barrier, describe_uploads),
+            self.set.measure_load(),
+        );
+        let (([uploads, overdue_uploads], is_index_current), scan) = scan?;
+        // An upload that has left this disk's index is in its repair queue only after a check.
+        let is_complete = is_index_current
+            && scan.unconfirmed.is_empty()
+            && scan.has_recent_objects()
+            && (scan.live - scan.checking).contains(self.member);
+        let lacks_evidence = barrier.is_some() && !is_complete;
+
+        let previous = call.barrier.and_then(|barrier| barrier.awaited_uploads);
+        let mut awaited = scan.list_uploads_in_progress();
+        awaited.retain(|id| previous.as_ref().is_none_or(|ids| ids.contains(id)));
+        // Such an upload may be published before its shards are durable.
+        let unfinished = uploads.iter().filter(|upload| upload.live_holders < scan.live.len());
+        awaited.extend(unfinished.map(|upload| upload.upload.id));
+
+        let expected_health = compute_health(&scan, |missing| !scan.is_in_progress(missing));
+        let status = SetStatus {
+            has_answered: true,
+            has_pending_checks: !(scan.unconfirmed | scan.unchecked).is_empty(),
+            load: describe_load(load, scan.least_space),
+            ..create_set_status(&self.set)
+        };
+        let mut status = self.count_objects(Tally::new(status, scan, awaited.clone())).await?;
+        status.health = add_upload_health(status.health, &uploads);
+        if lacks_evidence && status.health == Health::Healthy {
+            (status.health, status.has_pending_checks) = (Health::Degraded, true);
         }
-        Ok(status)
+        status.uploads = summarize_uploads(uploads);
+        let is_listed = is_complete && awaited.len() <= MAX_AWAITED_UPLOADS.get();
+        Ok(SetSummary {
+            status,
+            expected_health: add_upload_health(expected_health, &overdue_uploads),
+            awaited_uploads: if is_listed && barrier.is_some() { Some(awaited) } else { previous },
+            is_index_current,
+        })
     }
 }
 
-/// A member counts as a holder only after its inventory pass, so the count never overstates.
-struct Tally {
-    status: SetStatus,
-    scan: SetScan,
+fn add_upload_health(health: Health, uploads: &[UploadRedundancy]) -> Health {
+    uploads.iter().map(UploadRedundancy::get_health).fold(health, Health::max)
 }
 
-impl Tally {
-    fn is_named(&self, missing: &MissingHolders) -> bool {
-        (self.scan.audited - missing.lacking).len() < WRITE_QUORUM || missing.repair_error.is_some()
-    }
-
-    fn needs_names(&self) -> bool {
-        self.scan
-            .missing_holders
-            .values()
-            .chain([&MissingHolders::default()])
-            .any(|missing| self.is_named(missing))
-    }
-
-    /// Counts those of the set's `object_count` objects that have no missing, instead of a scan.
-    fn count_unlisted_objects(&mut self, object_count: u64) {
-        self.status.objects_by_live_holders[self.scan.audited.len()] +=
-            object_count.saturating_sub(self.scan.missing_holders.len() as u64);
-    }
-
-    fn count_object(&mut self, row: IndexRow) -> bool {
-        let name = ObjectName::from_index_key(&row.key).unwrap_or_default();
-        let usage = self.status.buckets.entry(name.key.bucket.clone()).or_default();
-        usage.count_object(&name, &row.summary);
-        let missing = self.scan.missing_holders.remove(&row.register).unwrap_or_default();
-        let live_holders = (self.scan.audited - missing.lacking).len();
-        self.status.objects_by_live_holders[live_holders] += 1;
-        if missing.repair_error.is_some() {
-            self.status.failing_repair_count += (self.scan.live.len() - live_holders) as u64;
-        }
-        if self.is_named(&missing) {
-            self.status.problem_object_count += 1;
-            let named = &mut self.status.named_objects;
-            let index = named.partition_point(|object| object.live_holders <= live_holders);
-            if index < MAX_NAMED_OBJECTS {
-                let name = name.to_string();
-                named.insert(
-                    index,
-                    DegradedObject { name, live_holders, repair_error: missing.repair_error },
-                );
-                named.truncate(MAX_NAMED_OBJECTS);
-            }
-        }
-        true
-    }
-
-    fn into_status(self) -> SetStatus {
-        let Self { mut status, scan } = self;
-        let histogram = &mut status.objects_by_live_holders;
-        // These are objects that peers know and this member does not yet.
-        for missing in scan.missing_holders.values() {
-            histogram[(scan.audited - missing.lacking).len()] += 1;
-        }
-        let fewest_holders =
-            histogram.iter().position(|&count| count > 0).unwrap_or(scan.audited.len());
-        status.object_count = histogram.iter().sum();
-        status.live_disk_count = scan.live.len();
-        status.health = Health::from_holders(fewest_holders, (scan.live - scan.audited).len());
-        status.has_pending_checks = !scan.checking.is_empty();
-        if status.has_pending_checks {
-            status.health = status.health.max(Health::Degraded);
-        }
-        status
+fn describe_load(load: SetLoad, least_space: Option<Space>) -> LoadStatus {
+    let SetLoad { uploads, bytes_per_second, free_bytes, capacity_bytes, .. } = load;
+    LoadStatus {
+        active_uploads: uploads.active_count,
+        bytes_per_second,
+        free_bytes,
+        capacity_bytes,
+        redundant_space: least_space.map(|space| Space {
+            total_bytes: space.total_bytes.saturating_mul(READ_QUORUM as u64),
+            available_bytes: space.available_bytes.saturating_mul(READ_QUORUM as u64),
+        }),
+        is_full: free_bytes < USUAL_PART_SIZE.min(capacity_bytes / 10),
     }
 }
 
@@ -141,27 +111,15 @@ impl DiskHandler<SummarizeSet> for MaintainedReplica {
     async fn handle_call(
         self: &Arc<Self>,
         call: SummarizeSet,
-    ) -> DiskResult<JsonReport<SetStatus>> {
-        Ok(JsonReport::new(&self.report_set(call).await?))
+    ) -> DiskResult<JsonReport<SetSummary>> {
+        Ok(JsonReport::new(&self.summarize_set(call).await?))
     }
 }
 
 impl DiskHandler<v2::SummarizeSet> for MaintainedReplica {
     async fn handle_call(self: &Arc<Self>, call: v2::SummarizeSet) -> DiskResult<v2::SetStatus> {
-        Ok(convert_report(&self.report_set(SummarizeSet { members: call.members }).await?))
-    }
-}
-
-impl MaintainedReplica {
-    async fn report_set(&self, call: SummarizeSet) -> DiskResult<SetStatus> {
-        let (status, load) =
-            futures::join!(self.summarize_set(call.members), self.set.measure_load());
-        let SetLoad { uploads, bytes_per_second, free_bytes, capacity_bytes, .. } = load;
-        let active_uploads = uploads.active_count;
-        let is_full = load.is_full();
-        let load =
-            LoadStatus { active_uploads, bytes_per_second, free_bytes, capacity_bytes, is_full };
-        Ok(SetStatus { load, has_answered: true, ..status? })
+        let call = SummarizeSet { members: call.members, barrier: None };
+        Ok(convert_report(&self.summarize_set(call).await?.status))
     }
 }
 
@@ -170,51 +128,5 @@ pub(crate) fn create_set_status(set: &SetClient) -> SetStatus {
         set: set.id.0,
         disks: set.list_member_names(MemberSet::ALL),
         ..SetStatus::default()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use barrow_types::RegisterId;
-    use barrow_types::SET_SIZE;
-
-    use super::*;
-
-    const CACHED_COUNT: u64 = MIN_OBJECT_COUNT_FOR_REUSE;
-
-    /// Describes a set with `live_count` live disks, `lacking_count` of which lack one object.
-    fn create_tally(live_count: usize, lacking_count: usize) -> Tally {
-        let live = (0..live_count).collect();
-        let mut scan = SetScan { live, audited: live, ..SetScan::default() };
-        if lacking_count > 0 {
-            let missing =
-                MissingHolders { lacking: (0..lacking_count).collect(), repair_error: None };
-            scan.missing_holders.insert(RegisterId([1; 32]), missing);
-        }
-        Tally { status: SetStatus::default(), scan }
-    }
-
-    #[test]
-    fn health_follows_the_current_disks_when_the_object_count_is_cached() {
-        for (live_count, lacking_count, expected_health, expected_intact_count) in [
-            (12, 0, Health::Healthy, CACHED_COUNT),
-            (11, 0, Health::Degraded, 0),
-            (12, 1, Health::Degraded, CACHED_COUNT - 1),
-        ] {
-            let mut tally = create_tally(live_count, lacking_count);
-            assert!(!tally.needs_names());
-            tally.count_unlisted_objects(CACHED_COUNT);
-            let status = tally.into_status();
-            assert_eq!(status.health, expected_health);
-            assert_eq!(status.live_disk_count, live_count);
-            assert_eq!(status.object_count, CACHED_COUNT);
-            assert_eq!(status.objects_by_live_holders[SET_SIZE], expected_intact_count);
-        }
-    }
-
-    #[test]
-    fn cached_object_count_is_not_used_while_an_object_is_at_risk() {
-        assert!(create_tally(8, 0).needs_names());
-        assert!(create_tally(10, 2).needs_names());
     }
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::ListUploadProgress;
 use barrow_protocol::reports::UploadProgress;
 use barrow_replica::DiskHandler;
+use tokio::time::Instant;
 
 use crate::maintained::MaintainedReplica;
 
@@ -17,7 +18,12 @@ impl DiskHandler<ListUploadProgress> for MaintainedReplica {
         self: &Arc<Self>,
         call: ListUploadProgress,
     ) -> DiskResult<(Vec<UploadProgress>, usize)> {
-        let live = self.refresh_uploads(call.members).await?;
+        let started_at = Instant::now();
+        let live = self.refresh_uploads(call.members, None).await?;
+        if !self.backfill.tracker.lock().has_uploads_before(started_at) {
+            // The caller then asks another member.
+            return Err(DiskError::Overloaded);
+        }
         let now = self.environment.get_timestamp();
         let measurements = self.backfill.tracker.lock().measure_uploads(live, now);
         let mut uploads = Vec::new();

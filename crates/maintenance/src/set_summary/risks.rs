@@ -6,27 +6,32 @@ use barrow_disk::DiskResult;
 use barrow_disk::registers::IndexRow;
 use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
 use barrow_protocol::records::{ALL_OBJECTS_SCOPE, ObjectName};
-use barrow_protocol::reports::{Availability, KeyAtRisk};
+use barrow_protocol::reports::{Availability, KeyAtRisk, LATE_THRESHOLD};
 use barrow_replica::DiskHandler;
-use barrow_types::{MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_types::{Limit, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use tokio::time::{Instant, sleep};
 
+use super::PROGRESS_POLL_INTERVAL;
 use crate::maintained::MaintainedReplica;
+use crate::upload_tracker::UploadRedundancy;
 
 /// Each page costs a scan of the set. With the longest keys it is a third of a message.
-const PAGE_SIZE: usize = 8192;
+const PAGE_SIZE: Limit<usize> = Limit::new(8192, 2);
 
 impl MaintainedReplica {
     async fn list_objects_at_risk(&self, start: &str) -> DiskResult<(RiskPage, usize)> {
-        let scan = self.scan_set(MemberSet::ALL).await;
-        let (set, live_count) = (self.set.id, scan.live.len());
+        let barrier = Instant::now();
+        let is_index_current = self.update_index(barrier).await;
+        let scan = self.scan_set(MemberSet::ALL, Some(barrier)).await;
+        let (set, live_count) = (self.set.id, if is_index_current { scan.live.len() } else { 0 });
         let add_row = move |page: &mut RiskPage, row: IndexRow| {
             let missing = scan.missing_holders.get(&row.register).cloned().unwrap_or_default();
-            let live_holders = (scan.audited - missing.lacking).len();
+            let live_holders = scan.select_holders(&missing).len();
             if live_holders >= WRITE_QUORUM {
                 return true;
             }
             let name = String::from_utf8_lossy(&row.key[ALL_OBJECTS_SCOPE.len()..]);
-            if page.objects.len() == PAGE_SIZE {
+            if page.objects.len() == PAGE_SIZE.get() {
                 page.next = Some(RiskCursor::Object(name.into_owned()));
                 return false;
             }
@@ -48,12 +53,10 @@ impl MaintainedReplica {
         &self,
         start: Option<UploadRef>,
     ) -> DiskResult<(RiskPage, usize)> {
-        let (live, mut page) = (self.refresh_uploads(MemberSet::ALL).await?, RiskPage::default());
-        for upload in self.list_upload_redundancies(live) {
-            if Some(upload.upload) < start || upload.live_holders >= WRITE_QUORUM {
-                continue;
-            }
-            if page.uploads.len() == PAGE_SIZE {
+        let (barrier, mut page) = (Instant::now(), RiskPage::default());
+        let (live, uploads) = self.find_uploads_at_risk(barrier).await?;
+        for upload in uploads.into_iter().filter(|upload| Some(upload.upload) >= start) {
+            if page.uploads.len() == PAGE_SIZE.get() {
                 page.next = Some(RiskCursor::Upload(Some(upload.upload)));
                 break;
             }
@@ -66,7 +69,28 @@ impl MaintainedReplica {
             let upload_id = Some(upload.upload.id.to_string());
             page.uploads.push(KeyAtRisk { upload_id, repair_error: upload.repair_error, ..entry });
         }
-        Ok((page, live.len()))
+        let is_index_current = self.backfill.tracker.lock().has_uploads_before(barrier);
+        Ok((page, if is_index_current { live.len() } else { 0 }))
+    }
+
+    /// Also returns the live members. It waits for the parts that are still getting their first 9
+    /// shards.
+    async fn find_uploads_at_risk(
+        &self,
+        barrier: Instant,
+    ) -> DiskResult<(MemberSet, Vec<UploadRedundancy>)> {
+        loop {
+            let live = self.refresh_uploads(MemberSet::ALL, Some(barrier)).await?;
+            let [uploads, overdue_uploads] = [Some(barrier), None].map(|barrier| {
+                let mut uploads = self.backfill.tracker.lock().list_redundancies(live, barrier);
+                uploads.retain(|upload| upload.live_holders < WRITE_QUORUM);
+                uploads
+            });
+            if uploads.len() <= overdue_uploads.len() || barrier.elapsed() >= LATE_THRESHOLD {
+                return Ok((live, uploads));
+            }
+            sleep(PROGRESS_POLL_INTERVAL).await;
+        }
     }
 }
 

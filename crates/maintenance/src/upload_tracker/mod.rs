@@ -5,6 +5,7 @@
 
 mod dependence;
 mod progress;
+mod redundancy;
 #[cfg(test)]
 mod tests;
 
@@ -12,21 +13,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_disk::registers::Digests;
 use barrow_protocol::messages::{ChangeCursor, ChangedUploads};
+use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{
-    MemberIndex, MemberSet, ObjectKey, PartNumber, PartVersion, READ_QUORUM, RegisterId, SET_SIZE,
-    UploadRef, WRITE_QUORUM,
+    MemberIndex, MemberSet, ObjectKey, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, UploadRef,
+    WRITE_QUORUM,
 };
 use parking_lot::Mutex;
-use tokio::sync::{Notify, broadcast};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::progress::Arrival;
+pub use self::redundancy::UploadRedundancy;
 
-/// Status ignores a new part for at most this long, so that stragglers do not degrade a busy set.
-/// The rest of the documented 30 s allows for an index that learns of the upload late.
-const GRACE_PERIOD: Duration = Duration::from_secs(25);
+/// A new part counts as stored when it is first seen, but at most this long after it was last known
+/// to be absent.
+const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(5);
 /// The least time between two examinations of an upload that keeps changing.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(4);
 const MAX_EXAMINATION_DELAY: Duration = Duration::from_mins(10);
@@ -40,22 +44,12 @@ pub struct Poll {
     pub replies: Vec<(MemberIndex, ChangedUploads)>,
     /// The members that answered and are not slow.
     pub healthy: MemberSet,
+    /// The median of their write delays.
+    pub write_delay: Duration,
+    /// Whether the index has every upload that was created before `started_at`.
+    pub is_index_current: bool,
     /// `None` if the index has not changed.
     pub open_uploads: Option<Vec<UploadRef>>,
-}
-
-/// How many disks an open upload may lose.
-pub struct UploadRedundancy {
-    /// `None` until the first examination.
-    pub key: Option<Arc<ObjectKey>>,
-    pub upload: UploadRef,
-    /// The fewest live members that are known to have the shard of any one part.
-    pub live_holders: usize,
-    /// The live members whose files are yet to be examined.
-    pub unexamined_count: usize,
-    /// Whether an examination is due, or a live member lacks a shard that can be rebuilt.
-    pub is_pending: bool,
-    pub repair_error: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,8 +66,9 @@ struct Part {
     arrival: Arrival,
     holders: MemberSet,
     pending: MemberSet,
-    counted_from: Instant,
-    /// Whether it was found between its first commits and its acknowledgement.
+    /// Until then, its missing shards are work in progress.
+    overdue_at: Instant,
+    /// Whether only one examination has found it, which may have preceded its acknowledgement.
     is_committing: bool,
 }
 
@@ -89,7 +84,11 @@ struct Entry {
     changed_poll: u64,
     /// The earliest time at which a change that `parts` lacks can have happened.
     changed_since: Option<Instant>,
+    /// The same for each member that the latest examinations have missed.
+    missed_since: [Option<Instant>; SET_SIZE],
     due_at: Option<Instant>,
+    attempted_at: Option<Instant>,
+    running_count: usize,
     /// When a restart or an operator last asked for an examination.
     requested_at: Option<Instant>,
     /// Examinations in a row that failed or missed a healthy member.
@@ -100,12 +99,13 @@ struct Entry {
 }
 
 impl Entry {
-    /// Returns the members for which `parts` is valid, apart from changes in their grace period.
-    fn select_examined(&self, members: &Members, now: Instant) -> MemberSet {
-        match self.changed_since {
-            Some(time) if time + GRACE_PERIOD <= now => MemberSet::EMPTY,
-            _ => self.respondents & select_continuous(members, self.examined_poll),
-        }
+    /// Returns the members for which `parts` has every change before `time`.
+    fn select_examined(&self, members: &Members, time: Instant) -> MemberSet {
+        let is_current = |&member: &MemberIndex| {
+            [self.changed_since, self.missed_since[member]].iter().flatten().all(|&it| it >= time)
+        };
+        let examined = self.respondents & select_continuous(members, self.examined_poll);
+        examined.iter().filter(is_current).collect()
     }
 
     fn schedule_examination(&mut self, due_at: Instant) {
@@ -146,7 +146,9 @@ pub struct Tracker {
     members: Members,
     live: MemberSet,
     healthy: MemberSet,
+    write_delay: Duration,
     poll_count: u64,
+    /// The start of the latest poll that can have missed no upload and no part.
     polled_at: Option<Instant>,
     entries: BTreeMap<UploadRef, Entry>,
 }
@@ -160,15 +162,27 @@ impl Tracker {
         self.live
     }
 
+    pub(crate) fn get_write_delay(&self) -> Duration {
+        self.write_delay
+    }
+
+    /// Returns whether the tracker has every open upload that was created before `time`.
+    pub(crate) fn has_uploads_before(&self, time: Instant) -> bool {
+        self.polled_at >= Some(time)
+    }
+
     /// Polls may be recorded out of order: an older cursor only reports changes twice.
     pub(crate) fn record_poll(
         &mut self,
-        Poll { started_at, replies, healthy, open_uploads }: Poll,
+        Poll { started_at, replies, healthy, write_delay, is_index_current, open_uploads }: Poll,
     ) {
-        let previous_poll_at = self.polled_at.replace(started_at).unwrap_or(started_at);
         self.poll_count += 1;
+        self.write_delay = write_delay;
         if let Some(uploads) = open_uploads {
-            self.replace_uploads(uploads.into_iter().collect(), previous_poll_at);
+            self.replace_uploads(uploads.into_iter().collect(), started_at);
+        }
+        if is_index_current && replies.len() + WRITE_QUORUM > SET_SIZE {
+            self.polled_at = self.polled_at.max(Some(started_at));
         }
         let mut returned = healthy - std::mem::replace(&mut self.healthy, healthy);
         self.live = replies.iter().map(|&(member, _)| member).collect();
@@ -190,24 +204,27 @@ impl Tracker {
             return;
         }
         for entry in self.entries.values_mut() {
-            let examined =
-                entry.respondents & select_continuous(&self.members, entry.examined_poll);
+            let examined = entry.examined_at.map(|time| entry.select_examined(&self.members, time));
+            let examined = examined.unwrap_or_default();
             if !(returned - examined).is_empty() {
                 entry.reset_retries(started_at);
             }
         }
     }
 
-    /// A new upload had no parts at `previous_poll_at`, on the members that were polled by then.
-    fn replace_uploads(&mut self, uploads: BTreeSet<UploadRef>, previous_poll_at: Instant) {
+    /// A new upload had no parts at `polled_at`, on the members that were polled by then.
+    fn replace_uploads(&mut self, uploads: BTreeSet<UploadRef>, now: Instant) {
         self.entries.retain(|upload, _| uploads.contains(upload));
-        let (respondents, examined_poll) = (MemberSet::ALL, self.poll_count - 1);
+        let create_entry = || {
+            let mut entry = Entry { due_at: Some(now), ..Entry::default() };
+            if let Some(polled_at) = self.polled_at {
+                (entry.respondents, entry.examined_poll) = (MemberSet::ALL, self.poll_count - 1);
+                entry.record_change(self.poll_count, polled_at);
+            }
+            entry
+        };
         for upload in uploads {
-            self.entries.entry(upload).or_insert_with(|| {
-                let mut entry = Entry { respondents, examined_poll, ..Entry::default() };
-                entry.record_change(self.poll_count, previous_poll_at);
-                entry
-            });
+            self.entries.entry(upload).or_insert_with(create_entry);
         }
     }
 
@@ -236,20 +253,40 @@ impl Tracker {
         due.into_iter().map(|(&upload, _)| upload).collect()
     }
 
-    /// Schedules a retry, in case [`Self::finish_examination`] does not follow.
+    /// Returns whether an examination was due or running at `time`, and has not ended.
+    pub(crate) fn is_examining(&self, time: Instant) -> bool {
+        self.entries.values().any(|entry| {
+            entry.examined_at < Some(time)
+                && (entry.running_count > 0 || entry.due_at.is_some_and(|due_at| due_at <= time))
+        })
+    }
+
+    pub(crate) fn has_scheduled_examinations(&self) -> bool {
+        self.entries.values().any(|entry| entry.due_at.is_some())
+    }
+
+    /// Schedules a retry, in case the examination fails.
     pub(crate) fn start_examination(&mut self, upload: UploadRef) -> Examination {
         let started_at = Instant::now();
         if let Some(entry) = self.entries.get_mut(&upload) {
             let delay = compute_retry_delay(entry.incomplete_count, MAX_EXAMINATION_DELAY);
-            entry.due_at = Some(started_at + delay);
+            (entry.due_at, entry.attempted_at) = (Some(started_at + delay), Some(started_at));
             entry.incomplete_count += 1;
+            entry.running_count += 1;
         }
         Examination { upload, poll: self.poll_count, started_at }
     }
 
-    pub(crate) fn finish_examination(
+    /// Follows every [`Self::start_examination`], whatever its result.
+    pub(crate) fn end_examination(&mut self, examination: Examination) {
+        if let Some(entry) = self.entries.get_mut(&examination.upload) {
+            entry.running_count = entry.running_count.saturating_sub(1);
+        }
+    }
+
+    pub(crate) fn record_inventories(
         &mut self,
-        Examination { upload, poll, started_at }: Examination,
+        &Examination { upload, poll, started_at }: &Examination,
         key: &ObjectKey,
         respondents: MemberSet,
         parts: &[ResolvedPart],
@@ -259,34 +296,41 @@ impl Tracker {
             return;
         }
         let continuous = select_continuous(&self.members, entry.examined_poll);
-        // What is known of a member that was too slow to answer holds until the upload changes.
-        let retained = match entry.changed_since {
-            None => (entry.respondents & continuous) - respondents,
-            Some(_) => MemberSet::EMPTY,
-        };
-        // A member that has restarted may have lost shards, which is no reason to wait.
-        let has_grace = (respondents - continuous).is_empty();
-        let absent_at = entry.changed_since.or(self.polled_at).unwrap_or(started_at);
+        // What is known of a member that was too slow to answer holds, apart from later changes.
+        let retained = (entry.respondents & continuous) - respondents;
+        for (member, since) in entry.missed_since.iter_mut().enumerate() {
+            *since = since.or(entry.changed_since).filter(|_| retained.contains(member));
+        }
+        // A member that has restarted may have changed unnoticed.
+        let absent_at = (entry.changed_since.or(self.polled_at).max(entry.examined_at))
+            .filter(|_| (respondents - continuous).is_empty());
         let track_part = |&ResolvedPart { ref info, holders, pending, .. }| {
             let attempt = (info.number, info.version);
             let index = entry.parts.binary_search_by_key(&attempt, |part| part.attempt);
-            let known = index.ok().map(|index| &entry.parts[index]);
-            let grace_end = known.map_or(absent_at + GRACE_PERIOD, |part| part.counted_from);
-            let arrival = Arrival {
-                signed_at: info.modified,
-                absent_at: has_grace.then_some(absent_at),
-                present_at: started_at,
+            if let Ok(index) = index {
+                let known = &entry.parts[index];
+                let has_lost_shard = !((known.holders & respondents) - holders).is_empty();
+                return Part {
+                    holders: holders | (known.holders & retained),
+                    pending: pending | (known.pending & retained),
+                    overdue_at: if has_lost_shard { started_at } else { known.overdue_at },
+                    is_committing: false,
+                    ..*known
+                };
+            }
+            // A part of unknown age is new only if all of its missing shards are being written.
+            let stored_at = match (respondents - holders - pending).is_empty() {
+                true => Some(started_at),
+                false => absent_at.map(|time| started_at.min(time + MAX_OBSERVATION_GAP)),
             };
             Part {
                 attempt,
                 size: info.size,
-                arrival: known.map_or(arrival, |part| part.arrival),
-                holders: holders | known.map_or(MemberSet::EMPTY, |part| part.holders & retained),
+                arrival: Arrival { signed_at: info.modified, absent_at, present_at: started_at },
+                holders,
                 pending,
-                counted_from: if has_grace { grace_end } else { started_at },
-                is_committing: known.is_none()
-                    && holders.len() < WRITE_QUORUM
-                    && (holders | pending).len() >= WRITE_QUORUM,
+                overdue_at: stored_at.map_or(started_at, |time| time + LATE_THRESHOLD),
+                is_committing: true,
             }
         };
         entry.parts = parts.iter().map(track_part).collect();
@@ -295,12 +339,15 @@ impl Tracker {
         (entry.examined_poll, entry.examined_at) = (poll, Some(started_at));
         entry.changed_since = (entry.changed_poll > poll).then_some(started_at);
 
-        let examined = entry.respondents & select_continuous(&self.members, poll);
-        if (self.live - examined).is_empty() {
+        if (self.live - entry.select_examined(&self.members, started_at)).is_empty() {
             (entry.due_at, entry.incomplete_count) = (None, 0);
         }
         // A writer that is dropped reports no change.
-        if entry.changed_since.is_some() || parts.iter().any(|part| !part.pending.is_empty()) {
+        let is_unsettled = |part: &Part| {
+            !(part.pending & respondents).is_empty()
+                || part.is_committing && part.holders.len() < WRITE_QUORUM
+        };
+        if entry.changed_since.is_some() || entry.parts.iter().any(is_unsettled) {
             entry.schedule_examination(started_at + MIN_RETRY_DELAY);
         }
         if parts.iter().all(|part| (respondents - part.holders).is_empty()) {
@@ -333,47 +380,14 @@ impl Tracker {
         entry.failure_count = if error.is_some() { entry.failure_count + 1 } else { 0 };
         entry.repair_error = error.filter(|_| entry.failure_count >= REPORTED_FAILURE_COUNT);
     }
-
-    /// Omits the uploads that are known to have no part past its grace period.
-    pub(crate) fn list_redundancies(&self, live: MemberSet) -> Vec<UploadRedundancy> {
-        let now = Instant::now();
-        let describe_upload = |(upload, entry): (&UploadRef, &Entry)| {
-            let examined = entry.select_examined(&self.members, now);
-            let is_restarted =
-                !(live - select_continuous(&self.members, entry.examined_poll)).is_empty();
-            let parts = entry.parts.iter().filter(|part| is_restarted || part.counted_from <= now);
-            let count_holders = |part: &Part| {
-                let count = (part.holders & examined & live).len();
-                if part.is_committing { count.max(WRITE_QUORUM) } else { count }
-            };
-            let may_have_parts = examined.len() < READ_QUORUM
-                || (is_restarted && (entry.changed_since.is_some() || entry.examined_at.is_none()));
-            let live_holders = (parts.clone().map(count_holders).min())
-                .or(may_have_parts.then_some((examined & live).len()))?;
-            let is_repairable = parts.clone().any(|part| {
-                (part.holders & live).len() >= READ_QUORUM
-                    && !((live & examined) - part.holders).is_empty()
-            });
-            Some(UploadRedundancy {
-                key: entry.key.clone(),
-                upload: *upload,
-                live_holders,
-                unexamined_count: (live - examined).len(),
-                is_pending: is_repairable || entry.requested_at > entry.examined_at,
-                repair_error: entry.repair_error.clone(),
-            })
-        };
-        self.entries.iter().filter_map(describe_upload).collect()
-    }
 }
 
 /// What the tasks of backfill on one disk share.
 #[derive(Default)]
 pub struct BackfillState {
     pub tracker: Mutex<Tracker>,
-    /// The changes of the local registers since their index was last scanned.
-    pub index_changes: Mutex<Option<broadcast::Receiver<RegisterId>>>,
+    /// The digests of the local registers before their index was last scanned.
+    pub scanned_digests: tokio::sync::Mutex<Option<Digests>>,
     pub examination_requested: Notify,
-    pub examination_finished: Notify,
     pub round_requested: Notify,
 }

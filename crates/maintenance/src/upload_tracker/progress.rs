@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use barrow_protocol::records::Upload;
-use barrow_protocol::reports::{UPLOAD_RATE_WINDOW, UploadProgress};
+use barrow_protocol::reports::{LATE_THRESHOLD, UPLOAD_RATE_WINDOW, UploadProgress};
 use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, SetId, Timestamp, UploadRef};
 use tokio::time::Instant;
 
 use super::{Entry, Tracker};
+use crate::confirmation::get_past_instant;
 
 /// When a part was stored.
 #[derive(Clone, Copy)]
@@ -73,7 +74,8 @@ impl Tracker {
         now: Timestamp,
     ) -> Vec<(UploadRef, PartTotals)> {
         let measure_upload = |(&upload, entry): (&UploadRef, &Entry)| {
-            let mut common = entry.select_examined(&self.members, Instant::now()) & live;
+            let mut common =
+                entry.select_examined(&self.members, get_past_instant(LATE_THRESHOLD)) & live;
             let is_known = entry.examined_at.is_some() && common.len() >= READ_QUORUM;
             let mut totals = PartTotals { part_count: entry.parts.len(), ..PartTotals::default() };
             for part in &entry.parts {

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use barrow_protocol::messages::{ChangeCursor, ChangedUploads};
+use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{
     Incarnation, MemberIndex, MemberSet, ObjectKey, PartInfo, PartNumber, PartVersion, RegisterId,
@@ -8,7 +9,7 @@ use barrow_types::{
 };
 use tokio::time::{Instant, advance};
 
-use super::{Examination, GRACE_PERIOD, Poll, Tracker};
+use super::{Examination, Poll, Tracker};
 
 const UPLOAD: UploadRef =
     UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce: 0 } };
@@ -16,6 +17,10 @@ const UPLOAD: UploadRef =
 const SECOND: Duration = Duration::from_secs(1);
 
 fn poll_members(tracker: &mut Tracker, restarted: &[MemberIndex], changed: &[UploadRef]) {
+    tracker.record_poll(create_poll(tracker, restarted, changed));
+}
+
+fn create_poll(tracker: &Tracker, restarted: &[MemberIndex], changed: &[UploadRef]) -> Poll {
     let cursors = tracker.get_cursors();
     let create_reply = |member: MemberIndex| {
         let is_continuous = cursors[member].is_some() && !restarted.contains(&member);
@@ -28,29 +33,37 @@ fn poll_members(tracker: &mut Tracker, restarted: &[MemberIndex], changed: &[Upl
             },
         )
     };
-    tracker.record_poll(Poll {
+    Poll {
         started_at: Instant::now(),
         replies: (0..SET_SIZE).map(create_reply).collect(),
         healthy: MemberSet::ALL,
+        write_delay: Duration::ZERO,
+        is_index_current: true,
         open_uploads: Some(vec![UPLOAD]),
-    });
+    }
 }
 
-/// Part `n` is on the first `holder_counts[n]` members.
-fn finish_examination(tracker: &mut Tracker, examination: Examination, holder_counts: &[usize]) {
+/// Part `n` is on the first `holder_counts[n]` members, and `writers` are writing the others' shards.
+fn finish_examination(
+    tracker: &mut Tracker,
+    examination: Examination,
+    holder_counts: &[usize],
+    writers: MemberSet,
+) {
     let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
     let create_part = |(number, &holder_count): (PartNumber, &usize)| ResolvedPart {
         info: PartInfo { number, version, size: 1, md5: [0; 16], checksum: None, modified },
         holders: (0..holder_count).collect(),
-        pending: MemberSet::EMPTY,
+        pending: writers - (0..holder_count).collect(),
     };
     let parts: Vec<_> = (1..).zip(holder_counts).map(create_part).collect();
-    tracker.finish_examination(examination, &ObjectKey::default(), MemberSet::ALL, &parts);
+    tracker.record_inventories(&examination, &ObjectKey::default(), MemberSet::ALL, &parts);
+    tracker.end_examination(examination);
 }
 
 fn examine_upload(tracker: &mut Tracker, holder_counts: &[usize]) {
     let examination = tracker.start_examination(UPLOAD);
-    finish_examination(tracker, examination, holder_counts);
+    finish_examination(tracker, examination, holder_counts, MemberSet::EMPTY);
 }
 
 /// Returns a tracker that knows one part with 12 holders.
@@ -65,7 +78,11 @@ fn create_tracker() -> Tracker {
 
 /// Returns the live holders and the unexamined members.
 fn get_counts(tracker: &Tracker) -> (usize, usize) {
-    let upload = &tracker.list_redundancies(MemberSet::ALL)[0];
+    get_counts_before(tracker, None)
+}
+
+fn get_counts_before(tracker: &Tracker, barrier: Option<Instant>) -> (usize, usize) {
+    let upload = &tracker.list_redundancies(MemberSet::ALL, barrier)[0];
     (upload.live_holders, upload.unexamined_count)
 }
 
@@ -86,13 +103,13 @@ async fn idle_upload_is_examined_again_only_after_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_part_counts_from_the_grace_period_after_it_was_last_absent() {
+async fn missing_shard_of_a_new_part_counts_once_it_is_overdue() {
     let mut tracker = create_tracker();
     advance(5 * SECOND).await;
     poll_members(&mut tracker, &[], &[UPLOAD]);
     examine_upload(&mut tracker, &[12, 9]);
     assert_eq!(tracker.list_rebuilds(MemberSet::ALL), [UPLOAD]);
-    advance(GRACE_PERIOD - 6 * SECOND).await;
+    advance(LATE_THRESHOLD - SECOND).await;
     assert_eq!(get_counts(&tracker), (12, 0));
     advance(SECOND).await;
     assert_eq!(get_counts(&tracker), (9, 0));
@@ -103,7 +120,7 @@ async fn change_that_is_not_examined_in_time_makes_the_holders_unknown() {
     let mut tracker = create_tracker();
     poll_members(&mut tracker, &[], &[UPLOAD]);
     assert_eq!(get_counts(&tracker), (12, 0));
-    advance(GRACE_PERIOD).await;
+    advance(LATE_THRESHOLD + SECOND).await;
     assert_eq!(get_counts(&tracker), (0, 12));
 }
 
@@ -112,7 +129,7 @@ async fn restart_during_an_examination_voids_the_members_inventory() {
     let mut tracker = create_tracker();
     let examination = tracker.start_examination(UPLOAD);
     poll_members(&mut tracker, &[3], &[]);
-    finish_examination(&mut tracker, examination, &[12]);
+    finish_examination(&mut tracker, examination, &[12], MemberSet::EMPTY);
     assert_eq!(get_counts(&tracker), (11, 1));
     assert_eq!(tracker.list_due_uploads(Instant::now()), [UPLOAD]);
 }
@@ -135,4 +152,41 @@ async fn age_of_a_part_depends_on_the_client_clock_only_if_its_arrival_was_not_o
     advance(90 * SECOND).await;
     examine_upload(&mut tracker, &[12, 12]);
     assert_eq!(get_last_part_age(&tracker, 0), 90, "the client's clock is ahead");
+}
+
+#[tokio::test(start_paused = true)]
+async fn barrier_requires_the_durable_shards_of_earlier_parts_only() {
+    let mut tracker = create_tracker();
+    advance(SECOND).await;
+    let barrier = Some(Instant::now());
+    poll_members(&mut tracker, &[], &[UPLOAD]);
+    assert_eq!(get_counts_before(&tracker, barrier), (0, 12));
+    for (holder_counts, expected) in [(&[12, 9][..], 9), (&[12, 12, 9], 12)] {
+        advance(SECOND).await;
+        let examination = tracker.start_examination(UPLOAD);
+        finish_examination(&mut tracker, examination, holder_counts, MemberSet::ALL);
+        assert_eq!(get_counts_before(&tracker, barrier), (expected, 0));
+        assert_eq!(get_counts(&tracker), (12, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn part_of_an_upload_that_was_created_during_a_partition_is_not_new() {
+    let mut tracker = Tracker::default();
+    for is_index_current in [true, false] {
+        let poll = create_poll(&tracker, &[], &[]);
+        tracker.record_poll(Poll { is_index_current, open_uploads: Some(Vec::new()), ..poll });
+        advance(if is_index_current { 45 * SECOND } else { SECOND }).await;
+    }
+    poll_members(&mut tracker, &[], &[]);
+    examine_upload(&mut tracker, &[11]);
+    assert_eq!(get_counts(&tracker), (11, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn shard_that_a_new_part_loses_counts_at_once() {
+    let mut tracker = create_tracker();
+    poll_members(&mut tracker, &[], &[UPLOAD]);
+    examine_upload(&mut tracker, &[11]);
+    assert_eq!(get_counts(&tracker), (11, 0));
 }

@@ -1,14 +1,15 @@
 //! What an operator's commands send.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_config::ConfigSummary;
 use barrow_disk::{DiskResult, FaultChange, STALL_THRESHOLD};
-use barrow_types::{DiskId, Incarnation, MemberSet, UploadRef};
+use barrow_types::{DiskId, Incarnation, MemberSet, UploadId, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, MemberAddress, NodeCall};
-use crate::reports::{JsonReport, KeyAtRisk, NodeStatus, SetStatus, UploadProgress};
+use crate::reports::{Health, JsonReport, KeyAtRisk, NodeStatus, SetStatus, UploadProgress};
 
 #[derive(Serialize, Deserialize)]
 pub struct GetConfigSummary;
@@ -126,7 +127,8 @@ pub struct RiskPage {
     pub next: Option<RiskCursor>,
 }
 
-/// Replies with a page and the number of live members, unless the disk is blank.
+/// Replies with a page and the number of live members, unless the disk is blank. The number is 0
+/// if the disk could not bring its index up to date.
 #[derive(Serialize, Deserialize)]
 pub struct ListKeysAtRisk(pub RiskCursor);
 
@@ -143,13 +145,37 @@ impl DiskCall for ListKeysAtRisk {
 pub struct SummarizeSet {
     /// The members to wait for. The others do not count as live.
     pub members: MemberSet,
+    /// `None` counts only the missing holders that are overdue.
+    pub barrier: Option<Barrier>,
+}
+
+/// Selects everything that was acknowledged before a command began.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Barrier {
+    /// The time since the command began.
+    pub age: Duration,
+    /// [`SetSummary::awaited_uploads`] of the command's previous call.
+    pub awaited_uploads: Option<BTreeSet<UploadId>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SetSummary {
+    pub status: SetStatus,
+    /// The health once the work in progress has finished.
+    pub expected_health: Health,
+    /// The only uploads from before the barrier, open or published, that may have work in progress.
+    /// `None` if any may.
+    pub awaited_uploads: Option<BTreeSet<UploadId>>,
+    /// Whether the reporting disk could bring its index up to date.
+    pub is_index_current: bool,
 }
 
 impl DiskCall for SummarizeSet {
     const METHOD: &str = "status.set";
+    const TIMEOUT: Duration = Duration::from_secs(15);
     /// The survivors of a set that has lost its quorum can still name its objects.
     const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = JsonReport<SetStatus>;
+    type Reply = JsonReport<SetSummary>;
 }
 
 /// Replies with the `limit` oldest multipart uploads of the set, and the number of all.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use barrow_disk::{IoClass, STALL_THRESHOLD};
-use barrow_types::{Incarnation, MemberSet, PartInfo, RegisterId, UploadRef};
+use barrow_types::{Incarnation, MemberSet, PartInfo, RegisterId, UploadId, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, StreamCall};
@@ -67,30 +67,67 @@ impl StreamCall for WriteRebuiltShard {
     const METHOD: &str = "rebuild.shard";
 }
 
-/// The form in which peers and status learn of a [`CheckResult`].
+/// The holders that the objects of one register lack.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct MissingHolders {
     pub lacking: MemberSet,
     pub repair_error: Option<String>,
+    /// Whether a holder was lost, or is [`LATE_THRESHOLD`](crate::reports::LATE_THRESHOLD) late.
+    pub is_overdue: bool,
+    /// The uploads of those objects that are not overdue.
+    pub recent_uploads: BTreeSet<UploadId>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct ListMissingHolders {
     pub after: Option<RegisterId>,
+    /// Asks for a confirmation of everything that was acknowledged at least this long ago.
+    pub confirmation_age: Duration,
 }
 
-#[derive(Serialize, Deserialize)]
+/// The flags are valid on the first page.
+#[derive(Default, Serialize, Deserialize)]
 pub struct MissingHoldersPage {
+    /// Whether the disk knows what it lacks, apart from files that vanished while it was closed.
     pub is_audited: bool,
+    /// Whether it has looked for those files too.
+    pub has_finished_pass: bool,
     /// Whether the disk has yet to check objects that it knew of before the call.
     pub has_pending_checks: bool,
+    /// Whether it has stored and checked every record of `confirmation_age`.
+    pub is_confirmed: bool,
+    /// Whether its confirmation is overdue.
+    pub is_behind: bool,
     pub missing_holders: Vec<(RegisterId, MissingHolders)>,
 }
 
 impl DiskCall for ListMissingHolders {
-    const METHOD: &str = "repair.list_missing_holders";
+    const METHOD: &str = "repair.missing_holders";
     const TIMEOUT: Duration = STALL_THRESHOLD;
     type Reply = MissingHoldersPage;
+}
+
+/// Asks whether the disk can do one kind of work for its whole set.
+#[derive(Serialize, Deserialize)]
+pub struct ReadCoordinatorState {
+    /// The start of the names of the disk's or node's workers that do the work.
+    pub worker: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CoordinatorState {
+    /// The members that the disk's node can call.
+    pub reachable: MemberSet,
+    /// Whether the disk's index may lack records that are overdue.
+    pub is_behind: bool,
+    /// Whether the worker keeps failing or is stuck.
+    pub is_failing: bool,
+}
+
+impl DiskCall for ReadCoordinatorState {
+    const METHOD: &str = "disk.read_coordinator_state";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = CoordinatorState;
 }
 
 /// Reserves the rebuild of this disk's shard for the caller, so that no two write it.

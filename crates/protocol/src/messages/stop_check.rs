@@ -1,5 +1,7 @@
 //! What `barrow admin can-stop` asks each set.
 
+use std::time::Duration;
+
 use barrow_types::MemberSet;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,8 @@ pub struct AssessStop {
     /// The members to wait for. The others do not count as live.
     pub members: MemberSet,
     pub stopping: MemberSet,
+    /// The live holders that every object and part must keep.
+    pub min_holders: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -19,13 +23,16 @@ pub struct StopImpact {
     pub audited_count: usize,
     /// Whether an object or an upload that has changed recently may be omitted.
     pub has_pending_checks: bool,
-    /// The objects that are known to lack holders, and would have fewer than 8.
+    /// The objects that are known to lack holders, and would have too few.
     pub object_count: usize,
-    /// The open uploads with a part that is not known to keep 8 shards.
+    /// The open uploads with a part that is not known to keep enough shards.
     pub upload_count: usize,
+    /// The fewest live holders that a readable object or part would keep. Version 2 does not tell.
+    pub fewest_holders: Option<usize>,
 }
 
 impl DiskCall for AssessStop {
-    const METHOD: &str = "status.assess_stop";
+    const METHOD: &str = "status.stop_impact";
+    const TIMEOUT: Duration = Duration::from_secs(30);
     type Reply = StopImpact;
 }

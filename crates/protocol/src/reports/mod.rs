@@ -8,7 +8,9 @@ mod objects;
 mod uploads;
 pub mod v2;
 
-use barrow_disk::DiskState;
+use std::time::Duration;
+
+use barrow_disk::{DiskState, Space};
 use barrow_types::{SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,10 @@ pub use self::json::*;
 pub use self::objects::*;
 pub use self::uploads::*;
 use crate::usage::BucketUsages;
+
+/// A new shard or record that a live disk lacks is work in progress for this long. After that it
+/// is *overdue*, and counts as lost redundancy.
+pub const LATE_THRESHOLD: Duration = Duration::from_secs(30);
 
 /// Covers the nodes that answered.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,8 +55,8 @@ pub type HolderHistogram = [u64; SET_SIZE + 1];
 pub enum Health {
     /// Every disk serves, and every object and open upload has 12 live holders.
     Healthy,
-    /// A disk is out of service or full, an object lacks holders, or the nodes' configurations
-    /// differ. One more disk may be lost.
+    /// A disk is out of service, full, behind or unchecked, an object lacks holders, or the nodes'
+    /// configurations differ. One more disk may be lost.
     Degraded,
     /// Too many disks are still checking their files to tell, or the cluster map cannot be read.
     #[default]
@@ -84,6 +90,8 @@ impl Health {
 pub struct ClusterStatus {
     pub health: Health,
     pub object_count: u64,
+    /// New objects whose last shards are being written. No other count but `object_count` has them.
+    pub objects_in_progress: u64,
     /// Objects with fewer than 12 live holders.
     pub degraded_objects: u64,
     /// Objects with fewer than 9 live holders. Each set names some of them.
@@ -121,11 +129,19 @@ pub struct DiskStatus {
     /// Why the disk is out of service.
     pub error: Option<String>,
     pub is_slow: bool,
+    /// For how long the disk has been slow without interruption.
+    pub slow_seconds: Option<u64>,
     pub is_stalled: bool,
     pub is_full: bool,
     pub has_injected_faults: bool,
     /// Registers in which the disk is known to be behind its peers.
     pub lagging_registers: usize,
+    /// Whether the disk may lack records or checks that are overdue.
+    #[serde(default)]
+    pub is_behind: bool,
+    /// Whether the disk has yet to compare all of its files with its records.
+    #[serde(default)]
+    pub is_unchecked: bool,
     pub total_bytes: u64,
     pub available_bytes: u64,
     pub backlog_bytes: u64,
@@ -147,10 +163,13 @@ impl DiskStatus {
             state,
             error,
             is_slow: false,
+            slow_seconds: None,
             is_stalled: false,
             is_full: false,
             has_injected_faults: false,
             lagging_registers: 0,
+            is_behind: false,
+            is_unchecked: false,
             total_bytes: 0,
             available_bytes: 0,
             backlog_bytes: 0,
@@ -160,6 +179,11 @@ impl DiskStatus {
             scrub: ScrubStatus::default(),
             workers: Vec::new(),
         }
+    }
+
+    /// Uploads also skip a good disk for moments, which is no problem for an operator.
+    pub fn is_persistently_slow(&self) -> bool {
+        self.slow_seconds.is_some_and(|seconds| seconds >= LATE_THRESHOLD.as_secs())
     }
 
     /// Returns whether the disk serves, completes I/O and passes its probes.
@@ -181,7 +205,9 @@ pub struct RepairStatus {
     /// Shard bytes written since the disk was opened.
     pub repaired_bytes: u64,
     pub bytes_per_second: u64,
-    /// `None` while nothing is being repaired.
+    /// Whether the repair cannot finish, because a disk lacks space or an object keeps failing.
+    pub is_blocked: bool,
+    /// `None` while nothing is being repaired, or the repair is blocked.
     pub remaining_seconds: Option<u64>,
 }
 
@@ -207,9 +233,10 @@ pub struct SetStatus {
     pub has_answered: bool,
     pub disks: Vec<String>,
     pub live_disk_count: usize,
-    /// Whether a disk is behind in checking changed objects, whose holders may be fewer than counted.
+    /// Whether a disk has yet to check objects, whose holders may be fewer than counted.
     pub has_pending_checks: bool,
     pub object_count: u64,
+    pub objects_in_progress: u64,
     pub objects_by_live_holders: HolderHistogram,
     /// Objects that have fewer than 9 live holders, or whose repair keeps failing.
     pub problem_object_count: u64,
@@ -232,7 +259,9 @@ pub struct LoadStatus {
     pub bytes_per_second: Option<u64>,
     pub free_bytes: u64,
     pub capacity_bytes: u64,
-    /// Whether the set refuses new uploads for lack of space.
+    /// `free_bytes` and `capacity_bytes` for objects with 12 holders, which the fullest disk limits.
+    pub redundant_space: Option<Space>,
+    /// Whether the set refuses parts of the usual size for lack of space.
     pub is_full: bool,
 }
 
@@ -259,4 +288,10 @@ pub struct WorkerStatus {
     pub last_error: Option<String>,
     /// For how long a step has been running, if that is so long that an operator should look.
     pub stuck_seconds: Option<u64>,
+}
+
+impl WorkerStatus {
+    pub fn has_problem(&self) -> bool {
+        self.is_failing || self.stuck_seconds.is_some()
+    }
 }

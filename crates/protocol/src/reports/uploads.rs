@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{DegradedObject, HolderHistogram};
 
-/// The open uploads that have acknowledged parts. A part counts within 30 s of its
-/// acknowledgement, and an upload has as many live holders as its weakest part.
+/// The open uploads that have parts. An upload has as many live holders as its weakest part that
+/// is not work in progress.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct UploadStatus {

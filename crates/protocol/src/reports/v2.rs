@@ -4,11 +4,12 @@
 use std::time::Duration;
 
 use barrow_disk::{DiskState, STALL_THRESHOLD};
-use barrow_types::MemberSet;
+use barrow_types::{MemberSet, RegisterId};
 use serde::{Deserialize, Serialize};
 
 use super::{DegradedObject, DegradedUpload, Health, HolderHistogram};
 use crate::envelope::{DiskCall, NodeCall};
+use crate::messages;
 use crate::usage::BucketUsages;
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,82 @@ impl DiskCall for SummarizeSet {
     const METHOD: &str = "status.summarize_set";
     const ALLOWS_CATCHING_UP: bool = true;
     type Reply = SetStatus;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AssessStop {
+    pub members: MemberSet,
+    pub stopping: MemberSet,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StopImpact {
+    audited_count: usize,
+    has_pending_checks: bool,
+    object_count: usize,
+    upload_count: usize,
+}
+
+impl DiskCall for AssessStop {
+    const METHOD: &str = "status.assess_stop";
+    type Reply = StopImpact;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListMissingHolders {
+    pub after: Option<RegisterId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MissingHoldersPage {
+    is_audited: bool,
+    has_pending_checks: bool,
+    missing_holders: Vec<(RegisterId, MissingHolders)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct MissingHolders {
+    lacking: MemberSet,
+    repair_error: Option<String>,
+}
+
+impl DiskCall for ListMissingHolders {
+    const METHOD: &str = "repair.list_missing_holders";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = MissingHoldersPage;
+}
+
+impl From<messages::MissingHoldersPage> for MissingHoldersPage {
+    fn from(page: messages::MissingHoldersPage) -> Self {
+        let entries = page.missing_holders.into_iter().map(|(register, missing)| {
+            let messages::MissingHolders { lacking, repair_error, .. } = missing;
+            (register, MissingHolders { lacking, repair_error })
+        });
+        Self {
+            is_audited: page.is_audited,
+            has_pending_checks: page.has_pending_checks,
+            missing_holders: entries.collect(),
+        }
+    }
+}
+
+/// A disk of version 2 confirms only the records that it has, and tells no ages.
+impl From<MissingHoldersPage> for messages::MissingHoldersPage {
+    fn from(page: MissingHoldersPage) -> Self {
+        let entries = page.missing_holders.into_iter().map(|(register, missing)| {
+            let MissingHolders { lacking, repair_error } = missing;
+            let overdue = messages::MissingHolders { is_overdue: true, ..Default::default() };
+            (register, messages::MissingHolders { lacking, repair_error, ..overdue })
+        });
+        Self {
+            is_audited: page.is_audited,
+            has_finished_pass: page.is_audited,
+            has_pending_checks: page.has_pending_checks,
+            is_confirmed: !page.has_pending_checks,
+            is_behind: false,
+            missing_holders: entries.collect(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use barrow_admin::calls::ListUploads;
+use barrow_admin::calls::{GetClusterStatus, ListUploads};
 use bytes::Bytes;
 use clap::Args;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HOST};
@@ -92,7 +92,8 @@ async fn handle_request(dashboard: &Dashboard, request: Request<Incoming>) -> Re
         "/" => ("text/html", include_str!("page/index.html")),
         "/dashboard.css" => ("text/css", include_str!("page/dashboard.css")),
         "/status.json" => {
-            return encode_report(fetch_status(client).await.map(StatusReport::omit_details));
+            let report = fetch_status(client, &GetClusterStatus { is_sample: true }).await;
+            return encode_report(report.map(StatusReport::omit_details));
         }
         "/uploads.json" => {
             return encode_report(

@@ -1,0 +1,89 @@
+//! Counts the live holders of each open upload.
+//!
+//! A *barrier* is the time at which a command began. Every part that can have been acknowledged
+//! before it counts with the shards that are known to be durable. Any other part counts once it is
+//! no longer work in progress.
+
+use std::sync::Arc;
+
+use barrow_protocol::reports::LATE_THRESHOLD;
+use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use tokio::time::Instant;
+
+use super::{Entry, Part, Tracker};
+use crate::confirmation::get_past_instant;
+
+/// How many disks an open upload may lose.
+pub struct UploadRedundancy {
+    /// `None` until the first examination.
+    pub key: Option<Arc<ObjectKey>>,
+    pub upload: UploadRef,
+    /// The fewest live members that are known to have the shard of any one part.
+    pub live_holders: usize,
+    /// The live members whose files are yet to be examined.
+    pub unexamined_count: usize,
+    /// Whether an examination is due, or a live member lacks a shard that can be rebuilt.
+    pub is_pending: bool,
+    pub repair_error: Option<String>,
+}
+
+impl Part {
+    fn may_precede(&self, barrier: Instant) -> bool {
+        self.arrival.absent_at.is_none_or(|time| time < barrier)
+    }
+}
+
+impl Tracker {
+    /// Makes those uploads due at `now` of which an examination may show more shards from before
+    /// `barrier`, unless one has started since `now`.
+    pub(crate) fn schedule_before_barrier(&mut self, barrier: Instant, now: Instant) {
+        for entry in self.entries.values_mut().filter(|entry| entry.attempted_at < Some(now)) {
+            let lacks_shard =
+                |part: &Part| part.may_precede(barrier) && !(self.live - part.holders).is_empty();
+            let time = if entry.parts.iter().any(lacks_shard) { now } else { barrier };
+            if !(self.live - entry.select_examined(&self.members, time)).is_empty() {
+                entry.schedule_examination(now);
+            }
+        }
+    }
+
+    /// Omits the uploads that are known to have no part that counts.
+    pub(crate) fn list_redundancies(
+        &self,
+        live: MemberSet,
+        barrier: Option<Instant>,
+    ) -> Vec<UploadRedundancy> {
+        let now = Instant::now();
+        let required_time = barrier.unwrap_or_else(|| get_past_instant(LATE_THRESHOLD));
+        let describe_upload = |(upload, entry): (&UploadRef, &Entry)| {
+            let examined = entry.select_examined(&self.members, required_time) & live;
+            let missed: MemberSet =
+                live.iter().filter(|&member| entry.missed_since[member].is_some()).collect();
+            let is_in_progress = |part: &Part| {
+                let expected = (part.holders | part.pending | missed) & examined;
+                now < part.overdue_at
+                    && entry.repair_error.is_none()
+                    && (part.is_committing || expected.len() >= WRITE_QUORUM)
+                    && part.holders & examined != examined
+            };
+            let parts = entry.parts.iter().filter(|part| {
+                barrier.is_some_and(|time| part.may_precede(time)) || !is_in_progress(part)
+            });
+            let live_holders = (parts.clone().map(|part| (part.holders & examined).len()).min())
+                .or((examined != live || live.len() < READ_QUORUM).then_some(examined.len()))?;
+            let is_repairable = entry.parts.iter().any(|part| {
+                (part.holders & live).len() >= READ_QUORUM
+                    && !(examined - part.holders - part.pending).is_empty()
+            });
+            Some(UploadRedundancy {
+                key: entry.key.clone(),
+                upload: *upload,
+                live_holders,
+                unexamined_count: (live - examined).len(),
+                is_pending: is_repairable || entry.requested_at > entry.examined_at,
+                repair_error: entry.repair_error.clone(),
+            })
+        };
+        self.entries.iter().filter_map(describe_upload).collect()
+    }
+}

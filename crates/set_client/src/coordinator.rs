@@ -1,0 +1,62 @@
+//! Selects the members that do background work for their whole set.
+
+use std::future::ready;
+
+use barrow_protocol::messages::{CoordinatorState, Ping, ReadCoordinatorState};
+use barrow_types::{MemberIndex, MemberSet};
+use futures::StreamExt;
+
+use crate::client::SetClient;
+use crate::workers::Worker;
+
+/// Work that fails on this many members would fail on the others too.
+const MAX_FAILING_COORDINATORS: usize = 2;
+
+impl SetClient {
+    /// Returns whether `member` must run `worker` for the set: it is live, and no member before it
+    /// does that work successfully. A member that fails keeps trying beside its successor, so the
+    /// work must be safe to repeat.
+    pub async fn is_coordinator_for(&self, member: MemberIndex, worker: &Worker) -> bool {
+        let call = ReadCoordinatorState { worker: worker.get_name().to_owned() };
+        let mut failing_count = 0;
+        for candidate in 0..member {
+            let Some(state) = self.read_coordinator_state(candidate, &call).await else { continue };
+            if state.is_behind || self.has_live_member(!state.reachable).await {
+                continue;
+            }
+            failing_count += usize::from(state.is_failing);
+            if !state.is_failing || failing_count == MAX_FAILING_COORDINATORS {
+                return false;
+            }
+        }
+        self.has_live_member(MemberSet::from_iter([member])).await
+    }
+
+    /// Returns `None` if `member` is not live.
+    async fn read_coordinator_state(
+        &self,
+        member: MemberIndex,
+        call: &ReadCoordinatorState,
+    ) -> Option<CoordinatorState> {
+        match self.call_member(member, call).await {
+            Ok(reply) => (!self.get_health().failed.contains(member)).then_some(reply.value),
+            // A member of cluster version 2 does the work unless it is slow.
+            Err(error) if error.is_unsupported() => {
+                let is_live = self.has_live_member(MemberSet::from_iter([member])).await;
+                (is_live && !self.get_health().slow.contains(member)).then_some(CoordinatorState {
+                    reachable: MemberSet::ALL,
+                    is_behind: false,
+                    is_failing: false,
+                })
+            }
+            Err(_) => None,
+        }
+    }
+
+    /// Returns whether any of `members` answers this node, serves and completes I/O.
+    async fn has_live_member(&self, members: MemberSet) -> bool {
+        let replies = self.call_members(members, &Ping);
+        let is_live = |member| !self.get_health().failed.contains(member);
+        replies.any(|(member, reply)| ready(reply.is_ok() && is_live(member))).await
+    }
+}
