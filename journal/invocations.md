@@ -36,10 +36,37 @@ CRC32 (counted from the encoding).
 The digest of a part list omitted the checksums, so a repeat with a wrong one got 200. They are now in
 the digest. A list that differs only in its checksums is compared with the current object's manifest.
 
-## The rules in 0.2.0
+## Ids that repeat, and answers that were displaced (0.3.0)
 
-An SDK sends one `amz-sdk-invocation-id` with all attempts of a call. The swap that applies or refuses
-a PutObject, CopyObject or deletion records its answer under that id, the access key, the
-operation and the version that it names. So does the swap that changes a lock or tags. Any other
-attempt gets that answer and changes nothing, even if it began first. A
-PutObject that repeats an id with other content gets 400 `InvalidRequest`.
+Two assumptions of the first design were wrong.
+
+**Ids are not unique.** The SDK for C++ seeds its generator once, so forked workers draw the same ids. With pyarrow 27,
+0.2.0 saw 5 ids in 11 requests, and got all 3 trials wrong: a deletion and a write were acknowledged and dropped, and a
+write was refused. All 3 are right now.
+
+| Option | Result |
+|---|---|
+| A first attempt that was signed later is a new call | Calls within one second still collide |
+| Ignore the ids of the SDK for C++ | Exact for that SDK, but for no other with the same defect |
+| A call sends each attempt number once, in order of signing time | Covers any client within one second. It fails if a new call's first attempt is lost, because its retry then looks like that of the old call |
+| **The last two together** | Chosen |
+
+One case fits both explanations: attempt 1 arrives after attempt 2, and both were signed in one second. It is a new call
+unless the `User-Agent` names an SDK with random ids. The cost of the rule is that a proxy which duplicates a numbered
+request byte for byte now applies it twice.
+
+**16 answers are not enough.** One DeleteObjects displaced them all. Answers now expire by signing time, which needs no
+clock in the swap. Time alone does not bound a record: 100 writes a second for 15 minutes are 90,000 answers, and every
+read transfers the record.
+
+| Option | Why not |
+|---|---|
+| A register for each answer | A second swap for each write, and registers are never removed |
+| Refuse writes while the log is full | Limits a key to about one write a second |
+| Refuse retries whose answer may have been dropped | On a hot key, that is every retry |
+| A Bloom filter of older calls | It holds no answer, and a false positive fails a new call |
+| **1,024 answers, abridged beyond the newest 128** | Chosen. A test holds the log of a key without versioning below 28 KiB |
+
+An abridged answer to a PutObject keeps 4 bytes of the MD5, and the repeat computes the rest from its body. Answers to
+retries are dropped last, because their predecessors may still arrive. The deletion of a version by its id is idempotent,
+and is recorded only while the log is short. The throughput of a hot key with a full log was not measured.
