@@ -8,11 +8,11 @@
 //! [`Gateway::change_key`] to write, or with [`Gateway::locate_upload`] if it has an upload id. It
 //! then works on the resulting [`LocatedKey`].
 
-mod bucket_deletion;
-mod bucket_synchronization;
 mod buckets;
+mod cluster_records;
 mod completion;
 mod deletion;
+mod home;
 mod listing;
 mod locate;
 mod located_key;
@@ -29,13 +29,13 @@ mod state;
 mod uploads;
 mod versions;
 
-pub use buckets::BucketCreation;
+pub use cluster_records::{ClusterRecord, MemberDisk, RecordDisk};
 pub use listing::page::{ListEntry, ListPage, ListRequest};
 pub use listing::versions::ListedVersion;
 pub use located_key::LocatedKey;
 pub use objects::OpenObject;
 pub use permits::{BodyRequest, BodySource, UploadChecksum, WriteError};
 pub use requests::{CompleteRequest, ListedPart, PutRequest, UploadParts};
-pub use revocations::{RevocationError, spread_revocations};
+pub use revocations::RevocationError;
 pub use state::Gateway;
 pub use uploads::OpenUpload;

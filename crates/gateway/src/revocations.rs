@@ -7,33 +7,56 @@
 //! of 8 disks' copies.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ReadRevocations, RevocationCopy};
 use barrow_protocol::records::{REVOCATIONS_REGISTER, RevocationRecord};
 use barrow_set_client::{Cluster, SetClient};
 use barrow_types::encoding::Versioned;
-use barrow_types::{MemberSet, READ_QUORUM, SET_SIZE, SetId};
-use futures::future::{join_all, try_join_all};
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, SET_SIZE, SetId};
 use futures::{StreamExt, TryFutureExt};
-use tokio::time::sleep;
 
+use crate::cluster_records::ClusterRecord;
 use crate::locate::SILENCE_TIMEOUT;
 use crate::state::Gateway;
-
-const SPREAD_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RevocationError {
     #[error("the key {signer_id} cannot revoke {key_id}: another admin key must remain")]
     NoOtherAdminKey { key_id: String, signer_id: String },
     #[error(
-        "the key {key_id} may still work with {failed_count} sets; repeat the command once they \
-         accept writes: {first_error}"
+        "the key {key_id} may still work with some sets; repeat the command once all accept \
+         writes: {cause}"
     )]
-    Incomplete { key_id: String, failed_count: usize, first_error: StoreError },
+    Incomplete { key_id: String, cause: StoreError },
+}
+
+impl ClusterRecord for RevocationRecord {
+    type Name = ();
+    type Copy = Self;
+
+    fn list_names(_: &Gateway, _: BTreeSet<String>) -> BTreeSet<()> {
+        [()].into()
+    }
+
+    fn get_register_id((): &()) -> RegisterId {
+        REVOCATIONS_REGISTER
+    }
+
+    fn merge_record(&mut self, other: &Self) {
+        self.key_ids.extend(other.key_ids.iter().cloned());
+    }
+
+    fn get_known_record(gateway: &Gateway, (): &()) -> Self {
+        Self { key_ids: gateway.list_revoked_keys() }
+    }
+
+    fn adopt_record(&self, gateway: &Gateway, (): &()) -> Result<(), StoreError> {
+        if !self.key_ids.is_empty() {
+            gateway.revocations.merge_key_ids(self.key_ids.clone());
+        }
+        Ok(())
+    }
 }
 
 impl Gateway {
@@ -61,12 +84,6 @@ impl Gateway {
         self.cluster.search_sets(&first, Cluster::list_active_sets, SILENCE_TIMEOUT, ask_set).await
     }
 
-    /// Gives `sets` every revocation that succeeded before this call.
-    pub async fn copy_revocations(&self, sets: &[SetClient]) -> Result<(), StoreError> {
-        self.refresh_revocations(None).await?;
-        try_join_all(sets.iter().map(|set| self.commit_known_revocations(set))).await.map(drop)
-    }
-
     /// Revokes `key_id` permanently, on behalf of the admin key `signer_id`. It can be repeated.
     pub async fn revoke_key(&self, key_id: &str, signer_id: &str) -> Result<(), RevocationError> {
         let add_key = |record: &mut RevocationRecord| {
@@ -82,44 +99,15 @@ impl Gateway {
                 break;
             }
         }
-        let key_id = key_id.to_owned();
-        let (failed_count, first_error) = match decision {
-            Ok(true) => {
-                self.revocations.merge_key_ids([key_id.clone()].into());
-                let mut errors = self.commit_on_every_set().await.into_iter();
-                let Some(first_error) = errors.next() else { return Ok(()) };
-                (1 + errors.count(), first_error)
-            }
-            Ok(false) => {
-                let signer_id = signer_id.to_owned();
-                return Err(RevocationError::NoOtherAdminKey { key_id, signer_id });
-            }
-            Err(error) => (self.cluster.list_sets().len(), error),
-        };
-        Err(RevocationError::Incomplete { key_id, failed_count, first_error })
-    }
-
-    /// Returns the errors. A set that joins after the last read of the map copies the list later.
-    async fn commit_on_every_set(&self) -> Vec<StoreError> {
-        loop {
-            let sets = self.cluster.list_sets();
-            let commits = join_all(sets.iter().map(|set| self.commit_known_revocations(set))).await;
-            let mut errors: Vec<_> = commits.into_iter().filter_map(Result::err).collect();
-            if errors.is_empty() {
-                errors.extend(self.cluster.refresh_map().await.err());
-            }
-            if !errors.is_empty() || self.cluster.list_sets().len() == sets.len() {
-                return errors;
-            }
+        let convert_error =
+            |cause| RevocationError::Incomplete { key_id: key_id.to_owned(), cause };
+        if !decision.map_err(convert_error)? {
+            let (key_id, signer_id) = (key_id.to_owned(), signer_id.to_owned());
+            return Err(RevocationError::NoOtherAdminKey { key_id, signer_id });
         }
-    }
-
-    async fn commit_known_revocations(&self, set: &SetClient) -> Result<(), StoreError> {
-        let add_known_keys = |record: &mut RevocationRecord| {
-            record.key_ids.extend(self.list_revoked_keys());
-            Ok(())
-        };
-        set.change_register(REVOCATIONS_REGISTER, add_known_keys).await
+        self.revocations.merge_key_ids([key_id.to_owned()].into());
+        let record = RevocationRecord::get_known_record(self, &());
+        self.commit_record(&(), &record).await.map(drop).map_err(convert_error)
     }
 
     /// Returns after a read of `set` that started after this call. Concurrent calls share one.
@@ -151,24 +139,5 @@ impl Gateway {
             }
         };
         Err(StoreError::NoQuorum { set: set.id, available_count, required_count: READ_QUORUM })
-    }
-}
-
-/// Copies revocations to the sets that lack them: one that was reset, or one that was unavailable
-/// during a revocation.
-pub async fn spread_revocations(gateway: Arc<Gateway>) {
-    // Nodes start at different sets, so that together they cover all sets sooner.
-    for index in gateway.cluster.node.0 as usize.. {
-        sleep(SPREAD_INTERVAL).await;
-        let set = gateway.cluster.select_active_set(index);
-        let key_ids = gateway.list_revoked_keys();
-        if !key_ids.is_empty()
-            && let Ok(RevocationRecord { key_ids: stored_ids }) =
-                set.read_register(REVOCATIONS_REGISTER).await
-            && !stored_ids.is_superset(&key_ids)
-            && let Err(error) = gateway.commit_known_revocations(&set).await
-        {
-            tracing::warn!(set = set.id.0, %error, "cannot copy the revoked keys to a set");
-        }
     }
 }

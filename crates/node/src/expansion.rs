@@ -80,8 +80,7 @@ impl Node {
         cluster.adopt_expansion(number, &listed)?;
 
         try_join_all(sets.iter().map(|set| cluster.store_expansions(set))).await?;
-        self.gateway.synchronize_buckets(&sets).await?;
-        self.gateway.copy_revocations(added_sets).await?;
+        self.gateway.copy_records(added_sets, &sets, &[]).await?;
 
         let active = ExpansionRecord { phase: ExpansionPhase::Active, ..listed };
         cluster.adopt_expansion(number, &active)?;
@@ -91,7 +90,7 @@ impl Node {
     }
 }
 
-/// Learns of expansions, and passes them on to the sets and nodes that lack them after an outage or a reset.
+/// Learns of expansions, and passes them on to the nodes whose known sets are all lost.
 pub(crate) async fn watch_map(node: Arc<Node>) {
     let cluster = &node.cluster;
     // Nodes start at different sets, so that together they cover all sets sooner.
@@ -100,7 +99,6 @@ pub(crate) async fn watch_map(node: Arc<Node>) {
         if cluster.refresh_map_from(&slot.set).await.is_err() {
             _ = cluster.refresh_map_from(&other_set).await;
         }
-        _ = cluster.store_expansions(&other_set).await;
         let expansions = cluster.list_expansions();
         if !expansions.is_empty() {
             let node_count = cluster.get_map().list_nodes().len() as u64;

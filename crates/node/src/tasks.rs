@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use barrow_gateway::spread_revocations;
 use barrow_maintenance::{MaintainedReplica, export_gauges};
 
 use crate::expansion::watch_map;
@@ -25,12 +24,8 @@ impl Node {
             });
         }
         let environment = &self.cluster.environment;
-        for slot in &self.slots {
-            let (gateway, set) = (self.gateway.clone(), slot.set.clone());
-            environment.spawn_task(gateway.synchronize_home_buckets(set, slot.member));
-        }
         environment.spawn_task(watch_map(self.clone()));
-        environment.spawn_task(spread_revocations(self.gateway.clone()));
+        environment.spawn_task(self.gateway.clone().run_record_replicator());
         environment.spawn_task(raise_cluster_version(self.cluster.clone()));
         environment.spawn_task(export_gauges(self.cluster.clone(), self.slots.clone()));
     }

@@ -17,6 +17,7 @@ impl From<StoreError> for S3Error {
             StoreError::NoQuorum { .. }
             | StoreError::SetBusy { .. }
             | StoreError::Contended
+            | StoreError::UpgradeUnfinished { .. }
             | StoreError::RetryTimeout { .. }
             | StoreError::StalePart { .. } => ServiceUnavailable,
             StoreError::OutcomeUnknown

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use barrow_config::{AccessKey, Right};
 use barrow_gateway::{Gateway, OpenObject};
-use barrow_protocol::records::{BucketInfo, compute_visible_date};
+use barrow_protocol::records::{BucketInfo, BucketSettings, compute_visible_date};
 use barrow_set_client::SetClient;
 use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, SetId, Timestamp, UploadId, VersionId};
 use http::request::Parts;
@@ -58,6 +58,10 @@ impl Request {
 
     pub fn parse_keyword<T: Copy>(&self, name: &str, keywords: &[(&str, T)]) -> Result<Option<T>> {
         parse_keyword(name, self.get_header(name)?, keywords)
+    }
+
+    pub async fn get_bucket_settings(&self) -> Result<BucketSettings> {
+        Ok(self.get_gateway().get_bucket_settings(&self.target.bucket).await?)
     }
 
     pub async fn get_bucket(&self) -> Result<BucketInfo> {

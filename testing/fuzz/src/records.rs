@@ -19,7 +19,7 @@ pub const RECORDS: Target = Target { name: "records", check_input, create_seeds 
 fn create_seeds() -> Vec<Vec<u8>> {
     let (key, footer) = (ObjectKey::new("bucket", "key"), create_footer());
     let mut bucket = BucketRecord::default();
-    bucket.create_bucket(&key.bucket, "owner", Timestamp(1));
+    bucket.create_bucket(&key.bucket, "owner", Timestamp(1), &Default::default());
     let key_record = create_key_record(&key);
     let manifest =
         Manifest { key, upload_id: footer.upload.id, parts: vec![footer.part.clone(); 2] };

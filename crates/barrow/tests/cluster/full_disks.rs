@@ -70,9 +70,9 @@ async fn full_set_refuses_growth_but_reads_completes_aborts_and_deletes() -> Res
         get_error_status(client.put_object(BUCKET, "small", "inline").await),
         get_error_status(client.put_object(BUCKET, "master0", "inline").await),
         get_error_status(client.create_upload(BUCKET, "new").await),
-        get_error_status(client.create_bucket("new").await),
     ];
-    assert_eq!(statuses, [INSUFFICIENT_STORAGE; 4]);
+    assert_eq!(statuses, [INSUFFICIENT_STORAGE; 3]);
+    client.create_bucket("new").await?;
 
     // Each of these deletions leaves a register, until the reserve is low.
     let client = &client;

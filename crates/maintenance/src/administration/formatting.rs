@@ -202,7 +202,8 @@ impl Administration {
     async fn synchronize_reset_set(&self, set: &SetClient) -> Result<(), StoreError> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         loop {
-            match self.gateway.synchronize_buckets(&self.cluster.list_active_sets()).await {
+            let sets = self.cluster.list_active_sets();
+            match self.gateway.copy_records(&sets, &sets, &[]).await {
                 Err(error @ StoreError::NoQuorum { set: id, .. }) if id != set.id => {
                     return Err(error);
                 }

@@ -68,7 +68,7 @@ impl Administration {
         name: &str,
     ) -> Result<(RegisterId, AcceptorState), StoreError> {
         let (id, copy_id) = (RegisterId::for_bucket(name), BucketCopy::get_register_id(name));
-        let (home, mut latest) = (self.gateway.get_home_set(id), BucketCopy::default());
+        let (home, mut latest) = (self.gateway.get_home_set(id), BucketRecord::default());
         if live_sets.iter().any(|set| set.id == home.id) {
             latest.merge_record(&home.read_durable_register(id).await?);
         } else {
@@ -78,15 +78,15 @@ impl Administration {
             }
         }
         if home.id != target.set.id {
-            let merge = |copy: &mut BucketCopy| _ = copy.merge_record(latest.get_record());
+            let merge = |copy: &mut BucketCopy| {
+                latest.merge_record(copy.get_record());
+                *copy = latest.into();
+            };
             return target.correct_record(copy_id, merge).await;
         }
         let restore = |record: &mut BucketRecord| {
-            if record.is_behind(&latest) {
-                // `restore_from` would keep a survivor's earlier bucket of the same name.
-                *record = BucketRecord::default();
-                record.restore_from(&latest);
-            }
+            latest.merge_record(record);
+            *record = latest;
         };
         target.correct_record(id, restore).await
     }

@@ -14,8 +14,9 @@ use barrow_protocol::envelope::{
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
-    BucketCopy, BucketRecord, ExpansionRecord, KeyRecord, KeyRecordV2, REVOCATIONS_REGISTER,
-    RegisterRecord, RevocationRecord, VersionRecord, encode_record,
+    BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, ExpansionRecord, KeyRecord,
+    KeyRecordV2, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, VersionRecord,
+    encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
@@ -117,6 +118,8 @@ fn formats_match_the_golden_file() {
 
     digests.add_register::<BucketCopy>();
     digests.add_register::<BucketRecord>();
+    digests.add_released_register::<BucketCopyV1, BucketCopy>();
+    digests.add_released_register::<BucketRecordV2, BucketRecord>();
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<KeyRecord>();
     digests.add_released_register::<KeyRecordV2, KeyRecord>();

@@ -11,9 +11,9 @@ use super::key::KeyRecord;
 pub enum SpaceDemand {
     /// Little or nothing. A full set accepts it.
     Essential,
-    /// An inline object or a new register. A full set accepts it until its reserve is low.
+    /// An inline object, a bucket or a new register. A full set accepts it until its reserve is low.
     Optional,
-    /// An upload, a bucket or tags. A full set refuses it.
+    /// An upload or tags. A full set refuses it.
     NewData,
     /// Publishes a PutObject. The members outside `holders` must have room for a shard of `size`.
     Shards { size: u64, holders: MemberSet },
@@ -46,7 +46,11 @@ impl SpaceDemand {
 
     pub fn from_bucket_change(previous: &BucketRecord, record: &BucketRecord) -> Self {
         let is_created = record.get_bucket().is_some() && previous.get_bucket().is_none();
-        if is_created { Self::NewData } else { Self::Essential }
+        if is_created || *previous == BucketRecord::default() {
+            Self::Optional
+        } else {
+            Self::Essential
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 //! | `b` bucket | [`BucketSummary`] |
 //! | `c` home set `/` bucket `/` key | None. The set owns or may adopt a key of that other set |
 //! | `r` bucket | [`BucketSummary`] of the set's copy |
+//! | `s` bucket | None. A request has changed or deleted the bucket, or tried to |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
 
@@ -26,6 +27,7 @@ use super::version::VersionLabel;
 
 pub const BUCKET_SCOPE: &str = "b";
 pub const BUCKET_COPY_SCOPE: &str = "r";
+pub const CHANGED_BUCKET_SCOPE: &str = "s";
 pub const ALL_OBJECTS_SCOPE: &str = "o";
 pub const ALL_UPLOADS_SCOPE: &str = "u";
 
@@ -139,7 +141,11 @@ impl RegisterRecord for BucketCopy {
 
 fn list_bucket_entries(scope: &str, record: &BucketRecord) -> Vec<IndexEntry> {
     let buckets = record.get_bucket().into_iter().map(BucketSummary::from);
-    buckets.map(|bucket| create_entry(scope.to_owned() + &bucket.name, &bucket)).collect()
+    let entries = buckets.map(|bucket| create_entry(scope.to_owned() + &bucket.name, &bucket));
+    let changed_key = record.get_changed_name().map(|name| format!("{CHANGED_BUCKET_SCOPE}{name}"));
+    entries
+        .chain(changed_key.map(|key| IndexEntry { key: key.into(), summary: Bytes::new() }))
+        .collect()
 }
 
 fn create_entry(key: String, summary: &impl Versioned) -> IndexEntry {

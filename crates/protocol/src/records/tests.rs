@@ -5,7 +5,6 @@ use barrow_types::{
     RetentionMode, SetId, Timestamp, UploadId,
 };
 
-use super::bucket::{BucketChange, BucketCopy, BucketRecord};
 use super::conditions::{ETagPattern, WriteConditions};
 use super::key::{
     FileRetention, Forward, Generation, KeyError, KeyRecord, MAX_COMPLETION_COUNT,
@@ -233,41 +232,6 @@ fn multipart_uploads_are_limited_without_blocking_puts() -> Result<(), KeyError>
     }
     assert_eq!(create_upload(&mut record), Err(KeyError::TooManyUploads));
     record.begin_put(&ObjectKey::new("bucket", "key"), 7, Timestamp(0), NodeId(0), ALWAYS).map(drop)
-}
-
-#[test]
-fn cancelled_bucket_deletion_cannot_finish() {
-    let mut record = BucketRecord::default();
-    assert_eq!(record.begin_change(BucketChange::Deletion), None);
-    let generation = record.create_bucket("bucket", "owner", Timestamp(0)).generation;
-    let cancelled = record.begin_change(BucketChange::Deletion).unwrap().get_revision();
-    record.cancel_change(cancelled);
-    let running = record.begin_change(BucketChange::Deletion).unwrap().get_revision();
-
-    assert!(!record.finish_change(cancelled, None));
-    assert!(record.finish_change(running, None));
-    assert_ne!(record.create_bucket("bucket", "owner", Timestamp(0)).generation, generation);
-}
-
-#[test]
-fn reset_register_recovers_from_a_copy_but_keeps_a_newer_bucket() {
-    let (mut lost, mut copy) = (BucketRecord::default(), BucketCopy::default());
-    let original = lost.create_bucket("masters", "owner", Timestamp(1)).clone();
-    copy.merge_record(&lost);
-    assert!(!lost.is_behind(&copy));
-    let mut reset = BucketRecord::default();
-    reset.restore_from(&copy);
-    assert_eq!(reset.get_bucket(), Some(&original));
-
-    let revision = lost.begin_change(BucketChange::Deletion).unwrap().get_revision();
-    lost.finish_change(revision, None);
-    copy.merge_record(&lost);
-    let mut reset = BucketRecord::default();
-    let newer = reset.create_bucket("masters", "owner", Timestamp(2)).clone();
-    assert!(!copy.merge_record(&reset));
-    reset.restore_from(&copy);
-    assert_eq!(reset.get_bucket(), Some(&newer));
-    assert!(copy.merge_record(&reset));
 }
 
 /// A reset that was paused renews the forward after another has let the set serve again.

@@ -4,8 +4,7 @@
 //! the protocol as it is, where the invariant must hold, and then with one safeguard removed, where
 //! the checker must find a violation.
 
-mod bucket_copies;
-mod bucket_deletion;
+mod buckets;
 mod completion;
 mod expansion;
 mod ownership;

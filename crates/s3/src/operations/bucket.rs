@@ -75,10 +75,7 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
     }
     let bucket = match request.require_right(&request.target, Right::Manage) {
         Ok(()) => {
-            gateway
-                .create_bucket_with_settings(name, &request.access_key.id, &settings)
-                .await?
-                .bucket
+            gateway.create_bucket_with_settings(name, &request.access_key.id, &settings).await?
         }
         Err(denial) => match gateway.get_bucket(name).await {
             Err(StoreError::NoSuchBucket) => return Err(denial),

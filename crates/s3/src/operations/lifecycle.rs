@@ -21,7 +21,7 @@ const MAX_ID_LENGTH: usize = 255;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub async fn get_lifecycle(request: &Request) -> Result<Response> {
-    let rules = request.get_bucket().await?.settings.lifecycle;
+    let rules = request.get_bucket_settings().await?.lifecycle;
     if rules.is_empty() {
         let message = "The bucket has no lifecycle rules.";
         return Err(ErrorCode::NoSuchLifecycleConfiguration.with_message(message));

@@ -24,8 +24,7 @@ const HOLD_STATES: [(&str, bool); 2] = [("ON", true), ("OFF", false)];
 const MAX_RETENTION_YEARS: i64 = 100;
 
 pub async fn get_configuration(request: &Request) -> Result<Response> {
-    let bucket = request.get_bucket().await?;
-    let settings = bucket.settings.object_lock.ok_or_else(|| {
+    let settings = request.get_bucket_settings().await?.object_lock.ok_or_else(|| {
         ErrorCode::ObjectLockConfigurationNotFoundError
             .with_message("The bucket does not have object lock.")
     })?;

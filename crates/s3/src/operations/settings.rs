@@ -24,7 +24,7 @@ const BLOCK_ELEMENTS: [&str; 4] =
 
 pub async fn get_setting(request: &Request, setting: StoredSetting) -> Result<Response> {
     let BucketSettings { cors, tags, public_access_block, object_ownership, .. } =
-        request.get_bucket().await?.settings;
+        request.get_bucket_settings().await?;
     let (document, absence) = match setting {
         Cors => {
             ((!cors.is_empty()).then(|| format_rules(&cors)), ErrorCode::NoSuchCORSConfiguration)

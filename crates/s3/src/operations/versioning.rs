@@ -12,9 +12,9 @@ use crate::response::{Response, respond_with_xml};
 
 /// An empty configuration means that versioning has never been enabled.
 pub async fn get_versioning(request: &Request) -> Result<Response> {
-    let bucket = request.get_bucket().await?;
+    let settings = request.get_bucket_settings().await?;
     let mut xml = XmlWriter::new("VersioningConfiguration");
-    match bucket.settings.versioning.status {
+    match settings.versioning.status {
         VersioningStatus::Unversioned => {}
         VersioningStatus::Enabled => xml.add_element("Status", "Enabled"),
         VersioningStatus::Suspended => xml.add_element("Status", "Suspended"),

@@ -35,6 +35,6 @@ pub fn compute_invocation(request: &Request, version: Option<VersionId>) -> Opti
 
 /// Like [`compute_invocation`], for a change of a bucket. The same id with another subresource or
 /// `document` is a different invocation.
-pub fn compute_bucket_invocation(request: &Request, document: &[u8]) -> Option<InvocationId> {
-    Some(compute_invocation(request, None)?.with_detail(&(request.head.uri.query(), document)).id)
+pub fn compute_bucket_invocation(request: &Request, document: &[u8]) -> Option<Invocation> {
+    Some(compute_invocation(request, None)?.with_detail(&(request.head.uri.query(), document)))
 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Cluster;
 use crate::client::SetClient;
 
-/// Each round asks this many times as many sets as the previous one.
+/// For each set of a round that has ended without an answer, the next round asks this many.
 const ROUND_GROWTH: usize = 8;
 /// The timeout of a round when every set has the answer.
 pub(super) const ANY_SET_TIMEOUT: Duration = Duration::from_millis(100);
@@ -29,8 +29,9 @@ impl Cluster {
     }
 
     /// Returns the first answer that `ask_set` gives. It asks `first`, and starts a round with more
-    /// sets whenever all others have ended without an answer or `round_timeout` has passed. If no
-    /// set answers, it returns the error of `first`, which must not return `None`.
+    /// sets whenever all others have ended without an answer or `round_timeout` has passed. A
+    /// timeout alone adds only one set, so that late sets do not multiply the load. If no set
+    /// answers, it returns the error of `first`, which must not return `None`.
     pub async fn search_sets<T, F: Future<Output = Result<Option<T>, StoreError>>>(
         &self,
         first: &SetClient,
@@ -43,15 +44,16 @@ impl Cluster {
             async move { (is_first, answer.await) }
         };
         let mut pending = FuturesUnordered::from_iter([ask_set(first.clone())]);
-        let (mut unasked, mut round_size) = (None, 1);
+        let mut unasked = None;
         let mut error = StoreError::Contended;
         while !pending.is_empty() {
             let deadline = Instant::now() + round_timeout;
+            let mut ended_count = 0;
             while let Ok(Some(reply)) = timeout_at(deadline, pending.next()).await {
                 match reply {
                     (_, Ok(Some(answer))) => return Ok(answer),
                     (true, Err(first_error)) => error = first_error,
-                    _ => {}
+                    _ => ended_count += 1,
                 }
             }
             let unasked = unasked.get_or_insert_with(|| {
@@ -59,8 +61,8 @@ impl Cluster {
                 sets.retain(|set| set.id != first.id);
                 sets
             });
+            let round_size = (ROUND_GROWTH * ended_count).max(1);
             pending.extend(self.draw_sets(unasked, round_size).into_iter().map(ask_set));
-            round_size = round_size.saturating_mul(ROUND_GROWTH);
         }
         Err(error)
     }

@@ -82,3 +82,21 @@ async fn repeated_deletion_spares_a_later_bucket_and_its_uploads() -> Result<()>
     client.complete_upload(&upload, &[part]).await?;
     Ok(())
 }
+
+#[tokio::test]
+async fn refused_deletion_is_not_applied_by_a_later_attempt() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    let [first, second] =
+        ["1", "2"].map(|id| build_request(Method::DELETE, "").with_header(INVOCATION_HEADER, id));
+    client.put_object(BUCKET, "key", "content").await?;
+    assert_eq!(get_code(client.send(&first).await), "BucketNotEmpty");
+    client.delete_object(BUCKET, "key").await?;
+    assert_eq!(get_code(client.send(&first).await), "BucketNotEmpty");
+
+    client.delete_bucket(BUCKET).await?;
+    assert_eq!(get_code(client.send(&second).await), "NoSuchBucket");
+    client.create_bucket(BUCKET).await?;
+    assert_eq!(get_code(client.send(&second).await), "NoSuchBucket");
+    client.put_object(BUCKET, "key", "content").await?;
+    Ok(())
+}

@@ -146,7 +146,7 @@ async fn eight_restarted_disks_of_any_set_serve_valid_keys_and_refuse_the_revoke
 
     cluster.kill_nodes(nodes[0][..4].to_vec()).await?;
     let error = get_command_error(&cluster, &["admin", "revoke-key", KEY_ID]).await?;
-    assert!(error.contains("may still work with 1 sets"), "{error}");
+    assert!(error.contains("may still work") && error.contains("usable disks"), "{error}");
     cluster.start_nodes(nodes[0][..4].to_vec()).await?;
     cluster.wait_until_healthy().await?;
     cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;

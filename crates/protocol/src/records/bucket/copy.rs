@@ -1,19 +1,43 @@
-//! A set's copy of a bucket's record, which lets a write do without the bucket's home set.
+//! A set's copy of a bucket's record, which lets a request do without the bucket's home set.
 
 use barrow_types::RegisterId;
-use barrow_types::encoding::Versioned;
+use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{BucketInfo, BucketRecord};
+use super::{BucketChange, BucketRecord, v2};
 
-/// The latest value of the bucket's register that the set has received.
+/// The stored form of a bucket's record on every set except its home.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BucketCopy(BucketRecord);
 
 impl Versioned for BucketCopy {
     const FORMAT_NAME: &str = "bucket copy";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn to_bytes(&self) -> Bytes {
+        match self.0.to_version_2() {
+            Some(record) => v2::BucketCopy(record).to_bytes(),
+            None => encode_value(&(Self::FORMAT_VERSION, self)),
+        }
+    }
+
+    fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
+        migrate_from::<v2::BucketCopy, _>(bytes)
+    }
+}
+
+impl From<BucketRecord> for BucketCopy {
+    fn from(record: BucketRecord) -> Self {
+        Self(record)
+    }
+}
+
+impl From<BucketCopy> for BucketRecord {
+    fn from(BucketCopy(record): BucketCopy) -> Self {
+        record
+    }
 }
 
 impl BucketCopy {
@@ -25,39 +49,19 @@ impl BucketCopy {
     pub fn get_record(&self) -> &BucketRecord {
         &self.0
     }
-
-    /// Returns the current value of the bucket's register, or `None` if only that can tell.
-    pub fn into_live_record(self) -> Option<BucketRecord> {
-        (self.0.bucket.is_some() && self.0.change.is_none()).then_some(self.0)
-    }
-
-    /// Adopts a later `record`, which 9 disks of the home set must have accepted. Returns whether
-    /// the copy then equals it.
-    pub fn merge_record(&mut self, record: &BucketRecord) -> bool {
-        if record.revision > self.0.revision {
-            self.0.clone_from(record);
-        }
-        self.0 == *record
-    }
 }
 
 impl BucketRecord {
-    /// Returns whether this record lacks a transition that an earlier read of `copy` has seen. That
-    /// happens only after the home set was lost and reset.
-    pub fn is_behind(&self, BucketCopy(copy): &BucketCopy) -> bool {
-        copy.revision >= self.revision && copy != self
+    /// Returns whether this value, read from any active set, proves that the bucket exists and that
+    /// [`Self::compute_effective_bucket`] is safe to use. Otherwise only the home can tell.
+    pub fn is_usable_copy(&self) -> bool {
+        self.is_current_copy()
+            || matches!(self.get_pending_change(), Some(BucketChange::Settings(_)))
     }
 
-    /// Recovers from a reset of the home set. A bucket that was created since then is kept.
-    pub fn restore_from(&mut self, copy: &BucketCopy) {
-        if !self.is_behind(copy) {
-            return;
-        }
-        let identify = |bucket: &BucketInfo| (bucket.generation, bucket.created);
-        let identity = self.get_bucket().map(identify);
-        if identity.is_none() || identity == copy.0.get_bucket().map(identify) {
-            self.clone_from(&copy.0);
-        }
-        (self.revision, self.change) = (copy.0.revision + 1, None);
+    /// Returns whether this value, read from any active set, has the same bucket as the home.
+    pub fn is_current_copy(&self) -> bool {
+        self.bucket.is_some()
+            && matches!(self.get_pending_change(), None | Some(BucketChange::ProposedDeletion))
     }
 }

@@ -4,43 +4,73 @@ mod copy;
 mod cors;
 mod lifecycle;
 mod settings;
+#[cfg(test)]
+mod tests;
 mod v1;
+mod v2;
 mod versioning;
 
 use barrow_types::Timestamp;
-use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
+use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::copy::BucketCopy;
 pub use self::cors::CorsRule;
 pub use self::lifecycle::*;
 pub use self::settings::*;
+pub use self::v2::{BucketCopy as BucketCopyV1, BucketRecord as BucketRecordV2};
 pub use self::versioning::*;
-use super::invocations::InvocationId;
-use super::invocations::v2::InvocationLog;
+use super::invocations::{Invocation, InvocationLog};
 use crate::error::StoreError;
 
 /// Distinguishes a bucket from earlier buckets of the same name.
 pub type BucketGeneration = u64;
 
-/// Rises with every transition of a [`BucketRecord`], and so identifies an undecided change.
+/// Rises with every transition of a [`BucketRecord`].
 pub type BucketRevision = u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A change that has begun and not finished.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum BucketChange {
-    Deletion,
-    Settings,
+    /// The bucket will get these settings. Nothing cancels that.
+    Settings(Box<BucketSettings>),
+    /// The bucket will be deleted if it is empty. A writer cancels that on its own set.
+    ProposedDeletion,
+    /// The bucket was empty after every set had the proposal. Only the home can still cancel.
+    PreparedDeletion,
+    /// A change of cluster version 2, which only its own request can finish.
+    Frozen(v2::BucketChange),
+}
+
+impl BucketChange {
+    pub fn is_deletion(&self) -> bool {
+        !matches!(self, Self::Settings(_) | Self::Frozen(v2::BucketChange::Settings))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct PendingChange {
+    change: BucketChange,
+    /// `None` for [`BucketChange::Frozen`].
+    invocation: Option<Invocation>,
 }
 
 /// Why a bucket refuses a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum BucketError {
     ObjectLockNeedsVersioning,
+    NoSuchBucket,
+    NotEmpty,
 }
 
 impl From<BucketError> for StoreError {
-    fn from(BucketError::ObjectLockNeedsVersioning: BucketError) -> Self {
-        Self::ObjectLockNeedsVersioning
+    fn from(error: BucketError) -> Self {
+        match error {
+            BucketError::ObjectLockNeedsVersioning => Self::ObjectLockNeedsVersioning,
+            BucketError::NoSuchBucket => Self::NoSuchBucket,
+            BucketError::NotEmpty => Self::BucketNotEmpty,
+        }
     }
 }
 
@@ -55,111 +85,181 @@ pub struct BucketInfo {
 }
 
 /// ```text
-/// absent --create_bucket--> live --begin_change--> frozen --finish_change--> live or absent
-///                             ^----cancel_change------/
+/// absent -> live -> Settings ----------------------------> live, with the new settings
+///                -> ProposedDeletion -> PreparedDeletion -> absent
+///                          '-------------------'----------> live, if a writer cancels
 /// ```
 ///
-/// A frozen bucket exists as it did before. A change may finish only once every set's
-/// [`BucketCopy`] is frozen too, and a write may not publish while a deletion is undecided.
+/// The bucket's home takes each step out of a pending state only once every set has that state. No
+/// copy is therefore more than one step behind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BucketRecord {
+    /// The set generation of the home that has issued `revision`. It orders values before that does.
+    home_generation: u64,
     revision: BucketRevision,
     bucket: Option<BucketInfo>,
-    change: Option<BucketChange>,
+    pending: Option<PendingChange>,
     /// It outlives the bucket, so that a delayed request spares a later one of the same name.
     invocations: InvocationLog<Result<(), BucketError>>,
+    /// The bucket's name, from the first [`Self::begin_change`] on. It keeps a deleted bucket in the
+    /// index. Without it, the record is stored in version 2.
+    changed_name: Option<String>,
 }
 
 impl Versioned for BucketRecord {
     const FORMAT_NAME: &str = "bucket record";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
+
+    fn to_bytes(&self) -> Bytes {
+        match self.to_version_2() {
+            Some(record) => record.to_bytes(),
+            None => encode_value(&(Self::FORMAT_VERSION, self)),
+        }
+    }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
-        migrate_from::<v1::BucketRecord, _>(bytes)
+        migrate_from::<v2::BucketRecord, _>(bytes)
     }
 }
 
 impl BucketRecord {
-    /// Returns the bucket, also while a change is undecided.
+    /// Returns the bucket as it is before any pending change.
     pub fn get_bucket(&self) -> Option<&BucketInfo> {
         self.bucket.as_ref()
+    }
+
+    /// Returns the bucket with settings that are safe both before and after a pending change.
+    pub fn compute_effective_bucket(&self) -> Option<BucketInfo> {
+        let mut bucket = self.bucket.clone()?;
+        if let Some(BucketChange::Settings(pending)) = self.get_pending_change() {
+            bucket.settings.adopt_safer_values(pending);
+        }
+        Some(bucket)
     }
 
     pub fn get_revision(&self) -> BucketRevision {
         self.revision
     }
 
-    pub fn get_undecided_change(&self) -> Option<BucketChange> {
-        self.change
+    pub fn get_pending_change(&self) -> Option<&BucketChange> {
+        self.pending.as_ref().map(|pending| &pending.change)
     }
 
-    /// Starts a new generation, unless the bucket exists. The reset of a set forgets its deleted
-    /// buckets, so `created` keeps the generation above those that other sets remember.
-    pub fn create_bucket(&mut self, name: &str, owner: &str, created: Timestamp) -> &BucketInfo {
+    pub fn get_changed_name(&self) -> Option<&str> {
+        self.changed_name.as_deref()
+    }
+
+    /// Returns the final answer to `invocation`, if the log still has it.
+    pub fn find_answer(&self, invocation: Invocation) -> Option<Result<(), BucketError>> {
+        self.invocations.find_entry(invocation).copied()
+    }
+
+    /// Returns whether `invocation` has an answer, or has begun the pending change.
+    pub fn has_invocation(&self, invocation: Invocation) -> bool {
+        let mut log = InvocationLog::default();
+        if let Some(PendingChange { invocation: Some(pending), .. }) = self.pending {
+            log.add_entry(pending, ());
+        }
+        log.find_entry(invocation).is_some() || self.find_answer(invocation).is_some()
+    }
+
+    /// Adopts `other` if it is later.
+    pub fn merge_record(&mut self, other: &Self) {
+        if (other.home_generation, other.revision) > (self.home_generation, self.revision) {
+            self.clone_from(other);
+        }
+    }
+
+    /// Makes the record later than every value that a retired predecessor of the home has issued.
+    /// One may still be on an old disk or in a delayed message, and may have cancelled a prepared
+    /// deletion, which therefore starts again. It must precede any other change by the home.
+    pub fn supersede_retired_homes(&mut self, home_generation: u64) {
+        if self.home_generation < home_generation {
+            self.home_generation = home_generation;
+            if let Some(pending) = &mut self.pending
+                && pending.change == BucketChange::PreparedDeletion
+            {
+                pending.change = BucketChange::ProposedDeletion;
+            }
+        }
+    }
+
+    /// Starts a new generation, unless the bucket exists. A home that release 0.2.0 has reset has
+    /// lost its deleted buckets, so `created` keeps the revision above those on other sets.
+    pub fn create_bucket(
+        &mut self,
+        name: &str,
+        owner: &str,
+        created: Timestamp,
+        settings: &BucketSettings,
+    ) {
         self.bucket.get_or_insert_with(|| {
             self.revision = created.0.max(self.revision + 1);
-            let (generation, settings) = (self.revision, BucketSettings::default());
+            let (generation, settings) = (self.revision, settings.clone());
             BucketInfo { name: name.into(), owner: owner.into(), created, generation, settings }
-        })
+        });
     }
 
-    /// For a bucket that is created in the same change. Any other needs [`Self::begin_change`].
-    pub fn get_settings_mut(&mut self) -> Option<&mut BucketSettings> {
-        self.bucket.as_mut().map(|bucket| &mut bucket.settings)
-    }
-
-    /// Joins an undecided change of the same kind, and replaces one of another kind. Returns the
-    /// frozen record, or `None` if the bucket does not exist.
-    pub fn begin_change(&mut self, change: BucketChange) -> Option<Self> {
-        self.bucket.as_ref()?;
-        if self.change.replace(change) != Some(change) {
-            self.revision += 1;
-        }
-        Some(self.clone())
-    }
-
-    /// Ends the change of `revision` without an effect. Anyone may do so at any time.
-    pub fn cancel_change(&mut self, revision: BucketRevision) {
-        self.finish_change(revision, self.bucket.clone());
-    }
-
-    /// Cancels an undecided deletion, as a writer must before it publishes.
-    pub fn cancel_any_deletion(&mut self) {
-        if self.change == Some(BucketChange::Deletion) {
-            self.cancel_change(self.revision);
-        }
-    }
-
-    /// Replaces or deletes the bucket. Returns false, and changes nothing, if the change of
-    /// `revision` has ended.
-    pub fn finish_change(&mut self, revision: BucketRevision, bucket: Option<BucketInfo>) -> bool {
-        let is_current = self.change.is_some() && self.revision == revision;
-        if is_current {
-            (self.revision, self.bucket, self.change) = (revision + 1, bucket, None);
-        }
-        is_current
-    }
-
-    /// Like [`Self::finish_change`], but also remembers the answer to `invocation`. A refusal leaves
-    /// the bucket as it is.
-    pub fn answer_change(
+    /// Begins a change of the bucket `name`, or logs its refusal. It has no effect unless the record
+    /// is still at `revision`, for which the request has made its `decision`.
+    pub fn begin_change(
         &mut self,
+        name: &str,
         revision: BucketRevision,
-        invocation: Option<InvocationId>,
-        decision: Result<Option<BucketInfo>, BucketError>,
-    ) -> Option<Result<(), BucketError>> {
-        let answer = decision.as_ref().map(drop).map_err(|&error| error);
-        if !self.finish_change(revision, decision.unwrap_or_else(|_| self.bucket.clone())) {
-            return None;
+        invocation: Invocation,
+        decision: Result<BucketChange, BucketError>,
+    ) {
+        if self.revision != revision || self.pending.is_some() {
+            return;
         }
-        if let Some(id) = invocation {
-            self.invocations.add_entry(id, answer);
+        match decision {
+            Ok(change) => {
+                self.pending = Some(PendingChange { change, invocation: Some(invocation) })
+            }
+            Err(refusal) => self.invocations.add_entry(invocation, Err(refusal)),
         }
-        Some(answer)
+        (self.revision, self.changed_name) = (revision + 1, Some(name.to_owned()));
     }
 
-    /// Returns the answer that `invocation` got, if it is one of the last.
-    pub fn find_answer(&self, invocation: Option<InvocationId>) -> Option<Result<(), BucketError>> {
-        self.invocations.find_entry(invocation?).copied()
+    /// Takes the step after `revision`, which every set must have had as its value.
+    pub fn advance_change(&mut self, revision: BucketRevision) {
+        let Some(pending) = self.pending.as_mut().filter(|_| self.revision == revision) else {
+            return;
+        };
+        match (&pending.change, &mut self.bucket) {
+            (BucketChange::Frozen(_), _) => return self.cancel_change(),
+            (BucketChange::ProposedDeletion, _) => {
+                (self.revision, pending.change) = (revision + 1, BucketChange::PreparedDeletion);
+                return;
+            }
+            (BucketChange::Settings(settings), Some(bucket)) => {
+                bucket.settings.clone_from(settings)
+            }
+            (_, bucket) => *bucket = None,
+        }
+        if let Some(invocation) = pending.invocation {
+            self.invocations.add_entry(invocation, Ok(()));
+        }
+        (self.revision, self.pending) = (revision + 1, None);
+    }
+
+    /// Any set may do this. It then never has the prepared deletion, so the home cannot finish it.
+    pub fn cancel_proposed_deletion(&mut self) {
+        if self.get_pending_change() == Some(&BucketChange::ProposedDeletion) {
+            self.cancel_change();
+        }
+    }
+
+    /// Only the home may do this.
+    pub fn cancel_any_deletion(&mut self) {
+        if self.get_pending_change().is_some_and(BucketChange::is_deletion) {
+            self.cancel_change();
+        }
+    }
+
+    /// Both states of a deletion lead to the same value, which is later than both.
+    fn cancel_change(&mut self) {
+        let is_proposed = self.get_pending_change() == Some(&BucketChange::ProposedDeletion);
+        (self.revision, self.pending) = (self.revision + 1 + u64::from(is_proposed), None);
     }
 }

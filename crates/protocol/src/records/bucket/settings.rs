@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cors::CorsRule;
 use super::lifecycle::LifecycleRule;
-use super::versioning::{ObjectLockSettings, Versioning};
+use super::versioning::{DefaultRetention, ObjectLockSettings, Versioning, VersioningStatus};
 
 /// `Default` describes a new bucket, and every bucket of release 0.1.0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,23 @@ pub struct BucketSettings {
     pub tags: BTreeMap<String, String>,
     pub public_access_block: Option<PublicAccessBlock>,
     pub object_ownership: Option<ObjectOwnership>,
+}
+
+impl BucketSettings {
+    /// Takes each value from `pending` that destroys less data than the current one. Settings that
+    /// destroy none stay as they are.
+    pub(super) fn adopt_safer_values(&mut self, pending: &Self) {
+        if pending.versioning.status == VersioningStatus::Enabled {
+            self.versioning = pending.versioning;
+        }
+        let get_strength = |lock: Option<ObjectLockSettings>| {
+            lock.map(|lock| lock.default_retention.map(DefaultRetention::get_strength))
+        };
+        if get_strength(pending.object_lock) > get_strength(self.object_lock) {
+            self.object_lock = pending.object_lock;
+        }
+        self.lifecycle.retain(|rule| pending.lifecycle.contains(rule));
+    }
 }
 
 /// Every value holds without enforcement, because no bucket or object can be made public.

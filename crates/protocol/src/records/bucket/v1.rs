@@ -24,9 +24,9 @@ impl Versioned for BucketRecord {
     const FORMAT_VERSION: u8 = 1;
 }
 
-impl From<BucketRecord> for super::BucketRecord {
+impl From<BucketRecord> for super::v2::BucketRecord {
     fn from(BucketRecord { last_number, bucket, deletion }: BucketRecord) -> Self {
-        let change = deletion.map(|_| super::BucketChange::Deletion);
+        let change = deletion.map(|_| super::v2::BucketChange::Deletion);
         Self { revision: last_number, bucket: bucket.map(Into::into), change, ..Self::default() }
     }
 }

@@ -49,6 +49,11 @@ impl DefaultRetention {
         let until = Timestamp(now.0.saturating_add(days.saturating_mul(DAY_MS)));
         Retention { mode: self.mode, until }
     }
+
+    /// Orders compliance above governance, and then a longer period above a shorter one.
+    pub(super) fn get_strength(self) -> (bool, Timestamp) {
+        (self.mode == RetentionMode::Compliance, self.start_retention(Timestamp(0)).until)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

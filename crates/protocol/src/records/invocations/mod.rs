@@ -35,7 +35,7 @@ impl InvocationId {
 }
 
 /// One request of an SDK's call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Invocation {
     pub id: InvocationId,
     /// Must be `None` before write version 3. `id` alone then identifies the call.

@@ -17,16 +17,3 @@ impl<A> Default for InvocationLog<A> {
         Self(VecDeque::new())
     }
 }
-
-impl<A> InvocationLog<A> {
-    pub fn find_entry(&self, id: InvocationId) -> Option<&A> {
-        self.0.iter().find(|(other, _)| *other == id).map(|(_, answer)| answer)
-    }
-
-    pub fn add_entry(&mut self, id: InvocationId, answer: A) {
-        if self.0.len() >= LOG_LENGTH {
-            self.0.pop_front();
-        }
-        self.0.push_back((id, answer));
-    }
-}

@@ -1,0 +1,158 @@
+//! Begins and finishes the changes of an existing bucket.
+//!
+//! The record holds all that is needed to finish a change, so its own request, the next request and
+//! the replicator all take the same steps.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    BucketChange, BucketError, BucketInfo, BucketRecord, BucketSettings, Invocation,
+};
+use barrow_set_client::Retry;
+use barrow_types::mark_rare_branch;
+
+use super::LocatedBucket;
+use crate::state::Gateway;
+
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The cluster version whose records can hold a pending change.
+const REQUIRED_VERSION: u16 = 3;
+/// The cluster version rises within this time after the last node has started.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Gateway {
+    /// Applies `change` to the current settings, which stay as they are if it fails. It may be
+    /// called more than once. After success, every writer uses the result. Needs every set.
+    pub async fn change_bucket_settings(
+        &self,
+        name: &str,
+        invocation: Option<Invocation>,
+        change: impl Fn(&mut BucketSettings) -> Result<(), BucketError> + Send + Sync,
+    ) -> Result<(), StoreError> {
+        let decide = |BucketInfo { mut settings, .. }| {
+            let result = change(&mut settings);
+            std::future::ready(Ok(result.map(|()| BucketChange::Settings(Box::new(settings)))))
+        };
+        self.locate_bucket(name).run_change(invocation, decide).await
+    }
+}
+
+impl LocatedBucket<'_> {
+    /// Makes the change that `decide` returns for the current bucket, once for each `invocation`.
+    pub(super) async fn run_change<F>(
+        &self,
+        invocation: Option<Invocation>,
+        decide: impl Fn(BucketInfo) -> F,
+    ) -> Result<(), StoreError>
+    where
+        F: Future<Output = Result<Result<BucketChange, BucketError>, StoreError>>,
+    {
+        self.wait_for_cluster_version().await?;
+        let environment = &self.gateway.environment;
+        // Another node may finish the change, so even a request without an invocation needs one.
+        let (is_repeatable, create_id) = (invocation.is_some(), || environment.generate_u64());
+        let invocation = invocation.unwrap_or_else(|| Invocation::from_identity(&create_id()));
+        let mut retry = Retry::new(environment, "changing the bucket", CHANGE_TIMEOUT);
+        loop {
+            let mut record = self.read_home().await?;
+            if !record.has_invocation(invocation) {
+                record = self.finish_change(record).await?;
+            }
+            if !record.has_invocation(invocation) {
+                let decision = match record.get_bucket() {
+                    Some(bucket) => decide(bucket.clone()).await?,
+                    None => Err(BucketError::NoSuchBucket),
+                };
+                match decision {
+                    Err(refusal) if !is_repeatable => return Err(refusal.into()),
+                    _ => record = self.begin_change(&record, invocation, decision).await?,
+                }
+            }
+            if record.has_invocation(invocation)
+                && let Some(answer) = self.finish_invocation(record, invocation).await?
+            {
+                return Ok(answer?);
+            }
+            retry.wait_for_next_attempt(StoreError::Contended).await?;
+        }
+    }
+
+    async fn wait_for_cluster_version(&self) -> Result<(), StoreError> {
+        let Gateway { cluster, environment, .. } = self.gateway;
+        let mut retry = Retry::new(environment, "changing the bucket", UPGRADE_TIMEOUT);
+        while cluster.versions.get_write_version() < REQUIRED_VERSION {
+            let cause = StoreError::UpgradeUnfinished { required_version: REQUIRED_VERSION };
+            retry.wait_for_next_attempt(cause).await?;
+        }
+        Ok(())
+    }
+
+    /// Commits `decision`, unless the home has advanced beyond `record`. Returns the home's record.
+    async fn begin_change(
+        &self,
+        record: &BucketRecord,
+        invocation: Invocation,
+        decision: Result<BucketChange, BucketError>,
+    ) -> Result<BucketRecord, StoreError> {
+        if decision.is_ok() {
+            // While a set is unavailable, the request fails without effect instead of being stuck.
+            self.gateway.store_on_sets(&self.active_sets, &self.name, record).await?;
+        }
+        let revision = record.get_revision();
+        self.change_home(|record| {
+            record.begin_change(&self.name, revision, invocation, decision.clone())
+        })
+        .await
+    }
+
+    /// Returns the answer to `invocation`, or `None` if a writer has cancelled its change.
+    async fn finish_invocation(
+        &self,
+        mut record: BucketRecord,
+        invocation: Invocation,
+    ) -> Result<Option<Result<(), BucketError>>, StoreError> {
+        let finishing = async {
+            if record.find_answer(invocation).is_none() {
+                record = self.finish_change(record).await?;
+            }
+            // Until a set has the outcome, its writers may still use the previous settings.
+            if record.find_answer(invocation) == Some(Ok(())) {
+                self.gateway.commit_record(&self.name, &record).await?;
+            }
+            Ok(record.find_answer(invocation))
+        };
+        finishing.await.map_err(|error: StoreError| {
+            mark_rare_branch!("a change of a bucket is interrupted");
+            tracing::warn!(bucket = self.name, %error, "a change of a bucket will finish later");
+            StoreError::OutcomeUnknown
+        })
+    }
+
+    /// Advances from a durable `record` of the home until no change is pending, and returns the
+    /// home's record. Each step first stores the current state on every set.
+    pub(super) async fn finish_change(
+        &self,
+        mut record: BucketRecord,
+    ) -> Result<BucketRecord, StoreError> {
+        while let Some(change) = record.get_pending_change() {
+            let latest = match change {
+                BucketChange::Frozen(_) => record.clone(),
+                _ => self.gateway.commit_record(&self.name, &record).await?,
+            };
+            let is_refused =
+                *change == BucketChange::ProposedDeletion && !self.fence_writers().await?;
+            let revision = record.get_revision();
+            let take_step = |record: &mut BucketRecord| {
+                // A writer may have cancelled the deletion on its own set.
+                record.merge_record(&latest);
+                if is_refused {
+                    record.cancel_any_deletion();
+                }
+                record.advance_change(revision);
+            };
+            record = self.change_home(take_step).await?;
+        }
+        Ok(record)
+    }
+}

@@ -1,0 +1,42 @@
+//! CreateBucket. It needs only the bucket's home, because no request trusts a copy without a bucket.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{BucketInfo, BucketSettings};
+use tokio::time::timeout;
+
+use crate::state::Gateway;
+
+/// How long CreateBucket waits for the other sets. The replicator supplies those that are late.
+const COPY_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Gateway {
+    pub async fn create_bucket(&self, name: &str, owner: &str) -> Result<BucketInfo, StoreError> {
+        self.create_bucket_with_settings(name, owner, &BucketSettings::default()).await
+    }
+
+    /// An existing bucket keeps its settings.
+    pub async fn create_bucket_with_settings(
+        &self,
+        name: &str,
+        owner: &str,
+        settings: &BucketSettings,
+    ) -> Result<BucketInfo, StoreError> {
+        // Some clients send CreateBucket before every upload, so that case must not write, and must
+        // work without the bucket's home. It may also be the retry that acknowledges the creation,
+        // so 9 disks must have it.
+        match self.get_durable_bucket(name).await {
+            Err(StoreError::NoSuchBucket) => {}
+            result => return result,
+        }
+        let bucket = self.locate_bucket(name);
+        let created = bucket.home.read_clock().await?;
+        let record = bucket
+            .change_home(|record| record.create_bucket(name, owner, created, settings))
+            .await?;
+        let copying = self.store_on_sets(&bucket.active_sets, &bucket.name, &record);
+        _ = timeout(COPY_TIMEOUT, copying).await;
+        self.extract_bucket(name, &record)
+    }
+}

@@ -1,0 +1,78 @@
+//! DeleteBucket, and the handshake that keeps writes out of a deleted bucket.
+//!
+//! A writer commits `Completing` on its key and then reads the bucket on the same set. DeleteBucket
+//! proposes the deletion on every set and then scans the keys. At least one of the two sees the
+//! other's mark, and ends the other's attempt before it proceeds.
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{BucketChange, BucketError, IndexedUpload, Invocation, KeyRecord};
+use barrow_types::ObjectKey;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::LocatedBucket;
+use crate::state::Gateway;
+
+/// How many key registers DeleteBucket changes at a time.
+const KEY_CONCURRENCY: usize = 32;
+
+impl Gateway {
+    /// Deletes a bucket without objects, and aborts its multipart uploads. Needs every set.
+    pub async fn delete_bucket(
+        &self,
+        name: &str,
+        invocation: Option<Invocation>,
+    ) -> Result<(), StoreError> {
+        // Refusing a bucket that is in use must not disturb its writers.
+        let decide = |_| async {
+            let has_objects = self.has_objects(name).await?;
+            Ok(if has_objects {
+                Err(BucketError::NotEmpty)
+            } else {
+                Ok(BucketChange::ProposedDeletion)
+            })
+        };
+        let bucket = self.locate_bucket(name);
+        bucket.run_change(invocation, decide).await?;
+        // Garbage collection aborts the uploads that this misses.
+        _ = bucket.abort_uploads_of_deleted_generations().await;
+        Ok(())
+    }
+}
+
+impl LocatedBucket<'_> {
+    /// Ends every running completion epoch in the bucket, and then returns whether it is empty. In
+    /// the other order, an upload could be published between the two scans and be missed by both.
+    pub(super) async fn fence_writers(&self) -> Result<bool, StoreError> {
+        let mut uploads = self.gateway.list_all_uploads(&self.name).await?;
+        uploads.retain(|(_, upload)| upload.running_epoch.is_some());
+        let reopen = |record: &mut KeyRecord, upload: &IndexedUpload| {
+            if let Some(epoch) = upload.running_epoch {
+                record.reopen_upload(upload.summary.id, epoch);
+            }
+        };
+        self.change_uploads(uploads, reopen).await?;
+        Ok(!self.gateway.has_objects(&self.name).await?)
+    }
+
+    async fn abort_uploads_of_deleted_generations(&self) -> Result<(), StoreError> {
+        let mut uploads = self.gateway.list_all_uploads(&self.name).await?;
+        // Read last, so that no listed upload belongs to a later generation.
+        let current = self.read_home().await?.get_bucket().map(|bucket| bucket.generation);
+        uploads.retain(|(_, it)| it.bucket_generation.is_some() && it.bucket_generation != current);
+        self.change_uploads(uploads, |record, upload| _ = record.abort_upload(upload.summary.id))
+            .await
+    }
+
+    async fn change_uploads(
+        &self,
+        uploads: Vec<(ObjectKey, IndexedUpload)>,
+        change: fn(&mut KeyRecord, &IndexedUpload),
+    ) -> Result<(), StoreError> {
+        let change_upload = |(key, upload): (ObjectKey, IndexedUpload)| async move {
+            let key = self.gateway.locate_upload(&key, upload.summary.id).await?;
+            key.change_record(|record| change(record, &upload)).await
+        };
+        let changes = stream::iter(uploads).map(change_upload);
+        changes.buffer_unordered(KEY_CONCURRENCY).try_collect().await
+    }
+}

@@ -1,0 +1,36 @@
+//! The changes of the cluster map as cluster records.
+
+use std::collections::BTreeSet;
+
+use barrow_placement::ExpansionNumber;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::ExpansionRecord;
+use barrow_types::RegisterId;
+
+use super::ClusterRecord;
+use crate::state::Gateway;
+
+impl ClusterRecord for ExpansionRecord {
+    type Name = ExpansionNumber;
+    type Copy = Self;
+
+    fn list_names(gateway: &Gateway, _: BTreeSet<String>) -> BTreeSet<ExpansionNumber> {
+        (1..=gateway.cluster.count_active_expansions() + 1).collect()
+    }
+
+    fn get_register_id(&number: &ExpansionNumber) -> RegisterId {
+        Self::get_register_id(number)
+    }
+
+    fn merge_record(&mut self, other: &Self) {
+        self.merge_record(other);
+    }
+
+    fn get_known_record(gateway: &Gateway, &number: &ExpansionNumber) -> Self {
+        gateway.cluster.list_expansions().into_iter().nth(number as usize - 1).unwrap_or_default()
+    }
+
+    fn adopt_record(&self, gateway: &Gateway, &number: &ExpansionNumber) -> Result<(), StoreError> {
+        gateway.cluster.adopt_expansion(number, self)
+    }
+}
