@@ -111,7 +111,7 @@ impl Gateway {
         key: &ObjectKey,
         change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
     ) -> Result<(LocatedKey, T), StoreError> {
-        repeat_until_outcome_known(|| self.change_key(key, &change)).await
+        repeat_until_outcome_known(&self.environment, || self.change_key(key, &change)).await
     }
 
     /// Follows `route` to the owner, and finishes any transfer that it meets on the way.

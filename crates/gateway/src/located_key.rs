@@ -5,12 +5,9 @@ use std::time::Duration;
 use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::KeyRecord;
-use barrow_set_client::SetClient;
+use barrow_runtime::Environment;
+use barrow_set_client::{Retry, SetClient};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId, UploadRef};
-use tokio::time::Instant;
-
-/// No repetition of a change starts after this long.
-const REPETITION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// No further attempt of a change that loses races against other requests starts after this long.
 pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -67,7 +64,7 @@ impl LocatedKey {
         &self,
         change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
     ) -> Result<T, StoreError> {
-        repeat_until_outcome_known(|| self.change_record(&change)).await
+        repeat_until_outcome_known(&self.set.environment, || self.change_record(&change)).await
     }
 
     /// Like [`Self::change_record`], for a change that records holders.
@@ -93,11 +90,14 @@ impl LocatedKey {
 
 /// Repeats `commit_change`, which must recognize its own effect, while its outcome is unknown.
 pub(crate) async fn repeat_until_outcome_known<T, F: Future<Output = Result<T, StoreError>>>(
+    environment: &Environment,
     commit_change: impl Fn() -> F,
 ) -> Result<T, StoreError> {
-    let deadline = Instant::now() + REPETITION_TIMEOUT;
+    let mut retry = Retry::new(environment, "changing the key", CONTENTION_TIMEOUT);
     let mut result = commit_change().await;
-    while matches!(result, Err(StoreError::OutcomeUnknown)) && Instant::now() < deadline {
+    while matches!(result, Err(StoreError::OutcomeUnknown))
+        && retry.wait_for_next_attempt(StoreError::OutcomeUnknown).await.is_ok()
+    {
         match commit_change().await {
             repeated @ (Ok(_) | Err(StoreError::OutcomeUnknown)) => result = repeated,
             Err(_) => break,

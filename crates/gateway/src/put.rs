@@ -209,7 +209,8 @@ impl Put {
             };
             let fence = receipts.map(ManifestReceipts::get_fence);
             let commit_change = || key.change_record_with_fence(fence, &publish);
-            let (result, is_unfinished) = repeat_until_outcome_known(commit_change).await??;
+            let (result, is_unfinished) =
+                repeat_until_outcome_known(&gateway.environment, commit_change).await??;
             *unpublished_upload = unpublished_upload.filter(|_| is_unfinished);
             if result != Err(KeyError::EpochEnded) {
                 return result.map_err(convert_error);

@@ -40,7 +40,10 @@ impl Gateway {
                 return self.change_key_idempotently(key, change).await;
             }
         };
-        repeat_until_outcome_known(|| self.change_owner_record(&home, route.clone(), &change)).await
+        repeat_until_outcome_known(&self.environment, || {
+            self.change_owner_record(&home, route.clone(), &change)
+        })
+        .await
     }
 
     /// Like [`Self::change_key_idempotently`], but moves an empty key if its owner, which is

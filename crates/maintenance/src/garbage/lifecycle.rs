@@ -19,6 +19,7 @@ use barrow_protocol::records::{
 };
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::scan_names;
+use barrow_set_client::Worker;
 use barrow_types::{Limit, ObjectKey, RegisterId, Timestamp, UploadId, UploadRef};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
@@ -67,33 +68,33 @@ impl MaintainedReplica {
         sleep(self.environment.generate_jitter(interval)).await;
         loop {
             if self.is_serving() {
-                worker.record_run(self.apply_lifecycle_rules().await);
+                worker.record_run(self.apply_lifecycle_rules(&worker).await);
             }
             sleep(interval).await;
         }
     }
 
     /// A bucket that fails does not stop the others.
-    async fn apply_lifecycle_rules(&self) -> Result<(), SweepError> {
+    async fn apply_lifecycle_rules(&self, worker: &Worker) -> Result<(), SweepError> {
         let buckets = self.list_local_buckets().await?;
-        if buckets.is_empty() || !self.set.is_coordinator(self.member).await {
+        if buckets.is_empty() || !self.set.is_coordinator_for(self.member, worker).await {
             return Ok(());
         }
         let mut result = Ok(());
         for name in buckets {
-            result = result.and(self.apply_bucket_rules(&name).await);
+            result = result.and(self.apply_bucket_rules(worker, &name).await);
         }
         result
     }
 
-    async fn apply_bucket_rules(&self, bucket: &str) -> Result<(), SweepError> {
+    async fn apply_bucket_rules(&self, worker: &Worker, bucket: &str) -> Result<(), SweepError> {
         let Some(BucketInfo { settings, .. }) = self.find_bucket(bucket).await? else {
             return Ok(());
         };
         let mut result = Ok(());
         for scope in Scope::ALL {
             for rule in settings.lifecycle.iter().filter(|rule| rule.is_enabled) {
-                result = result.and(self.apply_rule(bucket, rule, scope).await);
+                result = result.and(self.apply_rule(worker, bucket, rule, scope).await);
             }
         }
         result
@@ -101,6 +102,7 @@ impl MaintainedReplica {
 
     async fn apply_rule(
         &self,
+        worker: &Worker,
         bucket: &str,
         rule: &LifecycleRule,
         scope: Scope,
@@ -115,12 +117,12 @@ impl MaintainedReplica {
                 scan_names(registers, &selection, start, PAGE_LENGTH.get()).await?;
             let expire_row = |row: IndexRow| {
                 let key = ObjectKey::new(bucket, parse_indexed_key(&row.key[prefix.len()..]));
-                async move {
+                worker.track_step(async move {
                     for (item, expiry) in self.find_expired(scope, &row, &key, rule, now).await? {
                         self.expire_item(&key, item, expiry, now).await?;
                     }
                     Ok(())
-                }
+                })
             };
             let mut results =
                 stream::iter(rows).map(expire_row).buffer_unordered(EXPIRY_CONCURRENCY);

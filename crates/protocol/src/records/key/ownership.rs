@@ -13,7 +13,7 @@
 //! Anyone may finish a step, but only from a value that 9 members have accepted. A set stops being
 //! the owner only by a swap of its own record, so that record is authoritative without the home.
 
-use barrow_types::{ObjectKey, SetId, UploadId};
+use barrow_types::{ObjectKey, SetId, Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
@@ -52,19 +52,37 @@ pub(super) struct Placement {
     home: Option<SetId>,
 }
 
+/// What an empty key takes along to its next owner.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct TransferredState {
+    invocations: InvocationLog,
+    removed_modified: Option<Timestamp>,
+}
+
+impl TransferredState {
+    fn from_record(record: &KeyRecord) -> Self {
+        Self { invocations: record.invocations.clone(), removed_modified: record.removed_modified }
+    }
+
+    fn update_record(&self, record: &mut KeyRecord) {
+        record.invocations.clone_from(&self.invocations);
+        record.removed_modified = self.removed_modified;
+    }
+}
+
 /// What a set needs from the home to become the owner.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Handover {
     pub forward: Forward,
-    invocations: InvocationLog,
+    state: TransferredState,
 }
 
 /// Proves that the set of a forward does not own the key in that generation, and never will.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Release {
     forward: Forward,
-    /// `None` if the set never adopted the key, so that the home's log is still the latest.
-    invocations: Option<InvocationLog>,
+    /// `None` if the set never adopted the key, so that the home's state is still the latest.
+    state: Option<TransferredState>,
 }
 
 /// The state from which the home may give a key another owner.
@@ -91,7 +109,7 @@ impl KeyRecord {
 
     pub fn get_handover(&self) -> Option<Handover> {
         let Ownership::Forwarded(forward) = self.get_ownership() else { return None };
-        Some(Handover { forward, invocations: self.invocations.clone() })
+        Some(Handover { forward, state: TransferredState::from_record(self) })
     }
 
     /// Returns the key's home if that is another set, and this set owns the key or may adopt it.
@@ -129,7 +147,7 @@ impl KeyRecord {
         // A late `renew_forward` may have replaced the generation that a gateway is about to adopt.
         self.placement.invitation = None;
         let was_adopted = self.get_ownership() == Ownership::Released(generation);
-        Some(Release { forward, invocations: was_adopted.then(|| self.invocations.clone()) })
+        Some(Release { forward, state: was_adopted.then(|| TransferredState::from_record(self)) })
     }
 
     /// Forwards the key to `target`, or takes it back if that is `None`. Returns false, without a
@@ -142,10 +160,12 @@ impl KeyRecord {
             {
                 current
             }
-            Transfer::FromOtherSet(Release { forward, invocations })
+            Transfer::FromOtherSet(Release { forward, state })
                 if current == Ownership::Forwarded(*forward) =>
             {
-                self.invocations = invocations.as_ref().unwrap_or(&self.invocations).clone();
+                if let Some(state) = state {
+                    state.update_record(self);
+                }
                 Ownership::Owned(forward.generation)
             }
             _ => return false,
@@ -155,10 +175,10 @@ impl KeyRecord {
     }
 
     /// Makes the set of `handover` the owner, if its invitation for that generation still stands.
-    pub fn adopt_key(&mut self, Handover { forward, invocations }: &Handover) {
+    pub fn adopt_key(&mut self, Handover { forward, state }: &Handover) {
         if self.placement.invitation.take_if(|it| *it == forward.generation).is_some() {
             self.placement.ownership = Ownership::Owned(forward.generation);
-            self.invocations.clone_from(invocations);
+            state.update_record(self);
             let base_number = UploadId::get_base_number(forward.set);
             self.last_upload_number = self.last_upload_number.max(base_number);
         }
