@@ -118,7 +118,9 @@ impl LocatedBucket<'_> {
             }
             // Until a set has the outcome, its writers may still use the previous settings.
             if record.find_answer(invocation) == Some(Ok(())) {
-                self.gateway.commit_record(&self.name, &record).await?;
+                let merged = self.gateway.commit_record(&self.name, &record).await?;
+                // The home may have been lost meanwhile, and the outcome with it.
+                _ = merged.find_answer(invocation).ok_or(StoreError::OutcomeUnknown)?;
             }
             Ok(record.find_answer(invocation))
         };

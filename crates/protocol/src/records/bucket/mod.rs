@@ -172,9 +172,10 @@ impl BucketRecord {
 
     /// Makes the record later than every value that a retired predecessor of the home has issued.
     /// One may still be on an old disk or in a delayed message, and may have cancelled a prepared
-    /// deletion, which therefore starts again. It must precede any other change by the home.
+    /// deletion, which therefore starts again. The home does this after a creation, and before any
+    /// other change. A record without a bucket stays as it is, so that an old disk can restore one.
     pub fn supersede_retired_homes(&mut self, home_generation: u64) {
-        if self.home_generation < home_generation {
+        if self.home_generation < home_generation && self.bucket.is_some() {
             self.home_generation = home_generation;
             if let Some(pending) = &mut self.pending
                 && pending.change == BucketChange::PreparedDeletion

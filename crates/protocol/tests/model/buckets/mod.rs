@@ -176,12 +176,7 @@ impl Model for Scenario {
         without_copy.records[HOME].create_bucket(NAME, "", Timestamp(0), &Default::default());
         let mut with_copy = without_copy.clone();
         with_copy.records[OTHER] = with_copy.records[HOME].clone();
-        // Nothing restores a bucket that only a lost set had.
-        if self.requests.contains(&Step::LoseHome) {
-            vec![with_copy]
-        } else {
-            vec![without_copy, with_copy]
-        }
+        vec![without_copy, with_copy]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {

@@ -173,13 +173,14 @@ impl State {
     ) -> Option<Step> {
         let is_reordered = flaw == Some(Flaw::ObjectsScannedBeforeUploads);
         let after_uploads = if is_reordered { Step::Advance } else { Step::ScanObjects };
-        if matches!(step, Step::Create | Step::Begin(_) | Step::Finish) {
+        if matches!(step, Step::Begin(_) | Step::Finish) {
             self.read_home();
         }
         let home = &mut self.records[HOME];
         Some(match step.clone() {
             Step::Create => {
                 home.create_bucket(NAME, "", Timestamp(0), &Default::default());
+                self.read_home();
                 Step::Ended
             }
             Step::Begin(request) => {
@@ -202,7 +203,10 @@ impl State {
             {
                 let copy = &mut self.records[set];
                 copy.merge_record(&record);
-                let is_superseded = *copy != record && record.get_pending_change().is_some();
+                let is_superseded = match record.get_pending_change() {
+                    Some(_) => *copy != record,
+                    None => copy.find_answer(invocation).is_none(),
+                };
                 if is_superseded && flaw != Some(Flaw::CancellationIgnored) {
                     // The replicator takes the later value to the home.
                     return Some(Step::Ended);
