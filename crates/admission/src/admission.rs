@@ -39,6 +39,7 @@ struct State {
 pub struct Permit {
     admission: Admission,
     ticket: Ticket,
+    requested_at: Instant,
     delay_limit: Mutex<Duration>,
     has_sent_commit: AtomicBool,
 }
@@ -74,6 +75,7 @@ impl Admission {
         let permit = Permit {
             admission: self.clone(),
             ticket,
+            requested_at: Instant::now(),
             delay_limit: Mutex::default(),
             has_sent_commit: AtomicBool::new(false),
         };
@@ -129,6 +131,11 @@ impl Permit {
     /// Lets a request whose body has already been read start at any delay.
     pub fn remove_delay_limit(&self) {
         *self.delay_limit.lock() = Duration::MAX;
+    }
+
+    /// Returns the time since the request first entered the queue.
+    pub fn get_request_age(&self) -> Duration {
+        self.requested_at.elapsed()
     }
 
     /// Returns whether the client has made an earlier attempt of this request.

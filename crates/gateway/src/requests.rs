@@ -69,6 +69,6 @@ impl CompleteRequest {
 pub struct UploadParts {
     /// What CreateMultipartUpload declared.
     pub checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
-    /// The winning attempt of every part, in ascending part number.
+    /// The winning attempt of every readable part, in ascending part number.
     pub parts: Vec<PartInfo>,
 }

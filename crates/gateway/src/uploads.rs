@@ -8,8 +8,8 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, MultipartSettings, Upload, UploadKind};
 use barrow_set_client::{Body, PartRequest};
 use barrow_types::{
-    ChecksumAlgorithm, ChecksumType, MAX_PART_COUNT, ObjectAttributes, ObjectKey, PartInfo,
-    PartNumber, Timestamp, UploadId,
+    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, Timestamp,
+    UploadId,
 };
 use tokio::time::{Instant, sleep};
 
@@ -125,17 +125,14 @@ impl Gateway {
         id: UploadId,
     ) -> Result<UploadParts, StoreError> {
         let key = &self.locate_upload(key, id).await?;
-        let resolved = key.set.resolve_parts(key.get_upload_ref(id)).await;
+        let parts = key.set.list_readable_parts(key.get_upload_ref(id)).await;
         // Read last: an upload that still exists had lost no file to garbage collection above.
         let (bucket, upload) = futures::join!(self.get_key_bucket(key), self.read_upload(key, id));
         let (generation, (settings, _)) = (bucket?.generation, upload?);
         if settings.bucket_generation != generation {
             return Err(StoreError::NoSuchUpload);
         }
-        let resolved = resolved?;
-        resolved.check_decided(1..=MAX_PART_COUNT)?;
-        let parts = resolved.parts.into_values().map(|part| part.info).collect();
-        Ok(UploadParts { checksum: settings.checksum, parts })
+        Ok(UploadParts { checksum: settings.checksum, parts: parts? })
     }
 
     /// Success means that the upload will never be published.

@@ -8,7 +8,7 @@ use barrow_disk::IoClass;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::Rebuild;
-use barrow_types::{Manifest, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_types::{Manifest, MemberSet, UploadRef, WRITE_QUORUM};
 use futures::{StreamExt, stream};
 
 use crate::located_key::LocatedKey;
@@ -112,8 +112,7 @@ impl<'a> HolderSearch<'a> {
 
 /// Fails only if a part would lack 8 shards even if every silent member had one.
 fn check_parts_not_lost(parts: &[ResolvedPart], respondents: MemberSet) -> Result<(), StoreError> {
-    let is_lost =
-        |part: &&ResolvedPart| (part.holders | part.pending | !respondents).len() < READ_QUORUM;
+    let is_lost = |part: &&ResolvedPart| part.is_unreadable(!respondents);
     parts.iter().find(is_lost).map_or(Ok(()), |part| {
         Err(StoreError::InvalidPart { number: part.info.number, defect: PartDefect::Lost })
     })

@@ -134,8 +134,9 @@ impl MaintainedReplica {
         &self,
         upload: UploadRef,
     ) -> Result<(MemberSet, Vec<ResolvedPart>), StoreError> {
-        let ResolvedParts { respondents, mut parts, undecided, .. } =
-            self.set.resolve_parts(upload).await?;
+        let mut resolved = self.set.resolve_parts(upload).await?;
+        resolved.remove_abandoned_parts();
+        let ResolvedParts { respondents, mut parts, undecided, .. } = resolved;
         // These may have been acknowledged. They have too few shards for a rebuild.
         parts.extend(undecided);
         Ok((respondents.get_members(), parts.into_values().collect()))

@@ -13,21 +13,26 @@
 //! Catch-up also stores markers, which keep a winner from looking absent after members lose their
 //! state one after another. Only winners get those: otherwise catch-up could multiply a single
 //! commit until it hid an acknowledged attempt.
+//!
+//! A first attempt whose gateway dies can win with too few shards to be read, and then looks like
+//! an acknowledged one that has lost the others. A member therefore stores a *refusal* of a first
+//! attempt when its commit can never count. Four of them prove that it was not acknowledged.
 
 mod holders;
-mod staleness;
+mod ordering;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_disk::Inventory;
 use barrow_types::{
-    MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
+    MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp,
+    WRITE_QUORUM,
 };
 
 pub use holders::choose_holders;
-pub use staleness::*;
+pub use ordering::*;
 
 /// The fewest votes that leave fewer than 8 members without one.
 const WINNING_VOTE_COUNT: usize = SET_SIZE - READ_QUORUM + 1;
@@ -49,7 +54,14 @@ pub struct ResolvedPart {
     pub pending: MemberSet,
 }
 
-/// A part number that is in neither field has no acknowledged attempt.
+impl ResolvedPart {
+    /// Returns whether the attempt would lack 8 shards even if every `silent` member had one.
+    pub fn is_unreadable(&self, silent: MemberSet) -> bool {
+        (self.holders | self.pending | silent).len() < READ_QUORUM
+    }
+}
+
+/// A part number that is in neither `winners` nor `undecided` has no acknowledged attempt.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Resolution {
     pub winners: BTreeMap<PartNumber, ResolvedPart>,
@@ -59,6 +71,33 @@ pub struct Resolution {
     /// Winners with under 5 markers. A reader stores those before it answers, so that no later
     /// reader sees the previous body again.
     pub unsettled: Vec<PartInfo>,
+    /// Parts that cannot be read, whatever the silent members have.
+    pub unreadable: BTreeSet<PartNumber>,
+    /// Parts without 8 known shards, of which provably no attempt was acknowledged.
+    pub abandoned: BTreeSet<PartNumber>,
+}
+
+/// What ListParts says about one part.
+#[derive(Debug, PartialEq, Eq)]
+pub enum PartListing<'a> {
+    /// 8 shards are known, so a client need not send the part again.
+    Listed(&'a PartInfo),
+    /// The part is absent or provably unreadable.
+    Omitted,
+    /// The answer depends on members that are silent or still writing this attempt.
+    Unknown(&'a ResolvedPart),
+}
+
+impl Resolution {
+    pub fn list_part(&self, number: PartNumber) -> PartListing<'_> {
+        match (self.winners.get(&number), self.undecided.get(&number)) {
+            _ if self.unreadable.contains(&number) => PartListing::Omitted,
+            (Some(part), _) if part.holders.len() >= READ_QUORUM => PartListing::Listed(&part.info),
+            (winner, undecided) => {
+                winner.or(undecided).map_or(PartListing::Omitted, PartListing::Unknown)
+            }
+        }
+    }
 }
 
 struct Evidence<'a> {
@@ -68,12 +107,13 @@ struct Evidence<'a> {
     /// `holders`, and the members whose committed shard turned out to be corrupt.
     committers: MemberSet,
     markers: MemberSet,
+    refusals: MemberSet,
 }
 
 impl<'a> Evidence<'a> {
     fn new(info: &'a PartInfo) -> Self {
-        let [holders, pending, committers, markers] = [MemberSet::EMPTY; 4];
-        Self { info, holders, pending, committers, markers }
+        let [holders, pending, committers, markers, refusals] = [MemberSet::EMPTY; 5];
+        Self { info, holders, pending, committers, markers, refusals }
     }
 
     fn to_resolved_part(&self) -> ResolvedPart {
@@ -94,6 +134,18 @@ impl<'a> Evidence<'a> {
         } else {
             !self.markers.is_empty() || self.committers.len() >= WINNING_VOTE_COUNT
         }
+    }
+
+    /// Returns false if the attempt has never had the votes to win, whatever `silent` members have.
+    fn may_have_won(&self, silent: MemberSet) -> bool {
+        !self.markers.is_empty()
+            || !needs_markers(self.info.version)
+                && (self.committers | silent).len() >= WINNING_VOTE_COUNT
+    }
+
+    fn is_abandoned(&self, silent: MemberSet) -> bool {
+        self.holders.len() < READ_QUORUM
+            && ((!self.refusals).len() < WRITE_QUORUM || !self.may_have_won(silent))
     }
 
     /// Returns whether this attempt, which is above `winner`, may have been acknowledged with other
@@ -157,7 +209,14 @@ pub fn needs_markers(version: PartVersion) -> bool {
     version.counter >= MIN_REPLACEMENT_COUNTER
 }
 
-fn is_first(version: PartVersion) -> bool {
+/// Returns the refusal that records that a commit of the first attempt `version` can never count.
+/// The member may not know the content.
+pub fn describe_abandonment(number: PartNumber, version: PartVersion) -> PartInfo {
+    PartInfo { number, version, size: 0, md5: [0; 16], checksum: None, modified: Timestamp(0) }
+}
+
+/// Returns whether the attempt `version` found no other attempt of its part.
+pub fn is_first(version: PartVersion) -> bool {
     version.counter == FIRST_COUNTER
 }
 
@@ -194,14 +253,24 @@ pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution
     let evidence = collect_evidence(inventories);
     let mut resolution = Resolution::default();
     for attempts in split_by_part(&evidence, find_silent(inventories)) {
-        let number = attempts.all[0].info.number;
-        if let Some(attempt) = attempts.find_undecided() {
+        let (number, silent) = (attempts.all[0].info.number, attempts.silent);
+        let lacks_shards = |attempt: &Evidence| attempt.to_resolved_part().is_unreadable(silent);
+        let is_unreadable = if let Some(attempt) = attempts.find_undecided() {
             resolution.undecided.insert(number, attempt.to_resolved_part());
+            attempts.all.iter().all(lacks_shards)
         } else if let Some(winner) = attempts.find_winner() {
-            resolution.winners.insert(number, attempts.select_readable(winner).to_resolved_part());
+            let readable = attempts.select_readable(winner);
+            resolution.winners.insert(number, readable.to_resolved_part());
             if winner.is_unsettled() {
                 resolution.unsettled.push(winner.info.clone());
             }
+            lacks_shards(readable)
+        } else {
+            continue;
+        };
+        resolution.unreadable.extend(is_unreadable.then_some(number));
+        if attempts.all.iter().all(|attempt| attempt.is_abandoned(silent)) {
+            resolution.abandoned.insert(number);
         }
     }
     resolution
@@ -258,6 +327,11 @@ fn collect_evidence<'a>(inventories: &[(MemberIndex, &'a Inventory)]) -> Vec<Evi
         }
     }
     for &(member, inventory) in inventories {
+        for info in &inventory.refusals {
+            if let Some(attempt) = attempts.get_mut(&(info.number, info.version)) {
+                attempt.refusals.insert(member);
+            }
+        }
         for key in &inventory.in_progress {
             if let Some(attempt) = attempts.get_mut(key)
                 && !attempt.holders.contains(member)

@@ -3,11 +3,13 @@ use std::ops::Range;
 use barrow_disk::Inventory;
 use barrow_types::{MemberIndex, PartInfo, PartVersion, SET_SIZE, Timestamp};
 
-use super::staleness::{PartState, is_stale};
+use super::ordering::{OpeningStates, PartState};
 use super::{
     FIRST_COUNTER, MIN_REPLACEMENT_COUNTER, Resolution, find_highest_other, get_next_counter,
     is_overtaken, may_commit, resolve_versions, select_markers,
 };
+
+const MAX_SIGNING_TIME: Timestamp = Timestamp(100_000);
 
 #[derive(Default)]
 struct Set([Inventory; SET_SIZE]);
@@ -35,7 +37,8 @@ impl Set {
     }
 
     fn is_stale(&self, content: u8, second: u64) -> bool {
-        is_stale(&create_replacement(99, content, second), &self.list_part_states())
+        OpeningStates(self.list_part_states())
+            .is_stale(&create_replacement(99, content, second), MAX_SIGNING_TIME)
     }
 
     fn list_inventories(&self, members: Range<usize>) -> Vec<(MemberIndex, &Inventory)> {
@@ -152,6 +155,8 @@ fn only_other_content_from_an_earlier_second_is_stale() {
     assert!(set.is_stale(b'b', 9), "a delayed duplicate does not make the content older");
     set.commit_replacement(2, b'c', 3, 0..12);
     assert!(!set.is_stale(b'b', 9), "replaced content does not count");
+    set.commit_replacement(3, b'd', 600, 0..12);
+    assert!(!set.is_stale(b'b', 9), "a signing time in the future does not count");
 }
 
 #[test]
@@ -166,12 +171,13 @@ fn refusal_admits_only_its_own_later_retry_and_only_until_the_next_winner() {
 }
 
 #[test]
-fn request_signed_before_one_in_progress_is_stale() {
+fn request_signed_before_one_in_progress_overlaps_it_and_is_not_stale() {
     let mut part_states = Set::default().list_part_states();
     let running = create_replacement(0, b'a', 10);
     part_states[0].1.signing_times.push((running.version, running.modified));
-    assert!(is_stale(&create_replacement(1, b'b', 9), &part_states));
-    assert!(!is_stale(&create_replacement(1, b'b', 11), &part_states));
+    let (states, earlier) = (OpeningStates(part_states), create_replacement(1, b'b', 9));
+    assert!(states.has_later_overlap(&earlier) && !states.is_stale(&earlier, MAX_SIGNING_TIME));
+    assert!(!states.has_later_overlap(&create_replacement(1, b'b', 11)));
 }
 
 #[test]

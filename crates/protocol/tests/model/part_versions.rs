@@ -3,6 +3,8 @@
 //! The version rules have the real quorum sizes built in. To keep the state space small, the disks
 //! act in groups whose sizes can form each threshold (5, 8 and 9) and fall one short of it.
 
+mod crashes;
+mod overlaps;
 mod state;
 
 use barrow_consensus::{StartVector, Tally};

@@ -10,12 +10,15 @@ use barrow_protocol::messages::{
     CancelShard, Command, Progress, ReadInventory, Record, ShardReply, ShardTarget, StoreRecord,
     WriteShard,
 };
-use barrow_protocol::versions::{PUT_OBJECT_COUNTER, PartState, find_highest_other, may_commit};
+use barrow_protocol::versions::{
+    PUT_OBJECT_COUNTER, PartState, describe_abandonment, find_highest_other, is_first, may_commit,
+};
 use barrow_rpc::{RpcError, Stream};
 use barrow_set_client::CallError;
 use barrow_types::encoding::{decode_value, encode_value};
 use barrow_types::{PartVersion, WRITE_QUORUM};
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
 use tokio::time::timeout;
 
@@ -139,6 +142,9 @@ impl ShardReceiver<'_> {
         };
         meter.measure_wait(staged.commit()).await?;
         meter.record_commit();
+        if let Some(Err(error)) = self.stream.receiver.receive_frame().now_or_never() {
+            return Err(self.record_lost_gateway(error.into()).await);
+        }
         self.report_commit().await
     }
 
@@ -146,6 +152,9 @@ impl ShardReceiver<'_> {
         let ShardTarget { upload, number, version, .. } = self.target;
         self.replica.copy_deferred_markers(upload).await?;
         let mut inventory = self.replica.disk.get_part_inventory(upload, number).await?;
+        if is_first(version) && has_other_stream(&inventory, version) {
+            return Err(DiskError::InvalidArgument("the attempt has had a stream before".into()));
+        }
         inventory.in_progress.retain(|(_, other)| other.attempt_id != version.attempt_id);
         if inventory.in_progress.is_empty() {
             return Ok(PartState { inventory, signing_times: Vec::new() });
@@ -175,15 +184,38 @@ impl ShardReceiver<'_> {
     }
 
     async fn receive_command(&mut self) -> Result<(Command, Bytes), CallError> {
-        let frame = timeout(FRAME_TIMEOUT, self.stream.receiver.receive_frame()).await;
-        let frame = frame.map_err(|_| CallError::Timeout)??.ok_or(RpcError::Disconnected)?;
+        let frame = match timeout(FRAME_TIMEOUT, self.stream.receiver.receive_frame()).await {
+            Ok(Ok(frame)) => frame.ok_or(RpcError::Disconnected)?,
+            Ok(Err(error)) => return Err(self.record_lost_gateway(error.into()).await),
+            Err(_) => return Err(self.record_lost_gateway(CallError::Timeout).await),
+        };
         Ok((decode_value("shard command", &frame.header)?, frame.payload))
+    }
+
+    /// Stores the refusal of a first attempt whose stream has failed with `error`, and returns that.
+    /// The caller must still have the shard registered or committed, and must not report a commit.
+    async fn record_lost_gateway(&self, error: CallError) -> CallError {
+        let (ShardTarget { upload, number, version, .. }, disk) = (self.target, &self.replica.disk);
+        // An older gateway can use the version again after its streams have failed.
+        if is_first(version) && disk.get_cluster_version().is_some_and(|it| it.required >= 3) {
+            // Without the refusal, status only reports the attempt as a possible loss.
+            _ = disk.store_refusal(upload, describe_abandonment(number, version)).await;
+        }
+        error
     }
 
     async fn send_reply(&mut self, result: Result<Progress, DiskError>) -> Result<(), CallError> {
         let reply: ShardReply = (self.replica.disk.get_report(), result);
         Ok(self.stream.sender.send_frame(encode_value(&reply), &[]).await?)
     }
+}
+
+/// Returns whether the attempt `version` has or had a second stream on this disk. One of them could
+/// store a refusal although the other's commit counts.
+fn has_other_stream(inventory: &Inventory, version: PartVersion) -> bool {
+    let stored = inventory.committed.iter().chain(&inventory.refusals).map(|part| part.version);
+    let versions = stored.chain(inventory.in_progress.iter().map(|&(_, other)| other));
+    versions.filter(|&other| other == version).count() > 1
 }
 
 async fn append_chunk(

@@ -1,37 +1,44 @@
 //! The gateway's steps for one attempt to write a part.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::Permit;
-use barrow_consensus::StartVector;
 use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegments};
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{Command, CommitReceipts, Record, ShardTarget};
+use barrow_protocol::messages::{Command, Record, ShardTarget};
 use barrow_protocol::versions::{
-    PUT_OBJECT_COUNTER, ResolvedPart, get_next_counter, may_commit, needs_markers,
+    OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, choose_marker, get_next_counter, may_commit,
+    needs_markers,
 };
-use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef, WRITE_QUORUM};
+use barrow_types::{MemberSet, PartInfo, PartVersion, Timestamp, UploadRef, WRITE_QUORUM};
 use metrics::counter;
 use tokio::time::sleep;
 
 use super::body::{Body, VerifiedDigests, report_memory_error};
+use super::commit::{Commit, finish_commit};
 use super::fanout::Fanout;
 use super::request::PartRequest;
 use crate::client::SetClient;
+use crate::retry::Retry;
 
 /// Shard bytes in a frame. Larger frames need fewer system calls, and smaller ones stay in the CPU
 /// cache between the encoder and the socket.
 const FRAME_SIZE: usize = 256 << 10;
-/// Each round after the second lost a race against another attempt of the same part.
-const MAX_OPEN_ROUNDS: usize = 8;
+/// How long an attempt races against others of the same part for the highest version.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an attempt waits for the commit of an overlapping one, whose gateway may have died.
+const OVERLAP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers the truncation of a signing time to seconds, and the transmission of the headers.
+const CLOCK_TOLERANCE_MS: u64 = 2000;
 /// How long the refusal of a stale request waits. Its retry is then signed in a later second, and
 /// an abandoned request is cancelled before it can make another one look like a retry.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
 impl SetClient {
-    /// Stores `body` as a new attempt, and returns once it wins on 9 members, if no higher version
-    /// with other content is committed. The caller checks the upload's state before and after.
+    /// Stores `body` as a new attempt, and returns once 9 members have it, and it or an attempt that
+    /// overlaps it has won. The caller checks the upload's state before and after.
     pub async fn write_part(
         &self,
         upload: UploadRef,
@@ -39,30 +46,71 @@ impl SetClient {
         permit: &Arc<Permit>,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
-        let mut fanout = self.open_attempt(self.create_target(upload, request, body)).await?;
+        let (mut fanout, opening) =
+            self.open_attempt(self.create_target(upload, request, body)).await?;
         fanout.confirm_permit(permit)?;
+        let max_signing_time =
+            request.signed_at.map(|it| self.compute_max_signing_time(it, permit));
         let (info, segments) = self.send_body(&mut fanout, body).await?;
-        if !needs_markers(info.version) {
+        let commit = if !needs_markers(info.version) {
             permit.record_commit();
             fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
-            return Ok(finish_commit(fanout, info).await?.0.info);
-        }
-        if request.signed_at.is_some() && fanout.states.is_stale(&info) {
+            self.finish_first_commit(fanout, permit.clone()).await?
+        } else if max_signing_time.is_some_and(|time| opening.is_stale(&info, time)) {
             drop((fanout, segments));
             sleep(REFUSAL_DELAY).await;
             self.store_record(upload, Record::Refusal(info), WRITE_QUORUM, None).await?;
             return Err(StoreError::StalePart { number: request.number });
+        } else {
+            // Until 9 shards are staged, a failure is still definite.
+            fanout.queue_frames(Command::Stage(info.clone()), segments);
+            fanout.wait_for_quorum(|fanout| fanout.states.staged).await?;
+            permit.record_commit();
+            fanout.queue_frames(Command::Commit, ShardSegments::default());
+            finish_commit(fanout).await?
+        };
+        let has_overlap = request.signed_at.is_some()
+            && (commit.is_overtaken || opening.has_later_overlap(&info));
+        let marker = match has_overlap {
+            true => self.order_overlapping_attempts(upload, &info, &opening).await?,
+            false => info.clone(),
+        };
+        if needs_markers(info.version) || marker != info {
+            let markers = Record::Markers(vec![marker]);
+            self.store_record(upload, markers, WRITE_QUORUM, Some(commit.receipts)).await?;
         }
-        // Until 9 shards are staged, a failure is still definite.
-        fanout.queue_frames(Command::Stage(info.clone()), segments);
-        fanout.wait_for_quorum(|fanout| fanout.states.staged).await?;
-        permit.record_commit();
-        fanout.queue_frames(Command::Commit, ShardSegments::default());
-        let (ResolvedPart { info, holders, .. }, starts) = finish_commit(fanout, info).await?;
-        let markers = Record::Markers(vec![info.clone()]);
-        let commits = CommitReceipts { members: holders, starts };
-        self.store_record(upload, markers, WRITE_QUORUM, Some(commits)).await?;
         Ok(info)
+    }
+
+    /// Returns the latest signing time that can make a request stale. If its `signed_at` agrees with
+    /// this node's clock, then it was not delayed, and a time in the future is from a wrong clock.
+    fn compute_max_signing_time(&self, signed_at: Timestamp, permit: &Permit) -> Timestamp {
+        let now = self.environment.get_timestamp();
+        let arrival_ms = now.0.saturating_sub(permit.get_request_age().as_millis() as u64);
+        if arrival_ms.abs_diff(signed_at.0) < CLOCK_TOLERANCE_MS {
+            now
+        } else {
+            Timestamp(u64::MAX)
+        }
+    }
+
+    /// Returns the result of [`choose_marker`], or `own` if that stays open for too long.
+    async fn order_overlapping_attempts(
+        &self,
+        upload: UploadRef,
+        own: &PartInfo,
+        opening: &OpeningStates,
+    ) -> Result<PartInfo, StoreError> {
+        let mut retry = Retry::new(&self.environment, "ordering the attempts", OVERLAP_TIMEOUT);
+        loop {
+            let inventories = self.read_inventories(upload, true).await?;
+            let marker =
+                choose_marker(own, opening.find_last_predecessor(), &inventories.list_replies());
+            if marker.is_some() || retry.wait_for_next_attempt(StoreError::Contended).await.is_err()
+            {
+                return Ok(marker.unwrap_or_else(|| own.clone()));
+            }
+        }
     }
 
     /// Stores `body` as part 1 of an upload that no other request writes to. There is no version
@@ -77,7 +125,7 @@ impl SetClient {
             self.create_target(upload, PartRequest { number: 1, signed_at: None }, body);
         target.version.counter = PUT_OBJECT_COUNTER;
         let mut fanout = if target.length > FRAME_SIZE as u64 {
-            let mut fanout = self.open_attempt(target).await?;
+            let (mut fanout, _) = self.open_attempt(target).await?;
             fanout.confirm_permit(permit)?;
             fanout
         } else {
@@ -86,7 +134,8 @@ impl SetClient {
         };
         let (info, segments) = self.send_body(&mut fanout, body).await?;
         fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
-        Ok(finish_commit(fanout, info).await?.0)
+        let Commit { receipts, pending, .. } = finish_commit(fanout).await?;
+        Ok(ResolvedPart { info, holders: receipts.members, pending })
     }
 
     fn create_target(
@@ -116,22 +165,36 @@ impl SetClient {
     /// Opens at least 9 streams under a version that is higher than any other on their disks.
     ///
     /// The first round assumes that the part is new, so that reading the versions and opening the
-    /// streams usually share one round trip.
-    async fn open_attempt(&self, mut target: ShardTarget) -> Result<Fanout, StoreError> {
-        let mut members = self.select_members(target.upload);
-        for _ in 0..MAX_OPEN_ROUNDS {
+    /// streams usually share one round trip. Also returns what that round found.
+    async fn open_attempt(
+        &self,
+        mut target: ShardTarget,
+    ) -> Result<(Fanout, OpeningStates), StoreError> {
+        let (mut members, mut first_states) = (self.select_members(target.upload), None);
+        let mut retry = Retry::new(&self.environment, "choosing the part's version", OPEN_TIMEOUT);
+        loop {
             let mut fanout = Fanout::new(self, target, members);
             match fanout.open_streams().await {
-                Ok(()) if may_commit(target.version, fanout.states.highest_other) => {
-                    return Ok(fanout);
+                Ok(()) => {
+                    let states =
+                        first_states.unwrap_or_else(|| take(&mut fanout.states.part_states));
+                    if may_commit(target.version, fanout.states.highest_other) {
+                        return Ok((fanout, states));
+                    }
+                    first_states = Some(states);
+                    target.version.counter = get_next_counter(fanout.states.highest_other);
+                    drop(fanout);
+                    retry.wait_for_next_attempt(StoreError::Contended).await?;
                 }
-                Ok(()) => target.version.counter = get_next_counter(fanout.states.highest_other),
-                // The quorum may need a member that was skipped as slow.
-                Err(_) if members != MemberSet::ALL => members = MemberSet::ALL,
+                // The quorum may need a member that was skipped as slow. Those whose streams have
+                // failed may store a refusal of this version, so the next round has another.
+                Err(_) if members != MemberSet::ALL => {
+                    members = MemberSet::ALL;
+                    target.version.attempt_id = self.environment.generate_u64();
+                }
                 Err(error) => return Err(error),
             }
         }
-        Err(StoreError::Contended)
     }
 
     /// Sends and verifies `body`, and returns the last segments, which go with the next command.
@@ -160,19 +223,4 @@ impl SetClient {
         let modified = signed_at.unwrap_or_else(|| self.environment.get_timestamp());
         Ok((PartInfo { number, version, size, md5, checksum, modified }, segments))
     }
-}
-
-/// Waits for 9 commits, and lets the other streams finish in the background. Also returns the
-/// starts that the commits have reported.
-async fn finish_commit(
-    mut fanout: Fanout,
-    info: PartInfo,
-) -> Result<(ResolvedPart, StartVector), StoreError> {
-    fanout.wait_for_quorum(|fanout| fanout.states.committed).await?;
-    if fanout.states.is_overtaken {
-        return Err(StoreError::Contended);
-    }
-    let starts = fanout.states.starts.clone();
-    let (holders, pending) = fanout.release_stragglers().await;
-    Ok((ResolvedPart { info, holders, pending }, starts))
 }

@@ -14,9 +14,9 @@
 //! - **Stage.** The gateway verifies the body's length, signature and checksums, refuses a stale
 //!   request, and waits for 9 answers. Each disk writes the rest and the footer, and fsyncs the
 //!   file with its group.
-//! - **Commit.** The gateway waits for 9 answers, and fails if the attempt was overtaken. Each disk
-//!   renames the file into the upload's directory and fsyncs the directory. It reports whether it
-//!   has a higher version with other content.
+//! - **Commit.** The gateway waits for 9 answers. Each disk renames the file into the upload's
+//!   directory and fsyncs the directory. It reports whether it has a higher version with other
+//!   content. The gateway of an attempt that overlaps another then decides which of them to mark.
 //! - **Mark.** The gateway waits for 9 answers. Each disk stores an empty marker file, which says
 //!   that the attempt has won. It refuses if under 9 of the disks that committed are still in the
 //!   same start.
@@ -29,7 +29,7 @@
 //! Two cases need fewer round trips:
 //!
 //! - **The first attempt of a part** has no earlier body to hide. It stages and commits in one
-//!   step, and has no Mark step.
+//!   step, which finishes even if its client leaves, and usually has no Mark step.
 //! - **PutObject** has no Open step either, because no other request knows its upload id.
 //!
 //! A stream that opens after the version was chosen, and finds a version that the first 9 did not
@@ -44,6 +44,7 @@
 
 pub(crate) mod attempt;
 pub(crate) mod body;
+pub(crate) mod commit;
 pub(crate) mod fanout;
 pub(crate) mod records;
 pub(crate) mod request;

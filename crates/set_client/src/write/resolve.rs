@@ -1,24 +1,30 @@
 //! Reads the members' inventories of an upload, for Complete, ListParts and backfill.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::time::Duration;
 
+use barrow_disk::Inventory;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ReadInventory, Record};
-use barrow_protocol::versions::{Resolution, ResolvedPart, resolve_versions};
+use barrow_protocol::versions::{PartListing, Resolution, ResolvedPart, resolve_versions};
 use barrow_types::{
-    Holders, MemberSet, PartNumber, READ_QUORUM, SET_SIZE, SetId, UploadRef, WRITE_QUORUM,
+    Holders, MemberIndex, MemberSet, PartInfo, PartNumber, READ_QUORUM, SET_SIZE, SetId, UploadRef,
+    WRITE_QUORUM,
 };
 use futures::StreamExt;
 use tokio::time::timeout;
 
 use crate::client::SetClient;
+use crate::retry::Retry;
 
 /// How long to wait for another inventory after 9. A member that is left out can cost a rebuild.
 const HEALTHY_MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same when all members that have not answered are slow or failed.
 const UNHEALTHY_MEMBER_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long a listing waits for a part that its members are committing.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct ResolvedParts {
     /// The members whose inventory was read.
@@ -27,6 +33,7 @@ pub struct ResolvedParts {
     pub parts: BTreeMap<PartNumber, ResolvedPart>,
     /// For each other part, the attempt that may or may not have won.
     pub undecided: BTreeMap<PartNumber, ResolvedPart>,
+    abandoned: BTreeSet<PartNumber>,
     set: SetId,
 }
 
@@ -39,33 +46,108 @@ impl ResolvedParts {
         if numbers.into_iter().all(|number| !self.undecided.contains_key(&number)) {
             return Ok(());
         }
-        // Only the inventories of all members are certain to decide a part.
-        let available_count = self.respondents.get_members().len();
-        Err(StoreError::NoQuorum { set: self.set, available_count, required_count: SET_SIZE })
+        Err(describe_missing_inventories(self.set, &self.respondents))
+    }
+
+    /// Removes the parts that lack 8 known shards and provably were never acknowledged. No promise
+    /// covers them, although a silent member could still make them readable.
+    pub fn remove_abandoned_parts(&mut self) {
+        let numbers = take(&mut self.abandoned);
+        self.remove_parts(&numbers);
+    }
+
+    fn remove_parts(&mut self, numbers: &BTreeSet<PartNumber>) {
+        for number in numbers {
+            self.parts.remove(number);
+            self.undecided.remove(number);
+        }
+    }
+}
+
+/// The replies of at least 8 members.
+pub(super) struct Inventories {
+    respondents: Holders,
+    replies: Vec<(MemberIndex, Inventory)>,
+}
+
+impl Inventories {
+    pub fn list_replies(&self) -> Vec<(MemberIndex, &Inventory)> {
+        self.replies.iter().map(|(member, inventory)| (*member, inventory)).collect()
     }
 }
 
 impl SetClient {
-    /// Takes the members' inventories of `upload`, and decides the winning attempt of each part.
+    /// Takes the members' inventories of `upload`, and decides the winning attempt of each part. It
+    /// omits the parts that provably were never acknowledged and cannot be read.
     pub async fn resolve_parts(&self, upload: UploadRef) -> Result<ResolvedParts, StoreError> {
-        let first = self.read_inventories(upload, true).await?;
-        if first.undecided.is_empty() {
-            return Ok(first);
+        let (mut respondents, mut resolution) = self.resolve_inventories(upload, true).await?;
+        if !resolution.undecided.is_empty() {
+            // A part is also undecided for a moment while its members commit. One that the first
+            // inventories showed to be absent is newer than this call, and can stay absent.
+            let first = resolution;
+            (respondents, resolution) = self.resolve_inventories(upload, false).await?;
+            resolution
+                .undecided
+                .retain(|it, _| first.undecided.contains_key(it) || first.winners.contains_key(it));
         }
-        // A part is also undecided for a moment while its members commit. One that the first
-        // inventories showed to be absent is newer than this call, and can stay absent.
-        let mut second = self.read_inventories(upload, false).await?;
-        second
-            .undecided
-            .retain(|it, _| first.undecided.contains_key(it) || first.parts.contains_key(it));
-        Ok(second)
+        let Resolution { winners: parts, undecided, unreadable, abandoned, .. } = resolution;
+        let absent = &abandoned & &unreadable;
+        let mut resolved = ResolvedParts { respondents, parts, undecided, abandoned, set: self.id };
+        resolved.remove_parts(&absent);
+        Ok(resolved)
     }
 
-    async fn read_inventories(
+    /// Returns the parts of `upload` that can be read, in ascending order. Fails if that depends on
+    /// a member that does not answer.
+    pub async fn list_readable_parts(
+        &self,
+        upload: UploadRef,
+    ) -> Result<Vec<PartInfo>, StoreError> {
+        let (mut respondents, mut resolution) = self.resolve_inventories(upload, true).await?;
+        let mut numbers =
+            Vec::from_iter(resolution.winners.keys().chain(resolution.undecided.keys()).copied());
+        let mut retry = Retry::new(&self.environment, "listing the parts", COMMIT_TIMEOUT);
+        let (mut parts, mut may_change) = (BTreeMap::new(), true);
+        loop {
+            for number in take(&mut numbers) {
+                match resolution.list_part(number) {
+                    PartListing::Listed(part) => _ = parts.insert(number, part.clone()),
+                    PartListing::Omitted => {}
+                    PartListing::Unknown(part) => {
+                        may_change |= !part.pending.is_empty();
+                        numbers.push(number);
+                    }
+                }
+            }
+            let cause = describe_missing_inventories(self.id, &respondents);
+            match (numbers.is_empty(), take(&mut may_change)) {
+                (true, _) => return Ok(parts.into_values().collect()),
+                (false, true) => retry.wait_for_next_attempt(cause).await?,
+                (false, false) => return Err(cause),
+            }
+            (respondents, resolution) = self.resolve_inventories(upload, false).await?;
+        }
+    }
+
+    async fn resolve_inventories(
         &self,
         upload: UploadRef,
         skips_late_members: bool,
-    ) -> Result<ResolvedParts, StoreError> {
+    ) -> Result<(Holders, Resolution), StoreError> {
+        let inventories = self.read_inventories(upload, skips_late_members).await?;
+        let mut resolution = resolve_versions(&inventories.list_replies());
+        if !resolution.unsettled.is_empty() {
+            let markers = Record::Markers(take(&mut resolution.unsettled));
+            self.store_record(upload, markers, READ_QUORUM, None).await?;
+        }
+        Ok((inventories.respondents, resolution))
+    }
+
+    pub(super) async fn read_inventories(
+        &self,
+        upload: UploadRef,
+        skips_late_members: bool,
+    ) -> Result<Inventories, StoreError> {
         let mut replies = self.call_members(MemberSet::ALL, &ReadInventory(upload));
         let (mut respondents, mut outstanding) = (Holders::default(), MemberSet::ALL);
         let mut inventories = Vec::new();
@@ -94,11 +176,14 @@ impl SetClient {
                 required_count: READ_QUORUM,
             });
         }
-        let inventories: Vec<_> = inventories.iter().map(|(member, it)| (*member, it)).collect();
-        let Resolution { winners, undecided, unsettled } = resolve_versions(&inventories);
-        if !unsettled.is_empty() {
-            self.store_record(upload, Record::Markers(unsettled), READ_QUORUM, None).await?;
-        }
-        Ok(ResolvedParts { respondents, parts: winners, undecided, set: self.id })
+        Ok(Inventories { respondents, replies: inventories })
+    }
+}
+
+/// Only the inventories of all members are certain to decide a part, once it is written.
+fn describe_missing_inventories(set: SetId, respondents: &Holders) -> StoreError {
+    match respondents.get_members().len() {
+        SET_SIZE => StoreError::Contended,
+        available_count => StoreError::NoQuorum { set, available_count, required_count: SET_SIZE },
     }
 }

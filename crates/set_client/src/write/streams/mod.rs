@@ -8,8 +8,8 @@ use std::time::Duration;
 use barrow_consensus::{StartVector, Tally};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Progress, ShardTarget};
-use barrow_protocol::versions::{PartState, find_highest_other, is_stale};
-use barrow_types::{MemberIndex, MemberSet, PartInfo, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
+use barrow_protocol::versions::{OpeningStates, PartState, find_highest_other};
+use barrow_types::{MemberIndex, MemberSet, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
 
 use crate::health::selection::SetLoad;
 
@@ -54,7 +54,7 @@ pub struct StreamStates {
     reported: MemberSet,
     /// The members that were asked to report their commit a second time.
     reopened: MemberSet,
-    part_states: Vec<(MemberIndex, PartState)>,
+    pub part_states: OpeningStates,
     /// By member, the delay that its shard had ahead of it at the opening.
     delays: [Duration; SET_SIZE],
     is_version_final: bool,
@@ -81,7 +81,7 @@ impl StreamStates {
             commit_replies: Tally::default(),
             reported: MemberSet::EMPTY,
             reopened: MemberSet::EMPTY,
-            part_states: Vec::new(),
+            part_states: OpeningStates::default(),
             delays: Default::default(),
             is_version_final: false,
             has_full_disk: false,
@@ -118,11 +118,6 @@ impl StreamStates {
         self.standby = !self.unfinished;
         self.unfinished = MemberSet::ALL;
         self.standby
-    }
-
-    /// Returns whether `part` would undo a request that was signed later.
-    pub fn is_stale(&self, part: &PartInfo) -> bool {
-        is_stale(part, &self.part_states)
     }
 
     pub fn restart_timeout(&mut self) {
@@ -175,7 +170,7 @@ impl StreamStates {
         }
         self.opened.insert(member);
         self.highest_other = self.highest_other.max(other);
-        self.part_states.push((member, part_state));
+        self.part_states.0.push((member, part_state));
     }
 
     pub fn record_failure(&mut self, member: MemberIndex, is_disk_full: bool) {

@@ -1,0 +1,69 @@
+//! The wait for an attempt's commits, after the command has been queued.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_admission::Permit;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{CommitReceipts, Record, ShardTarget};
+use barrow_protocol::versions::describe_abandonment;
+use barrow_types::{MemberSet, READ_QUORUM};
+use tokio::sync::oneshot;
+
+use super::fanout::Fanout;
+use crate::client::SetClient;
+use crate::retry::Retry;
+
+/// How long a gateway tries to reach the disks with the refusal of a failed attempt.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_mins(5);
+
+pub(super) struct Commit {
+    pub receipts: CommitReceipts,
+    /// The members that still write their shard.
+    pub pending: MemberSet,
+    /// Whether a member had a higher version with other content.
+    pub is_overtaken: bool,
+}
+
+/// Waits for 9 commits, and lets the other streams finish in the background.
+pub(super) async fn finish_commit(mut fanout: Fanout) -> Result<Commit, StoreError> {
+    fanout.wait_for_quorum(|fanout| fanout.states.committed).await?;
+    let (starts, is_overtaken) = (fanout.states.starts.clone(), fanout.states.is_overtaken);
+    let (members, pending) = fanout.release_stragglers().await;
+    Ok(Commit { receipts: CommitReceipts { members, starts }, pending, is_overtaken })
+}
+
+impl SetClient {
+    /// Like [`finish_commit`], but continues under `permit` if the caller is cancelled. A first
+    /// attempt wins by its commits, so one that stopped halfway could win without being readable.
+    pub(super) async fn finish_first_commit(
+        &self,
+        fanout: Fanout,
+        permit: Arc<Permit>,
+    ) -> Result<Commit, StoreError> {
+        let (set, target) = (self.clone(), fanout.states.target);
+        let drain_guard = self.resources.background_writes.subscribe();
+        let (sender, receiver) = oneshot::channel();
+        self.environment.spawn_task(async move {
+            let result = finish_commit(fanout).await;
+            drop((permit, drain_guard));
+            let has_failed = result.is_err();
+            _ = sender.send(result);
+            if has_failed && let Err(error) = set.record_abandonment(target).await {
+                tracing::warn!(%error, part = target.number, "cannot record that a part has failed");
+            }
+        });
+        receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown))
+    }
+
+    async fn record_abandonment(&self, target: ShardTarget) -> Result<(), StoreError> {
+        let mut retry = Retry::new(&self.environment, "storing a refusal", ABANDONMENT_TIMEOUT);
+        loop {
+            let refusal = Record::Refusal(describe_abandonment(target.number, target.version));
+            match self.store_record(target.upload, refusal, READ_QUORUM, None).await {
+                Ok(()) => return Ok(()),
+                Err(cause) => retry.wait_for_next_attempt(cause).await?,
+            }
+        }
+    }
+}
