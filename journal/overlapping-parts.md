@@ -1,0 +1,28 @@
+# Overlapping attempts of one part
+
+## Problem
+
+Without any fault, concurrent pairs got 503 in 15 of 40 cases with clocks 2 s apart, and 500 in 7 of 40 with
+different bodies. Both errors protected a live request from a delayed one: its retry then won.
+
+## Options, compared by reasoning
+
+| Option | Why not |
+|---|---|
+| Acknowledge both, and let the later arrival win | A delayed request silently replaces a retry that is still running |
+| Give the earlier signature a lower version | If the other gateway dies at 6 commits, its unreadable attempt hides an acknowledged one |
+| Wait for the other attempt | A stalled client stalls this one too |
+| Order by the nodes' clocks, or by monotonic ages | A wrong or paused clock would drop an acknowledged body |
+| **Both commit, and then choose which marker to store** | Chosen |
+
+An attempt that has noticed another reads the inventories after its 9 commits. It marks an overlapping attempt that
+was signed later and has won, instead of itself. If only earlier signatures have overtaken it, it marks its own content
+under a higher version. Readers already use any readable attempt with the winner's content, so no format changes.
+
+"Overlapping" must mean above every version that may have won at the opening. Otherwise an acknowledged body loses to its
+predecessor, which the model `part_versions/overlaps.rs` (3 attempts, 77,759 states) shows.
+
+## What remains
+
+- A request that opens after a later signature has won gets one 503, even if it had waited in the queue. Only a clock could prove that overlap.
+- A first attempt is visible from 8 commits on. So ListParts can show B, then A, then B while both run.
