@@ -13,6 +13,7 @@ mod io;
 mod read_only;
 pub mod registers;
 mod report;
+mod retired;
 mod space;
 #[cfg(test)]
 mod tests;

@@ -34,13 +34,16 @@ impl Opening for MaintainedReplica {
 
 /// Describes the disk of `slot`, without any I/O.
 pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> DiskStatus {
-    let name = slot.set.get_member_name(slot.member);
+    let set = slot.get_set();
+    let name = set.get_member_name(slot.member);
     let status = match slot.get_contents() {
         Ok(replica) => describe_open_disk(&replica),
-        Err(ClosedDisk { state, reason }) => DiskStatus::new(name, slot.set.id, state, reason),
+        Err(ClosedDisk { state, reason, .. }) => DiskStatus::new(name, slot.set_id, state, reason),
     };
     DiskStatus {
-        path: slot.set.get_member_directory(slot.member).map(str::to_owned),
+        path: set.get_member_directory(slot.member).map(str::to_owned),
+        is_retired: slot.get_contents().is_err_and(|closed| closed.is_retired),
+        has_retired_data: slot.has_retired_data(),
         has_injected_faults: slot.io.get_faults() != Default::default(),
         ..status
     }

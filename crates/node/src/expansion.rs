@@ -96,7 +96,7 @@ pub(crate) async fn watch_map(node: Arc<Node>) {
     // Nodes start at different sets, so that together they cover all sets sooner.
     for (index, slot) in (cluster.node.0 as usize..).zip(node.slots.iter().cycle()) {
         let other_set = cluster.select_active_set(index);
-        if cluster.refresh_map_from(&slot.set).await.is_err() {
+        if cluster.refresh_map_from(&slot.get_set()).await.is_err() {
             _ = cluster.refresh_map_from(&other_set).await;
         }
         let expansions = cluster.list_expansions();

@@ -31,8 +31,7 @@ impl NodeHandler<ScanIndexes> for Node {
     async fn handle_call(self: &Arc<Self>, call: ScanIndexes) -> Vec<Option<Bytes>> {
         let (selection, disk_timeout) = (&call.selection, call.disk_timeout);
         let scan_disk = |request: DiskScanRequest| async move {
-            let replica =
-                self.find_slot(request.address).ok()?.get_opening().filter(|it| it.is_serving())?;
+            let replica = self.find_opening(request.address).ok().filter(|it| it.is_serving())?;
             let scan =
                 scan_names(replica.disk.get_registers(), selection, request.start, request.limit);
             Some(encode_value(&tokio::time::timeout(disk_timeout, scan).await.ok()?.ok()?))

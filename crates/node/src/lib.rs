@@ -9,6 +9,7 @@ mod expansion;
 mod golden;
 mod handlers;
 mod node;
+mod retirement;
 mod router;
 mod routes;
 mod status;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use barrow_config::ConfigSummary;
-use barrow_disk::Volume;
+use barrow_disk::{DiskError, DiskResult, Volume};
 use barrow_gateway::Gateway;
 use barrow_maintenance::{Administration, MaintainedReplica};
 use barrow_protocol::envelope::{MemberAddress, Rejection, Response};
 use barrow_replica::DiskSlot;
 use barrow_set_client::{Cluster, ClusterOptions};
+use barrow_types::DiskId;
 use parking_lot::Mutex;
 
 pub struct Node {
@@ -43,13 +44,27 @@ impl Node {
         })
     }
 
-    /// Refuses an address that belongs to another node's disk.
+    /// Refuses an address that belongs to another node's disk. It ignores the generation.
     pub(crate) fn find_slot(
         &self,
         address: MemberAddress,
     ) -> Response<&DiskSlot<MaintainedReplica>> {
-        let slot = self.slots.iter().find(|slot| slot.set.get_address(slot.member) == address);
+        let position = (address.set, address.member);
+        let slot = self.slots.iter().find(|slot| (slot.set_id, slot.member) == position);
         slot.map(Arc::as_ref).ok_or(Rejection::WrongNode(address))
+    }
+
+    /// Returns the open disk with `address`, unless it has another generation.
+    pub(crate) fn find_opening(&self, address: MemberAddress) -> Response<Arc<MaintainedReplica>> {
+        let opening = self.find_slot(address)?.get_opening();
+        opening
+            .filter(|it| it.set.generation == address.generation)
+            .ok_or(Rejection::DiskUnavailable)
+    }
+
+    pub(crate) fn find_disk(&self, id: DiskId) -> DiskResult<&DiskSlot<MaintainedReplica>> {
+        let slot = self.slots.iter().find(|slot| slot.id == id).map(Arc::as_ref);
+        slot.ok_or_else(|| DiskError::InvalidArgument(format!("the node has no disk {id:?}")))
     }
 
     /// Returns the disks that are open, also while they catch up.

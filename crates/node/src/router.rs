@@ -101,9 +101,10 @@ fn find_addressee(
     envelope: &Envelope,
     allows_catching_up: bool,
 ) -> Response<Arc<MaintainedReplica>> {
-    let slot = node.find_slot(envelope.address.ok_or(Rejection::Unsupported)?)?;
-    let opening = slot.get_opening().filter(|opening| allows_catching_up || opening.is_serving());
-    opening.ok_or(Rejection::DiskUnavailable)
+    let opening = node.find_opening(envelope.address.ok_or(Rejection::Unsupported)?)?;
+    (allows_catching_up || opening.is_serving())
+        .then_some(opening)
+        .ok_or(Rejection::DiskUnavailable)
 }
 
 #[async_trait]

@@ -67,6 +67,11 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, ResetRead<ReadCopies>>();
     router.add_disk_call::<Replica, RestoreRegisters>();
 
+    router.add_node_call::<ExchangeRetirements>();
+    router.add_node_call::<LockDiskForReset>();
+    router.add_node_call::<RetireDisk>();
+    router.add_node_call::<EraseRetiredData>();
+
     router.add_disk_call::<Replica, RenewLease>();
     router.add_disk_call::<Replica, ListFiles>();
     router.add_disk_call::<Replica, ReadManifest>();

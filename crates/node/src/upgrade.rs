@@ -59,7 +59,7 @@ async fn run_round(cluster: &Cluster) -> Result<(), impl Display> {
     }
 }
 
-/// Keeps the node's version in the label of one disk, so that a stalled disk delays no other.
+/// Keeps the node's version and retirements in the label of one disk, so that a stalled disk delays no other.
 pub(crate) async fn store_cluster_version(
     cluster: Arc<Cluster>,
     slot: Arc<DiskSlot<MaintainedReplica>>,
@@ -69,7 +69,7 @@ pub(crate) async fn store_cluster_version(
         metrics::gauge!("barrow_write_version").set(version.write);
         if let Some(replica) = slot.get_opening() {
             let worker = replica.workers.register_worker("cluster_version");
-            worker.track_run(replica.disk.store_cluster_version(version)).await;
+            worker.track_run(slot.update_label()).await;
         }
         sleep(POLL_INTERVAL).await;
     }

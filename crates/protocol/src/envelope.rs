@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use barrow_disk::{DiskError, DiskReport};
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{MemberIndex, SetId};
+use barrow_types::{MemberIndex, SetGeneration, SetId};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -40,12 +40,37 @@ pub trait StreamCall: Message {
     const METHOD: &str;
 }
 
-/// The disk that a message is meant for. A node executes it only on the disk in that position, so
-/// a sender with a wrong map cannot change another set's data.
+/// The disk that a message is meant for. A node executes it only on the disk in that position and
+/// generation, so a sender with a wrong map or a retired set cannot change another set's data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedAddress", into = "EncodedAddress")]
 pub struct MemberAddress {
     pub set: SetId,
+    pub generation: SetGeneration,
     pub member: MemberIndex,
+}
+
+/// `member` has the generation above its lowest bits, so the addresses of a set that has never been
+/// reset have the bytes of cluster version 2.
+#[derive(Serialize, Deserialize)]
+struct EncodedAddress {
+    set: SetId,
+    member: u64,
+}
+
+const MEMBER_BITS: u32 = 4;
+
+impl From<MemberAddress> for EncodedAddress {
+    fn from(MemberAddress { set, generation, member }: MemberAddress) -> Self {
+        Self { set, member: generation.0 << MEMBER_BITS | member as u64 }
+    }
+}
+
+impl From<EncodedAddress> for MemberAddress {
+    fn from(EncodedAddress { set, member }: EncodedAddress) -> Self {
+        let generation = SetGeneration(member >> MEMBER_BITS);
+        Self { set, generation, member: (member % (1 << MEMBER_BITS)) as MemberIndex }
+    }
 }
 
 /// Why a node did not execute a call.

@@ -1,15 +1,20 @@
 //! Opens one disk, keeps it in service, and reopens it after a failure or a replacement.
 
+mod retirement;
+
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use barrow_disk::{Disk, DiskError, DiskIo, DiskResult, DiskState, Label, Volume, VolumeContents};
 use barrow_placement::ClusterMap;
+use barrow_protocol::messages::ResetAttempt;
 use barrow_set_client::{Cluster, SetClient};
 use barrow_types::encoding::Versioned;
 use barrow_types::version::ClusterVersion;
-use barrow_types::{DiskId, Incarnation, MemberIndex};
+use barrow_types::{DiskId, Incarnation, MemberIndex, SetId};
+use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -26,8 +31,10 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl ClosedDisk {
+    const OPENING: Self = Self { state: DiskState::Opening, reason: None, is_retired: false };
+
     fn new(state: DiskState, reason: impl ToString) -> Self {
-        Self { state, reason: Some(reason.to_string()) }
+        Self { state, reason: Some(reason.to_string()), is_retired: false }
     }
 }
 
@@ -47,6 +54,8 @@ impl From<DiskError> for ClosedDisk {
 pub struct ClosedDisk {
     pub state: DiskState,
     pub reason: Option<String>,
+    /// Whether the disk belongs to a retired generation of its set.
+    pub is_retired: bool,
 }
 
 /// One opening of a disk: its [`Replica`], and whatever else lives as long.
@@ -59,36 +68,58 @@ pub trait Opening: Send + Sync + 'static {
 /// A configured directory, and the disk in it if that is open.
 pub struct DiskSlot<O> {
     pub id: DiskId,
-    pub set: SetClient,
+    pub set_id: SetId,
     pub member: MemberIndex,
     pub io: DiskIo,
     cluster: Arc<Cluster>,
     contents: Mutex<Result<Arc<O>, ClosedDisk>>,
-    /// Held while the disk is opened or formatted.
-    transition: tokio::sync::Mutex<()>,
+    has_retired_data: AtomicBool,
+    /// Held while the disk is opened, formatted or retired, or gets another label.
+    transition: tokio::sync::Mutex<Transition>,
+}
+
+#[derive(Default)]
+struct Transition {
+    /// The latest opening. It retains the directory's lock while the disk is reopened, so that no
+    /// other opener gets it.
+    disk: Option<Disk>,
+    /// The only reset that may retire the disk.
+    reset_attempt: Option<ResetAttempt>,
 }
 
 impl<O: Opening> DiskSlot<O> {
     pub fn new(cluster: Arc<Cluster>, id: DiskId, volume: Volume) -> Self {
-        let (set, member) = cluster.map.locate_disk(id);
+        let (set_id, member) = cluster.map.locate_disk(id);
         Self {
             id,
-            set: cluster.get_set(set),
+            set_id,
             member,
             io: DiskIo::new(volume),
             cluster,
-            contents: Mutex::new(Err(ClosedDisk { state: DiskState::Opening, reason: None })),
+            contents: Mutex::new(Err(ClosedDisk::OPENING)),
+            has_retired_data: AtomicBool::new(false),
             transition: tokio::sync::Mutex::default(),
         }
     }
 
+    /// Returns the latest generation of the disk's set, even if that is pending.
+    pub fn get_set(&self) -> SetClient {
+        self.cluster.get_latest_generation(self.set_id)
+    }
+
+    /// Returns whether the disk keeps files of a retired generation beside its own.
+    pub fn has_retired_data(&self) -> bool {
+        self.has_retired_data.load(Ordering::Relaxed)
+    }
+
     /// Returns the disk if it is open, even while it catches up, and otherwise why it is not.
     pub fn get_contents(&self) -> Result<Arc<O>, ClosedDisk> {
-        self.contents.lock().clone()
+        let opening = self.contents.lock().clone()?;
+        if opening.get_replica().set.is_retired() { Err(ClosedDisk::OPENING) } else { Ok(opening) }
     }
 
     pub fn get_opening(&self) -> Option<Arc<O>> {
-        self.contents.lock().as_ref().ok().cloned()
+        self.get_contents().ok()
     }
 
     pub async fn format_blank_disk(&self, incarnation: Incarnation) -> DiskResult<()> {
@@ -102,22 +133,49 @@ impl<O: Opening> DiskSlot<O> {
         disk.format_blank_disk().await
     }
 
+    /// Durably stores the node's cluster version and retirements in the label of the open disk.
+    pub async fn update_label(&self) -> DiskResult<()> {
+        let _transition = self.transition.lock().await;
+        let retirements = self.cluster.get_retirements();
+        let Some(opening) = self.get_opening() else { return Ok(()) };
+        let version = self.cluster.versions.get_cluster_version();
+        opening.get_replica().disk.update_label(version, retirements).await
+    }
+
+    /// Adopts the retirements in the disk's label, if it has one of this cluster.
+    pub async fn load_retirements(&self) {
+        if let Ok(contents @ VolumeContents::Labelled(_)) = self.io.inspect_volume().await {
+            _ = self.choose_label(contents);
+        }
+    }
+
     /// Keeps the disk in service. It never returns.
-    pub async fn run_life_cycle(&self, create_opening: impl Fn(Disk) -> O) {
-        // Retains the directory's lock while the disk is reopened, so that no other opener gets it.
-        let mut previous_opening = None;
+    pub async fn run_life_cycle(&self, create_opening: impl Fn(Disk, SetClient) -> O) {
+        let worker = self.cluster.workers.register_worker(&format!("open-disk{}", self.id.index));
         loop {
-            let opened = self.open_disk().await.map(|disk| Arc::new(create_opening(disk)));
-            drop(previous_opening.take());
+            let mut transition = self.transition.lock().await;
+            let opened = worker.track_step(self.open_disk()).await;
+            // Status reports why a disk is closed.
+            worker.record_success();
+            transition.disk = opened.as_ref().ok().map(|(disk, _)| disk.clone());
+            let opened = opened.map(|(disk, set)| Arc::new(create_opening(disk, set)));
             self.publish_contents(opened.clone());
+            drop(transition);
             let Ok(opening) = opened else {
                 sleep(MAX_RETRY_DELAY).await;
                 continue;
             };
-            self.publish_contents(Err(serve_disk(&opening).await));
+            let generation = opening.get_replica().set.generation;
+            let mut retirements = self.cluster.subscribe_to_retirements();
+            let retirement =
+                retirements.wait_for(|it| it.get_generation(self.set_id) != generation);
+            self.publish_contents(Err(tokio::select! {
+                biased;
+                () = retirement.map(drop) => ClosedDisk::OPENING,
+                closed = serve_disk(&opening) => closed,
+            }));
             let _transition = self.transition.lock().await;
-            opening.get_replica().disk.close().await;
-            previous_opening = Some(opening);
+            worker.track_step(opening.get_replica().disk.close()).await;
         }
     }
 
@@ -125,50 +183,73 @@ impl<O: Opening> DiskSlot<O> {
         let closed = contents.as_ref().err().cloned();
         let previous = std::mem::replace(&mut *self.contents.lock(), contents);
         if closed != previous.err()
-            && let Some(ClosedDisk { state, reason: Some(reason) }) = closed
+            && let Some(ClosedDisk { state, reason: Some(reason), .. }) = closed
         {
-            let disk = self.set.get_member_name(self.member);
-            let directory = self.set.get_member_directory(self.member);
+            let set = self.get_set();
+            let disk = set.get_member_name(self.member);
+            let directory = set.get_member_directory(self.member);
             tracing::error!(disk, directory, %state, reason, "a disk is out of service");
         }
     }
 
-    async fn open_disk(&self) -> Result<Disk, ClosedDisk> {
-        let _transition = self.transition.lock().await;
-        let Cluster { map, config, environment, .. } = &*self.cluster;
+    /// The caller must hold `transition`.
+    async fn open_disk(&self) -> Result<(Disk, SetClient), ClosedDisk> {
+        let Cluster { environment, versions, .. } = &*self.cluster;
         let contents = self.io.inspect_volume().await?;
-        let mut label = match contents.clone() {
-            VolumeContents::Labelled(label) => match self.find_label_conflict(&label) {
-                Some(conflict) => return Err(ClosedDisk::new(DiskState::Foreign, conflict)),
-                None => label,
-            },
-            VolumeContents::Unknown(reason) => {
-                return Err(ClosedDisk::new(DiskState::Foreign, reason));
+        let mut label = self.choose_label(contents.clone())?;
+        self.detect_retired_data().await?;
+        let set = self.get_set();
+        if label.generation != set.generation {
+            let reason = format!("the disk is from before the reset of set {}", set.id.0);
+            return Err(ClosedDisk {
+                is_retired: true,
+                ..ClosedDisk::new(DiskState::Foreign, reason)
+            });
+        }
+        label.cluster_version = versions.get_cluster_version();
+        label.retirements = self.cluster.get_retirements();
+        Ok((Disk::open(self.io.clone(), environment.clone(), label, &contents).await?, set))
+    }
+
+    async fn detect_retired_data(&self) -> DiskResult<()> {
+        let directories = self.io.list_retired_directories().await?;
+        self.has_retired_data.store(!directories.is_empty(), Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns the stored label, whose version and retirements it adopts, or a new one for a blank
+    /// disk. Fails if `contents` must not be written.
+    fn choose_label(&self, contents: VolumeContents) -> Result<Label, ClosedDisk> {
+        let Cluster { map, config, environment, versions, .. } = &*self.cluster;
+        match contents {
+            VolumeContents::Labelled(label) => {
+                if let Some(conflict) = self.find_label_conflict(&label) {
+                    return Err(ClosedDisk::new(DiskState::Foreign, conflict));
+                }
+                versions
+                    .merge_version(label.cluster_version)
+                    .map_err(|error| ClosedDisk::new(DiskState::Foreign, error))?;
+                self.cluster.adopt_retirements(&label.retirements);
+                Ok(label)
             }
+            VolumeContents::Unknown(reason) => Err(ClosedDisk::new(DiskState::Foreign, reason)),
             VolumeContents::Blank { is_mount_point: false }
                 if config.storage.require_mount_point =>
             {
                 let reason =
                     "the directory is not a mount point, and storage.require_mount_point is true";
-                return Err(ClosedDisk::new(DiskState::Unmounted, reason));
+                Err(ClosedDisk::new(DiskState::Unmounted, reason))
             }
-            VolumeContents::Blank { .. } => {
-                let incarnation = Incarnation(environment.generate_u64());
-                Label {
-                    disk: self.id,
-                    member: self.member,
-                    incarnation,
-                    cluster_map: map.to_bytes(),
-                    cluster_version: ClusterVersion::OLDEST,
-                }
-            }
-        };
-        let versions = &self.cluster.versions;
-        versions
-            .merge_version(label.cluster_version)
-            .map_err(|error| ClosedDisk::new(DiskState::Foreign, error))?;
-        label.cluster_version = versions.get_cluster_version();
-        Ok(Disk::open(self.io.clone(), environment.clone(), label, &contents).await?)
+            VolumeContents::Blank { .. } => Ok(Label {
+                disk: self.id,
+                member: self.member,
+                incarnation: Incarnation(environment.generate_u64()),
+                cluster_map: map.to_bytes(),
+                cluster_version: ClusterVersion::OLDEST,
+                generation: self.get_set().generation,
+                retirements: self.cluster.get_retirements(),
+            }),
+        }
     }
 
     fn find_label_conflict(&self, label: &Label) -> Option<String> {
@@ -205,7 +286,7 @@ async fn serve_disk(opening: &Arc<impl Opening>) -> ClosedDisk {
         biased;
         never = run_probes(replica) => match never {},
         error = wait_for_failure(&replica.disk) => error.into(),
-        () = replica.disk.wait_until_closed() => ClosedDisk { state: DiskState::Opening, reason: None },
+        () = replica.disk.wait_until_closed() => ClosedDisk::OPENING,
     }
 }
 

@@ -11,6 +11,7 @@ mod checksum;
 mod cluster;
 pub mod coverage;
 pub mod encoding;
+mod generation;
 mod key;
 mod limit;
 mod lock;
@@ -27,6 +28,7 @@ pub use cluster::{
     ClusterId, DiskId, Incarnation, MemberIndex, MemberSet, NodeId, READ_QUORUM, SET_SIZE, SetId,
     WRITE_QUORUM,
 };
+pub use generation::{Retirements, SetGeneration, Successor};
 pub use key::{InvalidUploadId, ObjectKey, RegisterId, UploadId, UploadRef};
 pub use limit::{Limit, shrink_limits};
 pub use lock::{ObjectLock, Retention, RetentionMode};

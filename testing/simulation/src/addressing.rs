@@ -18,7 +18,8 @@ use crate::world::World;
 pub async fn check_addressing(world: &World, node: NodeId) -> Result<()> {
     for set in 0..=world.sets.len() {
         for member in 0..=SET_SIZE {
-            let address = MemberAddress { set: SetId(set as u32), member };
+            let address =
+                MemberAddress { set: SetId(set as u32), generation: Default::default(), member };
             let disk = world.sets.get(set).and_then(|set| set.disks.get(member));
             let own_index = disk.filter(|disk| disk.node == node).map(|disk| disk.index);
             check_address(world, node, address, own_index)

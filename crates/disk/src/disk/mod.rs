@@ -15,7 +15,6 @@ use std::time::Duration;
 use barrow_runtime::Environment;
 use barrow_types::Incarnation;
 use barrow_types::encoding::Versioned;
-use barrow_types::version::ClusterVersion;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -50,9 +49,9 @@ pub struct Disk(pub(crate) Arc<OpenDisk>);
 pub(crate) struct OpenDisk {
     pub io: DiskIo,
     pub environment: Environment,
-    /// As it was at the opening. `cluster_version` can have risen since.
+    /// As it was at the opening. `stored_label` has the later changes.
     pub label: Label,
-    pub cluster_version: Mutex<ClusterVersion>,
+    pub stored_label: Mutex<Label>,
     probes: Probes,
     pub space: Arc<SpaceAccount>,
     pub uploads: Uploads,
@@ -102,7 +101,7 @@ impl Disk {
             registers: Registers::open(io.clone(), environment.clone(), space.clone()).await?,
             io,
             environment,
-            cluster_version: Mutex::new(label.cluster_version),
+            stored_label: Mutex::new(label.clone()),
             label,
             probes: Probes::default(),
             space,
@@ -250,7 +249,7 @@ impl Disk {
         .await
     }
 
-    pub(crate) fn check_open(&self) -> DiskResult<()> {
+    pub fn check_open(&self) -> DiskResult<()> {
         let is_closed = self.0.closed.is_cancelled();
         if is_closed { Err(DiskError::NotServing(DiskState::Failed)) } else { Ok(()) }
     }

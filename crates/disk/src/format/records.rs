@@ -2,12 +2,15 @@
 //! its CRC and a magic number, so that it can be found and checked from the end of a file.
 
 pub(crate) mod v1;
+mod v2;
 
 use barrow_buffer::ALIGNMENT;
 use barrow_erasure::PartLayout;
-use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
+use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
 use barrow_types::version::ClusterVersion;
-use barrow_types::{DiskId, Incarnation, MemberIndex, PartInfo, Timestamp, UploadRef};
+use barrow_types::{
+    DiskId, Incarnation, MemberIndex, PartInfo, Retirements, SetGeneration, Timestamp, UploadRef,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -26,14 +29,26 @@ pub struct Label {
     /// The encoded cluster map, which includes the cluster id.
     pub cluster_map: Bytes,
     pub cluster_version: ClusterVersion,
+    /// The generation of the set whose member the disk is.
+    pub generation: SetGeneration,
+    /// Those of all sets, as far as the disk's node knew them.
+    pub retirements: Retirements,
 }
 
 impl Versioned for Label {
     const FORMAT_NAME: &str = "disk label";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
+
+    fn to_bytes(&self) -> Bytes {
+        if !self.retirements.is_empty() || self.generation != SetGeneration::FIRST {
+            return encode_value(&(Self::FORMAT_VERSION, self));
+        }
+        let Self { disk, member, incarnation, cluster_map, cluster_version, .. } = self.clone();
+        v2::Label { disk, member, incarnation, cluster_map, cluster_version }.to_bytes()
+    }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
-        migrate_from::<v1::Label, _>(bytes)
+        migrate_from::<v2::Label, _>(bytes)
     }
 }
 

@@ -109,6 +109,8 @@ pub struct Fixture {
 pub fn create_label() -> Label {
     let disk = DiskId { node: NodeId(0), index: 0 };
     Label {
+        generation: Default::default(),
+        retirements: Default::default(),
         disk,
         member: MEMBER,
         incarnation: Incarnation(5),

@@ -224,7 +224,7 @@ async fn disk_without_a_free_block_migrates_its_label_and_votes() {
 async fn cluster_version_is_stored_in_the_label() {
     let fixture = Fixture::new().await;
     let cluster_version = ClusterVersion { required: 4, write: 3 };
-    fixture.disk.store_cluster_version(cluster_version).await.unwrap();
+    fixture.disk.update_label(cluster_version, Default::default()).await.unwrap();
     assert_eq!(fixture.disk.get_cluster_version(), Some(cluster_version));
     let expected = VolumeContents::Labelled(Label { cluster_version, ..create_label() });
     assert_eq!(fixture.io.inspect_volume().await, Ok(expected));

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use barrow_placement::ExpansionNumber;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::ExpansionRecord;
-use barrow_types::RegisterId;
+use barrow_protocol::records::{ExpansionRecord, RETIREMENTS_REGISTER};
+use barrow_types::{RegisterId, Retirements};
 
 use super::ClusterRecord;
 use crate::state::Gateway;
@@ -32,5 +32,31 @@ impl ClusterRecord for ExpansionRecord {
 
     fn adopt_record(&self, gateway: &Gateway, &number: &ExpansionNumber) -> Result<(), StoreError> {
         gateway.cluster.adopt_expansion(number, self)
+    }
+}
+
+impl ClusterRecord for Retirements {
+    type Name = ();
+    type Copy = Self;
+
+    fn list_names(_: &Gateway, _: BTreeSet<String>) -> BTreeSet<()> {
+        [()].into()
+    }
+
+    fn get_register_id((): &()) -> RegisterId {
+        RETIREMENTS_REGISTER
+    }
+
+    fn merge_record(&mut self, other: &Self) {
+        self.merge_retirements(other);
+    }
+
+    fn get_known_record(gateway: &Gateway, (): &()) -> Self {
+        gateway.cluster.get_retirements()
+    }
+
+    fn adopt_record(&self, gateway: &Gateway, (): &()) -> Result<(), StoreError> {
+        gateway.cluster.adopt_retirements(self);
+        Ok(())
     }
 }

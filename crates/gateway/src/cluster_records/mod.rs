@@ -23,7 +23,7 @@ use std::marker::PhantomData;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketRecord, ExpansionRecord, RegisterRecord, RevocationRecord};
-use barrow_types::RegisterId;
+use barrow_types::{RegisterId, Retirements};
 
 pub use self::disks::{MemberDisk, RecordDisk};
 use self::joining::JoinableKind;
@@ -33,6 +33,7 @@ use crate::state::Gateway;
 /// Every implementation of [`ClusterRecord`], in the order in which they are copied.
 const KINDS: &[&dyn RecordKind] = &[
     &PhantomData::<ExpansionRecord>,
+    &PhantomData::<Retirements>,
     &PhantomData::<RevocationRecord>,
     &PhantomData::<BucketRecord>,
 ];

@@ -15,12 +15,12 @@ use barrow_protocol::envelope::{
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
     BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, ExpansionRecord, KeyRecord,
-    KeyRecordV2, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, VersionRecord,
-    encode_record,
+    KeyRecordV2, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord,
+    VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
-use barrow_types::{Manifest, RegisterId, SetId, UploadRef};
+use barrow_types::{Manifest, RegisterId, Retirements, SetGeneration, SetId, UploadRef};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
@@ -29,7 +29,8 @@ use self::sampler::create_samples;
 use crate::router::RouteTable;
 use crate::routes::add_routes;
 
-const ADDRESS: Option<MemberAddress> = Some(MemberAddress { set: SetId(1), member: 2 });
+const ADDRESS: Option<MemberAddress> =
+    Some(MemberAddress { set: SetId(1), generation: SetGeneration::FIRST, member: 2 });
 
 /// The digest of each format, by name.
 #[derive(Default)]
@@ -123,6 +124,7 @@ fn formats_match_the_golden_file() {
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<KeyRecord>();
     digests.add_released_register::<KeyRecordV2, KeyRecord>();
+    digests.add_register::<Retirements>();
     digests.add_register::<RevocationRecord>();
     digests.add_register::<VersionRecord>();
 
@@ -130,6 +132,7 @@ fn formats_match_the_golden_file() {
     digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));
     digests.add_register_id("expansion", |&number| ExpansionRecord::get_register_id(number));
     digests.add_register_id("key", RegisterId::for_key);
+    digests.add_register_id("retirements", |()| RETIREMENTS_REGISTER);
     digests.add_register_id("revocations", |()| REVOCATIONS_REGISTER);
     digests.add_register_id("version", |upload: &UploadRef| upload.get_version_register());
 

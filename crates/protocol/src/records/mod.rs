@@ -12,6 +12,7 @@ mod key;
 mod receipts;
 mod register;
 mod releases;
+mod retirements;
 mod revocations;
 mod summary;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub use key::*;
 pub use receipts::*;
 pub use register::*;
 pub use releases::*;
+pub use retirements::*;
 pub use revocations::*;
 pub use summary::*;
 pub use version::*;

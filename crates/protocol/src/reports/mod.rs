@@ -142,6 +142,12 @@ pub struct DiskStatus {
     /// Whether the disk has yet to compare all of its files with its records.
     #[serde(default)]
     pub is_unchecked: bool,
+    /// Whether the disk is refused because it is from before a reset of its set.
+    #[serde(default)]
+    pub is_retired: bool,
+    /// Whether the disk keeps files from before a reset of its set.
+    #[serde(default)]
+    pub has_retired_data: bool,
     pub total_bytes: u64,
     pub available_bytes: u64,
     pub backlog_bytes: u64,
@@ -170,6 +176,8 @@ impl DiskStatus {
             lagging_registers: 0,
             is_behind: false,
             is_unchecked: false,
+            is_retired: false,
+            has_retired_data: false,
             total_bytes: 0,
             available_bytes: 0,
             backlog_bytes: 0,

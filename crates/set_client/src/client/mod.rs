@@ -5,6 +5,7 @@ pub(crate) mod observations;
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use barrow_config::StoreConfig;
 use barrow_disk::DiskReport;
@@ -15,7 +16,7 @@ use barrow_protocol::envelope::{
 use barrow_protocol::messages::Ping;
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
-use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetId};
+use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetGeneration, SetId};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -36,6 +37,8 @@ pub struct SetClient(Arc<SetState>);
 /// What the handles to one set share.
 pub struct SetState {
     pub id: SetId,
+    pub generation: SetGeneration,
+    is_retired: AtomicBool,
     /// By member.
     pub disks: [DiskId; SET_SIZE],
     pub environment: Environment,
@@ -76,6 +79,7 @@ impl SetClient {
 
     pub fn new(
         id: SetId,
+        generation: SetGeneration,
         map: &ClusterMap,
         environment: Environment,
         config: Arc<StoreConfig>,
@@ -87,6 +91,8 @@ impl SetClient {
         let observations = Mutex::default();
         Self(Arc::new(SetState {
             id,
+            generation,
+            is_retired: AtomicBool::new(false),
             disks,
             environment,
             config,
@@ -117,8 +123,19 @@ impl SetClient {
         self.nodes.transport.protects_payloads()
     }
 
+    /// Returns whether this node has learned of a later generation of the set.
+    pub fn is_retired(&self) -> bool {
+        self.is_retired.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn mark_retired(&self) {
+        self.is_retired.store(true, Ordering::SeqCst);
+    }
+
+    /// Once the set is retired, no disk has this address, even on a node that does not know it yet.
     pub fn get_address(&self, member: MemberIndex) -> MemberAddress {
-        MemberAddress { set: self.id, member }
+        let generation = if self.is_retired() { SetGeneration::INVALID } else { self.generation };
+        MemberAddress { set: self.id, generation, member }
     }
 
     /// Returns the disk id that operators see, such as `store7/disk3`.
@@ -151,22 +168,6 @@ impl SetClient {
             });
             result.inspect_err(|error| set.record_disk_error(member, error))
         }
-    }
-
-    /// Calls `candidates` in turn, the healthy ones first, until one replies.
-    pub async fn call_first_member<C: DiskCall>(
-        &self,
-        candidates: MemberSet,
-        call: &C,
-    ) -> Option<C::Reply> {
-        let health = self.get_health();
-        let preferred = candidates - health.slow - health.failed;
-        for member in preferred.iter().chain((candidates - preferred).iter()) {
-            if let Ok(reply) = self.call_member(member, call).await {
-                return Some(reply.value);
-            }
-        }
-        None
     }
 
     /// Sends the same call to `members`.

@@ -3,7 +3,7 @@
 //! A new set takes keys only after every set has committed its expansion. A read of any one set
 //! therefore finds every set that had a key when the read started.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use barrow_placement::{ClusterMap, ExpansionNumber};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ExpansionPhase, ExpansionRecord};
 use barrow_rpc::NodeAddress;
-use barrow_types::{READ_QUORUM, RegisterId, SetId};
+use barrow_types::{READ_QUORUM, RegisterId, SetGeneration, SetId};
 
 use super::Cluster;
 use super::search::ANY_SET_TIMEOUT;
@@ -20,10 +20,15 @@ use crate::client::SetClient;
 const REPORT_REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What this node has learned of the map.
+#[derive(Clone)]
 pub(super) struct View {
     pub map: Arc<ClusterMap>,
     /// By set id.
     pub sets: Vec<SetClient>,
+    /// The sets of the configured map, by id. They count only once `sets` has them too.
+    pub configured_sets: Vec<SetClient>,
+    /// The latest generation of each set that has been reset.
+    pub successors: BTreeMap<SetId, SetClient>,
     pub active_set_count: usize,
     /// In the order of their numbers. All are active, except that the last may be only listed.
     pub expansions: Vec<ExpansionRecord>,
@@ -49,9 +54,8 @@ impl Cluster {
     /// Returns the sets of the view, and the configured ones that it lacks. After a restart, those
     /// may be the only ones to answer.
     pub fn list_possible_sets(&self) -> Vec<SetClient> {
-        let mut sets = self.list_sets();
-        sets.extend(self.configured_sets.iter().skip(sets.len()).cloned());
-        sets
+        let View { sets, configured_sets, .. } = &*self.view.read();
+        sets.iter().chain(configured_sets.iter().skip(sets.len())).cloned().collect()
     }
 
     /// Like [`Self::refresh_map`], but asks only `set`.
@@ -159,18 +163,35 @@ impl Cluster {
         }
         view.active_set_count = view.sets.len();
         for id in map.list_sets().skip(view.sets.len()) {
-            let configured = self.configured_sets.get(id.0 as usize).cloned();
-            view.sets.push(configured.unwrap_or_else(|| self.create_set_client(&map, id)));
+            let configured = view.configured_sets.get(id.0 as usize).cloned();
+            view.sets.push(
+                configured
+                    .unwrap_or_else(|| self.create_set_client(&map, id, SetGeneration::FIRST)),
+            );
         }
         tracing::info!(epoch = map.epoch, set_count = view.sets.len(), "adopted a later map");
         view.map = Arc::new(map);
         view.expansions.push(record.clone());
+        self.replace_retired_clients(view);
         Ok(())
     }
 
-    fn create_set_client(&self, map: &ClusterMap, id: SetId) -> SetClient {
+    pub(super) fn create_set_client(
+        &self,
+        map: &ClusterMap,
+        id: SetId,
+        generation: SetGeneration,
+    ) -> SetClient {
         let (environment, config) = (self.environment.clone(), self.config.clone());
-        SetClient::new(id, map, environment, config, self.nodes.clone(), self.resources.clone())
+        SetClient::new(
+            id,
+            generation,
+            map,
+            environment,
+            config,
+            self.nodes.clone(),
+            self.resources.clone(),
+        )
     }
 
     /// Records that this node's configuration contradicts a disk or the cluster.

@@ -2,6 +2,7 @@
 
 mod growth;
 pub(crate) mod isolation;
+mod retirement;
 mod search;
 mod shared_read;
 mod upgrade;
@@ -14,10 +15,10 @@ use barrow_protocol::envelope::NodeCall;
 use barrow_rpc::Transport;
 use barrow_runtime::Environment;
 use barrow_types::version::NodeVersions;
-use barrow_types::{DiskId, NodeId, SetId};
+use barrow_types::{DiskId, NodeId, Retirements, SetGeneration, SetId};
 use futures::future::join_all;
 use parking_lot::RwLock;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 
 use self::growth::View;
 pub use self::shared_read::SharedRead;
@@ -49,9 +50,9 @@ pub struct Cluster {
     pub workers: Workers,
     nodes: NodeClient,
     resources: Arc<Resources>,
-    /// The sets of `map`, by id. They count only once the view has them too.
-    configured_sets: Vec<SetClient>,
     view: RwLock<View>,
+    /// Changes only while `view` is locked.
+    retirements: watch::Sender<Retirements>,
     map_read: SharedRead,
     layout_conflict: SetOnce<String>,
 }
@@ -65,14 +66,30 @@ impl Cluster {
         let config = Arc::new(config);
         let create_client = |id| {
             let (environment, config) = (environment.clone(), config.clone());
-            SetClient::new(id, &map, environment, config, nodes.clone(), resources.clone())
+            SetClient::new(
+                id,
+                SetGeneration::FIRST,
+                &map,
+                environment,
+                config,
+                nodes.clone(),
+                resources.clone(),
+            )
         };
         let configured_sets: Vec<_> = map.list_sets().map(create_client).collect();
         let initial_map = Arc::new(map.get_initial_map());
         let active_set_count = initial_map.list_sets().len();
         let sets = configured_sets[..active_set_count].to_vec();
         let (expansions, confirmed_sets) = (Vec::new(), initial_map.list_sets().collect());
-        let view = View { map: initial_map, sets, active_set_count, expansions, confirmed_sets };
+        let view = View {
+            map: initial_map,
+            sets,
+            configured_sets,
+            successors: Default::default(),
+            active_set_count,
+            expansions,
+            confirmed_sets,
+        };
         Self {
             node,
             map,
@@ -82,8 +99,8 @@ impl Cluster {
             workers: Workers::default(),
             nodes,
             resources,
-            configured_sets,
             view: RwLock::new(view),
+            retirements: watch::Sender::default(),
             map_read: SharedRead::default(),
             layout_conflict: SetOnce::new(),
         }
@@ -103,7 +120,7 @@ impl Cluster {
     /// Panics unless `id` comes from the latest map or from the configured one. The latest lacks an
     /// added node's own sets until their expansion is listed, and again after each start.
     pub fn get_set(&self, id: SetId) -> SetClient {
-        self.find_set(id).unwrap_or_else(|| self.configured_sets[id.0 as usize].clone())
+        self.find_set(id).unwrap_or_else(|| self.view.read().configured_sets[id.0 as usize].clone())
     }
 
     pub fn list_sets(&self) -> Vec<SetClient> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use barrow_consensus::Ballot;
 use barrow_runtime::Environment;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(1);
@@ -11,25 +12,49 @@ const MAX_BACKOFF_WINDOW: Duration = Duration::from_secs(2);
 /// A proposer that has sent its change must retry before the outcome leaves the register's log.
 const MAX_ROUNDS_WITH_SENT_CHANGE: u32 = 32;
 
+/// The logical clock from which all proposers of a node take their ballots.
+///
+/// It jumps to each counter that a rejection reports, and gains 1 per millisecond of monotonic time.
+/// The clocks of all nodes thus converge, so that the first ballot is usually high enough.
+pub struct BallotClock {
+    /// The highest counter that was used or reported, and when.
+    highest_counter: Mutex<(u64, Instant)>,
+}
+
+impl Default for BallotClock {
+    fn default() -> Self {
+        Self { highest_counter: Mutex::new((0, Instant::now())) }
+    }
+}
+
+impl BallotClock {
+    /// Returns the clock's value, after raising it to at least `minimum`.
+    fn advance_counter(&self, minimum: u64) -> u64 {
+        let mut highest_counter = self.highest_counter.lock();
+        let counter = highest_counter.0 + highest_counter.1.elapsed().as_millis() as u64;
+        if minimum > counter {
+            *highest_counter = (minimum, Instant::now());
+        }
+        counter.max(minimum)
+    }
+}
+
 pub struct Contention<'a> {
     environment: &'a Environment,
-    /// The highest ballot counter that was used or reported, and when.
-    highest_counter: (u64, Instant),
+    clock: &'a BallotClock,
+    /// The counter of this operation's previous ballot.
+    last_counter: u64,
     preemption_count: u32,
 }
 
 impl<'a> Contention<'a> {
-    pub fn new(environment: &'a Environment) -> Self {
-        Self { environment, highest_counter: (0, Instant::now()), preemption_count: 0 }
+    pub fn new(environment: &'a Environment, clock: &'a BallotClock) -> Self {
+        Self { environment, clock, last_counter: 0, preemption_count: 0 }
     }
 
-    /// Counters follow the wall clock in milliseconds, so the first ballot is usually high enough.
-    /// A reported counter is advanced by the time since, because a competitor whose clock is ahead
-    /// would otherwise be ahead again after every backoff.
     pub(crate) fn choose_ballot(&mut self) -> Ballot {
-        let counter = self.estimate_counter().max(self.environment.get_unix_time_ms()) + 1;
-        self.highest_counter = (counter, Instant::now());
-        Ballot::new(counter, self.environment.generate_u64())
+        self.last_counter = self.clock.advance_counter(self.last_counter) + 1;
+        Ballot::new(self.last_counter, self.environment.generate_u64())
     }
 
     /// Returns how long to wait: one round for the competitor to finish, plus a random time whose
@@ -40,17 +65,12 @@ impl<'a> Contention<'a> {
         round_duration: Duration,
         has_sent_change: bool,
     ) -> Duration {
-        self.highest_counter = (self.estimate_counter().max(promised.counter), Instant::now());
+        self.clock.advance_counter(promised.counter);
         self.preemption_count += 1;
         let round_duration = round_duration.clamp(MIN_ROUND_DURATION, MAX_BACKOFF_WINDOW);
         let round_limit = if has_sent_change { MAX_ROUNDS_WITH_SENT_CHANGE } else { u32::MAX };
         let round_count = 2u32.saturating_pow(self.preemption_count + 1).min(round_limit);
         let window = round_duration.saturating_mul(round_count);
         round_duration + self.environment.generate_jitter(window.min(MAX_BACKOFF_WINDOW))
-    }
-
-    fn estimate_counter(&self) -> u64 {
-        let (counter, time) = self.highest_counter;
-        counter + time.elapsed().as_millis() as u64
     }
 }

@@ -83,7 +83,8 @@ impl SetClient {
             (payload, results.len() - 1)
         };
         let deadline = Instant::now() + OPERATION_TIMEOUT;
-        let lock = self.resources.locks.acquire_lock((self.id, id), deadline).await?;
+        let lock =
+            self.resources.locks.acquire_lock((self.id, self.generation, id), deadline).await?;
         // Only a prepare phase learns of starts before anything is sent. A member that has missed
         // one would accept an outdated result, and the next round would have to adopt it.
         let previous = lock.take_committed_round().filter(|_| fence.is_none());
@@ -102,7 +103,8 @@ impl SetClient {
             }
             sleep(Duration::from_millis(delay_ms)).await;
         }
-        let _lock = self.resources.locks.acquire_lock((self.id, id), deadline).await?;
+        let _lock =
+            self.resources.locks.acquire_lock((self.id, self.generation, id), deadline).await?;
         // The previous holder of the lock has probably settled the register.
         if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
             return Ok(payload);
@@ -124,7 +126,7 @@ impl SetClient {
         change: &mut PayloadChange<'_>,
     ) -> Result<Commit<Payload, RunIndex>, StoreError> {
         let mut proposer = Proposer::new(quorum);
-        let mut contention = Contention::new(&self.environment);
+        let mut contention = Contention::new(&self.environment, &self.resources.ballot_clock);
         let error = loop {
             let round_start = Instant::now();
             let round = async {

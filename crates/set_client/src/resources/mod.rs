@@ -17,9 +17,11 @@ use self::manifest_cache::ManifestCache;
 use self::proposer_locks::ProposerLocks;
 use self::read_budget::ReadBudget;
 use self::straggler_budget::StragglerBudget;
+use crate::register::contention::BallotClock;
 
 pub struct Resources {
     pub locks: ProposerLocks,
+    pub ballot_clock: BallotClock,
     pub budget: StragglerBudget,
     /// Each part whose stragglers outlive its request holds a receiver.
     pub background_writes: watch::Sender<()>,
@@ -35,6 +37,7 @@ impl Resources {
     pub fn new(config: &StoreConfig) -> Self {
         Self {
             locks: ProposerLocks::default(),
+            ballot_clock: BallotClock::default(),
             budget: StragglerBudget::new(config.write.straggler_budget.as_u64()),
             background_writes: watch::Sender::new(()),
             manifests: Mutex::default(),

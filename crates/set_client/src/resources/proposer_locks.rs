@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use barrow_consensus::Proposal;
 use barrow_protocol::StoreError;
-use barrow_types::{RegisterId, SetId};
+use barrow_types::{RegisterId, SetGeneration, SetId};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout_at};
@@ -18,8 +18,8 @@ const ROUND_LIFETIME: Duration = Duration::from_secs(1);
 /// Bytes of saved rounds per generation.
 const GENERATION_SIZE: usize = 1 << 20;
 
-/// Several sets may have a register of the same id, each with its own value and ballots.
-type LockId = (SetId, RegisterId);
+/// Several sets and generations may have a register of the same id, each with its own value and ballots.
+type LockId = (SetId, SetGeneration, RegisterId);
 
 #[derive(Default)]
 pub struct ProposerLocks {
@@ -105,7 +105,10 @@ mod tests {
 
     #[tokio::test]
     async fn round_is_continued_once_and_queues_are_removed() {
-        let (locks, id) = (ProposerLocks::default(), (SetId(0), RegisterId::for_bucket("masters")));
+        let (locks, id) = (
+            ProposerLocks::default(),
+            (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters")),
+        );
         let lock = locks.acquire_lock(id, Instant::now()).await.unwrap();
         let second = locks.acquire_lock(id, Instant::now()).await;
         assert_eq!(second.err(), Some(StoreError::Contended));
@@ -118,11 +121,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn register_of_another_set_has_its_own_lock_and_round() {
+    async fn register_of_another_set_or_generation_has_its_own_lock_and_round() {
         let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
-        let lock = locks.acquire_lock((SetId(0), id), Instant::now()).await.unwrap();
+        let lock =
+            locks.acquire_lock((SetId(0), SetGeneration::FIRST, id), Instant::now()).await.unwrap();
         lock.save_committed_round(Proposal::default());
-        let other = locks.acquire_lock((SetId(1), id), Instant::now()).await.unwrap();
-        assert_eq!(other.take_committed_round(), None);
+        for other_id in [(SetId(1), SetGeneration::FIRST, id), (SetId(0), SetGeneration(1), id)] {
+            let other = locks.acquire_lock(other_id, Instant::now()).await.unwrap();
+            assert_eq!(other.take_committed_round(), None);
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! The label decides which programs open the disk. It is therefore durable in a new version before
 //! any other file is written in that version.
 
+use barrow_types::Retirements;
 use barrow_types::version::ClusterVersion;
 
 use crate::files::read_record_file;
@@ -13,7 +14,8 @@ use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 impl Label {
     /// Returns whether `other` labels the same disk, possibly with another map or cluster version.
     pub(crate) fn has_same_identity(&self, other: &Self) -> bool {
-        (self.disk, self.member, self.incarnation) == (other.disk, other.member, other.incarnation)
+        let get_identity = |it: &Self| (it.disk, it.member, it.incarnation, it.generation);
+        get_identity(self) == get_identity(other)
     }
 }
 
@@ -50,18 +52,23 @@ pub(super) fn update_label_at_opening(
 impl Disk {
     /// Returns the version in the stored label, or `None` if the disk has no label yet.
     pub fn get_cluster_version(&self) -> Option<ClusterVersion> {
-        self.is_labelled().then(|| *self.0.cluster_version.lock())
+        self.is_labelled().then(|| self.0.stored_label.lock().cluster_version)
     }
 
-    /// Durably stores `version` in the label, if the disk has one. Calls must not overlap.
-    pub async fn store_cluster_version(&self, version: ClusterVersion) -> DiskResult<()> {
-        if self.get_cluster_version().is_none_or(|stored| stored == version) {
+    /// Durably stores both values in the label, if the disk has one. Calls must not overlap.
+    pub async fn update_label(
+        &self,
+        cluster_version: ClusterVersion,
+        retirements: Retirements,
+    ) -> DiskResult<()> {
+        let label = Label { cluster_version, retirements, ..self.0.label.clone() };
+        if !self.is_labelled() || *self.0.stored_label.lock() == label {
             return Ok(());
         }
         self.run_job(IoClass::Metadata, move |disk, file_system| {
             disk.check_token(file_system)?;
-            update_label(file_system, &Label { cluster_version: version, ..disk.0.label.clone() })?;
-            *disk.0.cluster_version.lock() = version;
+            update_label(file_system, &label)?;
+            *disk.0.stored_label.lock() = label;
             Ok(())
         })
         .await

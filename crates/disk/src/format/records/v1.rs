@@ -20,7 +20,7 @@ impl Versioned for Label {
     const FORMAT_VERSION: u8 = 1;
 }
 
-impl From<Label> for super::Label {
+impl From<Label> for super::v2::Label {
     fn from(Label { disk, member, incarnation, cluster_map }: Label) -> Self {
         Self { disk, member, incarnation, cluster_map, cluster_version: ClusterVersion::OLDEST }
     }

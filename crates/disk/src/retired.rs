@@ -1,0 +1,125 @@
+//! The files that a disk keeps of retired generations of its set.
+//!
+//! Each subdirectory of `retired/` has the layout of a disk. Only salvage reads it, and only
+//! [`DiskIo::erase_retired_directory`] changes it.
+
+use std::io::{self, ErrorKind};
+
+use crate::disk::opening::lock_volume;
+use crate::files::{create_if_missing, ignore_error, remove_if_present};
+use crate::format::{
+    ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, DATABASE_PATH, LABEL_FILE, Label, RETIRED_DIRECTORY,
+    SCRUB_FILE, TOKEN_PREFIX, UPLOADS_DIRECTORY, encode_sealed,
+};
+use crate::{DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
+
+impl DiskIo {
+    /// Moves the label, registers and uploads of a closed disk to `retired/`, which leaves the disk
+    /// blank. `label` describes them if the disk has none. A repeated call finishes an interrupted one.
+    pub async fn retire_contents(&self, label: Label) -> DiskResult<()> {
+        self.run_job(IoClass::Metadata, move |file_system| {
+            let _root_lock = lock_volume(file_system)?;
+            Ok(retire_contents(file_system, &label)?)
+        })
+        .await
+    }
+
+    /// Returns the paths of the subdirectories of `retired/`.
+    pub async fn list_retired_directories(&self) -> DiskResult<Vec<String>> {
+        self.list_paths(RETIRED_DIRECTORY.into()).await
+    }
+
+    /// Deletes a `directory` of [`Self::list_retired_directories`], in jobs that yield to clients.
+    /// The label is deleted last, so that an interrupted call can be repeated.
+    pub async fn erase_retired_directory(&self, directory: String) -> DiskResult<()> {
+        let uploads = format!("{directory}/{UPLOADS_DIRECTORY}");
+        for prefix in self.list_paths(uploads.clone()).await? {
+            for upload in self.list_paths(prefix.clone()).await? {
+                self.erase_directory(upload).await?;
+            }
+            self.erase_directory(prefix).await?;
+        }
+        self.erase_directory(uploads).await?;
+        self.erase_directory(directory).await
+    }
+
+    async fn list_paths(&self, directory: String) -> DiskResult<Vec<String>> {
+        self.run_job(IoClass::Metadata, move |file_system| {
+            let names = list_names(file_system, &directory)?;
+            Ok(names.iter().map(|name| format!("{directory}/{name}")).collect())
+        })
+        .await
+    }
+
+    /// `directory` must have no subdirectory.
+    async fn erase_directory(&self, directory: String) -> DiskResult<()> {
+        let mut paths = self.list_paths(directory.clone()).await?;
+        paths.sort_by_key(|path| path.ends_with(LABEL_FILE));
+        for path in paths {
+            self.run_job(IoClass::Repair, move |it| Ok(remove_if_present(it, &path)?)).await?;
+        }
+        self.run_job(IoClass::Repair, move |file_system| {
+            Ok(ignore_error(ErrorKind::NotFound, file_system.remove_directory(&directory))
+                .map(drop)?)
+        })
+        .await
+    }
+}
+
+/// Returns the sorted entries of `directory`, or none if it does not exist.
+fn list_names(file_system: &dyn FileSystem, directory: &str) -> io::Result<Vec<String>> {
+    let mut names = ignore_error(ErrorKind::NotFound, file_system.list_directory(directory))?
+        .unwrap_or_default();
+    names.sort_unstable();
+    Ok(names)
+}
+
+fn retire_contents(file_system: &dyn FileSystem, label: &Label) -> io::Result<()> {
+    let mut names = list_names(file_system, "")?;
+    let has_label = names.iter().any(|name| name == LABEL_FILE);
+    // Without its token, a job of the closed opening writes no further record.
+    let tokens = names.iter().map(String::as_str).filter(|name| name.starts_with(TOKEN_PREFIX));
+    for name in tokens.chain([ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, SCRUB_FILE]) {
+        remove_if_present(file_system, name)?;
+    }
+    if !has_label && list_names(file_system, UPLOADS_DIRECTORY)?.iter().all(|it| it.len() != 2) {
+        return Ok(());
+    }
+    names.retain(|name| name.starts_with(DATABASE_PATH) || name == UPLOADS_DIRECTORY);
+    let directory = create_target_directory(file_system, label, &names)?;
+    for name in names {
+        file_system.rename_file(&name, &format!("{directory}/{name}"))?;
+    }
+    // The disk stays refused for as long as it has its label.
+    let sync_directories =
+        || [&directory, ""].iter().try_for_each(|it| file_system.sync_directory(it));
+    sync_directories()?;
+    let label_path = format!("{directory}/{LABEL_FILE}");
+    if has_label {
+        file_system.rename_file(LABEL_FILE, &label_path)?;
+    } else {
+        let file = file_system.open_file(&label_path, OpenMode::Create)?;
+        file.write_all_at(&encode_sealed(label), 0)?;
+        file.sync_data()?;
+    }
+    sync_directories()
+}
+
+/// Returns the first directory of the disk with `label` in which a move of `names` replaces nothing.
+fn create_target_directory(
+    file_system: &dyn FileSystem,
+    label: &Label,
+    names: &[String],
+) -> io::Result<String> {
+    let mut directory =
+        format!("{RETIRED_DIRECTORY}/{}-{:016x}", label.generation, label.incarnation.0);
+    let is_conflict = |name: &String| name == LABEL_FILE || names.contains(name);
+    while list_names(file_system, &directory)?.iter().any(is_conflict) {
+        directory.push('+');
+    }
+    create_if_missing(file_system, RETIRED_DIRECTORY)?;
+    create_if_missing(file_system, &directory)?;
+    file_system.sync_directory(RETIRED_DIRECTORY)?;
+    file_system.sync_directory("")?;
+    Ok(directory)
+}

@@ -1,0 +1,72 @@
+//! Retires a lost set, and spreads that to all nodes.
+
+use std::time::Duration;
+
+use barrow_disk::DiskResult;
+use barrow_types::{DiskId, Retirements, SetGeneration};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::NodeCall;
+
+/// Gives both nodes the retirements of either. A node that has missed one cannot read it from a
+/// successor, which refuses its addresses.
+#[derive(Serialize, Deserialize)]
+pub struct ExchangeRetirements(pub Retirements);
+
+impl NodeCall for ExchangeRetirements {
+    const METHOD: &str = "retirement.exchange";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    type Reply = Retirements;
+}
+
+/// Identifies one run of a reset. It is random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResetAttempt(pub u64);
+
+#[derive(Serialize, Deserialize)]
+pub struct LockDiskForReset {
+    pub disk: DiskId,
+    pub attempt: ResetAttempt,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResetDiskState {
+    /// The attempt that had the lock before this call.
+    pub previous_attempt: Option<ResetAttempt>,
+    /// The generation whose state the disk has. `None` if it is blank or retired.
+    pub member_generation: Option<SetGeneration>,
+    pub retirements: Retirements,
+    pub write_version: u16,
+}
+
+impl NodeCall for LockDiskForReset {
+    const METHOD: &str = "retirement.lock_disk";
+    type Reply = DiskResult<ResetDiskState>;
+}
+
+/// Moves a disk's files of earlier generations aside, if `attempt` has its lock.
+#[derive(Serialize, Deserialize)]
+pub struct RetireDisk {
+    pub disk: DiskId,
+    pub attempt: ResetAttempt,
+    pub generation: SetGeneration,
+    /// Whether `attempt` has created `generation`, and so formats the disk. Otherwise the disk
+    /// catches up, like any blank one.
+    pub is_new_generation: bool,
+}
+
+impl NodeCall for RetireDisk {
+    const METHOD: &str = "retirement.retire_disk";
+    const TIMEOUT: Duration = Duration::from_mins(1);
+    type Reply = DiskResult<()>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct EraseRetiredData(pub DiskId);
+
+impl NodeCall for EraseRetiredData {
+    const METHOD: &str = "retirement.erase";
+    /// A full hard disk has millions of files.
+    const TIMEOUT: Duration = Duration::from_hours(12);
+    type Reply = DiskResult<()>;
+}

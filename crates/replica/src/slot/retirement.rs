@@ -1,0 +1,96 @@
+//! A disk's side of a reset.
+//!
+//! A reset locks all 12 disks of its set before it reads their state, and changes a disk only while
+//! it has the lock. Any other reset may take a lock away, and a restart releases it.
+
+use barrow_disk::{DiskError, DiskResult, VolumeContents};
+use barrow_protocol::messages::{ResetAttempt, ResetDiskState, RetireDisk};
+use barrow_types::{Retirements, SetGeneration};
+
+use super::{ClosedDisk, DiskSlot, Label, Opening};
+
+impl From<ClosedDisk> for DiskError {
+    fn from(ClosedDisk { state, reason, .. }: ClosedDisk) -> Self {
+        reason.map_or(Self::NotServing(state), Self::Io)
+    }
+}
+
+impl<O: Opening> DiskSlot<O> {
+    /// Gives the lock to `attempt`. Fails unless the disk is open, or is refused only as retired.
+    pub async fn lock_for_reset(&self, attempt: ResetAttempt) -> DiskResult<ResetDiskState> {
+        let mut transition = self.transition.lock().await;
+        let member_generation = match self.get_contents() {
+            Ok(opening) => {
+                let replica = opening.get_replica();
+                replica.disk.check_open()?;
+                (!replica.disk.is_blank()).then_some(replica.set.generation)
+            }
+            Err(closed) if closed.is_retired => None,
+            Err(closed) => return Err(closed.into()),
+        };
+        Ok(ResetDiskState {
+            previous_attempt: transition.reset_attempt.replace(attempt),
+            member_generation,
+            retirements: self.cluster.get_retirements(),
+            write_version: self.cluster.versions.get_write_version(),
+        })
+    }
+
+    /// Makes the disk a member of a successor, and releases the lock.
+    pub async fn retire_disk(&self, call: RetireDisk) -> DiskResult<()> {
+        let RetireDisk { attempt, generation, is_new_generation, .. } = call;
+        let mut transition = self.transition.lock().await;
+        let is_superseded = self.get_set().generation > generation;
+        if transition.reset_attempt.take_if(|holder| *holder == attempt).is_none() || is_superseded
+        {
+            let reason = "another reset has taken the disk's lock, or its node has restarted";
+            return Err(DiskError::InvalidArgument(reason.into()));
+        }
+        let retirement = Retirements::from_successor(self.set_id, generation, false);
+        self.cluster.adopt_retirements(&retirement);
+        let label = match self.io.inspect_volume().await? {
+            VolumeContents::Labelled(label) if label.generation >= generation => return Ok(()),
+            VolumeContents::Blank { .. } if !is_new_generation => return Ok(()),
+            contents @ VolumeContents::Blank { .. } => {
+                Label { generation: SetGeneration::FIRST, ..self.choose_label(contents)? }
+            }
+            contents => self.choose_label(contents)?,
+        };
+        self.publish_contents(Err(ClosedDisk::OPENING));
+        if let Some(disk) = &transition.disk {
+            disk.close().await;
+        }
+        self.io.retire_contents(label).await?;
+        if is_new_generation {
+            let (disk, set) = self.open_disk().await?;
+            let disk = transition.disk.insert(disk);
+            disk.close().await;
+            if set.generation == generation {
+                disk.format_blank_disk().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes all files of retired generations. A disk that was refused as retired becomes blank.
+    pub async fn erase_retired_data(&self) -> DiskResult<()> {
+        let directories = {
+            let _transition = self.transition.lock().await;
+            if self.cluster.get_retirements().is_pending(self.set_id) {
+                return Err(DiskError::InvalidArgument("the set's reset has not finished".into()));
+            }
+            if self.get_contents().is_err_and(|closed| closed.is_retired) {
+                let label = self.choose_label(self.io.inspect_volume().await?)?;
+                if label.generation < self.get_set().generation {
+                    self.io.retire_contents(label).await?;
+                }
+            }
+            self.io.list_retired_directories().await?
+        };
+        for directory in directories {
+            self.io.erase_retired_directory(directory).await?;
+        }
+        let _transition = self.transition.lock().await;
+        self.detect_retired_data().await
+    }
+}

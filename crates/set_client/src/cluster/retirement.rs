@@ -1,0 +1,90 @@
+//! Replaces the client of a set that has been retired.
+//!
+//! A [`SetClient`] never changes its generation, so no operation spans two. All calls of a retired
+//! client fail. Requests get that client until the successor is active.
+
+use barrow_config::StoreConfig;
+use barrow_protocol::messages::ExchangeRetirements;
+use barrow_types::{NodeId, Retirements, SetId};
+use tokio::sync::watch;
+
+use super::growth::View;
+use super::{Cluster, ClusterOptions};
+use crate::client::SetClient;
+use crate::error::CallError;
+
+impl Cluster {
+    pub fn get_retirements(&self) -> Retirements {
+        self.retirements.borrow().clone()
+    }
+
+    pub fn subscribe_to_retirements(&self) -> watch::Receiver<Retirements> {
+        self.retirements.subscribe()
+    }
+
+    /// From now on, this node neither sends nor serves a message of a generation that `retirements`
+    /// retires.
+    pub fn adopt_retirements(&self, retirements: &Retirements) {
+        if retirements.is_empty() {
+            return;
+        }
+        let mut view = self.view.write();
+        if self.retirements.send_if_modified(|known| known.merge_retirements(retirements)) {
+            self.replace_retired_clients(&mut view);
+        }
+    }
+
+    /// Gives this node and `peer` the retirements of either.
+    pub async fn exchange_retirements(&self, peer: NodeId) -> Result<(), CallError> {
+        let reply = self.call_node(peer, &ExchangeRetirements(self.get_retirements())).await?;
+        self.adopt_retirements(&reply);
+        Ok(())
+    }
+
+    /// Like [`Self::get_set`], but also returns a successor that is pending. Only its members and
+    /// the reset may use that.
+    pub fn get_latest_generation(&self, id: SetId) -> SetClient {
+        let successor = self.view.read().successors.get(&id).cloned();
+        successor.unwrap_or_else(|| self.get_set(id))
+    }
+
+    /// Returns a separate view for a reset, in which the successors that are pending now are active.
+    pub fn create_reset_view(&self) -> Self {
+        let mut reset_view = Self::new(ClusterOptions {
+            node: self.node,
+            map: self.map.clone(),
+            config: StoreConfig::clone(&self.config),
+            environment: self.environment.clone(),
+            transport: self.nodes.transport.clone(),
+        });
+        let view = self.view.read();
+        let mut activated = self.get_retirements();
+        *reset_view.view.get_mut() = view.clone();
+        for (set, successor) in self.get_retirements().iter() {
+            activated.merge_retirements(&Retirements::from_successor(
+                set,
+                successor.generation,
+                true,
+            ));
+        }
+        reset_view.adopt_retirements(&activated);
+        reset_view
+    }
+
+    pub(super) fn replace_retired_clients(&self, view: &mut View) {
+        for (id, successor) in self.get_retirements().iter() {
+            let lists = [(&view.map, &mut view.sets), (&self.map, &mut view.configured_sets)];
+            for (map, clients) in lists {
+                let Some(client) = clients.get_mut(id.0 as usize) else { continue };
+                let latest = view.successors.entry(id).or_insert_with(|| client.clone());
+                if latest.generation != successor.generation {
+                    latest.mark_retired();
+                    *latest = self.create_set_client(map, id, successor.generation);
+                }
+                if successor.is_active {
+                    *client = latest.clone();
+                }
+            }
+        }
+    }
+}
