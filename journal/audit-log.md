@@ -21,7 +21,19 @@ At first no line was fsynced. The writer now fsyncs after each batch and then pa
 of 5 ms, which bounds the fsyncs of a busy node at 10 a second. After a failed fsync it writes the batch
 again, since Linux may have dropped the pages: a repeated line is better than a lost one.
 
-Reads are off by default: a 200 GB master is one Complete, but thousands of ranged GETs.
+## What has a line
+
+At first all reads were off by default: a 200 GB master is one Complete, but thousands of ranged GETs. An
+operator's trial of 0.2.0 then followed the runbook for a leaked key, and could not tell what it had downloaded
+or tried to read. An option is no help after the leak. So every GetObject, copy and error now has a line, and
+`s3.audit_reads` adds only successful reads of metadata. Health checks never have one: 400 HAProxies would write
+400 lines a second on a withdrawn node. The cost for small GETs was not measured.
+
+A refused signature is logged with the key id that it claimed. A client that swaps its id and secret would put
+the secret there, so a claim that equals a configured secret is omitted.
+
+`bypass_governance` says that the request asked for the bypass, and whether its key has the right. Whether a
+retention was in force is decided inside the key's register, and returning that would change a stored answer.
 
 ## One mechanism for all operations
 

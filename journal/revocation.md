@@ -44,3 +44,18 @@ same question and proceed with the disks that reply, including those that are st
 | Each section as sorted TOML | `"1m"` differs from `"60s"`, and a default from its absence |
 | Each section's values in effect | A release that adds a setting would make every rolling upgrade `degraded` |
 | **Both of the last two, of which one must match** | Two digests per section |
+
+## Requests that outlast a revocation
+
+A PutObject that began before `revoke-key` and sent a byte every 15 s got 200 after 150 s. A slow download has no
+bound either. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Cancel requests when the node learns of the revocation | An idle node learns late, and a cancelled write has an unknown outcome |
+| Decide inside the key's register | The only atomic option, but parts never pass through a register, and the list is in another one |
+| Read the list again | Chosen. After each body, before each key of a DeleteObjects, before Complete publishes, and every second of a download |
+
+A check that is under 10 ms old is not repeated, so a small write on an idle cluster has no further round. What
+remains is the time from the check to the commit, which the client does not control. A repeated check waits up to
+25 s for a quorum, since failing would discard a whole body.

@@ -23,7 +23,7 @@ impl RevokeKey {
     pub(crate) async fn execute(self, node: &Node, signer_id: &str) -> Result<()> {
         let Self { key_id, allows_unknown_key } = self;
         if !(allows_unknown_key
-            || node.gateway.is_key_revoked(&key_id)
+            || node.gateway.check_known_revocations(&key_id).is_err()
             || node.administration.is_key_configured(&key_id).await)
         {
             return Err(ErrorCode::InvalidArgument.with_message(format!(

@@ -45,6 +45,8 @@ pub struct CompleteRequest {
     pub conditions: WriteConditions,
     /// Refuses an upload that is recorded as created by another access key than this one.
     pub required_creator: Option<String>,
+    /// The access key of the request. Nothing is published once it is revoked.
+    pub signer: Option<String>,
 }
 
 impl CompleteRequest {
@@ -60,6 +62,7 @@ impl CompleteRequest {
             expected_checksum_type: None,
             conditions: WriteConditions::default(),
             required_creator: None,
+            signer: None,
         }
     }
 }

@@ -60,10 +60,13 @@ impl ClusterRecord for RevocationRecord {
 }
 
 impl Gateway {
-    /// Returns whether this node has learned that `key_id` is revoked. `false` is reliable only
-    /// after [`Self::refresh_revocations`].
-    pub fn is_key_revoked(&self, key_id: &str) -> bool {
-        self.revocations.list.lock().0.key_ids.contains(key_id)
+    /// Fails if this node has learned that `key_id` is revoked. Success is reliable only after
+    /// [`Self::refresh_revocations`].
+    pub fn check_known_revocations(&self, key_id: &str) -> Result<(), StoreError> {
+        if self.revocations.list.lock().0.key_ids.contains(key_id) {
+            return Err(StoreError::RevokedKey { key_id: key_id.to_owned() });
+        }
+        Ok(())
     }
 
     pub fn list_revoked_keys(&self) -> BTreeSet<String> {

@@ -87,6 +87,8 @@ pub enum StoreError {
     NullVersionProtected,
     #[error("a defect in Barrow would have violated an invariant of the {format}: {invariant}")]
     InvariantViolated { format: String, invariant: String },
+    #[error("the access key {key_id} is revoked")]
+    RevokedKey { key_id: String },
 }
 
 impl StoreError {

@@ -5,6 +5,7 @@
 use std::net::SocketAddr;
 
 use barrow_config::{AccessKey, Right, S3Config};
+use barrow_protocol::records::PublishedObject;
 use barrow_types::{ObjectKey, VersionId};
 use http::Method;
 use http::request::Parts;
@@ -75,9 +76,9 @@ pub(crate) struct AuditFields {
     legal_hold: Option<String>,
     /// The signer of a request that asks to bypass governance. Its right depends on the object's key.
     bypassing_key: Option<AccessKey>,
-    /// The bytes that a write has received, or that a response announces.
-    pub size: Option<u64>,
-    pub etag: Option<String>,
+    /// The bytes that a write has published, or that a response announces.
+    size: Option<u64>,
+    etag: Option<String>,
     range: Option<String>,
     /// `None` if the request was cancelled.
     result: Option<Result<Effect>>,
@@ -201,6 +202,10 @@ impl AuditFields {
             }
             _ => {}
         }
+    }
+
+    pub fn set_published_object(&mut self, object: &PublishedObject) {
+        (self.size, self.etag) = (Some(object.size), Some(object.etag.to_string()));
     }
 
     pub fn set_source(&mut self, source: &ObjectKey, version_id: Option<VersionId>) {

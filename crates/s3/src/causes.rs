@@ -27,6 +27,7 @@ impl From<StoreError> for S3Error {
             StoreError::ObjectLost { .. } => ServiceUnavailable,
             StoreError::DamagedInMemory => ServiceUnavailable,
             StoreError::StorageFull { .. } => InsufficientStorage,
+            StoreError::RevokedKey { .. } => InvalidAccessKeyId,
             StoreError::Body => IncompleteBody,
             StoreError::NoSuchBucket => NoSuchBucket,
             StoreError::BucketNotEmpty => BucketNotEmpty,

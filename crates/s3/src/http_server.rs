@@ -169,7 +169,9 @@ impl Connection {
         self.state.is_upload_answered.store(false, Relaxed);
         self.state.is_response_buffered.store(false, Relaxed);
         self.state.slot.set_idle(false);
-        let accepts_interim_responses = request.version() > Version::HTTP_10;
+        // s3cmd, which sends no User-Agent, takes an interim response for the final one.
+        let accepts_interim_responses =
+            request.version() > Version::HTTP_10 && request.headers().contains_key("user-agent");
         let response = tokio::select! {
             biased;
             response = self.service.handle_request(request, self.state.clone()) => response,

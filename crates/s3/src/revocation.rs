@@ -1,40 +1,100 @@
 //! Refuses the requests of revoked access keys.
+//!
+//! A request is checked when it gets its permit. Its client can then prolong it at will, so it is
+//! checked again after its body, and periodically during a download.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_gateway::{Gateway, RevocationError};
 use barrow_protocol::StoreError;
-use tokio::time::timeout;
+use barrow_set_client::Retry;
+use barrow_types::SetId;
+use futures::{Stream, TryStreamExt, stream};
+use tokio::time::{Instant, timeout};
 
 use crate::admin_handler::QuorumRequirement;
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::pools::SHORT_QUEUE_TIMEOUT;
 use crate::request::Request;
 
 /// How long a diagnostic call waits for the revocations.
 const DIAGNOSTIC_REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+/// A change takes about this long to commit anyway, so a small one needs no second check.
+const MAX_WRITE_CHECK_AGE: Duration = Duration::from_millis(10);
+const MAX_DOWNLOAD_CHECK_AGE: Duration = Duration::from_secs(1);
 
-/// Checks only against the revocations that this node has learned.
-pub(crate) fn check_known_revocations(gateway: &Arc<Gateway>, key_id: &str) -> Result<()> {
-    if gateway.is_key_revoked(key_id) {
-        let message = format!("The access key {key_id} is revoked.");
-        return Err(ErrorCode::InvalidAccessKeyId.with_message(message));
+/// A check of an access key that has passed, and that can be repeated.
+#[derive(Clone)]
+pub(crate) struct KeyCheck {
+    gateway: Arc<Gateway>,
+    key_id: String,
+    preferred_set: Option<SetId>,
+    passed_at: Instant,
+}
+
+impl KeyCheck {
+    pub async fn repeat_before_write(&mut self) -> Result<()> {
+        self.repeat_if_older(MAX_WRITE_CHECK_AGE).await
     }
-    Ok(())
+
+    /// Ends `chunks` with an error once the key is revoked.
+    pub fn guard_download<T>(
+        self,
+        chunks: impl Stream<Item = Result<T>> + Unpin,
+    ) -> impl Stream<Item = Result<T>> {
+        stream::try_unfold((self, chunks), |(mut check, mut chunks)| async move {
+            let Some(chunk) = chunks.try_next().await? else { return Ok(None) };
+            check.repeat_if_older(MAX_DOWNLOAD_CHECK_AGE).await?;
+            Ok(Some((chunk, (check, chunks))))
+        })
+    }
+
+    /// Waits through a gap in the quorum, because a failure would waste the transferred bytes.
+    async fn repeat_if_older(&mut self, max_age: Duration) -> Result<()> {
+        let gateway = &self.gateway;
+        if self.passed_at.elapsed() > max_age {
+            let mut retry =
+                Retry::new(&gateway.environment, "checking the access key", SHORT_QUEUE_TIMEOUT);
+            while let Err(cause) = gateway.refresh_revocations(self.preferred_set).await {
+                retry.wait_for_next_attempt(cause).await?;
+            }
+            self.passed_at = Instant::now();
+        }
+        Ok(gateway.check_known_revocations(&self.key_id)?)
+    }
 }
 
 impl Request {
+    /// Checks only against the revocations that this node has learned.
+    pub fn check_known_revocations(&self) -> Result<()> {
+        Ok(self.get_gateway().check_known_revocations(&self.access_key.id)?)
+    }
+
+    /// The caller has just checked the access key.
+    pub fn record_key_check(&self) -> KeyCheck {
+        KeyCheck {
+            gateway: self.get_gateway().clone(),
+            key_id: self.access_key.id.clone(),
+            preferred_set: self.find_object_set(),
+            passed_at: Instant::now(),
+        }
+    }
+
+    fn find_object_set(&self) -> Option<SetId> {
+        (!self.target.key.is_empty()).then(|| self.get_set())
+    }
+
     /// Fails unless the access key was valid at some time during this call. A request for an object
     /// asks only that object's set. The caller holds a permit, which bounds how many requests wait.
     pub async fn check_revocations(&self) -> Result<()> {
         let refresh = self.refresh_revocations().await;
-        check_known_revocations(self.get_gateway(), &self.access_key.id)?;
+        self.check_known_revocations()?;
         Ok(refresh?)
     }
 
     pub async fn refresh_revocations(&self) -> Result<(), StoreError> {
-        let set = (!self.target.key.is_empty()).then(|| self.get_set());
-        self.get_gateway().refresh_revocations(set).await
+        self.get_gateway().refresh_revocations(self.find_object_set()).await
     }
 
     /// Like [`Self::check_revocations`], but the calls that an operator needs while no set has a
@@ -48,7 +108,7 @@ impl Request {
             QuorumRequirement::Recovery => _ = refresh.await,
             QuorumRequirement::Required => refresh.await?,
         }
-        check_known_revocations(self.get_gateway(), &self.access_key.id)
+        self.check_known_revocations()
     }
 }
 

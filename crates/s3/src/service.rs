@@ -28,7 +28,6 @@ use crate::request::Request;
 use crate::request_count::count_request;
 use crate::request_id::RequestId;
 use crate::response::{Response, ResponseExt};
-use crate::revocation::check_known_revocations;
 use crate::routing::{identify_operation, select_operation};
 use crate::state::Service;
 
@@ -152,14 +151,14 @@ impl Service {
         };
         exchange.audit.lock_fields().set_authenticated_request(&request);
 
-        let revocation = check_known_revocations(&self.gateway, &request.access_key.id);
+        let revocation = request.check_known_revocations();
         if let Some(access) = admin_access {
             exchange.operation = "Admin";
             revocation?;
             authorize_admin_call(&request.access_key, access)?;
             let _permit = self.pools.admin.acquire_permit(requester, exchange.arrival).await?;
+            let body = payload.receive_document(&request).await?;
             request.check_admin_revocations().await?;
-            let body = payload.read_document(&request).await?;
             return self.admin.handle_request(&request.head, &body, &request.access_key.id).await;
         }
 

@@ -133,6 +133,11 @@ impl Completion {
 
         let (summary, mut manifest) = self.store_manifest(settings).await?;
         manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
+        // Rebuilding shards may have taken minutes since the request was authorized.
+        if let Some(key_id) = &self.request.signer {
+            self.gateway.refresh_revocations(Some(key.set.id)).await?;
+            self.gateway.check_known_revocations(key_id)?;
+        }
         let policy = PolicyReading::read_policy(key, async { Ok(bucket) }).await?;
         let receipts = manifest.get_receipts();
         let publish = |record: &mut KeyRecord, starts: &StartVector| {

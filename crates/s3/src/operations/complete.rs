@@ -42,6 +42,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         expected_checksum: object_checksum.map(parse_object_checksum).transpose()?,
         expected_checksum_type: parse_type_header(&request.head.headers)?,
         conditions: guard.conditions.clone(),
+        signer: Some(request.access_key.id.clone()),
         required_creator: (!can_overwrite).then(|| request.access_key.id.clone()),
         min_part_size: request.service.config.min_part_size.as_u64(),
         parts,
@@ -49,6 +50,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
     respond_detached(request, None, |request| async move {
         let object = complete_across_outages(&request, completion).await;
         let object = object.map_err(|error| guard.explain_error(error.into()))?;
+        request.audit.lock_fields().set_published_object(&object);
         let mut xml = XmlWriter::new("CompleteMultipartUploadResult");
         xml.add_element("Location", location);
         xml.add_object_key(&request.target);

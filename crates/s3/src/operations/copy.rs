@@ -34,7 +34,6 @@ use crate::protocol::versions::{VERSION_HEADER, omit_null_version, parse_version
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt};
-use crate::revocation::check_known_revocations;
 
 const SOURCE_VERSION_HEADER: &str = "x-amz-copy-source-version-id";
 
@@ -208,7 +207,7 @@ async fn look_up_source(
         Retry::new(&gateway.environment, "finding the source", deadline - Instant::now());
     loop {
         let refresh = request.refresh_revocations().await;
-        check_known_revocations(gateway, &request.access_key.id)?;
+        request.check_known_revocations()?;
         match ready(refresh).and_then(|()| gateway.open_version(key, id)).await {
             Err(cause) if cause.is_transient() => {
                 retry.wait_for_next_attempt(cause).await.map_err(S3Error::from_queue_timeout)?;

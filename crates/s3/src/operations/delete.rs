@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use barrow_config::Right;
 use barrow_protocol::records::{DeleteRequest, Deletion, VersioningStatus, WriteConditions};
 use barrow_types::{ObjectKey, VersionId};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use http::StatusCode;
 
 use super::object_lock::parse_bypass;
@@ -22,6 +22,7 @@ use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER, parse_vers
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status};
+use crate::revocation::KeyCheck;
 
 const MAX_KEY_COUNT: usize = 1000;
 /// Deletions that run at once share the disks' database commits.
@@ -64,7 +65,7 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
     }
     let (objects, is_quiet) = parse_deletions(&payload.read_document(&request).await?)?;
     respond_with_keep_alive(request, None, move |request| async move {
-        let request = &request;
+        let (request, key_check) = (&request, request.record_key_check());
         request.get_bucket().await?;
         // The versions of one key are deleted in turn, since they would invalidate each other's reads.
         let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
@@ -72,7 +73,7 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
             versions_by_key.entry(object.key.clone()).or_default().push((index, object));
         }
         let deletions = stream::iter(versions_by_key.into_values())
-            .map(|versions| delete_listed_versions(request, versions));
+            .map(|versions| delete_listed_versions(request, versions, key_check.clone()));
         let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
         outcomes.sort_by_key(|(index, _)| *index);
         let mut xml = XmlWriter::new("DeleteResult");
@@ -110,11 +111,15 @@ fn parse_deletions(document: &[u8]) -> Result<(Vec<ObjectElement>, bool)> {
 async fn delete_listed_versions(
     request: &Request,
     versions: Vec<(usize, ObjectElement)>,
+    mut key_check: KeyCheck,
 ) -> Vec<(usize, (Result<Deletion>, ObjectElement))> {
     let mut outcomes = Vec::new();
     for (index, object) in versions {
         let audit = request.audit.split_off_key(&object.key, object.version_id.as_deref());
-        let result = delete_listed_object(request, &object).await;
+        let result = key_check
+            .repeat_before_write()
+            .and_then(|()| delete_listed_object(request, &object))
+            .await;
         audit.record_outcome(result.as_ref().map(|deletion| Effect {
             version_id: deletion.version.map(|id| id.to_string()),
             is_delete_marker: deletion.is_delete_marker,

@@ -31,6 +31,7 @@ use crate::response::{
     Response, ResponseBody, ResponseExt, create_streaming_body, respond_with_status,
     respond_with_xml,
 };
+use crate::revocation::KeyCheck;
 
 const CHECKSUM_MODES: [(&str, bool); 2] = [("ENABLED", true), ("DISABLED", false)];
 
@@ -47,6 +48,7 @@ struct Selection {
 
 /// Serves GetObject and HeadObject. Headers and body come from one version of the object.
 pub async fn get_object(request: &Request) -> Result<Response> {
+    let key_check = request.record_key_check();
     let opened = request.open_target().await?;
     let object = &opened.info;
     let mut response = Response::default();
@@ -81,7 +83,7 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     response.set_header(ACCEPT_RANGES, "bytes");
     response.set_header(CONTENT_LENGTH, range.end - range.start);
     if request.head.method == Method::GET {
-        *response.body_mut() = open_body(request, &opened, range).await?;
+        *response.body_mut() = open_body(request, &opened, range, key_check).await?;
     }
     Ok(response)
 }
@@ -98,6 +100,7 @@ async fn open_body(
     request: &Request,
     opened: &OpenObject,
     range: Range<u64>,
+    key_check: KeyCheck,
 ) -> Result<ResponseBody> {
     let (request_id, sent_bytes) = (request.id, counter!("barrow_s3_sent_bytes_total"));
     let mut download = request.start_download(range.end - range.start).await?;
@@ -111,10 +114,11 @@ async fn open_body(
         }
         progress
     });
-    let chunks = chunks
+    let chunks = key_check
+        .guard_download(chunks.err_into())
         .inspect_ok(move |chunk| sent_bytes.increment(chunk.len() as u64))
         .inspect_err(move |error| tracing::warn!(%request_id, %error, "aborted a response body"));
-    Ok(create_streaming_body(chunks.err_into()))
+    Ok(create_streaming_body(chunks))
 }
 
 async fn select_bytes(request: &Request, opened: &OpenObject) -> Result<Selection> {

@@ -83,5 +83,7 @@ pub async fn store_object(
     let put = PutRequest { key, attributes, conditions, invocation, accepts_identical_object };
     let body = request.create_body_request(&mut source).await;
     let result = request.get_gateway().put_object(put, body).await;
-    result.map_err(|error| guard.explain_error(source.explain_error(error)))
+    let object = result.map_err(|error| guard.explain_error(source.explain_error(error)))?;
+    request.audit.lock_fields().set_published_object(&object);
+    Ok(object)
 }

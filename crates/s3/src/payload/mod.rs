@@ -85,8 +85,16 @@ impl Payload {
         Ok(UploadSource::new(request, self.into_body(request, request.create_upload_monitor())?))
     }
 
-    /// Reads and verifies an XML or JSON document.
+    /// Like [`Self::receive_document`], but fails if the access key was revoked meanwhile.
     pub async fn read_document(self, request: &Request) -> Result<Bytes> {
+        let mut key_check = request.record_key_check();
+        let document = self.receive_document(request).await?;
+        key_check.repeat_before_write().await?;
+        Ok(document)
+    }
+
+    /// Reads and verifies an XML or JSON document.
+    pub async fn receive_document(self, request: &Request) -> Result<Bytes> {
         let mut body = self.into_body(request, RateMonitor::new(&request.service.config))?;
         let (document, _) = body.read_to_end(MAX_BUFFERED_SIZE).await?.ok_or_else(|| {
             let message = format!("The document exceeds {MAX_BUFFERED_SIZE} bytes.");

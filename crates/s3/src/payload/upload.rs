@@ -3,23 +3,26 @@
 use async_trait::async_trait;
 use barrow_gateway::{BodySource, UploadChecksum, WriteError};
 use barrow_protocol::StoreError;
-use barrow_set_client::{Body, BodyError};
+use barrow_set_client::{Body, BodyError, VerifiedDigests};
 use barrow_types::ChecksumType;
+use bytes::Bytes;
 
 use super::{MAX_BUFFERED_SIZE, VerifiedBody};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::checksum::{BodyChecksum, get_names, parse_body_checksum};
 use crate::request::Request;
-use crate::revocation::check_known_revocations;
+use crate::revocation::KeyCheck;
 
 pub(crate) struct UploadSource<'a> {
     request: &'a Request,
     body: VerifiedBody,
+    /// Present once the request has a permit.
+    key_check: Option<KeyCheck>,
 }
 
 impl<'a> UploadSource<'a> {
     pub fn new(request: &'a Request, body: VerifiedBody) -> Self {
-        Self { request, body }
+        Self { request, body, key_check: None }
     }
 
     /// Returns this source's own failure if it caused `error`.
@@ -52,9 +55,10 @@ impl BodySource for UploadSource<'_> {
 
     async fn authorize_request(&mut self) -> Result<(), StoreError> {
         let refresh = self.request.refresh_revocations().await;
-        check_known_revocations(self.request.get_gateway(), &self.request.access_key.id)
+        self.request
+            .check_known_revocations()
             .map_err(|failure| self.body.retain_failure(failure))?;
-        refresh
+        refresh.map(|()| self.key_check = Some(self.request.record_key_check()))
     }
 
     async fn prepare_body(&mut self, checksum: Option<UploadChecksum>) -> Result<(), BodyError> {
@@ -67,7 +71,28 @@ impl BodySource for UploadSource<'_> {
     }
 
     fn get_body(&mut self) -> &mut dyn Body {
-        &mut self.body
+        self
+    }
+}
+
+#[async_trait]
+impl Body for UploadSource<'_> {
+    fn get_length(&self) -> u64 {
+        self.body.get_declared_length().expect("a body of undeclared length is buffered first")
+    }
+
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>, BodyError> {
+        self.body.read_and_hash_chunk().await.map_err(|failure| self.body.retain_failure(failure))
+    }
+
+    async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
+        let Self { body, key_check, .. } = self;
+        let digests =
+            body.verify_digests().await.map_err(|failure| body.retain_failure(failure))?;
+        let key_check =
+            key_check.as_mut().expect("a request is authorized before its body is read");
+        key_check.repeat_before_write().await.map_err(|failure| body.retain_failure(failure))?;
+        Ok(digests)
     }
 }
 

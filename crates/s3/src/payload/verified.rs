@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use barrow_hashing::{BodyHasher, Crc64, HashOptions, Sha256Digest};
 use barrow_set_client::ObjectStream;
-use barrow_set_client::{Body, BodyError, VerifiedDigests, report_memory_error};
+use barrow_set_client::{BodyError, VerifiedDigests, report_memory_error};
 use barrow_types::{ChecksumAlgorithm, Md5Digest};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -123,7 +122,7 @@ impl VerifiedBody {
         Ok(None)
     }
 
-    async fn read_and_hash_chunk(&mut self) -> Result<Option<Bytes>> {
+    pub(super) async fn read_and_hash_chunk(&mut self) -> Result<Option<Bytes>> {
         _ = self.started.set(());
         let chunk = match &mut self.source {
             Source::Client(reader) => reader.read_chunk().await?,
@@ -143,7 +142,7 @@ impl VerifiedBody {
         Ok(chunk)
     }
 
-    async fn verify_digests(&mut self) -> Result<VerifiedDigests> {
+    pub(super) async fn verify_digests(&mut self) -> Result<VerifiedDigests> {
         let actual = self.received_length;
         if let Some(length) = self.declared_length.filter(|&length| length != actual) {
             let message = format!("The body has {actual} bytes, but {length} were declared.");
@@ -201,20 +200,5 @@ fn resolve_checksum(
         }
         (Some(BodyChecksum::Header(checksum)), None) => Ok(Some(checksum.clone())),
         (Some(BodyChecksum::Computed(_)) | None, None) => Ok(None),
-    }
-}
-
-#[async_trait]
-impl Body for VerifiedBody {
-    fn get_length(&self) -> u64 {
-        self.declared_length.expect("a body of undeclared length is buffered first")
-    }
-
-    async fn read_chunk(&mut self) -> Result<Option<Bytes>, BodyError> {
-        self.read_and_hash_chunk().await.map_err(|failure| self.retain_failure(failure))
-    }
-
-    async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
-        self.verify_digests().await.map_err(|failure| self.retain_failure(failure))
     }
 }

@@ -110,8 +110,11 @@ async fn a_long_copy_is_never_silent_for_longer_than_the_load_balancer_waits() -
     let (cluster, client) = start_small_cluster(&[("s3.idle_timeout", "30s")]).await?;
     client.put_object(BUCKET, "source", Content::new(1, 64 * MIB)).await?;
     cluster.set_fault("all", "--bandwidth 200KB").await?;
-    let head =
-        sign_head(&cluster, "PUT /masters/copy", &[("x-amz-copy-source", "masters/source")])?;
+    let head = sign_head(
+        &cluster,
+        "PUT /masters/copy",
+        &[("x-amz-copy-source", "masters/source"), ("user-agent", "minio-go")],
+    )?;
     let mut connection = RawConnection::open(&cluster, &head).await?;
     connection.expect_response(CONTINUE).await?;
     cluster.clear_fault("all").await?;

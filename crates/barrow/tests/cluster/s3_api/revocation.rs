@@ -4,14 +4,15 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use barrow_client::{Client, Method, Request};
+use barrow_client::{Client, Content, Method, Request};
 use barrow_signature::{CanonicalRequest, Signer, format_timestamp};
 use barrow_testkit::{Cluster, Network, Signal, wait_until};
 use serde_json::json;
 
-use super::wire::RawConnection;
-use super::{get_code, start_small_cluster};
-use crate::{BUCKET, configure_cluster, start_cluster, start_cluster_with};
+use super::privileges::build_copy;
+use super::wire::{CONTINUE, RawConnection, sign_head};
+use super::{build_request, get_code, start_small_cluster};
+use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 const KEY_ID: &str = "leaked";
 const SECRET: &str = "the-secret-of-the-leaked-key";
@@ -235,4 +236,87 @@ async fn last_admin_key_and_unknown_key_are_not_revoked() -> Result<()> {
     let revoked_keys = cluster.get_status().await?["configuration"]["revoked_keys"].take();
     assert_eq!(revoked_keys.as_array().unwrap().len(), 2);
     Ok(())
+}
+
+/// Returns an admin client, and a cluster whose other clients and raw connections have [`KEY_ID`].
+/// The latter go to a node that does not execute `revoke-key`.
+async fn start_cluster_with_leaked_key() -> Result<(Cluster, Client)> {
+    let (mut cluster, admin) = start_small_cluster(&[("s3.max_body_lag", "1h")]).await?;
+    add_key(&cluster).await?;
+    admin.put_object(BUCKET, "source", Content::new(1, 64 * MIB)).await?;
+    (cluster.credentials.access_key, cluster.credentials.secret_key) =
+        (KEY_ID.into(), SECRET.into());
+    cluster.nodes[0].endpoint = cluster.nodes[2].endpoint.clone();
+    Ok((cluster, admin))
+}
+
+#[tokio::test]
+async fn bodies_and_downloads_that_outlast_the_revocation_fail() -> Result<()> {
+    let (cluster, admin) = start_cluster_with_leaked_key().await?;
+    let upload = admin.create_upload(BUCKET, "master").await?;
+    let large_body = "x".repeat(300_000);
+    let mut requests = Vec::new();
+    for (line, body) in [
+        ("PUT /masters/small", "x"),
+        ("PUT /masters/large", &large_body),
+        (&format!("PUT /masters/master?partNumber=1&uploadId={}", upload.id), &large_body),
+        ("POST /masters?delete", "<Delete><Object><Key>source</Key></Object></Delete>"),
+        ("POST /_barrow/admin/revoke-key", r#"{"key_id":"other","allows_unknown_key":true}"#),
+    ] {
+        let headers = [("content-length", &*body.len().to_string()), ("expect", "100-continue")];
+        let mut connection =
+            RawConnection::open(&cluster, &sign_head(&cluster, line, &headers)?).await?;
+        connection.expect_response(CONTINUE).await?;
+        requests.push((connection, body));
+    }
+    let download =
+        cluster.create_node_client(1).send_once(&build_request(Method::GET, "source")).await?;
+
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    // The interval between the checks of a download.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(download.read_to_end().await.is_err());
+    for (mut connection, body) in requests {
+        connection.send_bytes(body.as_bytes()).await?;
+        connection.expect_response(REFUSAL).await?;
+    }
+    assert!(admin.list_parts(&upload).await?.is_empty());
+    let keys = admin.list_objects(BUCKET, "").await?.into_iter().map(|object| object.key);
+    assert_eq!(Vec::from_iter(keys), ["source"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn slow_copy_and_completion_publish_nothing_after_the_revocation() -> Result<()> {
+    let (cluster, admin) = start_cluster_with_leaked_key().await?;
+    let set_error_rate = async |node: usize, rate: u8| {
+        for disk in &cluster.nodes[node].disks[..3] {
+            cluster.set_fault(&disk.id, &format!("--error-rate {rate}")).await?;
+        }
+        anyhow::Ok(())
+    };
+    // Only 8 working disks have the part, so Complete rebuilds a shard.
+    let upload = admin.create_upload(BUCKET, "master").await?;
+    set_error_rate(0, 1).await?;
+    let parts = [admin.upload_part(&upload, 1, Content::new(2, 64 * MIB)).await?];
+    cluster.set_fault("all", "--bandwidth 400KB").await?;
+    set_error_rate(0, 0).await?;
+    cluster.set_fault("node1/disk0", "--error-rate 1").await?;
+    let accepts_writes = || async { Ok(admin.put_object(BUCKET, "probe", "x").await.is_ok()) };
+    wait_until("the first disks serve again", accepts_writes).await?;
+
+    let (leaked, copy) = (cluster.create_node_client(2), build_copy("source", "copy"));
+    let (copy, completion, revocation) =
+        tokio::join!(leaked.send(&copy), leaked.complete_upload(&upload, &parts), async {
+            // This takes more rounds on the disks than the first check of the other requests.
+            leaked.create_upload(BUCKET, "other").await?;
+            cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+            cluster.clear_fault("all").await
+        });
+    revocation?;
+    assert_eq!([get_code(copy), get_code(completion)], [REFUSAL; 2]);
+    for key in ["copy", "master"] {
+        assert_eq!(get_code(admin.get_object(BUCKET, key).await), "NoSuchKey");
+    }
+    Ok(admin.complete_upload(&upload, &parts).await.map(drop)?)
 }
