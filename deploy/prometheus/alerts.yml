@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $value }} objects have fewer than 12 live holders"
           runbook: docs/runbook.md#objects-at-risk
+      - alert: BarrowUploadsDegraded
+        expr: sum(barrow_uploads{live_holders!="12"}) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} open uploads have fewer than 12 live holders"
+          runbook: docs/runbook.md#objects-at-risk
       - alert: BarrowSetBelowWriteQuorum
         expr: sum by (set) (barrow_disk_live) < 9
         for: 1m
@@ -45,6 +52,38 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A disk of {{ $labels.instance }} returned corrupt data"
+          runbook: docs/runbook.md#corrupt-data
+      - alert: BarrowWrongShards
+        expr: >
+          increase(barrow_wrong_shards_total[1h]) > 0
+          or (barrow_wrong_shards_total > 0 unless barrow_wrong_shards_total offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found a wrong shard whose checksums were valid"
+          runbook: docs/runbook.md#corrupt-data
+      - alert: BarrowUndecodableParts
+        expr: >
+          increase(barrow_undecodable_parts_total[1h]) > 0
+          or (barrow_undecodable_parts_total > 0 unless barrow_undecodable_parts_total offset 1h)
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} found a part whose shards do not decode to its MD5"
+          runbook: docs/runbook.md#corrupt-data
+      - alert: BarrowDamagedMessages
+        expr: >
+          increase(barrow_rpc_checksum_mismatches_total[1h]) > 0
+          or (barrow_rpc_checksum_mismatches_total > 0 unless barrow_rpc_checksum_mismatches_total offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} received a message that was damaged in transit"
+          runbook: docs/runbook.md#corrupt-data
+      - alert: BarrowMemoryErrors
+        expr: >
+          increase(barrow_memory_errors_total[1h]) > 0
+          or (barrow_memory_errors_total > 0 unless barrow_memory_errors_total offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: "Data changed in the memory of {{ $labels.instance }}"
           runbook: docs/runbook.md#corrupt-data
 
   - name: barrow-hardware
@@ -77,6 +116,20 @@ groups:
         annotations:
           summary: "{{ $labels.disk }} is out of service"
           runbook: docs/runbook.md#replace-a-disk
+      - alert: BarrowDiskBehind
+        expr: barrow_disk_behind == 1 and barrow_disk_live == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.disk }} cannot keep up with the records of its set"
+          runbook: docs/repair.md#status
+      - alert: BarrowDiskUnchecked
+        expr: barrow_disk_unchecked == 1 and barrow_disk_live == 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.disk }} has not finished checking its files since it was opened"
+          runbook: docs/repair.md#long-passes
       - alert: BarrowDiskSlow
         expr: avg_over_time(barrow_disk_slow[10m]) > 0.5
         for: 5m
@@ -99,11 +152,11 @@ groups:
           summary: "The scrub of {{ $labels.disk }} is {{ $value | humanizeDuration }} behind its schedule"
           runbook: docs/repair.md#scrub
       - alert: BarrowBackgroundWorkFailing
-        expr: barrow_disk_failing_workers > 0 and barrow_disk_live == 1
+        expr: (barrow_disk_failing_workers > 0 and barrow_disk_live == 1) or barrow_node_failing_workers > 0
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "Background work on {{ $labels.disk }} keeps failing; status names the error"
+          summary: "Background work on {{ or $labels.disk $labels.instance }} keeps failing or is stuck; status names it"
           runbook: docs/repair.md#workers
 
       - alert: BarrowDiskFull
@@ -148,6 +201,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not reload a file, or would not restart with it"
           runbook: docs/configuration.md#checking-and-reloading
+      - alert: BarrowRestartPending
+        expr: barrow_config_restart_pending == 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} must restart to apply its configuration file"
+          runbook: docs/runbook.md#upgrade-or-restart
       - alert: BarrowCertificateExpiring
         expr: min by (certificate) (barrow_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: warning }

@@ -8,6 +8,7 @@ tests:
       - { series: 'up{job="barrow"}', values: 1x90 }
       - { series: 'barrow_objects{live_holders="12"}', values: 500x90 }
       - { series: 'barrow_objects{live_holders="8"}', values: 0x90 }
+      - { series: barrow_objects_in_progress, values: 40x90 }
       - { series: 'barrow_disk_live{set="0"}', values: 12x90 }
       - { series: barrow_disk_available_bytes, values: 50x90 }
       - { series: barrow_disk_total_bytes, values: 100x90 }
@@ -109,3 +110,18 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 80m
         exp_samples: [{ labels: "{}", value: 14 }]
+
+  - name: overdue parts, a node's stuck worker and a first wrong shard raise alerts
+    interval: 1m
+    input_series:
+      - { series: 'barrow_objects{live_holders="12"}', values: 1x90 }
+      - { series: 'barrow_uploads{live_holders="11"}', values: 1x90 }
+      - { series: barrow_node_failing_workers, values: 1x90 }
+      - { series: barrow_wrong_shards_total, values: _x70 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples:
+          - { labels: '{alertname="BarrowBackgroundWorkFailing"}', value: 1 }
+          - { labels: '{alertname="BarrowUploadsDegraded"}', value: 1 }
+          - { labels: '{alertname="BarrowWrongShards"}', value: 1 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use barrow_set_client::Worker;
 use http::Method;
 use metrics_exporter_prometheus::PrometheusHandle;
 use parking_lot::Mutex;
@@ -116,14 +117,14 @@ pub struct TrafficMonitor {
 
 impl TrafficMonitor {
     /// Samples `metrics` for as long as the process runs.
-    pub fn start(metrics: PrometheusHandle) -> Arc<Self> {
+    pub fn start(metrics: PrometheusHandle, worker: Worker) -> Arc<Self> {
         let snapshots = Mutex::new([Snapshot::from_metrics(&metrics.render())].into());
         let monitor = Arc::new(Self { metrics, snapshots });
-        tokio::spawn(monitor.clone().run_sampling());
+        tokio::spawn(monitor.clone().run_sampling(worker));
         monitor
     }
 
-    async fn run_sampling(self: Arc<Self>) {
+    async fn run_sampling(self: Arc<Self>, worker: Worker) {
         loop {
             let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let interval_ms = SAMPLE_SECONDS * 1000;
@@ -133,6 +134,7 @@ impl TrafficMonitor {
             if snapshots.len() as u64 > HISTORY_SECONDS / SAMPLE_SECONDS + 1 {
                 snapshots.pop_front();
             }
+            worker.record_success();
         }
     }
 

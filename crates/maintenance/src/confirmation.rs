@@ -79,6 +79,7 @@ impl MaintainedReplica {
 
     /// Waits for the checks that are pending now, and returns whether each gave a result.
     pub(crate) async fn finish_checks(&self) -> bool {
+        self.disk.wait_until_failed_reads_checked().await;
         self.repair_queue.flush_checks().await;
         !self.repair_queue.has_failed_checks()
     }

@@ -18,6 +18,8 @@ pub struct Node {
     pub administration: Arc<Administration>,
     /// What this node tells others about the configuration that it runs with.
     pub config_summary: Mutex<ConfigSummary>,
+    /// The sections that differed at the last reload, and that only a restart applies.
+    pub pending_restart_sections: Mutex<Vec<String>>,
     /// Why the last attempt to add this node to the cluster failed, until one succeeds.
     pub join_error: Mutex<Option<String>>,
     /// In the order of `DiskId::index`.
@@ -39,6 +41,7 @@ impl Node {
             gateway,
             administration: Arc::new(administration),
             config_summary: Mutex::default(),
+            pending_restart_sections: Mutex::default(),
             join_error: Mutex::default(),
             slots,
         })

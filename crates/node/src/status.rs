@@ -15,6 +15,7 @@ impl Node {
             name: self.cluster.map.get_node(self.cluster.node).name.clone(),
             error: None,
             disks: self.list_disk_statuses(),
+            pending_restart_sections: self.pending_restart_sections.lock().clone(),
             workers: self.cluster.workers.list_statuses(),
         }
     }

@@ -26,13 +26,15 @@ impl IsolationMonitor {
     /// Probes while there are requests or the node is isolated, so an idle cluster sends nothing.
     pub async fn run_probes(self: Arc<Self>, gateway: Arc<Gateway>, admission: Admission) {
         let gauge = metrics::gauge!("barrow_node_isolated");
+        let worker = gateway.cluster.workers.register_worker("isolation");
         loop {
             let was_isolated = self.is_isolated();
             if !was_isolated && self.is_isolated.is_closed() {
                 self.request_started.notified().await;
             }
             sleep(if was_isolated { ISOLATED_PROBE_INTERVAL } else { PROBE_INTERVAL }).await;
-            let is_isolated = gateway.cluster.probe_isolation().await;
+            let is_isolated = worker.track_step(gateway.cluster.probe_isolation()).await;
+            worker.record_success();
             match (was_isolated, is_isolated) {
                 (false, true) => tracing::warn!("this node is cut off from the cluster"),
                 (true, false) => tracing::info!("this node reaches the cluster again"),

@@ -37,6 +37,7 @@ pub(crate) async fn monitor_load(gateway: Arc<Gateway>, admission: Admission) {
 }
 
 async fn measure_load(gateway: &Gateway, admission: &Admission) {
+    let worker = gateway.cluster.workers.register_worker("load");
     let take_sample =
         || Sample { time: Instant::now(), granted_count: admission.get_status().granted_count };
     let mut samples = VecDeque::from([take_sample()]);
@@ -50,6 +51,7 @@ async fn measure_load(gateway: &Gateway, admission: &Admission) {
         load.scheduling_delay =
             (duration / (samples.len() as u32 - 1)).saturating_sub(SAMPLE_INTERVAL);
         load.queue_delay = duration.mul_f64(status.queue_depth as f64 / grant_count as f64);
+        worker.record_success();
     }
 }
 
@@ -61,14 +63,18 @@ fn remove_old_samples(samples: &mut VecDeque<Sample>) {
 }
 
 async fn compare_load(gateway: &Gateway) {
+    let worker = gateway.cluster.workers.register_worker("withdrawal");
     let mut withdrawn_until = Instant::now();
     loop {
         sleep(COMPARISON_INTERVAL).await;
         let load = *gateway.load.lock();
         // A node that is not even slower than an idle one asks nobody.
-        if is_far_slower(load, GatewayLoad::default()) && is_slower_than_most(gateway, load).await {
+        if is_far_slower(load, GatewayLoad::default())
+            && worker.track_step(is_slower_than_most(gateway, load)).await
+        {
             withdrawn_until = Instant::now() + MIN_WITHDRAWAL_TIME;
         }
+        worker.record_success();
         let is_withdrawn = Instant::now() < withdrawn_until;
         gateway.load.lock().is_withdrawn = is_withdrawn;
         metrics::gauge!("barrow_node_withdrawn").set(u8::from(is_withdrawn));

@@ -29,6 +29,8 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 2000;
 pub struct Network {
     node_count: usize,
     blocked_links: watch::Sender<BTreeSet<Link>>,
+    /// The node whose outbound connections are closed.
+    refused_node: watch::Sender<Option<usize>>,
     damage_patterns: DamagePatterns,
     _relays: JoinSet<()>,
 }
@@ -42,7 +44,7 @@ impl Network {
         let descriptor_count = maximum.unwrap_or(u32::MAX.into());
         let connection_limit = descriptor_count.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / 2;
         let permits = Arc::new(Semaphore::new(connection_limit.try_into()?));
-        let blocked_links = watch::Sender::default();
+        let (blocked_links, refused_node) = (watch::Sender::default(), watch::Sender::default());
         let damage_patterns = DamagePatterns::default();
         let mut relays = JoinSet::new();
         let original: DocumentMut = fs::read_to_string(&cluster.config_path)?.parse()?;
@@ -60,6 +62,7 @@ impl Network {
                     port,
                     (source, target),
                     blocked_links.subscribe(),
+                    refused_node.subscribe(),
                     damage_patterns.clone(),
                 ));
             }
@@ -72,7 +75,7 @@ impl Network {
         cluster.kill_nodes(0..node_count).await?;
         cluster.start_nodes(0..node_count).await?;
         cluster.wait_until_healthy().await?;
-        Ok(Self { node_count, blocked_links, damage_patterns, _relays: relays })
+        Ok(Self { node_count, blocked_links, refused_node, damage_patterns, _relays: relays })
     }
 
     /// Flips one bit of `pattern` the next time that a relay receives it within one read.
@@ -85,6 +88,11 @@ impl Network {
         let others = (0..self.node_count).filter(|other| !nodes.contains(other));
         let list_links = |other| nodes.clone().flat_map(move |node| [(node, other), (other, node)]);
         self.set_blocked_links(others.flat_map(list_links));
+    }
+
+    /// Closes every connection that `node` opens, as a firewall would. It still answers its peers.
+    pub fn set_refused_node(&self, node: Option<usize>) {
+        self.refused_node.send_replace(node);
     }
 
     /// Blocks exactly `links`. As with TCP, what was sent on a link arrives once it is unblocked.
@@ -100,15 +108,21 @@ async fn run_relay(
     port: u16,
     link: Link,
     blocked: BlockedLinks,
+    refused_node: watch::Receiver<Option<usize>>,
     patterns: DamagePatterns,
 ) {
     loop {
         let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (socket, _) = listener.accept().await.expect("the relay can accept connections");
         let relay = relay_connection(socket, port, link, blocked.clone(), patterns.clone());
+        let mut refused_node = refused_node.clone();
         tokio::spawn(async move {
             let _permit = permit;
-            relay.await
+            tokio::select! {
+                biased;
+                _ = refused_node.wait_for(|&node| node == Some(link.0)) => {}
+                _ = relay => {}
+            }
         });
     }
 }

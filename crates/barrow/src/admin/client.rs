@@ -18,10 +18,14 @@ use super::probe::race_probes;
 
 /// How often a node is probed while it prepares a report.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that reaches its peers passes its health check in one round trip.
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPORT_RETRIES: usize = 2;
 
 pub struct AdminClient {
     pub map: Arc<ClusterMap>,
+    /// The `host:port` on which each node serves its peers, indexed by `NodeId`.
+    pub rpc_addresses: Vec<String>,
     /// The nodes before the last expansion.
     older_node_count: usize,
     /// Indexed by `NodeId`.
@@ -45,7 +49,15 @@ impl AdminClient {
             .collect::<Result<_, _>>()?;
         let older_node_count =
             config.epochs.iter().nth_back(1).map_or(0, |map| map.list_nodes().len());
-        Ok(Self { map: config.map.clone(), older_node_count, node_clients, other_keys })
+        let nodes = config.nodes.iter();
+        let rpc_addresses = nodes.map(|node| format!("{}:{}", node.host, node.rpc_port)).collect();
+        Ok(Self {
+            map: config.map.clone(),
+            rpc_addresses,
+            older_node_count,
+            node_clients,
+            other_keys,
+        })
     }
 
     /// Sends `call` to a node that answers, which executes it for the whole cluster. A call that
@@ -72,11 +84,21 @@ impl AdminClient {
         self.send_call(node, call).await.with_context(|| self.map.get_node(node).name.clone())
     }
 
+    /// Prefers a node that passes its health check. One that is cut off takes all others for down.
     async fn find_live_node(&self, first_index: usize) -> Result<NodeId> {
+        let nodes = self.map.list_nodes().skip(first_index);
         let probe_node = |node| self.call_node(node, &GetNodeReport).map_ok(move |_| node);
-        race_probes(self.map.list_nodes().skip(first_index).map(probe_node))
-            .await
-            .context("no node accepts admin calls")
+        let health_request = &Request::new(Method::GET, "/_barrow/health");
+        let probe_health = async |node| {
+            let health = self.send_request(node, health_request).map_err(anyhow::Error::msg);
+            tokio::try_join!(probe_node(node), health).map(|_| node)
+        };
+        if let Ok(Ok(node)) =
+            timeout(HEALTH_TIMEOUT, race_probes(nodes.clone().map(probe_health))).await
+        {
+            return Ok(node);
+        }
+        race_probes(nodes.map(probe_node)).await.context("no node accepts admin calls")
     }
 
     async fn wait_until_unresponsive(&self, node: NodeId) {

@@ -18,12 +18,15 @@ pub fn print_report<T: Serialize>(
     write_text: fn(&mut dyn Write, &T) -> io::Result<()>,
 ) -> Result<()> {
     let mut output = io::stdout().lock();
-    if is_json {
-        writeln!(output, "{}", serde_json::to_string_pretty(report)?)?;
-    } else {
-        write_text(&mut output, report)?;
+    let result = match is_json {
+        true => writeln!(output, "{}", serde_json::to_string_pretty(report)?),
+        false => write_text(&mut output, report),
+    };
+    match result {
+        // A reader such as `head` must not change the exit status, which is the report's verdict.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => Ok(result?),
     }
-    Ok(())
 }
 
 /// Formats `lines` as an indented list to follow a colon.

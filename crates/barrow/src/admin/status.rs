@@ -35,7 +35,8 @@ pub struct StatusReport {
     headline: Headline,
     /// The most severe first.
     problems: Vec<Problem>,
-    /// The bytes of objects that the sets can still take, and that they could if they were empty.
+    /// The bytes of objects that the sets can still take with 12 holders, and that they could if they
+    /// were empty.
     usable_free_bytes: u64,
     usable_bytes: u64,
     buckets: BucketUsages,
@@ -60,11 +61,11 @@ pub async fn fetch_status(client: &AdminClient, call: &GetClusterStatus) -> Resu
     let gateways = join_all(client.map.list_nodes().map(fetch_gateway));
     let (cluster, gateways) = tokio::join!(client.call_cluster(call), gateways);
     let cluster = cluster?;
-    let loads = cluster.sets.iter().map(|set| set.load);
-    let usable_free_bytes = loads.clone().map(|load| load.free_bytes).sum();
-    let usable_bytes = loads.map(|load| load.capacity_bytes).sum();
+    let spaces = cluster.sets.iter().map(|set| set.load.get_redundant_space());
+    let usable_free_bytes = spaces.clone().map(|space| space.available_bytes).sum();
+    let usable_bytes = spaces.map(|space| space.total_bytes).sum();
     let gateways: Vec<_> = gateways.into_iter().flatten().collect();
-    let problems = list_problems(&cluster, &gateways);
+    let problems = list_problems(&cluster, &gateways, &client.rpc_addresses);
     let headline = create_headline(cluster.health, &problems);
     let buckets = sum_bucket_usages(&cluster);
     Ok(StatusReport {
@@ -123,8 +124,10 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
         0 => String::new(),
         set_count => format!(", apart from those of {set_count} sets that do not answer"),
     };
-    writeln!(output, "Objects  {}{omission}", describe_holders(cluster.objects_by_live_holders))?;
-    writeln!(output, "Uploads  {}{omission}", describe_holders(cluster.uploads_by_live_holders))?;
+    let objects = describe_holders(cluster.objects_by_live_holders, cluster.objects_in_progress);
+    writeln!(output, "Objects  {objects}{omission}")?;
+    let uploads = describe_holders(cluster.uploads_by_live_holders, 0);
+    writeln!(output, "Uploads  {uploads}{omission}")?;
     writeln!(output, "Queues   {}", describe_queues(gateways))?;
     writeln!(output, "Repair   {}", describe_repair(cluster))?;
     writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
@@ -191,13 +194,14 @@ fn describe_disks(status: &ClusterStatus) -> String {
     format!("{serving_count} of {} serving, {available} free of {total}{faults}", disks.count())
 }
 
-fn describe_holders(histogram: HolderHistogram) -> String {
+fn describe_holders(histogram: HolderHistogram, new_count: u64) -> String {
     let counts = histogram.into_iter().enumerate().rev();
     let groups: Vec<_> = counts
         .filter(|&(_, object_count)| object_count > 0)
         .map(|(holder_count, object_count)| {
             format!("{object_count} with {holder_count} live holders")
         })
+        .chain((new_count > 0).then(|| format!("{new_count} newer than this command")))
         .collect();
     if groups.is_empty() { "none".to_owned() } else { groups.join(", ") }
 }
@@ -238,6 +242,8 @@ pub fn describe_repair(status: &ClusterStatus) -> String {
     if let Some(seconds) = repair.remaining_seconds {
         let remaining = humantime::format_duration(Duration::from_secs(seconds));
         text += &format!(" at {}/s, {remaining} remaining", format_bytes(repair.bytes_per_second));
+    } else if repair.is_blocked {
+        text += "; it cannot finish, because a disk lacks space or an object keeps failing";
     }
     text
 }

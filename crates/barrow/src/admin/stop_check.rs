@@ -94,7 +94,12 @@ async fn check_stop(
 
 fn write_stop_check(output: &mut dyn Write, check: &StopCheck) -> io::Result<()> {
     if !check.can_stop {
-        return writeln!(output, "No:{}", summarize_lines(&check.reasons));
+        writeln!(output, "No:{}", summarize_lines(&check.reasons))?;
+        if check.fewest_holders == Some(READ_QUORUM) {
+            let consequence = "but one more failure then makes data unreadable";
+            writeln!(output, "`--min-holders {READ_QUORUM}` accepts that many, {consequence}.")?;
+        }
+        return Ok(());
     }
     writeln!(
         output,

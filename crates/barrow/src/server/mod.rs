@@ -78,12 +78,13 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let DescriptorShares { max_connections, permits } = divide_descriptors(&config);
     let AdmissionConfig { queue_limit, queue_timeout, .. } = config.admission;
     let admission = Admission::new(Limits { permits, queue_limit, queue_timeout });
+    let traffic_worker = node.cluster.workers.register_worker("traffic");
     let options = ServerOptions {
         admin: Arc::new(AdminApi {
             node: node.clone(),
             admission: admission.clone(),
             faults: config.faults.clone(),
-            traffic: TrafficMonitor::start(metrics.clone()),
+            traffic: TrafficMonitor::start(metrics.clone(), traffic_worker),
             metrics,
         }),
         config: S3Config { max_connections, ..config.s3.clone() },

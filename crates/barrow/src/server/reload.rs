@@ -63,6 +63,7 @@ impl Reloader {
         };
         if let Ok(config) = &new_config {
             self.reload_addresses(config);
+            self.publish_pending_restart(config);
         }
         let results = [
             (
@@ -134,15 +135,17 @@ impl Reloader {
     fn check_restart(&self, new_config: &Config) -> Result<()> {
         let node = find_node(new_config, &self.config.get_node(self.node.cluster.node).name)?;
         check_extension(new_config, &self.node.cluster.get_map())?;
-        prepare_node(new_config, node)
-            .err()
-            .filter(|it| !is_port_in_use(it))
-            .map_or(Ok(()), Err)?;
+        prepare_node(new_config, node).err().filter(|it| !is_port_in_use(it)).map_or(Ok(()), Err)
+    }
+
+    fn publish_pending_restart(&self, new_config: &Config) {
         let sections = self.config.list_changed_sections(new_config);
         if !sections.is_empty() {
             warn!(?sections, "the changes to these sections need a restart");
         }
-        Ok(())
+        gauge!("barrow_config_restart_pending").set(u8::from(!sections.is_empty()));
+        *self.node.pending_restart_sections.lock() =
+            sections.into_iter().map(str::to_owned).collect();
     }
 
     fn publish_credentials(&self) {

@@ -29,6 +29,7 @@ mod s3_api;
 mod scrub_control;
 mod setup;
 mod slow_readers;
+mod status;
 mod stop_check;
 mod stored_formats;
 mod stragglers;

@@ -128,3 +128,30 @@ async fn upload_whose_create_the_reporting_disk_has_missed_prevents_a_stop() -> 
     network.set_blocked_links([]);
     wait_for_output(&cluster, "admin can-stop node6 node7", 0, "Yes").await
 }
+
+#[tokio::test]
+async fn stop_that_leaves_eight_holders_needs_an_option() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let client = cluster.create_node_client(0);
+    cluster.kill_nodes(9..12).await?;
+    let upload = client.create_upload(BUCKET, "open").await?;
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    client.put_object(BUCKET, "object", Content::new(2, MIB)).await?;
+    // A file with the name of an upload's directory keeps repair from storing its shards.
+    let (source, targets) = (cluster.list_disks()[0], &cluster.list_disks()[9..]);
+    for path in source.find_files("shard") {
+        let directory = path.parent().unwrap().strip_prefix(&source.path)?;
+        for disk in targets {
+            std::fs::create_dir_all(disk.path.join(directory).parent().unwrap())?;
+            std::fs::write(disk.path.join(directory), "")?;
+        }
+    }
+    cluster.start_nodes(9..12).await?;
+
+    let expected =
+        "1 objects and 1 open uploads would have fewer than 9 live holders (as few as 8)";
+    wait_for_output(&cluster, "admin can-stop node4", 1, expected).await?;
+    wait_for_output(&cluster, "admin can-stop node9", 0, "at least 9 live holders").await?;
+    let command = "admin can-stop node4 --min-holders 8";
+    wait_for_output(&cluster, command, 0, "at least 8 live holders").await
+}

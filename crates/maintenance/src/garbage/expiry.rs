@@ -8,6 +8,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{IsPutRunning, IsUploadIdle};
 use barrow_protocol::records::{BucketGeneration, Upload, UploadKind};
 use barrow_replica::{DiskHandler, list_open_uploads};
+use barrow_set_client::Worker;
 use barrow_types::{MemberSet, NodeId, ObjectKey, READ_QUORUM, UploadRef};
 use futures::StreamExt;
 
@@ -21,15 +22,16 @@ impl DiskHandler<IsUploadIdle> for MaintainedReplica {
 }
 
 impl MaintainedReplica {
-    pub(crate) async fn expire_uploads(&self) -> Result<(), SweepError> {
-        let uploads: BTreeSet<_> =
-            list_open_uploads(self.disk.get_registers()).await?.into_iter().collect();
+    /// An upload that fails does not stop the others.
+    pub(crate) async fn expire_uploads(&self, worker: &Worker) -> Result<(), SweepError> {
+        let uploads = worker.track_step(list_open_uploads(self.disk.get_registers())).await?;
+        let uploads = BTreeSet::from_iter(uploads);
+        let mut result = Ok(());
         for &upload in &uploads {
-            if let Err(error) = self.expire_upload(upload).await {
-                tracing::debug!(?upload, %error, "expiry skips an upload");
-            }
+            result = result.and(worker.track_step(self.expire_upload(upload)).await);
         }
-        Ok(self.idle_times.store_idle_times(&self.disk, &uploads).await?)
+        worker.track_step(self.idle_times.store_idle_times(&self.disk, &uploads)).await?;
+        result
     }
 
     async fn expire_upload(&self, upload: UploadRef) -> Result<(), SweepError> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::FileRetention;
+use barrow_set_client::Worker;
 use barrow_types::UploadRef;
 use tokio::time::{Instant, sleep};
 
@@ -23,32 +24,32 @@ impl MaintainedReplica {
         sleep(self.environment.generate_jitter(interval)).await;
         loop {
             if self.is_serving() {
-                expiry.record_run(self.expire_uploads().await);
+                expiry.record_run(self.expire_uploads(&expiry).await);
             }
             // A full disk may be unable to catch up until it has deleted something.
             if self.is_serving() || self.disk.get_report().is_full {
-                sweep.record_run(self.sweep_files().await);
+                sweep.record_run(self.sweep_files(&sweep).await);
             }
             sleep(interval).await;
         }
     }
 
-    async fn sweep_files(&self) -> Result<(), SweepError> {
-        let mut after = None;
+    /// An upload that fails does not stop the others.
+    async fn sweep_files(&self, worker: &Worker) -> Result<(), SweepError> {
+        let (mut after, mut result) = (None, Ok(()));
         loop {
             let started = Instant::now();
-            let uploads = self.disk.list_uploads(after, PAGE_LENGTH).await?;
+            let uploads = worker.track_step(self.disk.list_uploads(after, PAGE_LENGTH)).await?;
             for &upload in &uploads {
-                match self.sweep_upload(upload).await {
+                match worker.track_step(self.sweep_upload(upload)).await {
                     Err(error @ SweepError::Store(StoreError::NoQuorum { .. })) => {
                         return Err(error);
                     }
-                    Err(error) => tracing::debug!(?upload, %error, "the sweep skips an upload"),
-                    Ok(()) => {}
+                    upload_result => result = result.and(upload_result),
                 }
             }
             if uploads.len() < PAGE_LENGTH {
-                return Ok(());
+                return result;
             }
             after = uploads.last().copied();
             sleep(REST_FACTOR * started.elapsed()).await;

@@ -115,6 +115,8 @@ pub struct NodeStatus {
     /// Why the node did not answer. Its disks are then reported as failed.
     pub error: Option<String>,
     pub disks: Vec<DiskStatus>,
+    /// The sections that differed at the last reload, and that only a restart applies.
+    pub pending_restart_sections: Vec<String>,
     /// The background work that belongs to no disk.
     pub workers: Vec<WorkerStatus>,
 }
@@ -271,6 +273,14 @@ pub struct LoadStatus {
     pub redundant_space: Option<Space>,
     /// Whether the set refuses parts of the usual size for lack of space.
     pub is_full: bool,
+}
+
+impl LoadStatus {
+    /// A set of cluster version 2 reports only the space for 11 holders.
+    pub fn get_redundant_space(&self) -> Space {
+        let space = Space { total_bytes: self.capacity_bytes, available_bytes: self.free_bytes };
+        self.redundant_space.unwrap_or(space)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

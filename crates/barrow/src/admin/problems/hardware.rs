@@ -1,35 +1,47 @@
 //! The problems of nodes and disks.
 
+use std::collections::BTreeMap;
+
 use barrow_admin::calls::GatewayStatus;
 use barrow_disk::DiskState;
 use barrow_protocol::reports::{ClusterStatus, DiskStatus, NodeStatus, WorkerStatus};
+use barrow_set_client::compute_median;
 
 use super::Severity::{Notice, Warning};
+use super::sets::is_nearly_full;
 use super::{NEARLY_FULL_FRACTION, Problem};
-use crate::admin::output::{compute_used_fraction, format_bytes, format_fullness};
+use crate::admin::output::{compute_used_fraction, format_age, format_bytes, format_fullness};
 
 const REPLACE_DISK: &str = "Replace the disk, and mount an empty file system at this path.";
 const CHECK_DISK: &str = "Check dmesg and smartctl. Replace the disk if it stays so.";
 
-pub fn list_hardware_problems(cluster: &ClusterStatus, gateways: &[GatewayStatus]) -> Vec<Problem> {
+pub fn list_hardware_problems(
+    cluster: &ClusterStatus,
+    gateways: &[GatewayStatus],
+    rpc_addresses: &[String],
+) -> Vec<Problem> {
     let nodes = cluster.nodes.iter();
-    let mut problems: Vec<_> =
-        nodes.clone().filter_map(|node| find_node_problem(node, gateways)).collect();
-    problems.extend(nodes.clone().flat_map(|node| {
-        node.workers.iter().filter_map(|worker| find_worker_problem(&node.name, worker))
-    }));
+    let mut problems = Vec::new();
+    for (index, node) in nodes.clone().enumerate() {
+        problems.extend(find_node_problem(node, gateways, rpc_addresses.get(index)));
+        problems.extend(find_restart_problem(node));
+        problems.extend(node.workers.iter().filter_map(|it| find_worker_problem(&node.name, it)));
+    }
     let mut disks: Vec<_> =
         nodes.filter(|node| node.error.is_none()).flat_map(|node| &node.disks).collect();
     // The text of `status` cuts a long list off.
     disks.sort_by_key(|disk| {
         (disk.state == DiskState::Serving, disk.error.is_none(), !disk.is_stalled)
     });
+    let mut sizes_by_set = BTreeMap::<u32, Vec<u64>>::new();
+    for disk in disks.iter().filter(|disk| disk.total_bytes > 0) {
+        sizes_by_set.entry(disk.set).or_default().push(disk.total_bytes);
+    }
     for disk in disks {
         let set_load = cluster.sets.get(disk.set as usize).map(|set| set.load).unwrap_or_default();
-        let is_set_nearly_full =
-            compute_used_fraction(set_load.free_bytes, set_load.capacity_bytes)
-                >= NEARLY_FULL_FRACTION;
-        let disk_problems = find_disk_problem(disk, is_set_nearly_full).into_iter();
+        let size_problem = sizes_by_set.get(&disk.set).and_then(|it| find_size_problem(disk, it));
+        let disk_problems =
+            find_disk_problem(disk, is_nearly_full(set_load)).into_iter().chain(size_problem);
         problems.extend(disk_problems.chain(list_worker_problems(disk)).map(|problem| Problem {
             path: disk.path.clone(),
             set: Some(disk.set),
@@ -39,17 +51,53 @@ pub fn list_hardware_problems(cluster: &ClusterStatus, gateways: &[GatewayStatus
     problems
 }
 
-fn find_node_problem(node: &NodeStatus, gateways: &[GatewayStatus]) -> Option<Problem> {
+/// `rpc_address` is `None` if this machine's configuration lacks the node.
+fn find_node_problem(
+    node: &NodeStatus,
+    gateways: &[GatewayStatus],
+    rpc_address: Option<&String>,
+) -> Option<Problem> {
+    let is_running = gateways.iter().any(|gateway| gateway.node == node.name);
     if let Some(error) = &node.error {
-        let next_step = "Check the node's power and network, and `systemctl status barrow` on it. \
-                         Its disks catch up by themselves.";
-        return Some(Problem::new(Warning, &node.name, "down", error, next_step));
+        let cause = match rpc_address.filter(|&address| !error.contains(address)) {
+            Some(address) => format!("{error} (its configured address is {address})"),
+            None => error.clone(),
+        };
+        let next_step = if is_running {
+            "It runs, but its peers cannot call it. Check its address in their files, its \
+             firewall, its cluster secret and its certificate, and reload them."
+        } else {
+            "Check the node's power and network, and `systemctl status barrow` on it. Its disks \
+             catch up by themselves."
+        };
+        return Some(Problem::new(Warning, &node.name, "down", cause, next_step));
     }
-    gateways.iter().all(|gateway| gateway.node != node.name).then(|| {
+    (!is_running).then(|| {
         let cause = "its S3 port does not answer this machine, so its traffic is not counted";
         let next_step = "Check its entry in this machine's configuration, its firewall, and its \
                          certificate and access keys.";
         Problem::new(Notice, &node.name, "unreachable", cause, next_step)
+    })
+}
+
+fn find_restart_problem(node: &NodeStatus) -> Option<Problem> {
+    let sections = &node.pending_restart_sections;
+    (!sections.is_empty()).then(|| {
+        let cause = format!("a reload cannot apply its file's changes to {}", sections.join(", "));
+        let next_step = "Restart these nodes in turn; see \"Upgrade or restart\" in the runbook.";
+        Problem::new(Warning, &node.name, "restart pending", cause, next_step)
+    })
+}
+
+/// `sizes` are those of the disks in its set.
+fn find_size_problem(disk: &DiskStatus, sizes: &[u64]) -> Option<Problem> {
+    let median = compute_median(sizes.iter().copied())?;
+    (1..median / 10 * 9).contains(&disk.total_bytes).then(|| {
+        let [size, median] = [disk.total_bytes, median].map(format_bytes);
+        let cause = format!(
+            "it has {size} and the rest of its set {median}; once it is full, objects get 11 holders"
+        );
+        Problem::new(Notice, &disk.id, "small", cause, "Replace it with one of the set's size.")
     })
 }
 
@@ -87,9 +135,10 @@ fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Prob
             let cause = format!("{fullness}; it refuses new shards");
             (Warning, "full", cause, "Delete objects, or replace the disk with a larger one.")
         }
-        DiskState::Serving if disk.is_slow => {
-            let cause = "it is far slower than the rest of its set, so uploads skip it";
-            (Warning, "slow", cause.into(), CHECK_DISK)
+        DiskState::Serving if disk.is_persistently_slow() => {
+            let age = format_age(disk.slow_seconds.unwrap_or_default());
+            let cause = format!("for {age} it has been slower than its set, so uploads skip it");
+            (Warning, "slow", cause, CHECK_DISK)
         }
         DiskState::Serving if used_fraction >= NEARLY_FULL_FRACTION && !is_set_nearly_full => {
             let next_step = "Remove other programs' files, or replace the disk with a larger one.";
@@ -100,9 +149,18 @@ fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Prob
             let cause = format!("objects to restore: {count}, with {}", format_bytes(size));
             (Notice, "repairing", cause, "None. Repair runs by itself.")
         }
-        DiskState::Serving if disk.lagging_registers > 0 => {
-            let cause = format!("keys to copy from its set: {}", disk.lagging_registers);
-            (Notice, "behind", cause, "None. It copies them by itself.")
+        DiskState::Serving if disk.is_behind => {
+            let cause = "it has yet to copy or check changes of its set";
+            (Notice, "behind", cause.into(), "None, unless its node cannot connect to its peers.")
+        }
+        DiskState::Serving if disk.is_unchecked => {
+            let cause = "it is comparing its files with its records, as after every start";
+            (
+                Notice,
+                "checking",
+                cause.into(),
+                "None. `barrow admin can-stop` does not wait for it.",
+            )
         }
         DiskState::Serving => return None,
     };

@@ -64,11 +64,15 @@ impl fmt::Display for Problem {
     }
 }
 
-/// Returns the most severe problems first.
-pub fn list_problems(cluster: &ClusterStatus, gateways: &[GatewayStatus]) -> Vec<Problem> {
+/// Returns the most severe problems first. `rpc_addresses` is indexed by node.
+pub fn list_problems(
+    cluster: &ClusterStatus,
+    gateways: &[GatewayStatus],
+    rpc_addresses: &[String],
+) -> Vec<Problem> {
     let mut problems = sets::list_set_problems(cluster);
-    problems.extend(requests::list_request_problems(gateways));
-    problems.extend(hardware::list_hardware_problems(cluster, gateways));
+    problems.extend(requests::list_request_problems(cluster, gateways));
+    problems.extend(hardware::list_hardware_problems(cluster, gateways, rpc_addresses));
     problems.extend(list_configuration_problems(&cluster.configuration));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems

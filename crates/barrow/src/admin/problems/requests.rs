@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 
 use barrow_admin::calls::GatewayStatus;
 use barrow_admin::traffic::FAILURE_WINDOW;
+use barrow_protocol::reports::ClusterStatus;
 use http::StatusCode;
 
-use super::sets::GAIN_SPACE;
+use super::sets::get_space_advice;
 use super::{Problem, Severity};
 
 pub const SERVER_ERRORS: &str = "server errors";
 
 /// Returns one problem for each HTTP status.
-pub fn list_request_problems(gateways: &[GatewayStatus]) -> impl Iterator<Item = Problem> {
+pub fn list_request_problems(
+    cluster: &ClusterStatus,
+    gateways: &[GatewayStatus],
+) -> impl Iterator<Item = Problem> {
     let mut counts = BTreeMap::<u16, BTreeMap<&str, u64>>::new();
     for failure in gateways.iter().flat_map(|gateway| &gateway.traffic.recent_failures) {
         let operations = counts.entry(failure.status).or_default();
@@ -21,7 +25,7 @@ pub fn list_request_problems(gateways: &[GatewayStatus]) -> impl Iterator<Item =
     counts.into_iter().map(|(status, operations)| {
         let status = StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
         let next_step = match status {
-            StatusCode::INSUFFICIENT_STORAGE => GAIN_SPACE,
+            StatusCode::INSUFFICIENT_STORAGE => get_space_advice(cluster),
             StatusCode::SERVICE_UNAVAILABLE => {
                 "Solve the problems of sets and nodes. Without any, see \"Overload\" in the runbook."
             }

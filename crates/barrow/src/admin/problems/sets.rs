@@ -1,16 +1,15 @@
 //! The problems of whole sets.
 
-use barrow_protocol::reports::{ClusterStatus, DiskStatus, Health, SetStatus};
+use barrow_protocol::reports::{ClusterStatus, DiskStatus, Health, LoadStatus, SetStatus};
 use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
-use super::Severity::{Critical, Warning};
+use super::Severity::{Critical, Notice, Warning};
 use super::{NEARLY_FULL_FRACTION, Problem};
 use crate::admin::output::{compute_used_fraction, format_fullness};
 use crate::admin::status::list_disks;
 
 pub const NOT_ANSWERING: &str = "not answering";
 pub const REFUSING_WRITES: &str = "refusing writes";
-pub const GAIN_SPACE: &str = "Delete objects, abort abandoned uploads, or add nodes.";
 const RESTORE_DISKS: &str = "Bring back the set's nodes and disks, and erase none of them. If 5 \
                              are permanently lost, see \"Lost set\" in the runbook.";
 
@@ -22,16 +21,37 @@ pub fn list_set_problems(cluster: &ClusterStatus) -> Vec<Problem> {
         }
     }
     let sets = cluster.sets.iter().zip(writable_counts);
-    sets.flat_map(|(set, count)| [find_service_problem(set, count), find_data_problem(set)])
+    let advice = get_space_advice(cluster);
+    sets.flat_map(|(set, count)| [find_service_problem(set, count, advice), find_data_problem(set)])
         .flatten()
         .collect()
+}
+
+pub fn is_nearly_full(load: LoadStatus) -> bool {
+    compute_used_fraction(load.free_bytes, load.capacity_bytes) >= NEARLY_FULL_FRACTION
+}
+
+/// More nodes help only while new keys have no set with space.
+pub fn get_space_advice(cluster: &ClusterStatus) -> &'static str {
+    if cluster.sets.iter().any(|set| set.load.free_bytes > 0 && !is_nearly_full(set.load))
+        && cluster.sets.iter().any(|set| is_nearly_full(set.load))
+    {
+        "Delete objects or versions of the full sets, or abort their abandoned uploads. New keys go \
+         to other sets, but a key that exists stays on its set, so more nodes do not help."
+    } else {
+        "Delete objects, abort abandoned uploads, or add nodes. Added nodes take only new keys."
+    }
 }
 
 fn is_writable(disk: &DiskStatus) -> bool {
     disk.is_working() && !disk.is_full
 }
 
-fn find_service_problem(set: &SetStatus, writable_count: usize) -> Option<Problem> {
+fn find_service_problem(
+    set: &SetStatus,
+    writable_count: usize,
+    space_advice: &'static str,
+) -> Option<Problem> {
     let (live_count, load) = (set.live_disk_count, set.load);
     let fullness = format_fullness(load.free_bytes, load.capacity_bytes);
     let (severity, condition, cause, next_step) = if !set.has_answered {
@@ -42,13 +62,13 @@ fn find_service_problem(set: &SetStatus, writable_count: usize) -> Option<Proble
             format!("{live_count} of {SET_SIZE} disks are live, and reads need {READ_QUORUM}");
         (Critical, NOT_ANSWERING, cause, RESTORE_DISKS)
     } else if load.is_full && live_count >= WRITE_QUORUM {
-        (Critical, REFUSING_WRITES, "two or more of its disks are full".to_owned(), GAIN_SPACE)
+        (Critical, REFUSING_WRITES, "two or more of its disks are full".to_owned(), space_advice)
     } else if let count @ ..WRITE_QUORUM = writable_count.min(live_count) {
         let cause =
             format!("{count} of {SET_SIZE} disks can store shards, and writes need {WRITE_QUORUM}");
         (Critical, REFUSING_WRITES, cause, RESTORE_DISKS)
-    } else if compute_used_fraction(load.free_bytes, load.capacity_bytes) >= NEARLY_FULL_FRACTION {
-        (Warning, "nearly full", fullness, GAIN_SPACE)
+    } else if is_nearly_full(load) {
+        (Warning, "nearly full", fullness, space_advice)
     } else {
         return None;
     };
@@ -76,6 +96,10 @@ fn find_data_problem(set: &SetStatus) -> Option<Problem> {
             let cause = format!("holders that cannot be restored: {}", set.failing_repair_count);
             let next_step = "`barrow admin verify BUCKET/KEY` lists an object's damaged shards.";
             (Warning, "repair failing", cause, next_step)
+        }
+        Health::Degraded if set.has_pending_checks => {
+            let cause = "some of its disks have not confirmed that they have all of their files";
+            (Notice, "unconfirmed", cause.to_owned(), "None. The disks check them by themselves.")
         }
         _ => return None,
     };

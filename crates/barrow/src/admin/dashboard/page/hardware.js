@@ -8,8 +8,9 @@ import { bindSelection, getViewParameter, setViewParameter } from "./view.js";
 
 // Each condition has a symbol, so that the grid is readable without colour.
 const SYMBOLS = {
-  healthy: "", repairing: "+", behind: "+", opening: "↑", blank: "↑", "catching up": "↑", slow: "~",
-  "nearly full": "%", full: "F", stalled: "!", failing: "×", failed: "×", unmounted: "U", foreign: "≠", down: "?",
+  healthy: "", repairing: "+", behind: "+", checking: "+", small: "<", opening: "↑", blank: "↑",
+  "catching up": "↑", slow: "~", "nearly full": "%", full: "F", stalled: "!", failing: "×", failed: "×",
+  unmounted: "U", foreign: "≠", down: "?",
 };
 const HINT = "A disk's darker part is its used space. Each node ends with its permits in use and its " +
   "waiting parts. Select a disk or a set for details.";

@@ -10,7 +10,7 @@ const MAX_ROW_COUNT = 500;
 
 let repairedBytesAtStart = null;
 
-function renderHolders({ objects_by_live_holders: counts, sets }) {
+function renderHolders({ objects_by_live_holders: counts, objects_in_progress: inProgressCount, sets }) {
   const missingSets = sets.filter((set) => !set.has_answered).map((set) => set.set);
   const createGroup = (figure, label, condition) =>
     createElement("div", { "data-condition": condition }, createElement("p", { class: "figure" }, figure), label);
@@ -20,6 +20,7 @@ function renderHolders({ objects_by_live_holders: counts, sets }) {
   let figure = formatCount(unreadableCount);
   if (missingSets.length > 0) figure = unreadableCount > 0 ? `${figure}+` : "?";
   updateChildren(getElement("holders"), [...groups, createGroup(figure, "unreadable", figure === "0" ? "empty" : "critical")]);
+  setText("objects-in-progress", inProgressCount > 0 && `${formatCount(inProgressCount)} more being written`);
   setText("missing-objects", missingSets.length > 0 &&
     `No answer from ${formatSetList(missingSets)}. The objects there are unreadable, and not counted.`);
 }
