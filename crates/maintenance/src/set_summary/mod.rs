@@ -60,7 +60,8 @@ impl MaintainedReplica {
 
         let previous = call.barrier.and_then(|barrier| barrier.awaited_uploads);
         let mut awaited = scan.list_uploads_in_progress();
-        awaited.retain(|id| previous.as_ref().is_none_or(|ids| ids.contains(id)));
+        awaited
+            .retain(|id| barrier.is_some() && previous.as_ref().is_none_or(|ids| ids.contains(id)));
         // Such an upload may be published before its shards are durable.
         let unfinished = uploads.iter().filter(|upload| upload.live_holders < scan.live.len());
         awaited.extend(unfinished.map(|upload| upload.upload.id));
