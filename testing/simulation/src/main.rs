@@ -1,28 +1,38 @@
-//! Runs a range of simulation seeds on all CPUs.
+//! Runs a range of simulation seeds.
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::anyhow;
-use barrow_simulation::{Statistics, run_seed, run_version_seed};
+use barrow_simulation::{Batch, BatchResult, list_branches_by_hit_count};
 use clap::Parser;
-use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
 /// Simulates a Barrow cluster under faults and checks its promises.
 ///
-/// To follow one seed, set RUST_LOG=info or RUST_LOG=debug.
+/// Exits with 0 if every seed that ran has passed, with 1 if one has failed, and with 2 for invalid
+/// arguments. To follow one seed, set RUST_LOG=info or RUST_LOG=debug.
 #[derive(Parser)]
 struct Arguments {
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The number of consecutive seeds
-    #[arg(long, default_value_t = 1)]
-    count: u64,
-    /// Simulate a bucket with versioning, object lock and lifecycle rules
+    /// The number of consecutive seeds [default: 1, or unlimited with --time-limit]
     #[arg(long)]
-    versions: bool,
+    count: Option<u64>,
+    /// The number of seeds that run at a time [default: the number of CPUs]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Start no seed after this time, such as 90s or 1h
+    #[arg(long, value_parser = humantime::parse_duration)]
+    time_limit: Option<Duration>,
+    /// Start no seed after one has failed
+    #[arg(long)]
+    fail_fast: bool,
+    /// Print how often each marked rare branch was reached
+    #[arg(long)]
+    coverage: bool,
 }
 
 fn format_simulated_time(writer: &mut Writer<'_>) -> std::fmt::Result {
@@ -31,8 +41,7 @@ fn format_simulated_time(writer: &mut Writer<'_>) -> std::fmt::Result {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, versions } = Arguments::parse();
-    let run_seed = if versions { run_version_seed } else { run_seed };
+    let Arguments { seed, count, threads, time_limit, fail_fast, coverage } = Arguments::parse();
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off")),
@@ -40,18 +49,14 @@ fn main() -> ExitCode {
         .with_timer(format_simulated_time as fn(&mut Writer<'_>) -> std::fmt::Result)
         .with_ansi(false)
         .init();
-    let check_seed = |seed| {
-        let result = std::panic::catch_unwind(|| run_seed(seed));
-        let result = result.unwrap_or_else(|_| Err(anyhow!("a task panicked")));
-        result.inspect_err(|error| println!("seed {seed} failed: {error:#}")).ok()
-    };
-    let reports: Vec<_> = (seed..seed + count).into_par_iter().filter_map(check_seed).collect();
-    let mut totals = Statistics::new();
-    for (name, event_count) in reports.iter().flat_map(|report| &report.statistics) {
-        *totals.entry(name).or_default() += event_count;
+    let count = count.unwrap_or(if time_limit.is_some() { u64::MAX } else { 1 });
+    let seeds = seed..seed.saturating_add(count);
+    let batch = Batch { seeds, thread_count: threads, time_limit, stops_at_failure: fail_fast };
+    let BatchResult { passed_count, failed_seeds } =
+        batch.run_seeds(|seed, error| println!("seed {seed} failed: {error:#}"));
+    for branch in list_branches_by_hit_count().into_iter().filter(|_| coverage) {
+        println!("{:>9} {} ({})", branch.get_hit_count(), branch.description, branch.location);
     }
-    totals.iter().for_each(|(name, total)| println!("{total:>12} {name}"));
-    let failure_count = count - reports.len() as u64;
-    println!("{} passed, {failure_count} failed", reports.len());
-    ExitCode::from(u8::from(failure_count > 0))
+    println!("{passed_count} passed, {} failed", failed_seeds.len());
+    ExitCode::from(u8::from(!failed_seeds.is_empty()))
 }

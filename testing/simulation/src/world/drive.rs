@@ -1,24 +1,19 @@
-//! A simulated drive: a file tree with latency, errors, power loss and state loss.
+//! A simulated drive: a file tree with faults, power loss, state loss and damage.
 
-use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::{Executor, File, FileSystem, Job, OpenMode, RootLock, Space, Volume};
-use barrow_runtime::Host;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::file_tree::{DirectoryInode, FileInode, Inode};
-use super::{Process, Random};
+use super::Random;
+use super::file_tree::{DamageKind, FileState, Inode};
 
-const CAPACITY_BYTES: u64 = 1 << 40;
-const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(6);
+pub const CAPACITY_BYTES: u64 = 1 << 40;
 
 /// The default value is a healthy drive.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct DriveFaults {
     /// Added to the upper limit of each job's latency.
     pub latency: Duration,
@@ -27,15 +22,25 @@ pub struct DriveFaults {
     pub error_rate: f64,
     /// Probability that a sync fails. The unsynced data of a file is then lost or saved.
     pub sync_error_rate: f64,
+    /// Whether a failed sync also loses the unsynced data of all other shards.
+    pub drops_cache: bool,
     /// Probability that the process dies at an operation, in the middle of its job.
     pub crash_rate: f64,
+    /// Probability that an operation blocks its job until the time, while other jobs continue.
+    pub hang: Option<(f64, Instant)>,
+    /// What another program has taken of the capacity.
+    pub used_bytes: u64,
+    /// Every operation on this directory or below it fails.
+    pub unreadable_directory: Option<String>,
 }
 
-struct DriveState {
-    root: Inode,
+pub(super) struct DriveState {
+    pub root: Inode,
+    /// What the drive's path leads to while the drive is unmounted.
+    pub other_root: Option<Inode>,
     /// Increases when the tree is replaced, which invalidates open files.
-    generation: u64,
-    faults: DriveFaults,
+    pub generation: u64,
+    pub faults: DriveFaults,
     /// Since the latest state loss.
     synced_paths: BTreeSet<String>,
     /// What `synced_paths` was at each state loss, and the time of that.
@@ -44,55 +49,60 @@ struct DriveState {
 
 #[derive(Clone)]
 pub struct Drive {
-    random: Random,
-    state: Arc<Mutex<DriveState>>,
+    pub(super) random: Random,
+    pub(super) sync_time: Duration,
+    pub(super) state: Arc<Mutex<DriveState>>,
 }
 
 /// The files of a drive at one moment.
 pub struct Snapshot(Inode);
+
+impl Clone for Snapshot {
+    fn clone(&self) -> Self {
+        Self(self.0.copy_tree(&|| true))
+    }
+}
 
 impl Snapshot {
     pub fn new_empty() -> Self {
         Self(Inode::new_directory())
     }
 
-    pub fn list_files(&self) -> Vec<String> {
-        self.0.list_files("")
+    pub fn list_files(&self) -> BTreeMap<String, FileState> {
+        let mut files = BTreeMap::new();
+        self.0.collect_files(String::new(), true, &mut files);
+        files
     }
 
     pub fn read_file(&self, path: &str) -> Option<Vec<u8>> {
-        read_file(&self.0, path)
+        let file = self.0.resolve_path(path).ok()?.into_file().ok()?;
+        let content = &file.lock().current;
+        let mut bytes = vec![0; content.size];
+        content.read_bytes(&mut bytes, 0).ok().map(|()| bytes)
     }
 }
 
-fn read_file(root: &Inode, path: &str) -> Option<Vec<u8>> {
-    let file = root.resolve_path(path).ok()?.into_file().ok()?;
-    let content = &file.lock().current;
-    let mut bytes = vec![0; content.size];
-    content.read_bytes(&mut bytes, 0).ok().map(|()| bytes)
-}
-
 impl Drive {
-    pub fn new(random: Random) -> Self {
-        let root = Inode::new_directory();
+    pub fn new(random: Random, sync_time: Duration) -> Self {
         let state = DriveState {
-            root,
+            root: Inode::new_directory(),
+            other_root: None,
             generation: 0,
             faults: DriveFaults::default(),
             synced_paths: BTreeSet::new(),
             lost_states: Vec::new(),
         };
-        Self { random, state: Arc::new(Mutex::new(state)) }
+        Self { random, sync_time, state: Arc::new(Mutex::new(state)) }
     }
 
-    /// Returns the drive as `process` sees it. All access fails once the process is dead.
-    pub fn mount_volume(&self, process: Process) -> Volume {
-        let mount = Arc::new(Mount { drive: self.clone(), process });
-        Volume::new(mount.clone(), mount)
+    pub fn change_faults(&self, change: impl FnOnce(&mut DriveFaults)) {
+        change(&mut self.state.lock().faults);
     }
 
-    pub fn set_faults(&self, faults: DriveFaults) {
-        self.state.lock().faults = faults;
+    /// Unmounts the drive lazily and shows `files` at its path, or mounts it again for `None`.
+    /// Empty `files` are the bare mount point.
+    pub fn replace_mount(&self, files: Option<Snapshot>) {
+        self.state.lock().other_root = files.map(|files| files.0);
     }
 
     /// Returns what a power loss would leave if each unsynced change had `survival_probability`.
@@ -112,34 +122,61 @@ impl Drive {
     /// Returns whether all of `paths` were durable when the drive lost state at `time`.
     pub fn had_synced_before_loss(&self, time: Instant, paths: &[String]) -> bool {
         self.state.lock().lost_states.iter().any(|(loss_time, synced)| {
-            *loss_time == time && paths.iter().all(|path| synced.contains(&format!("/{path}")))
+            *loss_time == time && paths.iter().all(|path| synced.contains(path))
         })
     }
 
     /// Returns whether the file at `path` has been durable since the drive last lost state.
     pub fn has_synced_since_state_loss(&self, path: &str) -> bool {
-        self.state.lock().synced_paths.contains(&format!("/{path}"))
+        self.state.lock().synced_paths.contains(path)
     }
 
-    /// Reads a file without faults, latency or random numbers.
+    /// Shares the files as a running process sees them, without faults or random numbers.
+    fn view_files(&self) -> Snapshot {
+        Snapshot(self.state.lock().root.clone())
+    }
+
+    pub fn copy_files(&self) -> Snapshot {
+        self.view_files().clone()
+    }
+
+    pub fn list_files(&self) -> BTreeMap<String, FileState> {
+        self.view_files().list_files()
+    }
+
     pub fn read_file(&self, path: &str) -> Option<Vec<u8>> {
-        read_file(&self.state.lock().root, path)
+        self.view_files().read_file(path)
     }
 
     pub fn has_file(&self, path: &str) -> bool {
         self.state.lock().root.resolve_path(path).is_ok()
     }
 
-    /// Removes the file `name` from the root directory, also while a process has it open.
-    #[cfg(test)]
-    pub fn remove_root_file(&self, name: &str) {
-        let root = self.state.lock().root.clone().into_directory();
-        root.expect("the root is a directory").lock().current.remove(name);
+    pub fn has_intact_file(&self, path: &str) -> bool {
+        let file = self.state.lock().root.resolve_path(path).and_then(Inode::into_file);
+        file.is_ok_and(|file| file.lock().current.damage.is_none())
     }
 
-    /// Returns the files as a running process sees them, and uses no random numbers.
-    pub fn copy_files(&self) -> Snapshot {
-        Snapshot(self.state.lock().root.copy_tree(&|| true))
+    /// Damages a random byte of the file at `path`, if that has synced data and is intact.
+    pub fn damage_file(&self, path: &str, kind: DamageKind) {
+        let file = self.state.lock().root.resolve_path(path).and_then(Inode::into_file);
+        let file = file.expect("path is a file");
+        let mut file = file.lock();
+        let size = file.current.size.min(file.durable.size);
+        if size > 0 && file.current.damage.is_none() {
+            let offset = self.random.generate_in(..size);
+            file.current.add_damage(kind, offset);
+            file.durable.add_damage(kind, offset);
+        }
+    }
+
+    /// Removes the file or directory at `path`, also while a process has it open.
+    pub fn remove_path(&self, path: &str) {
+        let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
+        let parent = self.state.lock().root.resolve_path(parent).and_then(Inode::into_directory);
+        let parent = parent.expect("the parent of path is a directory");
+        parent.lock().current.remove(name);
+        parent.lock().durable.remove(name);
     }
 
     /// Replaces the files, as a wipe or a rollback does.
@@ -151,7 +188,7 @@ impl Drive {
         self.restore_snapshot(snapshot);
     }
 
-    fn record_synced_paths(&self) {
+    pub(super) fn record_synced_paths(&self) {
         let DriveState { root, synced_paths, .. } = &mut *self.state.lock();
         root.collect_synced_paths("", synced_paths);
     }
@@ -162,174 +199,5 @@ impl Drive {
         state.generation += 1;
         drop(state);
         self.record_synced_paths();
-    }
-}
-
-#[derive(Clone)]
-struct Mount {
-    drive: Drive,
-    process: Process,
-}
-
-impl Mount {
-    /// Applies the faults of one operation, and returns the root.
-    fn begin_operation(&self) -> io::Result<Inode> {
-        let Drive { random, state } = &self.drive;
-        let state = state.lock();
-        if random.generate_bool(state.faults.crash_rate) {
-            self.process.kill();
-        }
-        if !self.process.is_alive() || random.generate_bool(state.faults.error_rate) {
-            return Err(io::Error::other("simulated I/O error"));
-        }
-        Ok(state.root.clone())
-    }
-
-    fn resolve_path(&self, path: &str) -> io::Result<Inode> {
-        self.begin_operation()?.resolve_path(path)
-    }
-
-    fn resolve_parent<'a>(&self, path: &'a str) -> io::Result<(DirectoryInode, &'a str)> {
-        let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
-        Ok((self.resolve_path(parent)?.into_directory()?, name))
-    }
-
-    fn inject_sync_error(&self) -> io::Result<()> {
-        if self.drive.random.generate_bool(self.drive.state.lock().faults.sync_error_rate) {
-            return Err(io::Error::other("simulated sync error"));
-        }
-        Ok(())
-    }
-}
-
-impl Executor for Mount {
-    fn spawn_job(&self, job: Job) {
-        let faults = self.drive.state.lock().faults;
-        let latency = self.drive.random.generate_delay(MAX_HEALTHY_LATENCY + faults.latency);
-        let start = faults.stalled_until.unwrap_or_else(Instant::now).max(Instant::now());
-        self.process.spawn_task(tokio::time::sleep_until(start + latency).map(|()| job()).boxed());
-    }
-}
-
-impl FileSystem for Mount {
-    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        let inode = if matches!(mode, OpenMode::Create | OpenMode::ReadWrite) {
-            let (parent, name) = self.resolve_parent(path)?;
-            let entries = &mut parent.lock().current;
-            entries.entry(name.to_owned()).or_insert_with(|| Inode::File(Arc::default())).clone()
-        } else {
-            self.resolve_path(path)?
-        };
-        let inode = inode.into_file()?;
-        if mode == OpenMode::Create {
-            inode.lock().current.set_size(0);
-        }
-        let generation = self.drive.state.lock().generation;
-        Ok(Box::new(OpenFile { mount: self.clone(), generation, inode }))
-    }
-
-    fn get_file_size(&self, path: &str) -> io::Result<u64> {
-        Ok(self.resolve_path(path)?.into_file()?.lock().current.size as u64)
-    }
-
-    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
-        let (source_parent, source_name) = self.resolve_parent(source)?;
-        let (parent, name) = self.resolve_parent(destination)?;
-        let inode = source_parent.lock().current.remove(source_name).ok_or(ErrorKind::NotFound)?;
-        parent.lock().current.insert(name.to_owned(), inode);
-        Ok(())
-    }
-
-    fn remove_file(&self, path: &str) -> io::Result<()> {
-        let (parent, name) = self.resolve_parent(path)?;
-        parent.lock().current.remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
-    }
-
-    fn create_directory(&self, path: &str) -> io::Result<()> {
-        let (parent, name) = self.resolve_parent(path)?;
-        let entries = &mut parent.lock().current;
-        if entries.contains_key(name) {
-            return Err(ErrorKind::AlreadyExists.into());
-        }
-        entries.insert(name.to_owned(), Inode::new_directory());
-        Ok(())
-    }
-
-    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
-        Ok(self.resolve_path(path)?.into_directory()?.lock().current.keys().cloned().collect())
-    }
-
-    fn sync_directory(&self, path: &str) -> io::Result<()> {
-        let directory = self.resolve_path(path)?.into_directory()?;
-        self.inject_sync_error()?;
-        directory.lock().sync_changes();
-        self.drive.record_synced_paths();
-        Ok(())
-    }
-
-    fn remove_directory(&self, path: &str) -> io::Result<()> {
-        if !self.list_directory(path)?.is_empty() {
-            return Err(ErrorKind::DirectoryNotEmpty.into());
-        }
-        self.remove_file(path)
-    }
-
-    fn get_space(&self) -> io::Result<Space> {
-        self.begin_operation()?;
-        Ok(Space { total_bytes: CAPACITY_BYTES, available_bytes: CAPACITY_BYTES })
-    }
-
-    fn is_mount_point(&self) -> io::Result<bool> {
-        self.begin_operation().map(|_| true)
-    }
-
-    /// A drive has one live mount at a time, so there is no other volume to exclude.
-    fn lock_root(&self) -> io::Result<RootLock> {
-        Ok(Arc::new(()))
-    }
-}
-
-struct OpenFile {
-    mount: Mount,
-    generation: u64,
-    inode: FileInode,
-}
-
-impl OpenFile {
-    fn begin_operation(&self) -> io::Result<&FileInode> {
-        self.mount.begin_operation()?;
-        if self.generation != self.mount.drive.state.lock().generation {
-            return Err(io::Error::other("the simulated drive was replaced"));
-        }
-        Ok(&self.inode)
-    }
-}
-
-impl File for OpenFile {
-    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.begin_operation()?.lock().current.read_bytes(buffer, offset as usize)
-    }
-
-    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.begin_operation().map(|inode| inode.lock().current.write_bytes(data, offset as usize))
-    }
-
-    fn get_size(&self) -> io::Result<u64> {
-        Ok(self.begin_operation()?.lock().current.size as u64)
-    }
-
-    fn set_size(&self, size: u64) -> io::Result<()> {
-        self.begin_operation().map(|inode| inode.lock().current.set_size(size as usize))
-    }
-
-    fn sync_data(&self) -> io::Result<()> {
-        let mut file = self.begin_operation()?.lock();
-        let result = self.mount.inject_sync_error();
-        // As on Linux, a later sync succeeds although the data is gone.
-        if result.is_err() && self.mount.drive.random.generate_bool(0.7) {
-            file.discard_changes();
-        }
-        file.sync_changes();
-        result
     }
 }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::publications::Publications;
-use super::{Drive, Random, Snapshot};
+use super::{Drive, Snapshot};
 
 /// A wipe or a rollback of one member.
 pub struct StateLoss {
@@ -24,6 +24,10 @@ pub struct DriveSet {
     pub drives: [Drive; SET_SIZE],
     /// When each member lost state, since the cluster last converged.
     pub state_losses: Mutex<Vec<StateLoss>>,
+    /// When single files of each member were damaged or removed, since the cluster last converged.
+    pub damages: Mutex<Vec<(Instant, MemberIndex)>>,
+    /// The files of all members at the start of each round.
+    pub old_files: Mutex<Vec<[Snapshot; SET_SIZE]>>,
     /// The latest state loss that left more than 4 members not caught up with theirs.
     pub last_excess_loss: Mutex<Option<Instant>>,
     pub publications: Arc<Publications>,
@@ -33,16 +37,17 @@ impl DriveSet {
     pub fn new(
         id: SetId,
         disks: [DiskId; SET_SIZE],
-        random: &Random,
+        drives: [Drive; SET_SIZE],
         publications: Arc<Publications>,
     ) -> Self {
-        let drives = disks.map(|_| Drive::new(random.clone()));
         Self {
             id,
             disks,
             drives,
             publications,
             state_losses: Mutex::default(),
+            damages: Mutex::default(),
+            old_files: Mutex::default(),
             last_excess_loss: Mutex::default(),
         }
     }
@@ -63,8 +68,18 @@ impl DriveSet {
         losses.iter().filter(|loss| loss.time >= time).map(|loss| loss.member).collect()
     }
 
-    /// Returns the members that now have a file at `path`.
+    /// Returns the members of which single files were damaged at `time` or later.
+    pub fn find_damages(&self, time: Instant) -> MemberSet {
+        self.damages.lock().iter().filter(|it| it.0 >= time).map(|&(_, member)| member).collect()
+    }
+
+    /// Returns the members that have lost state or single files at `time` or later.
+    pub fn find_losses(&self, time: Instant) -> MemberSet {
+        self.find_state_losses(time) | self.find_damages(time)
+    }
+
+    /// Returns the members that now have an intact file at `path`.
     pub fn find_copies(&self, path: &str) -> MemberSet {
-        MemberSet::ALL.iter().filter(|&member| self.drives[member].has_file(path)).collect()
+        MemberSet::ALL.iter().filter(|&member| self.drives[member].has_intact_file(path)).collect()
     }
 }

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 const PAGE_SIZE: usize = 4096;
 
@@ -29,11 +30,30 @@ impl<T: Clone> Cached<T> {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DamageKind {
+    FlippedBit,
+    /// A read that includes the damaged byte fails.
+    BadSector,
+    Truncation,
+    /// A failed fsync has dropped the data.
+    LostWrite,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Damage {
+    pub kind: DamageKind,
+    pub offset: usize,
+    /// When a read of the file last failed, or its disk renamed it.
+    pub detection_time: Option<Instant>,
+}
+
 /// The bytes of a sparse file. Clones share their pages.
 #[derive(Clone, Default)]
 pub struct Content {
     pages: BTreeMap<usize, Arc<[u8; PAGE_SIZE]>>,
     pub size: usize,
+    pub damage: Option<Damage>,
 }
 
 impl Content {
@@ -65,6 +85,21 @@ impl Content {
         }
     }
 
+    /// `offset` is below the size.
+    pub fn add_damage(&mut self, kind: DamageKind, offset: usize) {
+        match kind {
+            DamageKind::FlippedBit => {
+                let mut byte = [0];
+                self.read_bytes(&mut byte, offset).expect("offset is below the size");
+                self.write_bytes(&[byte[0] ^ 1], offset);
+            }
+            DamageKind::BadSector => {}
+            DamageKind::Truncation => self.set_size(offset),
+            DamageKind::LostWrite => _ = self.pages.split_off(&(offset / PAGE_SIZE)),
+        }
+        self.damage = Some(Damage { kind, offset, detection_time: None });
+    }
+
     pub fn set_size(&mut self, size: usize) {
         self.pages.split_off(&size.div_ceil(PAGE_SIZE));
         if let Some(page) = self.pages.get_mut(&(size / PAGE_SIZE)) {
@@ -72,6 +107,13 @@ impl Content {
         }
         self.size = size;
     }
+}
+
+/// What the checks know about one file.
+pub struct FileState {
+    /// Whether a power loss would keep the file with its full size.
+    pub is_durable: bool,
+    pub damage: Option<Damage>,
 }
 
 pub type FileInode = Arc<Mutex<Cached<Content>>>;
@@ -116,7 +158,7 @@ impl Inode {
             Self::File(file) => {
                 let Cached { current, durable } = &*file.lock();
                 let pages = mix_maps(&current.pages, &durable.pages, keep_change);
-                let mut content = Content { pages, size: 0 };
+                let mut content = Content { pages, size: 0, damage: current.damage };
                 content.set_size(if keep_change() { current.size } else { durable.size });
                 Self::File(Cached::from_durable(content))
             }
@@ -129,16 +171,26 @@ impl Inode {
         }
     }
 
-    /// Returns the path of every file below this inode, whose own path is `path`.
-    pub fn list_files(&self, path: &str) -> Vec<String> {
+    /// Adds to `files` every file below this inode. Its own `path` survives a power loss if it
+    /// `is_durable`.
+    pub fn collect_files(
+        &self,
+        path: String,
+        is_durable: bool,
+        files: &mut BTreeMap<String, FileState>,
+    ) {
         match self {
-            Self::File(_) => vec![path.to_owned()],
+            Self::File(file) => {
+                let Cached { current, durable } = &*file.lock();
+                let is_durable = is_durable && current.size == durable.size;
+                files.insert(path, FileState { is_durable, damage: current.damage });
+            }
             Self::Directory(directory) => {
-                let entries = &directory.lock().current;
-                entries
-                    .iter()
-                    .flat_map(|(name, inode)| inode.list_files(&format!("{path}/{name}")))
-                    .collect()
+                let Cached { current, durable } = &*directory.lock();
+                for (name, inode) in current {
+                    let is_durable = is_durable && durable.contains_key(name);
+                    inode.collect_files(join_path(&path, name), is_durable, files);
+                }
             }
         }
     }
@@ -148,15 +200,22 @@ impl Inode {
         match self {
             Self::File(file) => {
                 let Cached { current, durable } = &*file.lock();
-                paths.extend((current.size == durable.size).then(|| path.to_owned()));
+                let is_lost = current.damage.is_some_and(|it| it.kind == DamageKind::LostWrite);
+                if current.size == durable.size && !is_lost && !paths.contains(path) {
+                    paths.insert(path.to_owned());
+                }
             }
             Self::Directory(directory) => {
                 for (name, inode) in &directory.lock().durable {
-                    inode.collect_synced_paths(&format!("{path}/{name}"), paths);
+                    inode.collect_synced_paths(&join_path(path, name), paths);
                 }
             }
         }
     }
+}
+
+fn join_path(parent: &str, name: &str) -> String {
+    if parent.is_empty() { name.to_owned() } else { [parent, name].join("/") }
 }
 
 fn mix_maps<K: Ord + Clone, V: Clone>(

@@ -4,90 +4,114 @@ pub mod admission;
 mod drive;
 mod drive_set;
 mod file_tree;
+mod jobs;
+mod message_rules;
+mod mount;
 mod network;
+mod parameters;
 mod process;
 mod publications;
 mod random;
 
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::Result;
-use barrow_admission::Limits;
-use barrow_config::StoreConfig;
 use barrow_disk::DiskState;
 use barrow_node::{Node, create_service};
-use barrow_placement::{AddedNode, ClusterMap, Expansion};
+use barrow_placement::{AddedNode, Expansion};
 use barrow_protocol::reports::DiskStatus;
 use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
+use barrow_types::version::{NEWEST_VERSION, NodeVersions, OLDEST_VERSION};
 use barrow_types::{
-    ClusterId, DiskId, NodeId, ObjectKey, RegisterId, SetId, UploadId, WRITE_QUORUM,
+    DiskId, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId, WRITE_QUORUM,
 };
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::world::admission::{CheckedAdmission, choose_limits};
-pub use drive::{Drive, DriveFaults, Snapshot};
+use crate::world::admission::CheckedAdmission;
+pub use drive::{CAPACITY_BYTES, Drive, DriveFaults, Snapshot};
 pub use drive_set::{DriveSet, StateLoss};
+pub use file_tree::{DamageKind, FileState};
+pub use message_rules::{Disruption, Disruptions, Message};
 pub use network::{Endpoint, Network, NetworkFaults};
-pub use process::Process;
+#[cfg(test)]
+pub use parameters::Layout;
+pub use parameters::Parameters;
+pub use process::{INITIAL_UNIX_TIME_MS, Process};
 pub use random::Random;
-
-/// (node count, disks per node). Half have one set. With 18 nodes, the 3 sets share only some.
-const LAYOUTS: [(usize, usize); 10] =
-    [(12, 1), (12, 1), (12, 1), (6, 2), (3, 4), (12, 2), (12, 2), (6, 4), (3, 8), (18, 2)];
-
-/// The length of a day in lifecycle rules.
-pub const LIFECYCLE_DAY: Duration = Duration::from_mins(2);
 
 pub struct World {
     pub random: Random,
+    pub parameters: Parameters,
     pub network: Arc<Network>,
+    /// Includes the nodes of an expansion that has not begun.
     pub nodes: Vec<NodeId>,
-    /// Indexed by set id.
+    /// Indexed by set id. Includes the sets of an expansion that has not begun.
     pub sets: Vec<DriveSet>,
     pub start: Instant,
-    map: Arc<ClusterMap>,
-    config: StoreConfig,
-    limits: Limits,
-    /// The nodes whose clocks have ever been wrong.
-    wrong_clocks: Mutex<BTreeSet<NodeId>>,
+    /// The nodes that start with the previous cluster version as their newest.
+    pub old_programs: RefCell<BTreeSet<NodeId>>,
+    /// Whether a fault, an upgrade or an expansion has ever begun.
+    pub has_had_faults: Cell<bool>,
+    pub has_had_full_drives: Cell<bool>,
+    /// Whether some clients stop waiting early, and some attempts arrive twice.
+    pub has_unreliable_clients: Cell<bool>,
+    /// In milliseconds, for each node whose clock has ever been wrong.
+    clock_offsets: RefCell<BTreeMap<NodeId, i64>>,
 }
 
 impl World {
-    /// Starts every node on blank drives.
-    pub fn start_cluster(seed: u64) -> Result<Self> {
-        let random = Random::from_seed(seed);
-        let (node_count, disks_per_node) = random.choose_item(&LAYOUTS);
-        let map = ClusterMap::new_uniform(ClusterId([1; 16]), node_count, disks_per_node)?;
-        Ok(Self::start_with_map(random, map))
-    }
-
-    /// The nodes that `map` has beyond its first epoch join the cluster as one expansion.
-    pub fn start_with_map(random: Random, map: ClusterMap) -> Self {
-        let network = Network::new(random.clone());
-        let create_set =
-            |id| DriveSet::new(id, *map.get_members(id), &random, network.publications.clone());
-        let mut config = StoreConfig::default();
-        // Safety must not depend on these timers, so they are short enough to race with requests.
-        config.garbage.grace_period = Duration::from_secs(random.choose_item(&[1, 15]));
-        config.garbage.sweep_interval = Duration::from_secs(random.choose_item(&[10, 60]));
-        config.garbage.lifecycle_day = LIFECYCLE_DAY;
+    /// Starts the nodes of the map's first epoch on blank drives.
+    pub fn start_cluster(random: Random, parameters: Parameters) -> Self {
+        barrow_types::shrink_limits(parameters.limit_mask);
+        tracing::debug!(?parameters, "the cluster starts");
+        let (map, network) = (&parameters.map, Network::new(random.clone()));
+        let create_set = |id| {
+            let drives = std::array::from_fn(|_| Drive::new(random.clone(), parameters.sync_time));
+            DriveSet::new(id, *map.get_members(id), drives, network.publications.clone())
+        };
+        let initial_nodes = map.get_initial_map().list_nodes();
+        let old_programs = initial_nodes.clone().filter(|_| parameters.has_old_programs);
         let world = Self {
             nodes: map.list_nodes().collect(),
             sets: map.list_sets().map(create_set).collect(),
             network,
             start: Instant::now(),
-            limits: choose_limits(&random),
-            wrong_clocks: Mutex::default(),
-            map: Arc::new(map),
-            config,
+            old_programs: RefCell::new(old_programs.collect()),
+            has_had_faults: Cell::default(),
+            has_had_full_drives: Cell::default(),
+            has_unreliable_clients: Cell::default(),
+            clock_offsets: RefCell::default(),
+            parameters,
             random,
         };
-        world.nodes.iter().for_each(|&node| world.start_node(node));
+        initial_nodes.for_each(|node| world.start_node(node));
         world
+    }
+
+    /// Returns the nodes that have ever been started.
+    pub fn list_installed_nodes(&self) -> &[NodeId] {
+        &self.nodes[..self.network.endpoints.lock().len()]
+    }
+
+    /// Returns the sets of the nodes that have ever been started.
+    pub fn list_installed_sets(&self) -> &[DriveSet] {
+        let nodes = self.list_installed_nodes();
+        &self.sets[..self.sets.partition_point(|set| nodes.contains(&set.get_node(0)))]
+    }
+
+    /// Returns what a correct clock shows.
+    pub fn get_timestamp(&self) -> Timestamp {
+        Timestamp(INITIAL_UNIX_TIME_MS + self.start.elapsed().as_millis() as u64)
+    }
+
+    pub fn choose_node(&self) -> NodeId {
+        self.random.choose_item(self.list_installed_nodes())
+    }
+
+    pub fn choose_set(&self) -> &DriveSet {
+        &self.sets[self.random.generate_in(..self.list_installed_sets().len())]
     }
 
     /// Returns the set that stores the upload `id` of `key`. Every check finds drives through this.
@@ -102,7 +126,8 @@ impl World {
 
     /// Returns the drives of `node`, in the order of its disk indexes.
     fn list_drives(&self, node: NodeId) -> impl Iterator<Item = &Drive> {
-        let locations = self.map.list_disks(node).map(|disk| self.map.locate_disk(disk));
+        let locations =
+            self.parameters.map.list_disks(node).map(|disk| self.parameters.map.locate_disk(disk));
         locations.map(|(set, member)| &self.sets[set.0 as usize].drives[member])
     }
 
@@ -129,15 +154,19 @@ impl World {
         (self.is_alive(disk.node) && status.state == DiskState::Serving).then_some(status)
     }
 
-    /// The offset lasts until `node` starts again.
     pub fn set_wrong_clock(&self, node: NodeId, offset_ms: i64) {
-        self.wrong_clocks.lock().insert(node);
+        self.clock_offsets.borrow_mut().insert(node, offset_ms);
         self.get_endpoint(node).process.set_clock_offset(offset_ms);
+    }
+
+    pub fn correct_clocks(&self) {
+        let nodes: Vec<_> = self.clock_offsets.borrow().keys().copied().collect();
+        nodes.into_iter().for_each(|node| self.set_wrong_clock(node, 0));
     }
 
     /// Returns whether enough members of some set have had wrong clocks to move the median of 9.
     pub fn may_have_wrong_set_clock(&self) -> bool {
-        let is_wrong = |disk: &&DiskId| self.wrong_clocks.lock().contains(&disk.node);
+        let is_wrong = |disk: &&DiskId| self.clock_offsets.borrow().contains_key(&disk.node);
         self.sets.iter().any(|set| set.disks.iter().filter(is_wrong).count() > WRITE_QUORUM / 2)
     }
 
@@ -147,20 +176,27 @@ impl World {
             return;
         }
         let process = Process::new(node, self.random.clone(), self.start);
+        process.set_clock_offset(self.clock_offsets.borrow().get(&node).copied().unwrap_or(0));
+        let is_old = self.old_programs.borrow().contains(&node);
+        let versions =
+            NodeVersions::with_newest(if is_old { OLDEST_VERSION } else { NEWEST_VERSION });
         let volumes = self.list_drives(node).map(|it| it.mount_volume(process.clone())).collect();
-        let initial_map = Arc::new(self.map.get_initial_map());
+        let initial_map = Arc::new(self.parameters.map.get_initial_map());
         let added_nodes = &self.nodes[initial_map.list_nodes().len()..];
         let is_added = added_nodes.contains(&node);
         let options = ClusterOptions {
             node,
-            map: if is_added { self.map.clone() } else { initial_map },
-            config: self.config.clone(),
+            map: if is_added { self.parameters.map.clone() } else { initial_map },
+            config: self.parameters.config.clone(),
             environment: Environment::new(Arc::new(process.clone())),
-            transport: self.network.create_transport(node, process.clone()),
+            transport: self.network.create_transport(node, process.clone(), versions),
         };
         let started = Node::new(options, volumes);
         let endpoint = Endpoint {
-            admission: Arc::new(CheckedAdmission::new(self.limits, process.clone())),
+            admission: Arc::new(CheckedAdmission::new(
+                self.parameters.admission_limits,
+                process.clone(),
+            )),
             process,
             node: started.clone(),
             service: create_service(started.clone()),
@@ -169,7 +205,7 @@ impl World {
         started.start_background_tasks();
         if is_added {
             let describe_node = |&node| AddedNode {
-                layout: self.map.get_node(node).clone(),
+                layout: self.parameters.map.get_node(node).clone(),
                 host: String::new(),
                 rpc_port: 0,
             };
@@ -181,6 +217,11 @@ impl World {
     /// Kills the process of `node`. Its unsynced writes stay in the page cache.
     pub fn kill_node(&self, node: NodeId) {
         self.get_endpoint(node).process.kill();
+    }
+
+    pub fn restart_node(&self, node: NodeId) {
+        self.kill_node(node);
+        self.start_node(node);
     }
 
     /// Kills the process of `node`, and drops all or some of its unsynced writes.

@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use barrow_node::Node;
-use barrow_protocol::envelope::Envelope;
 use barrow_rpc::{Frame, FrameReceiver, FrameSender, RpcError, Service, Stream, Transport};
 use barrow_runtime::Host;
 use barrow_types::NodeId;
+use barrow_types::version::NodeVersions;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use super::message_rules::{Message, MessageRules};
 use super::publications::Publications;
 use super::{Process, Random};
 use crate::world::admission::CheckedAdmission;
@@ -25,12 +26,7 @@ const MAX_HEALTHY_DELAY: Duration = Duration::from_millis(4);
 const MAX_LONG_DELAY: Duration = Duration::from_secs(20);
 /// The longest time until a connection notices that a message was lost.
 const MAX_RESET_DELAY: Duration = Duration::from_secs(30);
-/// A request starts with the length and the name of its method.
-const STORE_MANIFEST_PREFIX: &[u8] = b"\x17complete.store_manifest";
 const STREAM_WINDOW_FRAMES: usize = 2;
-
-/// Returns how much longer a call of the node takes to arrive, if it is delayed.
-type DelayRule = Box<dyn Fn(NodeId, &Envelope) -> Option<Duration> + Send>;
 
 /// The default value is a healthy network.
 #[derive(Default)]
@@ -39,11 +35,6 @@ pub struct NetworkFaults {
     pub long_delay_rate: f64,
     /// (source, destination) pairs that lose every message.
     pub cut_links: BTreeSet<(NodeId, NodeId)>,
-    /// The calls of this node with this method fail.
-    pub failing_method: Option<(NodeId, &'static str)>,
-    /// Every call of these methods takes this much longer to arrive.
-    pub method_delays: BTreeMap<&'static str, Duration>,
-    pub delay_rule: Option<DelayRule>,
 }
 
 /// The latest process of a node, which may be dead.
@@ -59,18 +50,17 @@ pub struct Network {
     random: Random,
     pub faults: Mutex<NetworkFaults>,
     pub endpoints: Mutex<BTreeMap<NodeId, Endpoint>>,
-    /// The node that last sent a manifest to a disk.
-    pub manifest_sender: watch::Sender<NodeId>,
+    pub rules: MessageRules,
     pub publications: Arc<Publications>,
 }
 
 impl Network {
     pub fn new(random: Random) -> Arc<Self> {
         Arc::new(Self {
+            rules: MessageRules::new(random.clone()),
             random,
             faults: Mutex::default(),
             endpoints: Mutex::default(),
-            manifest_sender: watch::Sender::new(NodeId(0)),
             publications: Arc::default(),
         })
     }
@@ -79,8 +69,9 @@ impl Network {
         self: &Arc<Self>,
         node: NodeId,
         process: Process,
+        versions: NodeVersions,
     ) -> Arc<dyn Transport> {
-        Arc::new(NodeTransport { network: self.clone(), node, process })
+        Arc::new(NodeTransport { network: self.clone(), node, process, versions })
     }
 }
 
@@ -118,14 +109,30 @@ impl Link {
         result
     }
 
-    /// Returns the two ends of an ordered channel whose sender is in `source_process`.
-    fn open_channel(self, source_process: Process) -> (Box<ChannelSender>, Box<ChannelReceiver>) {
-        let (sender, mut sent_frames) = mpsc::channel(STREAM_WINDOW_FRAMES);
+    fn observe_message(&self, request: &Bytes, task_type: usize) -> Message {
+        let message = Message::new(self.source, self.destination, request.clone(), task_type);
+        self.network.rules.observe_message(&message);
+        message
+    }
+
+    /// Returns the two ends of an ordered channel whose sender is in `source_process`. With the
+    /// `task_type` of a stream's opener, the first frame is a request.
+    fn open_channel(
+        self,
+        source_process: Process,
+        mut task_type: Option<usize>,
+    ) -> (Box<ChannelSender>, Box<ChannelReceiver>) {
+        let (sender, mut sent_frames) = mpsc::channel::<Frame>(STREAM_WINDOW_FRAMES);
         let (delivery, receiver) = mpsc::channel(STREAM_WINDOW_FRAMES);
         tokio::spawn(async move {
             while let Some(frame) = sent_frames.recv().await {
-                if self.carry_message().await.is_err() || delivery.send(Some(frame)).await.is_err()
-                {
+                let message = task_type.take().map(|it| self.observe_message(&frame.header, it));
+                let transfer = async {
+                    self.carry_message().await?;
+                    let Some(message) = message else { return Ok(()) };
+                    self.network.rules.find_disruptions(&message).request.apply().await
+                };
+                if transfer.await.is_err() || delivery.send(Some(frame)).await.is_err() {
                     return;
                 }
             }
@@ -161,6 +168,7 @@ struct NodeTransport {
     network: Arc<Network>,
     node: NodeId,
     process: Process,
+    versions: NodeVersions,
 }
 
 impl NodeTransport {
@@ -176,32 +184,25 @@ impl NodeTransport {
 #[async_trait]
 impl Transport for NodeTransport {
     fn call(&self, node: NodeId, request: Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> {
-        if request.starts_with(STORE_MANIFEST_PREFIX) {
-            self.network.manifest_sender.send_replace(self.node);
-        }
-        let has_method =
-            |method| Envelope::from_bytes(&request).is_ok_and(|it| it.method == method);
-        let faults = self.network.faults.lock();
-        if faults.failing_method.is_some_and(|(caller, it)| caller == self.node && has_method(it)) {
-            return std::future::ready(Err(RpcError::Disconnected)).boxed();
-        }
-        let delay = faults.method_delays.iter().find(|(it, _)| has_method(it)).map(|(_, &it)| it);
-        let apply_rule = |rule: &DelayRule| rule(self.node, &Envelope::from_bytes(&request).ok()?);
-        let delay = delay.or(faults.delay_rule.as_ref().and_then(apply_rule));
-        drop(faults);
         let publication = self.network.publications.observe_request(self.node, &request);
-        let connection = self.connect_to(node);
+        let (link, Endpoint { process, service, .. }) = match self.connect_to(node) {
+            Ok(connection) => connection,
+            Err(error) => return std::future::ready(Err(error)).boxed(),
+        };
+        let message = link.observe_message(&request, self.process.get_task_type());
         // The exchange is not a task of the caller: a message in flight outlives its sender.
         let exchange = tokio::spawn(async move {
-            let (link, Endpoint { process, service, .. }) = connection?;
-            if let Some(delay) = delay.or(publication.as_ref().map(|it| it.delay)) {
-                sleep(delay).await;
+            if let Some(publication) = &publication {
+                sleep(publication.delay).await;
             }
             link.carry_message().await?;
+            let disruptions = link.network.rules.find_disruptions(&message);
+            disruptions.request.apply().await?;
             let reply = process.run_task(async move { service.handle_call(request).await }).await;
             if let Some((publication, reply)) = publication.zip(reply.as_ref()) {
                 link.network.publications.observe_reply(publication, reply);
             }
+            disruptions.reply.apply().await?;
             link.to_reverse().carry_message().await?;
             reply.ok_or(RpcError::Disconnected)
         });
@@ -210,10 +211,15 @@ impl Transport for NodeTransport {
 
     async fn open_stream(&self, node: NodeId) -> Result<Stream, RpcError> {
         let (link, Endpoint { process, service, .. }) = self.connect_to(node)?;
-        let (peer_sender, receiver) = link.to_reverse().open_channel(process.clone());
-        let (sender, peer_receiver) = link.open_channel(self.process.clone());
+        let (peer_sender, receiver) = link.to_reverse().open_channel(process.clone(), None);
+        let (sender, peer_receiver) =
+            link.open_channel(self.process.clone(), Some(self.process.get_task_type()));
         let peer_stream = Stream { sender: peer_sender, receiver: peer_receiver };
         process.spawn_task(async move { service.handle_stream(peer_stream).await }.boxed());
         Ok(Stream { sender, receiver })
+    }
+
+    fn get_versions(&self) -> NodeVersions {
+        self.versions.clone()
     }
 }

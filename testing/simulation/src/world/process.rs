@@ -16,7 +16,8 @@ use tracing::{Instrument, Span};
 
 use super::Random;
 
-const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
+/// What a correct clock shows at the start of a run.
+pub const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
 
 #[derive(Default)]
 struct ProcessState {
@@ -24,10 +25,12 @@ struct ProcessState {
     paused_tasks: Option<Vec<Waker>>,
     resume_time: Option<Instant>,
     clock_offset_ms: i64,
+    task_type: usize,
 }
 
 #[derive(Clone)]
 pub struct Process {
+    pub start: Instant,
     span: Span,
     random: Random,
     run_start: Instant,
@@ -38,7 +41,8 @@ pub struct Process {
 impl Process {
     pub fn new(node: NodeId, random: Random, run_start: Instant) -> Self {
         let span = tracing::error_span!(parent: None, "node", id = node.0);
-        Self { span, random, run_start, death: CancellationToken::new(), state: Arc::default() }
+        let (start, death) = (Instant::now(), CancellationToken::new());
+        Self { start, span, random, run_start, death, state: Arc::default() }
     }
 
     pub fn is_alive(&self) -> bool {
@@ -71,6 +75,11 @@ impl Process {
         self.state.lock().clock_offset_ms = offset_ms;
     }
 
+    /// Returns the size of the running task's future. It tells requests and workers apart.
+    pub fn get_task_type(&self) -> usize {
+        self.state.lock().task_type
+    }
+
     /// Starts `task` in this process. The result is `None` if the process dies first.
     pub fn run_task<F>(&self, task: F) -> impl Future<Output = Option<F::Output>> + use<F>
     where
@@ -93,12 +102,15 @@ impl Host for Process {
     }
 
     fn spawn_task(&self, mut task: BoxFuture<'static, ()>) {
-        let state = self.state.clone();
+        let (state, task_type) = (self.state.clone(), size_of_val(&*task));
         let pausable_task = poll_fn(move |context| {
-            if let Some(paused_tasks) = &mut state.lock().paused_tasks {
+            let mut state = state.lock();
+            if let Some(paused_tasks) = &mut state.paused_tasks {
                 paused_tasks.push(context.waker().clone());
                 return Poll::Pending;
             }
+            state.task_type = task_type;
+            drop(state);
             task.poll_unpin(context)
         })
         .instrument(self.span.clone());

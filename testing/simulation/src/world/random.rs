@@ -4,6 +4,7 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_types::{MemberSet, SET_SIZE};
 use parking_lot::Mutex;
 
 #[derive(Clone)]
@@ -45,6 +46,20 @@ impl Random {
 
     pub fn choose_item<T: Clone>(&self, items: &[T]) -> T {
         items[self.generate_in(..items.len())].clone()
+    }
+
+    /// Returns `None` if all weights are 0.
+    pub fn choose_weighted<T>(&self, items: impl Iterator<Item = (T, usize)> + Clone) -> Option<T> {
+        let total: usize = items.clone().map(|(_, weight)| weight).sum();
+        let (target, mut sum) = (self.generate_in(..total.max(1)), 0);
+        items.into_iter().find_map(|(item, weight)| {
+            sum += weight;
+            (sum > target).then_some(item)
+        })
+    }
+
+    pub fn choose_members(&self, count: usize) -> MemberSet {
+        self.choose_indexes(count, SET_SIZE).into_iter().collect()
     }
 
     /// Returns `count` distinct indexes below `limit`.

@@ -1,0 +1,58 @@
+//! A rule removes every unlocked version with its files, after which the bucket can be deleted.
+
+use anyhow::{Context, Result, anyhow};
+use barrow_protocol::records::{AttributeChange, Expiration, LifecycleRule};
+use barrow_types::{ObjectLock, mark_rare_branch};
+
+use super::convergence::{StoredObject, check_convergence, list_stored_objects};
+use crate::model::Bucket;
+use crate::operations::attributes::change_attributes;
+use crate::operations::buckets::{create_bucket, delete_bucket};
+use crate::operations::settings::{Setting, change_setting};
+use crate::wait::{wait_for_answer, wait_until};
+use crate::workload::Workload;
+
+/// Expires everything after `days`.
+pub fn create_rule(days: u32) -> LifecycleRule {
+    LifecycleRule {
+        is_enabled: true,
+        expiration: Some(Expiration::Days(days)),
+        noncurrent_days: Some(days),
+        incomplete_upload_days: Some(days),
+        ..LifecycleRule::default()
+    }
+}
+
+pub async fn check_expiry(workload: &Workload<'_>, bucket: &Bucket) -> Result<()> {
+    let set_rule =
+        async || change_setting(workload, bucket, Setting::Rules(vec![create_rule(1)])).await;
+    wait_for_answer("the rule is stored", set_rule).await?;
+    let locked = wait_until("only locked versions remain", async || {
+        let Some(mut objects) = list_stored_objects(workload).await? else {
+            return Ok(Err(anyhow!("the versions cannot be listed")));
+        };
+        objects.retain(|object| object.key.name.bucket == bucket.name);
+        let now = workload.world.get_timestamp();
+        Ok(match objects.iter().find(|it| it.info.attributes.lock.permits_deletion(now, false)) {
+            Some(object) => Err(anyhow!("version {} of {} exists", object.id, object.key.name)),
+            None => Ok(objects),
+        })
+    })
+    .await?;
+    workload.check_replies()?;
+    for StoredObject { key, id, info } in locked {
+        mark_rare_branch!("a locked version outlives a rule");
+        let ObjectLock { retention, legal_hold } = info.attributes.lock;
+        let release = legal_hold.map(|_| AttributeChange::LegalHold(false));
+        let bypass = retention
+            .map(|_| AttributeChange::Retention { retention: None, bypasses_governance: true });
+        for change in release.into_iter().chain(bypass) {
+            change_attributes(workload, key, id, change).await?;
+        }
+    }
+    let deletion =
+        wait_for_answer("the bucket is deleted", async || delete_bucket(workload, bucket).await);
+    deletion.await.context("a rule expires everything")?;
+    wait_for_answer("the bucket exists", async || create_bucket(workload, bucket).await).await?;
+    check_convergence(workload).await.map(drop)
+}

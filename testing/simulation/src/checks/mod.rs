@@ -1,0 +1,11 @@
+//! Checks that look at the drives, or that need a phase of their own. `run` calls the latter.
+
+pub mod addressing;
+pub mod convergence;
+pub mod expiry;
+pub mod files;
+pub mod holders;
+pub mod lost_objects;
+pub mod open_uploads;
+pub mod redundancy;
+pub mod survivors;

@@ -1,0 +1,64 @@
+//! P4: after a power loss, 8 members of a set serve its objects with every other drive gone.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use barrow_types::{DiskId, READ_QUORUM, SET_SIZE, VersionId};
+
+use super::convergence::{StoredObject, wait_until_readable};
+use crate::model::Key;
+use crate::workload::Workload;
+use crate::world::{DriveSet, World};
+
+/// Reads each of `objects` from its set alone. Then reads all keys from 8 members of
+/// every set, because the answer for an absent key also depends on the set of its bucket.
+pub async fn check_eight_survivors(
+    workload: &Workload<'_>,
+    objects: &[StoredObject<'_>],
+) -> Result<()> {
+    let (world, sets) = (workload.world, workload.world.list_installed_sets());
+    world.has_had_faults.set(true);
+    let choose_survivors = |set| choose_survivors(world, set);
+    for set in sets.iter().filter(|_| sets.len() > 1) {
+        let keys = objects
+            .iter()
+            .filter(|it| world.find_set(&it.key.name, it.info.upload_id).id == set.id);
+        let keys: Vec<_> = keys.map(|it| (it.key, Some(it.id))).collect();
+        if !keys.is_empty() {
+            read_from_survivors(workload, &choose_survivors(set), &keys).await?;
+        }
+    }
+    let survivors = sets.iter().flat_map(choose_survivors).collect();
+    let keys: Vec<_> = workload.keys.iter().map(|key| (key, None)).collect();
+    read_from_survivors(workload, &survivors, &keys).await
+}
+
+/// Returns the members of `set` on two thirds of its nodes.
+fn choose_survivors(world: &World, set: &DriveSet) -> BTreeSet<DiskId> {
+    let nodes = Vec::from_iter(BTreeSet::from(set.disks.map(|disk| disk.node)));
+    let indexes = world.random.choose_indexes(nodes.len() * READ_QUORUM / SET_SIZE, nodes.len());
+    let survives = |disk: &DiskId| indexes.iter().any(|&index| nodes[index] == disk.node);
+    let survivors: BTreeSet<_> = set.disks.into_iter().filter(survives).collect();
+    assert_eq!(survivors.len(), READ_QUORUM, "the set is spread unevenly over its nodes");
+    survivors
+}
+
+/// Restarts only the nodes of `survivors`. Their other drives fail every operation.
+async fn read_from_survivors(
+    workload: &Workload<'_>,
+    survivors: &BTreeSet<DiskId>,
+    keys: &[(&Key, Option<VersionId>)],
+) -> Result<()> {
+    let world = workload.world;
+    world.list_installed_nodes().iter().for_each(|&node| world.cut_power(node));
+    for (disk, drive) in world.sets.iter().flat_map(|set| set.disks.iter().zip(&set.drives)) {
+        let error_rate = if survivors.contains(disk) { 0.0 } else { 1.0 };
+        drive.change_faults(|faults| faults.error_rate = error_rate);
+    }
+    survivors.iter().for_each(|disk| world.start_node(disk.node));
+    for &(key, id) in keys {
+        let context = || format!("P4: only {} disks are running", survivors.len());
+        wait_until_readable(workload, key, id).await.with_context(context)?;
+    }
+    Ok(())
+}

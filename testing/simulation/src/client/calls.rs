@@ -1,0 +1,183 @@
+//! Calls of an SDK: several attempts, of which some arrive late, and one answer.
+//!
+//! The model has one entry per call, so a call that is applied twice is a violation.
+
+use std::cell::{Cell, OnceCell};
+use std::fmt::Debug;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{Attempt, Invocation, InvocationId};
+use barrow_types::mark_rare_branch;
+use tokio::time::sleep;
+
+use super::{Connection, SIGNING_RESOLUTION, is_retryable, retry_request, send_request};
+use crate::model::Interval;
+use crate::workload::Workload;
+
+const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
+
+/// What a key or a bucket remembers before cluster version 3.
+const OLD_INVOCATION_LOG_LENGTH: usize = 16;
+
+/// The calls with an invocation id on one key or bucket.
+#[derive(Default)]
+pub struct Invocations {
+    count: Cell<usize>,
+    /// The id of a call whose attempts have all been answered.
+    reusable_id: Cell<Option<InvocationId>>,
+}
+
+#[derive(Debug)]
+pub struct Reply<T> {
+    pub interval: Interval,
+    pub result: Result<T, StoreError>,
+    /// Whether an attempt got 500 or no reply, and no final refusal has ruled out its effect.
+    has_unknown_outcome: bool,
+}
+
+impl<T> Reply<T> {
+    /// Returns when the call may have taken effect. Only a success or a 500 allows that.
+    pub fn find_effect_interval(&self) -> Option<Interval> {
+        match self.result {
+            Ok(_) => Some(self.interval),
+            Err(_) => self.has_unknown_outcome.then_some(Interval::from_start(self.interval.start)),
+        }
+    }
+}
+
+/// Returns whether every later attempt of an invocation gets `error` too.
+fn is_final(error: &StoreError) -> bool {
+    use StoreError::{NoSuchBucket, ObjectLockDisabled, StorageFull};
+    !is_retryable(error) && !matches!(error, NoSuchBucket | ObjectLockDisabled | StorageFull { .. })
+}
+
+impl Workload<'_> {
+    /// Sends one attempt.
+    pub async fn send_once<T: Send, F>(&self, request: impl FnOnce(Connection) -> F) -> Reply<T>
+    where
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let (start, result) = (self.advance_tick(), send_request(self.world, request).await);
+        let has_unknown_outcome = matches!(result, Err(StoreError::OutcomeUnknown));
+        Reply {
+            interval: Interval { start, end: self.advance_tick() },
+            result,
+            has_unknown_outcome,
+        }
+    }
+
+    /// Retries a request that is idempotent without an invocation id.
+    pub async fn send_with_retries<T: Send, F>(
+        &self,
+        request: impl FnOnce(Connection) -> F + Clone,
+    ) -> Reply<T>
+    where
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let (start, is_unknown) = (self.advance_tick(), Cell::new(false));
+        let result = retry_request(async |_| {
+            let reply = self.send_once(request.clone()).await;
+            is_unknown.update(|it| it || reply.has_unknown_outcome);
+            reply.result
+        })
+        .await;
+        let interval = Interval { start, end: self.advance_tick() };
+        Reply { interval, result, has_unknown_outcome: is_unknown.get() }
+    }
+
+    /// Sends a single attempt without an invocation id, or with that of an earlier call as a forked
+    /// SDK does. Otherwise the call gets a new id and retries.
+    pub async fn run_call<T: Clone + Debug + PartialEq + Send, F>(
+        &self,
+        invocations: &Invocations,
+        request: impl FnOnce(Connection, Option<Invocation>) -> F + Clone,
+    ) -> Result<Reply<T>>
+    where
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let (random, has_old_programs) =
+            (&self.world.random, self.world.parameters.has_old_programs);
+        let is_log_full = has_old_programs && invocations.count.get() >= OLD_INVOCATION_LOG_LENGTH;
+        if is_log_full || random.generate_bool(0.3) {
+            let id = invocations
+                .reusable_id
+                .get()
+                .filter(|_| !has_old_programs && random.generate_bool(0.5));
+            let invocation = id.map(|id| self.sign_attempt(id, 1));
+            return Ok(self.send_once(|connection| request(connection, invocation)).await);
+        }
+        invocations.count.update(|count| count + 1);
+        let id = InvocationId::from_identity(&self.advance_tick());
+        let reply = self.run_invocation(id, request).await?;
+        invocations
+            .reusable_id
+            .set((reply.result.is_ok() && !reply.has_unknown_outcome).then_some(id));
+        Ok(reply)
+    }
+
+    fn sign_attempt(&self, id: InvocationId, number: u32) -> Invocation {
+        let nonce = self.world.random.generate_u64() as u32;
+        let attempt = Attempt::new(Some(number), self.world.get_timestamp(), nonce);
+        // An answer from before the upgrade has no attempt number, so a forked client's call and a
+        // delayed first attempt would look equal.
+        let has_random_id = self.world.parameters.has_old_programs;
+        Invocation { id, attempt: Some(attempt), has_random_id }
+    }
+
+    /// A proxy may delay the first attempt past its retries. All must get the same final answer.
+    async fn run_invocation<T: Clone + Debug + PartialEq + Send, F>(
+        &self,
+        id: InvocationId,
+        request: impl FnOnce(Connection, Option<Invocation>) -> F + Clone,
+    ) -> Result<Reply<T>>
+    where
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let random = &self.world.random;
+        let (start, answer, is_unknown) = (self.advance_tick(), OnceCell::new(), Cell::new(false));
+        let send_attempt = async |mut invocation: Invocation| {
+            let reply = self.send_once(|connection| {
+                let write_version = connection.node.cluster.versions.get_write_version();
+                invocation.attempt = invocation.attempt.filter(|_| write_version >= 3);
+                request.clone()(connection, Some(invocation))
+            });
+            let Reply { interval, result, has_unknown_outcome } = reply.await;
+            is_unknown.update(|it| it || has_unknown_outcome);
+            if result.as_ref().err().is_none_or(is_final) {
+                answer.get_or_init(|| (interval.end, result.clone()));
+            }
+            result
+        };
+        let is_delayed = self.world.has_unreliable_clients.get() && random.generate_bool(0.3);
+        let send_delayed = async {
+            let invocation = is_delayed.then(|| self.sign_attempt(id, 1))?;
+            sleep(SIGNING_RESOLUTION + random.generate_delay(MAX_DUPLICATE_DELAY)).await;
+            Some(send_attempt(invocation).await)
+        };
+        let retries = retry_request(async |index| {
+            let number = index + u32::from(is_delayed);
+            sleep(SIGNING_RESOLUTION * u32::from(number > 1)).await;
+            send_attempt(self.sign_attempt(id, number)).await
+        });
+        let (result, duplicate) = futures::join!(retries, send_delayed);
+        let Some((end, first)) = answer.into_inner() else {
+            let interval = Interval { start, end: self.advance_tick() };
+            return Ok(Reply { interval, result, has_unknown_outcome: is_unknown.get() });
+        };
+        if is_unknown.get() {
+            mark_rare_branch!("a call gets its answer after an attempt of unknown outcome");
+        }
+        let is_success = first.is_ok();
+        for other in duplicate.iter().chain([&result]) {
+            let is_equal = other.as_ref().is_err_and(|it| !is_final(it)) || *other == first;
+            ensure!(is_equal, "one invocation got {first:?} and {other:?}");
+        }
+        Ok(Reply {
+            interval: Interval { start, end },
+            result: first,
+            has_unknown_outcome: is_unknown.get() && is_success,
+        })
+    }
+}

@@ -1,0 +1,142 @@
+//! A simulated client: it picks gateways, times out, disconnects and retries.
+
+mod body;
+mod calls;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_gateway::PutRequest;
+use barrow_node::Node;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::PublishedObject;
+use barrow_set_client::Body;
+use barrow_types::{NodeId, ObjectKey, PartInfo, PartNumber, Timestamp, UploadId};
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+pub use self::body::Payload;
+pub use self::calls::{Invocations, Reply};
+use crate::world::admission::CheckedAdmission;
+use crate::world::{Endpoint, Random, World};
+
+/// Signatures state whole seconds.
+pub const SIGNING_RESOLUTION: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const EARLY_DISCONNECT_RATE: f64 = 0.05;
+const MAX_ATTEMPT_COUNT: u32 = 8;
+
+/// The gateway's side of one request.
+pub struct Connection {
+    pub node: Arc<Node>,
+    admission: Arc<CheckedAdmission>,
+    random: Random,
+    /// Is cancelled once the client has stopped waiting.
+    disconnection: CancellationToken,
+    /// `None` stands for a presigned request.
+    pub signed_at: Option<Timestamp>,
+}
+
+impl Connection {
+    pub async fn create_upload(&self, key: &ObjectKey) -> Result<UploadId, StoreError> {
+        let gateway = &self.node.gateway;
+        gateway.create_upload(key, Default::default(), None, "client").await
+    }
+
+    /// `attempt` counts the client's attempts from 1.
+    pub async fn upload_part(
+        &self,
+        key: &ObjectKey,
+        (id, number): (UploadId, PartNumber),
+        attempt: u32,
+        body: impl Body,
+    ) -> Result<PartInfo, StoreError> {
+        let mut source = self.admission.create_source(body);
+        let body = source.create_request(attempt);
+        let result = self.node.gateway.upload_part(key, (id, number), self.signed_at, body).await;
+        result.map_err(|error| source.convert_error(error))
+    }
+
+    pub async fn put_object(
+        &self,
+        request: PutRequest,
+        payload: Payload,
+    ) -> Result<PublishedObject, StoreError> {
+        let mut source = self.admission.create_source(self.open_body(payload, true));
+        let result = self.node.gateway.put_object(request, source.create_request(1)).await;
+        result.map_err(|error| source.convert_error(error))
+    }
+}
+
+/// Returns whether an S3 client gets 500 or 503.
+pub fn is_retryable(error: &StoreError) -> bool {
+    use StoreError::{OutcomeUnknown, StalePart, UpgradeUnfinished};
+    error.is_transient()
+        || matches!(error, OutcomeUnknown | StalePart { .. } | UpgradeUnfinished { .. })
+}
+
+/// Runs `request` on a random running node, as a load balancer does.
+pub async fn send_request<T, F>(world: &World, request: impl FnOnce(Connection) -> F) -> F::Output
+where
+    T: Send,
+    F: Future<Output = Result<T, StoreError>> + Send + 'static,
+{
+    let nodes = world.list_installed_nodes().iter().map(|&it| (it, world.is_alive(it).into()));
+    let node = world.random.choose_weighted(nodes).unwrap_or(world.nodes[0]);
+    send_request_to(world, node, request).await
+}
+
+/// Dropping the future closes the connection, as a client that crashes does.
+pub async fn send_request_to<T, F>(
+    world: &World,
+    node: NodeId,
+    request: impl FnOnce(Connection) -> F,
+) -> F::Output
+where
+    T: Send,
+    F: Future<Output = Result<T, StoreError>> + Send + 'static,
+{
+    let random = &world.random;
+    let Endpoint { process, node, admission, .. } = world.get_endpoint(node);
+    let disconnection = CancellationToken::new();
+    let _open_connection = disconnection.clone().drop_guard();
+    let handling = request(Connection {
+        node,
+        admission,
+        random: random.clone(),
+        disconnection: disconnection.clone(),
+        signed_at: None,
+    });
+    let client_timeout =
+        match world.has_unreliable_clients.get() && random.generate_bool(EARLY_DISCONNECT_RATE) {
+            true => random.generate_delay(REQUEST_TIMEOUT),
+            false => REQUEST_TIMEOUT,
+        };
+    // A gateway that notices the disconnection cancels the request; otherwise it carries on.
+    let cancellation_delay = REQUEST_TIMEOUT * random.choose_item(&[0, 1]);
+    let handling = process.run_task(async move {
+        tokio::select! {
+            biased;
+            () = disconnection.cancelled().then(|()| sleep(cancellation_delay)) => None,
+            result = handling => Some(result),
+        }
+    });
+    match timeout(client_timeout, handling).await {
+        Ok(Some(Some(result))) => result,
+        _ => Err(StoreError::OutcomeUnknown),
+    }
+}
+
+/// Repeats `attempt` with backoff while it fails with a retryable error. It gets its number, from 1.
+pub async fn retry_request<T>(
+    attempt: impl AsyncFn(u32) -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    for index in 1..MAX_ATTEMPT_COUNT {
+        match attempt(index).await {
+            Err(error) if is_retryable(&error) => sleep(Duration::from_millis(25 << index)).await,
+            result => return result,
+        }
+    }
+    attempt(MAX_ATTEMPT_COUNT).await
+}

@@ -1,0 +1,76 @@
+//! The record of all requests and replies, and its check against the promises.
+
+mod buckets;
+pub mod contents;
+mod timeline;
+pub mod versions;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use anyhow::{Context, Result};
+use barrow_linearizability::{Effect, History};
+use barrow_types::ObjectKey;
+
+use self::buckets::BucketLog;
+pub use self::buckets::Calendar;
+pub use self::timeline::{Interval, to_ticks};
+use self::versions::{Coverage, Observation, SeenVersion, VersionLog};
+use crate::client::Invocations;
+
+#[derive(Default)]
+pub struct Bucket {
+    pub name: String,
+    /// Whether clients change its versioning, object lock and lifecycle rules.
+    pub is_configurable: bool,
+    /// Whether clients delete it and create it again.
+    pub is_deletable: bool,
+    pub invocations: Invocations,
+    pub log: RefCell<BucketLog>,
+}
+
+#[derive(Default)]
+pub struct Key {
+    pub name: ObjectKey,
+    pub bucket: Rc<Bucket>,
+    /// Its share of the operations.
+    pub weight: usize,
+    pub invocations: Invocations,
+    pub versions: RefCell<VersionLog>,
+    pub history: RefCell<History>,
+}
+
+impl Key {
+    /// The search for a linearization knows neither versions nor rules, so it omits their keys.
+    pub fn record_effect(&self, effect: Effect, interval: Interval) {
+        if !self.bucket.is_configurable {
+            self.history.borrow_mut().record_effect(
+                &self.name,
+                effect,
+                interval.start,
+                interval.end,
+            );
+        }
+    }
+
+    pub fn record_observation(
+        &self,
+        interval: Interval,
+        coverage: Coverage,
+        versions: impl IntoIterator<Item = SeenVersion>,
+    ) {
+        let versions = Vec::from_iter(versions);
+        tracing::debug!(key = %self.name, ?interval, ?coverage, ?versions, "observation");
+        self.record_effect(Effect::Read(versions.first().and_then(|it| it.content)), interval);
+        self.versions.borrow_mut().observations.push(Observation { interval, coverage, versions });
+    }
+
+    /// No request may be running.
+    pub fn check_replies(&self, calendar: Calendar) -> Result<()> {
+        let bucket = self.bucket.log.borrow();
+        bucket.check_log(calendar).with_context(|| format!("bucket {}", self.bucket.name))?;
+        self.history.borrow().check_linearizability()?;
+        let result = self.versions.borrow_mut().check_log(&bucket, calendar);
+        result.with_context(|| format!("the versions of {}", self.name))
+    }
+}

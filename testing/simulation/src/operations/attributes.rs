@@ -1,0 +1,81 @@
+//! Changes of a version's legal hold, retention and tags.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::AttributeChange;
+use barrow_types::{Retention, RetentionMode, Timestamp, VersionId};
+
+use super::get::{choose_version, head_version, record_absence};
+use crate::client::Connection;
+use crate::model::{Interval, Key};
+use crate::workload::Workload;
+use crate::world::World;
+
+const MAX_RETENTION: Duration = Duration::from_secs(60);
+
+/// Returns whether the bucket of `key` may have object lock now.
+pub fn has_object_lock(workload: &Workload<'_>, key: &Key) -> bool {
+    let future = Interval::from_start(workload.advance_tick());
+    key.bucket.log.borrow().object_lock.may_satisfy(future, Option::is_some)
+}
+
+pub fn generate_retention(world: &World) -> Retention {
+    let mode = world.random.choose_item(&[RetentionMode::Governance, RetentionMode::Compliance]);
+    let duration_ms = world.random.generate_offset(MAX_RETENTION).as_millis() as u64;
+    Retention { mode, until: Timestamp(world.get_timestamp().0 + duration_ms) }
+}
+
+/// Returns tags that no other request sets.
+pub fn generate_tags(workload: &Workload<'_>) -> BTreeMap<String, String> {
+    [("tick".to_owned(), workload.advance_tick().to_string())].into()
+}
+
+pub async fn change_lock(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let (random, id) = (&workload.world.random, choose_version(workload, key));
+    let change = match random.generate_bool(0.7) {
+        true => AttributeChange::LegalHold(random.generate_bool(0.5)),
+        false => AttributeChange::Retention {
+            retention: random.generate_bool(0.8).then(|| generate_retention(workload.world)),
+            bypasses_governance: random.generate_bool(0.5),
+        },
+    };
+    change_attributes(workload, key, id, change).await?;
+    head_version(workload, key, Some(id)).await.map(drop)
+}
+
+pub async fn change_tags(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let id = choose_version(workload, key);
+    change_attributes(workload, key, id, AttributeChange::Tags(generate_tags(workload))).await?;
+    head_version(workload, key, Some(id)).await.map(drop)
+}
+
+pub async fn change_attributes(
+    workload: &Workload<'_>,
+    key: &Key,
+    id: VersionId,
+    change: AttributeChange,
+) -> Result<()> {
+    let (name, sent_change) = (key.name.clone(), change.clone());
+    let send = move |connection: Connection, invocation| async move {
+        connection.node.gateway.change_attributes(&name, Some(id), &sent_change, invocation).await
+    };
+    let reply = workload.run_call(&key.invocations, send).await?;
+    tracing::info!(key = %key.name, ?id, ?change, ?reply, "attribute change");
+    let is_retention = matches!(change, AttributeChange::Retention { .. });
+    key.versions
+        .borrow_mut()
+        .changes
+        .extend(reply.find_effect_interval().map(|it| (it, id, change)));
+    match reply.result {
+        Err(StoreError::Locked) if is_retention => {}
+        Err(StoreError::ObjectLockDisabled) => {
+            key.bucket.log.borrow_mut().object_lock.record_read(reply.interval, None);
+        }
+        _ if record_absence(workload, key, Some(id), &reply) => {}
+        result => _ = workload.accept_result(result)?,
+    }
+    Ok(())
+}

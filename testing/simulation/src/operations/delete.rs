@@ -1,0 +1,63 @@
+//! DeleteObject, with and without a version id.
+
+use anyhow::Result;
+use barrow_linearizability::Effect;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{DeleteRequest, Deletion};
+use barrow_types::{ObjectLock, VersionId, mark_rare_branch};
+
+use super::get::choose_version;
+use crate::client::{Connection, Reply};
+use crate::model::Key;
+use crate::model::versions::{VersionDeletion, VersionWrite};
+use crate::workload::Workload;
+
+pub async fn delete_object(workload: &Workload<'_>, key: &Key) -> Result<Option<Deletion>> {
+    let reply = send_deletion(workload, key, DeleteRequest::default()).await?;
+    if let Some(interval) = reply.find_effect_interval() {
+        let id = reply.result.as_ref().ok().map(|it| it.version.unwrap_or(VersionId::Null));
+        let write = VersionWrite { interval, content: None, id, lock: ObjectLock::default() };
+        key.versions.borrow_mut().record_write(write);
+    }
+    workload.accept_reply(&key.bucket, reply)
+}
+
+pub async fn delete_any_version(workload: &Workload<'_>, key: &Key) -> Result<Option<Deletion>> {
+    let bypasses_governance = workload.world.random.generate_bool(0.3);
+    delete_version(workload, key, choose_version(workload, key), bypasses_governance).await
+}
+
+pub async fn delete_version(
+    workload: &Workload<'_>,
+    key: &Key,
+    id: VersionId,
+    bypasses_governance: bool,
+) -> Result<Option<Deletion>> {
+    let request = DeleteRequest { version: Some(id), bypasses_governance, ..Default::default() };
+    let reply = send_deletion(workload, key, request).await?;
+    let create_deletion = |interval| VersionDeletion { interval, id, bypasses_governance };
+    key.versions.borrow_mut().deletions.extend(reply.find_effect_interval().map(create_deletion));
+    if reply.result == Err(StoreError::Locked) {
+        mark_rare_branch!("a lock refuses a deletion");
+        key.versions.borrow_mut().refused_deletions.push(create_deletion(reply.interval));
+        return Ok(None);
+    }
+    workload.accept_reply(&key.bucket, reply)
+}
+
+async fn send_deletion(
+    workload: &Workload<'_>,
+    key: &Key,
+    request: DeleteRequest,
+) -> Result<Reply<Deletion>> {
+    let (name, id) = (key.name.clone(), request.version);
+    let send = move |connection: Connection, invocation| async move {
+        connection.node.gateway.delete_object(&name, &request, invocation).await
+    };
+    let reply = workload.run_call(&key.invocations, send).await?;
+    tracing::info!(key = %key.name, ?id, ?reply, "deletion");
+    if let Some(interval) = reply.find_effect_interval() {
+        key.record_effect(Effect::Delete, interval);
+    }
+    Ok(reply)
+}

@@ -1,0 +1,138 @@
+//! HeadObject and GetObject.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use barrow_protocol::StoreError;
+use barrow_types::{ObjectInfo, VersionId, mark_rare_branch};
+use futures::TryStreamExt;
+
+use crate::checks::holders::check_holders;
+use crate::checks::lost_objects::FileCopies;
+use crate::client::Reply;
+use crate::model::Key;
+use crate::model::versions::{Coverage, SeenVersion};
+use crate::workload::Workload;
+
+/// Longer than the grace period and a lease.
+const MAX_READER_PAUSE: Duration = Duration::from_secs(50);
+
+pub enum ReadOutcome {
+    Unavailable,
+    NotFound,
+    Found(Box<ObjectInfo>),
+}
+
+pub async fn get_object(workload: &Workload<'_>, key: &Key) -> Result<ReadOutcome> {
+    read_version(workload, key, None, workload.world.random.generate_bool(0.5)).await
+}
+
+pub async fn get_any_version(workload: &Workload<'_>, key: &Key) -> Result<ReadOutcome> {
+    read_version(workload, key, Some(choose_version(workload, key)), true).await
+}
+
+/// Returns a version that may have been deleted. It prefers the newest, which races with the most.
+pub fn choose_version(workload: &Workload<'_>, key: &Key) -> VersionId {
+    let (random, ids) = (&workload.world.random, key.versions.borrow().list_ids());
+    let recent = &ids[ids.len().saturating_sub(random.choose_item(&[1, 3, 100]))..];
+    if recent.is_empty() { VersionId::Null } else { random.choose_item(recent) }
+}
+
+/// Looks up the version `id`, or the current one.
+pub async fn head_version(
+    workload: &Workload<'_>,
+    key: &Key,
+    id: Option<VersionId>,
+) -> Result<ReadOutcome> {
+    let name = key.name.clone();
+    let reply = workload.send_once(async move |connection| {
+        let object = connection.node.gateway.open_version(&name, id).await?;
+        Ok((object.version.unwrap_or(VersionId::Null), object.info))
+    });
+    let reply = reply.await;
+    let interval = reply.interval;
+    if record_absence(workload, key, id, &reply) {
+        return Ok(ReadOutcome::NotFound);
+    }
+    let Some((actual_id, object)) = workload.accept_result(reply.result)? else {
+        return Ok(ReadOutcome::Unavailable);
+    };
+    ensure!(id.is_none_or(|id| id == actual_id), "a read of {id:?} got the version {actual_id}");
+    let seen = SeenVersion {
+        id: Some(actual_id),
+        content: Some(workload.contents.find_content(object.etag)?.id),
+        attributes: Some(object.attributes.clone()),
+    };
+    key.record_observation(interval, get_coverage(id), [seen]);
+    check_holders(workload.world.find_set(&key.name, object.upload_id), &key.name, &object)?;
+    Ok(ReadOutcome::Found(Box::new(object)))
+}
+
+fn get_coverage(id: Option<VersionId>) -> Coverage {
+    id.map_or(Coverage::Current, Coverage::Version)
+}
+
+/// Returns whether `reply` says that the version `id` is not an object, and records that.
+pub(super) fn record_absence<T>(
+    workload: &Workload<'_>,
+    key: &Key,
+    id: Option<VersionId>,
+    reply: &Reply<T>,
+) -> bool {
+    let marker = match reply.result {
+        Err(StoreError::NoSuchKey | StoreError::NoSuchVersion) => None,
+        Err(StoreError::NoSuchBucket) => {
+            workload.record_missing_bucket(&key.bucket, reply.interval);
+            None
+        }
+        Err(StoreError::DeleteMarker { version, .. }) => {
+            Some(SeenVersion { id: Some(version), ..Default::default() })
+        }
+        _ => return false,
+    };
+    key.record_observation(reply.interval, get_coverage(id), marker);
+    true
+}
+
+/// Reads the whole version, or a random range with a pause, and compares every byte.
+pub async fn read_version(
+    workload: &Workload<'_>,
+    key: &Key,
+    id: Option<VersionId>,
+    is_whole: bool,
+) -> Result<ReadOutcome> {
+    let outcome = head_version(workload, key, id).await?;
+    let ReadOutcome::Found(object) = &outcome else { return Ok(outcome) };
+    let (world, content) = (workload.world, workload.contents.find_content(object.etag)?);
+    let (random, expected) = (&world.random, content.to_bytes());
+    ensure!(object.size == expected.len() as u64, "object {} has the wrong size", object.etag);
+    let start = if is_whole { 0 } else { random.generate_in(..expected.len()) };
+    let end =
+        if is_whole { expected.len() } else { random.generate_in(start + 1..=expected.len()) };
+    let pause = random.generate_offset(MAX_READER_PAUSE)
+        * u32::from(!is_whole && random.generate_bool(0.05));
+    let copies =
+        FileCopies::from_drives(world.find_set(&key.name, object.upload_id), &key.name, object)?;
+    let (name, info) = (key.name.clone(), object.clone());
+    let reply = workload.send_once(async move |connection| {
+        let key = connection.node.gateway.locate_upload(&name, info.upload_id).await?;
+        let stream = key.set.read_object(key.register, &info, start as u64..end as u64).await?;
+        tokio::time::sleep(pause).await;
+        stream.try_collect::<Vec<_>>().await
+    });
+    let reply = reply.await;
+    if let Err(StoreError::ObjectLost { .. }) = reply.result {
+        mark_rare_branch!("a client reads a lost object");
+        copies.check_object_is_lost(content.start)?;
+        // The files of a replaced object are deleted too, so this one must still exist.
+        let seen = SeenVersion { content: Some(content.id), ..Default::default() };
+        key.record_observation(reply.interval, Coverage::Listed, [seen]);
+        return Ok(ReadOutcome::Unavailable);
+    }
+    let Some(chunks) = workload.accept_result(reply.result)? else {
+        return Ok(ReadOutcome::Unavailable);
+    };
+    let is_exact = chunks.concat() == expected[start..end];
+    ensure!(is_exact, "object {} has wrong bytes in {start}..{end}", object.etag);
+    Ok(outcome)
+}

@@ -1,0 +1,66 @@
+//! The expansion and the rolling upgrade, in the seeds whose parameters have one.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
+use barrow_types::{NodeId, mark_rare_branch};
+use tokio::time::sleep;
+
+use crate::world::World;
+
+/// Starts the added nodes within `window`, unless an earlier round has.
+pub async fn expand_cluster(world: &World, window: Duration) {
+    let added_nodes = &world.nodes[world.list_installed_nodes().len()..];
+    if !added_nodes.is_empty() {
+        sleep(world.random.generate_offset(window)).await;
+        mark_rare_branch!("an expansion begins");
+        tracing::info!("an expansion begins");
+        world.has_had_faults.set(true);
+        added_nodes.iter().for_each(|&node| world.start_node(node));
+    }
+}
+
+/// Restarts the nodes with the new program in turn. Some are rolled back once, before the last.
+pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
+    let mut pending: Vec<NodeId> = world.old_programs.borrow().iter().copied().collect();
+    let max_pause = window * 2 / world.nodes.len() as u32;
+    while let Some(node) = pending.pop() {
+        sleep(world.random.generate_offset(max_pause)).await;
+        check_write_versions(world, OLDEST_VERSION)?;
+        tracing::info!(node = node.0, "a node is upgraded");
+        world.has_had_faults.set(true);
+        world.old_programs.borrow_mut().remove(&node);
+        world.restart_node(node);
+        if !pending.is_empty() && world.random.generate_bool(0.1) {
+            mark_rare_branch!("a node is rolled back to the old program");
+            sleep(world.random.generate_offset(max_pause)).await;
+            world.old_programs.borrow_mut().insert(node);
+            world.restart_node(node);
+            pending.push(node);
+        }
+    }
+    Ok(())
+}
+
+fn check_write_versions(world: &World, expected: u16) -> Result<()> {
+    for &node in world.list_installed_nodes() {
+        let actual = world.get_endpoint(node).node.cluster.versions.get_write_version();
+        ensure!(actual == expected, "node {} writes version {actual}, expected {expected}", node.0);
+    }
+    Ok(())
+}
+
+/// Requires that every node has seen the end of the expansion and the upgrade that have begun.
+pub fn check_membership(world: &World) -> Result<()> {
+    for &node in world.list_installed_nodes() {
+        let count = world.get_endpoint(node).node.cluster.count_active_sets();
+        ensure!(
+            count == world.list_installed_sets().len(),
+            "node {} has {count} active sets",
+            node.0
+        );
+    }
+    let is_upgraded = world.old_programs.borrow().is_empty();
+    check_write_versions(world, if is_upgraded { NEWEST_VERSION } else { OLDEST_VERSION })
+}

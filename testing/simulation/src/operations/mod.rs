@@ -1,0 +1,143 @@
+//! What clients and the operator do. Each reply is checked at once or recorded in the model.
+//!
+//! An operation is an async function of the workload and a key. To add one, write that function and
+//! list it in [`OPERATIONS`].
+
+pub mod attributes;
+pub mod buckets;
+pub mod delete;
+pub mod get;
+pub mod list;
+pub mod maintenance;
+pub mod membership;
+pub mod put;
+mod revocation;
+pub mod risks;
+pub mod settings;
+pub mod status;
+pub mod upload;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::{LocalBoxFuture, try_join_all};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::model::Key;
+use crate::workload::Workload;
+
+const MAX_OPERATIONS_PER_CLIENT: usize = 14;
+
+struct Operation {
+    name: &'static str,
+    /// Its share of the operations, in the seeds that use it.
+    weight: usize,
+    is_applicable: fn(&Key) -> bool,
+    run: for<'a> fn(&'a Workload<'a>, &'a Key) -> LocalBoxFuture<'a, Result<()>>,
+}
+
+macro_rules! list_operations {
+    ($($weight:literal $is_applicable:ident $function:path,)*) => {
+        &[$(Operation {
+            name: stringify!($function),
+            weight: $weight,
+            is_applicable: $is_applicable,
+            run: |workload, key| Box::pin(async { $function(workload, key).await.map(drop) }),
+        }),*]
+    };
+}
+
+const ANY: fn(&Key) -> bool = |_| true;
+const CONFIGURABLE: fn(&Key) -> bool = |key| key.bucket.is_configurable;
+const DELETABLE: fn(&Key) -> bool = |key| key.bucket.is_deletable;
+
+const OPERATIONS: &[Operation] = list_operations![
+    12 ANY put::put_object,
+    4 ANY put::put_conditionally,
+    4 ANY upload::upload_master,
+    4 ANY upload::races::race_with_completion,
+    4 ANY upload::replacements::replace_parts,
+    2 ANY upload::replacements::send_delayed_part,
+    2 ANY upload::resumption::abandon_upload,
+    2 ANY upload::resumption::resume_after_crash,
+    4 ANY delete::delete_object,
+    6 CONFIGURABLE delete::delete_any_version,
+    6 ANY get::get_object,
+    4 CONFIGURABLE get::get_any_version,
+    2 ANY list::list_objects,
+    3 ANY list::list_key_versions,
+    6 CONFIGURABLE attributes::change_lock,
+    2 CONFIGURABLE attributes::change_tags,
+    4 CONFIGURABLE settings::change_versioning,
+    1 CONFIGURABLE settings::change_object_lock,
+    4 CONFIGURABLE settings::change_rules,
+    2 ANY settings::change_bucket_tags,
+    2 ANY settings::read_settings,
+    8 DELETABLE buckets::recreate_bucket,
+    3 ANY status::check_status,
+    2 ANY status::check_stop,
+    1 ANY risks::delete_if_lost,
+    1 ANY maintenance::start_maintenance,
+    1 ANY maintenance::verify_object,
+    1 ANY revocation::revoke_key,
+    2 ANY revocation::authenticate_request,
+];
+
+/// The weights of one seed. Omitting operations lets the others reach states that a full mix would
+/// keep resetting.
+pub struct OperationMix(Vec<usize>);
+
+impl OperationMix {
+    pub fn generate(workload: &Workload<'_>) -> Self {
+        let random = &workload.world.random;
+        let weights = OPERATIONS.iter().map(|it| it.weight * random.choose_item(&[0, 0, 1, 1, 4]));
+        let mut weights: Vec<_> = weights.collect();
+        // Nearly all operations need an object.
+        weights[0] = weights[0].max(4);
+        Self(weights)
+    }
+
+    /// Starts operations within `window`, and returns once all have ended.
+    pub async fn run_clients(&self, workload: &Workload<'_>, window: Duration) -> Result<()> {
+        let (random, deadline) = (&workload.world.random, Instant::now() + window);
+        let clients = (0..random.generate_in(2..=6)).map(async |_| {
+            for _ in 0..MAX_OPERATIONS_PER_CLIENT {
+                let pause = sleep(random.generate_delay(window / 2));
+                if timeout_at(deadline, pause).await.is_ok() && Instant::now() < deadline {
+                    self.run_operation(workload).await?;
+                }
+            }
+            Ok(())
+        });
+        // The clients above wait while a fault lasts. These do not, and so see its middle.
+        let independent_clients = (0..random.choose_item(&[0, 10, 30])).map(async |_| {
+            sleep(random.generate_offset(window)).await;
+            self.run_operation(workload).await
+        });
+        let observers = (0..random.choose_item(&[20, 100])).map(async |_| {
+            sleep(random.generate_offset(window)).await;
+            status::observe_object(workload, choose_key(workload)).await
+        });
+        futures::try_join!(
+            try_join_all(clients),
+            try_join_all(independent_clients),
+            try_join_all(observers)
+        )
+        .map(drop)
+    }
+
+    async fn run_operation(&self, workload: &Workload<'_>) -> Result<()> {
+        let key = choose_key(workload);
+        let choices = OPERATIONS.iter().zip(self.0.iter().copied());
+        let choices = choices.filter(|(operation, _)| (operation.is_applicable)(key));
+        let Operation { name, run, .. } =
+            workload.world.random.choose_weighted(choices).expect("PutObject has a weight");
+        tracing::info!(key = %key.name, "{name}");
+        run(workload, key).await.with_context(|| format!("{name} on {}", key.name))
+    }
+}
+
+fn choose_key<'a>(workload: &'a Workload<'_>) -> &'a Key {
+    let choices = workload.keys.iter().map(|key| (key, key.weight));
+    workload.world.random.choose_weighted(choices).expect("the first key has a weight")
+}

@@ -1,0 +1,68 @@
+//! `status` and `can-stop`, whose verdicts are compared with the drives.
+
+use anyhow::{Context, Result};
+use barrow_protocol::reports::{ClusterStatus, Health};
+use barrow_types::{
+    NodeId, ObjectData, READ_QUORUM, SET_SIZE, UploadRef, WRITE_QUORUM, mark_rare_branch,
+};
+
+use super::get::{ReadOutcome, head_version};
+use crate::checks::files::read_object_paths;
+use crate::checks::redundancy::RedundancyCheck;
+use crate::client::Connection;
+use crate::model::Key;
+use crate::workload::Workload;
+
+/// Returns `None` if the node did not answer.
+pub async fn get_status(workload: &Workload<'_>) -> Result<Option<ClusterStatus>> {
+    let check = RedundancyCheck::begin(workload);
+    let send = async |it: Connection| Ok(it.node.administration.get_cluster_status().await);
+    let Ok(status) = workload.send_once(send).await.result else { return Ok(None) };
+    tracing::info!(health = ?status.health, "status");
+    if status.health == Health::Healthy {
+        check.require_holders(SET_SIZE, &[]).await.context("the status is healthy")?;
+    }
+    Ok(Some(status))
+}
+
+pub async fn check_status(workload: &Workload<'_>, _: &Key) -> Result<Option<ClusterStatus>> {
+    get_status(workload).await
+}
+
+/// Reads `key`. Returns whether a recorded holder lacks its files, and checks the status then.
+pub async fn observe_object(workload: &Workload<'_>, key: &Key) -> Result<bool> {
+    let ReadOutcome::Found(object) = head_version(workload, key, None).await? else {
+        return Ok(false);
+    };
+    let ObjectData::Sharded { manifest, holders, .. } = &object.data else { return Ok(false) };
+    let set = workload.world.find_set(&key.name, object.upload_id);
+    let paths = read_object_paths(set, UploadRef::new(&key.name, object.upload_id), *manifest)?;
+    let lacks_files = holders.get_members().iter().any(|member| {
+        !paths.iter().all(|path| set.drives[member].has_synced_since_state_loss(path))
+            && workload.world.is_serving(set.disks[member])
+    });
+    if lacks_files {
+        mark_rare_branch!("status runs while a recorded holder lacks files");
+        get_status(workload).await?;
+    }
+    Ok(lacks_files)
+}
+
+pub async fn check_stop(workload: &Workload<'_>, _: &Key) -> Result<()> {
+    let (world, check) = (workload.world, RedundancyCheck::begin(workload));
+    let nodes: Vec<NodeId> =
+        (0..world.random.generate_in(1..=3)).map(|_| world.choose_node()).collect();
+    let (stopping, min_holders) =
+        (nodes.clone(), world.random.choose_item(&[READ_QUORUM, WRITE_QUORUM]));
+    let reply = workload.send_once(async move |Connection { node, .. }| {
+        // The command resolves the names with its node's map.
+        let is_known =
+            stopping.iter().all(|id| (id.0 as usize) < node.cluster.get_map().list_nodes().len());
+        Ok(is_known && node.administration.check_stop(&stopping, min_holders).await.can_stop)
+    });
+    if reply.await.result == Ok(true) {
+        let result = check.require_holders(min_holders, &nodes).await;
+        result.with_context(|| format!("can-stop allows {nodes:?} to stop"))?;
+    }
+    Ok(())
+}

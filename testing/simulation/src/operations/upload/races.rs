@@ -1,0 +1,55 @@
+//! Complete races with Abort (P6), another Complete or a new part (P2).
+
+use anyhow::{Result, ensure};
+use barrow_protocol::StoreError;
+use barrow_types::mark_rare_branch;
+use futures::FutureExt;
+
+use super::{Upload, abort_upload};
+use crate::model::Key;
+use crate::operations::get::read_version;
+use crate::workload::Workload;
+
+pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let Some((upload, parts)) = &Upload::create_with_parts(workload, key).await? else {
+        return Ok(());
+    };
+    let random = &workload.world.random;
+    if random.generate_bool(0.4) {
+        upload.pause_and_check_parts(parts).await?;
+    }
+    let rival = match random.generate_in(..5) {
+        0 | 1 => Some(("Abort", upload.abort().boxed_local())),
+        2 if parts.len() > 1 => {
+            Some(("another Complete", upload.complete(&parts[..1], true).boxed_local()))
+        }
+        3 => Some(("UploadPart", upload.replace_first_part().map(Ok).boxed_local())),
+        _ => None,
+    };
+    if let Some((name, rival)) = rival {
+        let outcomes = futures::try_join!(upload.complete(parts, true), rival)?;
+        ensure!(outcomes != (true, true), "Complete and {name} of {} both succeeded", upload.id);
+    } else {
+        futures::try_join!(upload.complete(parts, false), upload.complete(parts, false))?;
+    }
+    read_version(workload, key, None, true).await.map(drop)
+}
+
+impl Upload<'_> {
+    async fn abort(&self) -> Result<bool> {
+        self.workload.wait_for_race().await;
+        match abort_upload(self.workload, self.key, self.id).await.result {
+            Ok(()) => {
+                mark_rare_branch!("Abort wins against Complete");
+                Ok(true)
+            }
+            Err(StoreError::NoSuchUpload) => Ok(false),
+            result => self.accept_result(result).map(|_| false),
+        }
+    }
+
+    async fn replace_first_part(&self) -> bool {
+        self.workload.wait_for_race().await;
+        self.send_part(self.sign_part(1, &self.workload.generate_payload())).await.is_ok()
+    }
+}

@@ -1,0 +1,157 @@
+//! The phases of one seed.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use tokio::time::timeout;
+
+use crate::checks::addressing::check_addressing;
+use crate::checks::convergence::check_convergence;
+use crate::checks::expiry::check_expiry;
+use crate::checks::holders::observe_recoveries;
+use crate::checks::survivors::check_eight_survivors;
+use crate::faults::inject_faults;
+use crate::model::Key;
+use crate::operations::OperationMix;
+use crate::operations::buckets::create_bucket;
+use crate::operations::membership::{expand_cluster, upgrade_nodes};
+use crate::operations::settings::{Setting, change_object_lock, change_rules, change_setting};
+use crate::operations::upload::upload_master;
+use crate::wait::{wait_for_answer, wait_until};
+use crate::workload::Workload;
+use crate::world::{Parameters, Random, World};
+
+const ROUND_WINDOWS: [Duration; 3] =
+    [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(30)];
+const FAULT_PHASE_TIMEOUT: Duration = Duration::from_mins(20);
+/// With a longer day of lifecycle rules, expiring everything takes too much CPU time.
+const MAX_EXPIRY_DAY: Duration = Duration::from_secs(10);
+
+/// Runs one simulation, and returns the first violation as an error. Panics if any task panics.
+///
+/// The result is the next random number after the run. Two runs that differ anywhere differ in it.
+pub fn run_seed(seed: u64) -> Result<u64> {
+    run_in_world(
+        seed,
+        |_| {},
+        async |world| {
+            run_phases(&Workload::generate(world)).await?;
+            Ok(world.random.generate_u64())
+        },
+    )
+}
+
+/// Starts the cluster of `seed`, after `adjust` has changed its parameters.
+pub fn run_in_world<T>(
+    seed: u64,
+    adjust: impl FnOnce(&mut Parameters),
+    run: impl AsyncFnOnce(&World) -> Result<T>,
+) -> Result<T> {
+    let runtime = Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+        .unhandled_panic(UnhandledPanic::ShutdownRuntime)
+        .build()?;
+    runtime.block_on(async {
+        let random = Random::from_seed(seed);
+        let mut parameters = Parameters::generate(&random);
+        adjust(&mut parameters);
+        let world = &World::start_cluster(random, parameters);
+        tokio::select! {
+            biased;
+            result = Box::pin(run(world)) => result,
+            never = observe_recoveries(world) => never,
+        }
+    })
+}
+
+async fn run_phases(workload: &Workload<'_>) -> Result<()> {
+    let (world, random) = (workload.world, &workload.world.random);
+    prepare_cluster(workload).await?;
+    if random.generate_bool(0.1) {
+        check_addressing(world, world.choose_node()).await?;
+    }
+    for keys in workload.keys.chunk_by(|a, b| a.name.bucket == b.name.bucket) {
+        configure_bucket(workload, &keys[0]).await?;
+    }
+    let (mix, mut objects) = (OperationMix::generate(workload), Vec::new());
+    for _ in 0..random.generate_in(1..=2) {
+        run_round(workload, &mix).await?;
+        workload.check_replies()?;
+        if random.generate_bool(0.5) {
+            let upload =
+                async || Ok(upload_master(workload, &workload.keys[1]).await?.then_some(()));
+            create_bucket(workload, &workload.keys[1].bucket).await?;
+            wait_for_answer("an upload succeeds", upload).await?;
+        }
+        objects = check_convergence(workload).await?;
+    }
+    let bucket = &workload.keys[0].bucket;
+    let can_expire = bucket.is_configurable
+        && world.parameters.config.garbage.lifecycle_day <= MAX_EXPIRY_DAY
+        && !world.may_have_wrong_set_clock();
+    if can_expire && random.generate_bool(0.5) {
+        check_expiry(workload, bucket).await?;
+    } else {
+        check_eight_survivors(workload, &objects).await?;
+    }
+    workload.check_replies()
+}
+
+/// Formats the cluster and creates the buckets.
+pub async fn prepare_cluster(workload: &Workload<'_>) -> Result<()> {
+    let world = workload.world;
+    let administration = world.get_endpoint(world.nodes[0]).node.administration.clone();
+    let format_cluster = async || Ok(administration.format_cluster().await.map_err(Into::into));
+    wait_until("the cluster is formatted", format_cluster).await?;
+    // Requests fail until the disks have caught up.
+    world.has_had_faults.set(true);
+    for bucket in workload.list_buckets() {
+        wait_for_answer("the bucket exists", async || create_bucket(workload, bucket).await)
+            .await?;
+    }
+    check_convergence(workload).await?;
+    world.has_had_faults.set(false);
+    Ok(())
+}
+
+/// Most configurable buckets start with versioning, and some with object lock or a rule.
+async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let random = &workload.world.random;
+    if !key.bucket.is_configurable || workload.world.parameters.has_old_programs {
+        return Ok(());
+    }
+    if random.generate_bool(0.8) {
+        change_setting(workload, &key.bucket, Setting::IsVersioningEnabled(true)).await?;
+        if random.generate_bool(0.6) {
+            change_object_lock(workload, key).await?;
+        }
+    }
+    change_rules(workload, key).await.map(drop)
+}
+
+/// Clients and the operator race with faults.
+async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
+    let world = workload.world;
+    let (window, has_faults) =
+        (world.random.choose_item(&ROUND_WINDOWS), world.random.generate_bool(0.95));
+    let faults = async {
+        if has_faults {
+            let faults = timeout(FAULT_PHASE_TIMEOUT, inject_faults(world, window));
+            faults.await.context("a member that lost state never served again")?;
+        }
+        Ok(())
+    };
+    let membership_changes = async {
+        expand_cluster(world, window).await;
+        upgrade_nodes(world, window).await
+    };
+    tracing::info!(?window, "a round begins");
+    world.has_unreliable_clients.set(true);
+    futures::try_join!(mix.run_clients(workload, window), faults, membership_changes)?;
+    world.has_unreliable_clients.set(false);
+    tracing::info!("the faults have ended");
+    Ok(())
+}

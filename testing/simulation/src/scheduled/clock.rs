@@ -1,0 +1,85 @@
+//! One node's wrong clock, against retention and expiry.
+
+use anyhow::Result;
+use barrow_gateway::PutRequest;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    DefaultRetention, DeleteRequest, LifecycleRule, ObjectLockSettings, RetentionPeriod,
+};
+use barrow_types::{ObjectKey, RetentionMode};
+use tokio::time::sleep;
+
+use super::{DAY_MS, LIFECYCLE_DAY, run_test};
+use crate::checks::expiry::create_rule;
+use crate::client::{Payload, send_request_to};
+use crate::wait::wait_until;
+
+#[test]
+fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()> {
+    // Each node has 4 members of the set, the most that one can have.
+    run_test(1, &[(3, 4)], async |workload| {
+        let (world, key) = (workload.world, workload.enable_object_lock().await?);
+        // The first node has the member that applies the rules.
+        let (node, bucket) = (world.sets[0].get_node(0), &key.bucket);
+        let endpoint = world.get_endpoint(node);
+        let gateway = &endpoint.node.gateway;
+        let put_object = async |name: &str| {
+            let request = PutRequest {
+                key: ObjectKey::new(bucket, name),
+                attributes: Default::default(),
+                conditions: Default::default(),
+                invocation: None,
+                accepts_identical_object: false,
+            };
+            let payload = Payload::generate(&world.random);
+            let put = async || {
+                let (request, payload) = (request.clone(), payload.clone());
+                let reply =
+                    send_request_to(world, node, async |it| it.put_object(request, payload).await);
+                Ok(reply.await.map_err(Into::into))
+            };
+            wait_until("the object is stored", put).await.map(|object| object.version)
+        };
+        let rule = LifecycleRule { prefix: "aging".into(), ..create_rule(100) };
+        workload.set_rules(vec![rule]).await?;
+
+        endpoint.process.set_clock_offset(-3650 * DAY_MS);
+        let (aging, locked) = (&ObjectKey::new(bucket, "aging"), &ObjectKey::new(bucket, "locked"));
+        let versions = [put_object("aging").await?, put_object("aging").await?];
+        let upload = gateway.create_upload(aging, Default::default(), None, "client").await?;
+        let default =
+            DefaultRetention { mode: RetentionMode::Compliance, period: RetentionPeriod::Days(1) };
+        let lock = ObjectLockSettings { default_retention: Some(default) };
+        gateway
+            .change_bucket_settings(bucket, None, |settings| settings.set_object_lock(lock))
+            .await?;
+        let version = put_object("locked").await?;
+        let deletion = &DeleteRequest { version, bypasses_governance: true, ..Default::default() };
+
+        for offset_days in [0, 3650] {
+            endpoint.process.set_clock_offset(offset_days * DAY_MS);
+            sleep(2 * LIFECYCLE_DAY).await;
+            assert_eq!(
+                gateway.delete_object(locked, deletion, None).await,
+                Err(StoreError::Locked)
+            );
+            gateway.open_version(aging, versions[0]).await?;
+            assert_eq!(gateway.open_object(aging).await?.version, versions[1]);
+            gateway.open_upload(aging, upload).await?;
+        }
+
+        // The time does pass once most clocks say so.
+        for &node in &world.nodes[1..] {
+            world.get_endpoint(node).process.set_clock_offset(2 * DAY_MS);
+        }
+        sleep(2 * LIFECYCLE_DAY).await;
+        gateway.delete_object(locked, deletion, None).await?;
+        assert_eq!(
+            gateway.open_version(aging, versions[0]).await.err(),
+            Some(StoreError::NoSuchVersion)
+        );
+        assert_eq!(gateway.open_object(aging).await.err(), Some(StoreError::NoSuchKey));
+        assert_eq!(gateway.open_upload(aging, upload).await.err(), Some(StoreError::NoSuchUpload));
+        Ok(())
+    })
+}

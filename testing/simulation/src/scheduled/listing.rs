@@ -1,0 +1,42 @@
+//! Writes between the pages of a listing.
+
+use anyhow::{Result, bail};
+use barrow_gateway::{ListEntry, ListRequest};
+use barrow_protocol::records::KeyRecord;
+use barrow_types::{NodeId, ObjectData, ObjectInfo, ObjectKey, VersionId};
+
+use super::pause::put_object;
+use super::{ONE_SET, run_test};
+
+#[test]
+fn listing_does_not_restart_after_a_replaced_null_version_of_the_first_release() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &ObjectKey::new("nulls", "key"));
+        let gateway = &world.get_endpoint(world.nodes[0]).node.gateway;
+        gateway.create_bucket(&key.bucket, "owner").await?;
+        put_object(world, key).await?;
+        let object = gateway.open_object(key).await?;
+        // Without a policy, the object gets sequence 0, like one of release 0.1.0.
+        let publish = |record: &mut KeyRecord| {
+            let (time, conditions) = (object.info.modified, &Default::default());
+            let (upload_id, epoch) = record.begin_put(key, 1, time, NodeId(0), conditions)?;
+            let data = ObjectData::Inline(Default::default());
+            let info = ObjectInfo { upload_id, data, size: 0, ..object.info.clone() };
+            record.publish_object(epoch, Default::default(), info, conditions)
+        };
+        assert!(object.key.change_record(publish).await?.is_ok());
+        gateway.change_bucket_settings(&key.bucket, None, |it| it.set_versioning(true)).await?;
+        put_object(world, key).await?;
+
+        let mut request =
+            ListRequest { bucket: key.bucket.clone(), limit: 2, ..Default::default() };
+        let page = gateway.list_versions(&request, None).await?;
+        let [_, ListEntry::Key(_, last)] = &page.entries[..] else { bail!("expected 2 versions") };
+        assert_eq!(last.id, VersionId::Null);
+        gateway.change_bucket_settings(&key.bucket, None, |it| it.set_versioning(false)).await?;
+        put_object(world, key).await?;
+        request.start_after.clone_from(&key.key);
+        assert_eq!(gateway.list_versions(&request, Some(last.marker)).await?.entries.len(), 0);
+        Ok(())
+    })
+}

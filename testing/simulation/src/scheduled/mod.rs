@@ -1,0 +1,109 @@
+//! Tests with a written schedule, for interleavings that too few random seeds reach.
+
+mod clock;
+mod expansion;
+mod expiry;
+mod listing;
+mod pause;
+mod publication;
+mod recovery;
+mod upload_clocks;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use barrow_gateway::ListedVersion;
+use barrow_protocol::envelope::Envelope;
+use barrow_protocol::records::LifecycleRule;
+use barrow_protocol::reports::ClusterStatus;
+use barrow_types::{NodeId, ObjectKey, ObjectLock};
+
+use crate::model::{Bucket, Key};
+use crate::operations::list::list_key_versions;
+use crate::operations::put::send_object;
+use crate::operations::settings::{Setting, change_setting};
+use crate::run::{prepare_cluster, run_in_world};
+use crate::wait::wait_for_answer;
+use crate::workload::Workload;
+use crate::world::{Disruption, Disruptions, Layout, Parameters, World};
+
+const LIFECYCLE_DAY: Duration = Duration::from_mins(2);
+const DAY_MS: i64 = 86_400_000;
+const ONE_SET: &[Layout] = &[(12, 1)];
+
+/// Runs `test` on a formatted cluster with one bucket. A second entry of `layouts` is an expansion.
+fn run_test<T>(
+    seed: u64,
+    layouts: &[Layout],
+    test: impl AsyncFnOnce(&Workload<'_>) -> Result<T>,
+) -> Result<T> {
+    let adjust = |parameters: &mut Parameters| {
+        parameters.map = Parameters::build_map(layouts[0], layouts.get(1).copied());
+        parameters.config = Default::default();
+        parameters.config.garbage.sweep_interval = Duration::from_secs(10);
+        parameters.config.garbage.lifecycle_day = LIFECYCLE_DAY;
+        (parameters.limit_mask, parameters.sync_time, parameters.has_old_programs) =
+            Default::default();
+    };
+    run_in_world(seed, adjust, async |world| {
+        let bucket = Bucket { name: "masters".into(), is_configurable: true, ..Default::default() };
+        let name = ObjectKey::new(&bucket.name, "hot");
+        let workload = &Workload::new(
+            world,
+            vec![Key { name, bucket: Rc::new(bucket), ..Default::default() }],
+        );
+        prepare_cluster(workload).await?;
+        world.has_had_faults.set(true);
+        test(workload).await
+    })
+}
+
+/// Adds a rule that returns how much longer a call of a node takes to arrive, and returns its id.
+fn delay_calls(
+    world: &World,
+    rule: impl Fn(NodeId, &Envelope) -> Option<Duration> + Send + 'static,
+) -> usize {
+    world.network.rules.add_rule(move |message| {
+        let request = Disruption::Delay(rule(message.sender, &message.get_envelope())?);
+        Some(Disruptions { request, ..Default::default() })
+    })
+}
+
+fn delay_method(world: &World, method: &'static str, delay: Duration) -> usize {
+    delay_calls(world, move |_, call| (call.method == method).then_some(delay))
+}
+
+impl Workload<'_> {
+    /// Returns the test's key.
+    async fn enable_object_lock(&self) -> Result<&ObjectKey> {
+        self.store_setting(Setting::IsVersioningEnabled(true)).await?;
+        self.store_setting(Setting::ObjectLock(Default::default())).await?;
+        Ok(&self.keys[0].name)
+    }
+
+    async fn set_rules(&self, rules: Vec<LifecycleRule>) -> Result<()> {
+        self.store_setting(Setting::Rules(rules)).await
+    }
+
+    async fn store_setting(&self, setting: Setting) -> Result<()> {
+        let change = async || change_setting(self, &self.keys[0].bucket, setting.clone()).await;
+        wait_for_answer("the setting is stored", change).await
+    }
+
+    async fn put_version(&self, is_held: bool) -> Result<()> {
+        let lock = ObjectLock { legal_hold: is_held.then_some(true), retention: None };
+        send_object(self, &self.keys[0], lock, None).await?.map(drop).context("PutObject failed")
+    }
+
+    async fn list_versions(&self) -> Result<Vec<ListedVersion>> {
+        list_key_versions(self, &self.keys[0]).await?.context("the listing failed")
+    }
+
+    async fn get_status(&self) -> Result<ClusterStatus> {
+        wait_for_answer("a node answers", async || {
+            crate::operations::status::get_status(self).await
+        })
+        .await
+    }
+}

@@ -1,0 +1,128 @@
+//! Interleavings with a publication that the random faults seldom cause.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use barrow_gateway::{CompleteRequest, ListedPart};
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::{ClaimShard, ListChangedUploads, ListVersions};
+use barrow_protocol::reports::Health;
+use barrow_types::SET_SIZE;
+use rayon::prelude::*;
+use tokio::time::sleep;
+
+use super::{ONE_SET, delay_method, run_test};
+use crate::client::{Payload, send_request};
+use crate::faults::{Incident, state_loss};
+use crate::operations::get::{ReadOutcome, head_version};
+use crate::operations::status::observe_object;
+use crate::operations::upload::upload_master;
+use crate::wait::wait_until;
+use crate::workload::Workload;
+use crate::world::{Disruption, Disruptions, DriveSet, Snapshot, World};
+
+const FAULT_DURATION: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Below the timeout of the call.
+const POLL_DELAY: Duration = Duration::from_secs(2);
+
+/// Leaves everything on `set` with 9 shards permanently, and returns when nothing else is degraded.
+pub async fn empty_disks_without_repair(workload: &Workload<'_>, set: &DriveSet) -> Result<()> {
+    let world = workload.world;
+    // The stragglers finish first.
+    sleep(FAULT_DURATION).await;
+    delay_method(world, ClaimShard::METHOD, Duration::from_hours(1));
+    for member in 9..SET_SIZE {
+        world.kill_node(set.get_node(member));
+        set.replace_files(member, Snapshot::new_empty());
+        world.start_node(set.get_node(member));
+    }
+    sleep(FAULT_DURATION).await;
+    wait_until("the emptied disks have caught up", async || {
+        let is_caught_up = set.disks.iter().all(|&disk| world.is_caught_up(disk));
+        let is_degraded = workload.get_status().await?.health == Health::Degraded;
+        Ok((is_caught_up && is_degraded).then_some(()).context("the set has another state"))
+    })
+    .await
+}
+
+/// Runs `publish`. `member` is rolled back during its publishing round, and misses the record.
+pub async fn roll_back_during_publication<T>(
+    world: &World,
+    set: &DriveSet,
+    member: usize,
+    publish: impl Future<Output = T>,
+) -> T {
+    // Otherwise anti-entropy delivers the record before Complete returns.
+    let stop_anti_entropy = async {
+        while !set.state_losses.lock().iter().any(|loss| loss.recovery.is_some()) {
+            sleep(POLL_INTERVAL).await;
+        }
+        let node = set.get_node(member);
+        world.network.rules.add_rule(move |message| {
+            let is_match =
+                message.sender == node && message.get_envelope().method == ListVersions::METHOD;
+            is_match.then_some(Disruptions { request: Disruption::Loss, ..Default::default() })
+        });
+        std::future::pending().await
+    };
+    let (node, duration) = (set.get_node(member), FAULT_DURATION);
+    let incident = Incident { world, set, member, node, message: None, duration };
+    let fault = state_loss::roll_back_during_publication(&incident);
+    tokio::select! {
+        biased;
+        ((), result) = futures::future::join(fault, publish) => result,
+        never = stop_anti_entropy => never,
+    }
+}
+
+#[test]
+fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result<()> {
+    let count_checks = |seed| {
+        run_test(seed, ONE_SET, async |workload| {
+            let (world, key) = (workload.world, &workload.keys[0]);
+            // A key with an object stays on its set.
+            upload_master(workload, key).await?;
+            let ReadOutcome::Found(object) = head_version(workload, key, None).await? else {
+                return Ok(0);
+            };
+            let set = world.find_set(&key.name, object.upload_id);
+            let member = world.random.generate_in(..SET_SIZE);
+            let publish = async {
+                upload_master(workload, key).await?;
+                observe_object(workload, key).await
+            };
+            roll_back_during_publication(world, set, member, publish).await.map(u64::from)
+        })
+    };
+    let check_count: u64 = (0..60).into_par_iter().map(count_checks).sum::<Result<_>>()?;
+    assert!(check_count > 0, "no seed recorded the member that was rolled back");
+    Ok(())
+}
+
+#[test]
+fn status_shows_a_degraded_upload_that_is_published_while_it_runs() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let id = gateway.create_upload(key, Default::default(), None, "client").await?;
+        let payload = Payload::generate(&world.random);
+        let parts = vec![ListedPart { number: 1, md5: payload.md5, checksum: None }];
+        let name = key.clone();
+        send_request(world, async move |connection| {
+            connection.upload_part(&name, (id, 1), 1, connection.open_body(payload, true)).await
+        })
+        .await?;
+        empty_disks_without_repair(workload, world.find_set(key, id)).await?;
+
+        delay_method(world, ListChangedUploads::METHOD, POLL_DELAY);
+        let complete = async {
+            sleep(POLL_DELAY / 2).await;
+            gateway.complete_upload(CompleteRequest::new(key.clone(), id, parts)).await
+        };
+        let (status, object) = futures::join!(workload.get_status(), complete);
+        object?;
+        ensure!(status?.health == Health::Degraded, "the status misses the part with 9 shards");
+        Ok(())
+    })
+}
