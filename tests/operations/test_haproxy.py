@@ -6,6 +6,8 @@ import re
 import selectors
 import signal
 import socket
+import socketserver
+import struct
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -77,6 +79,7 @@ def test_uploads_spread_over_nodes_and_survive_a_rolling_restart(tmp_path):
 def test_nodes_log_the_address_of_a_proxied_client(tmp_path):
     setting = "s3.trusted_proxies=['127.0.0.1']"
     with run_cluster("https", setting) as cluster, ExitStack() as processes:
+        assert subprocess.call(build_command(cluster, "cluster", "haproxy", "--instance=0")) == 2
         port = start_haproxy(cluster, tmp_path, processes, "--proxy-protocol")
         connection = replace(cluster, endpoint=f"https://127.0.0.1:{port}").open_connection()
         connection.source_address = ("127.0.0.77", 0)
@@ -125,7 +128,7 @@ def test_100_fresh_instances_load_48_nodes_within_a_quarter_of_the_mean(tmp_path
         nodes = [resources.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(48)]
         for node in nodes:
             selector.register(node, selectors.EVENT_READ)
-        command = describe_nodes(tmp_path, [node.getsockname() for node in nodes])
+        command = describe_nodes(tmp_path, [("localhost", node.getsockname()[1]) for node in nodes])
         loads = Counter()
         for instance in range(1, 101):
             port = find_base_port(1)
@@ -141,15 +144,47 @@ def test_100_fresh_instances_load_48_nodes_within_a_quarter_of_the_mean(tmp_path
         assert all(abs(load * 48 / 1000 - 1) <= 0.25 for load in loads.values()), loads
 
 
+def replace_resolver(text, port):
+    """Without libc and the system's name servers, no query leaves this machine."""
+    text = text.replace("last,libc,none", "last,none")
+    return text.replace("parse-resolv-conf", f"nameserver n 127.0.0.1:{port}")
+
+
 def test_qualified_names_follow_dns_and_need_not_resolve_at_the_start(tmp_path):
     hosts = ["::1", "localhost", *(f"store{index}.invalid" for index in range(10))]
     command = [*describe_nodes(tmp_path, [(host, 9000) for host in hosts]), "--instance=1"]
     text = subprocess.check_output(command, text=True)
     assert len(re.findall(r"ipv4@\S+:9000 resolvers system resolve-prefer ipv4", text)) == 10
     assert "resolvers" not in subprocess.check_output([*command, "--no-dns"], text=True)
-    # Without libc and name servers, no name resolves and no query leaves this machine.
-    text = text.replace("last,libc,none", "last,none")
-    (tmp_path / "haproxy.cfg").write_text(
-        text.replace("parse-resolv-conf", "nameserver n 127.0.0.1:1")
-    )
+    (tmp_path / "haproxy.cfg").write_text(replace_resolver(text, 1))
     subprocess.run(["haproxy", "-c", "-f", tmp_path / "haproxy.cfg"], check=True)
+
+
+class DualStackResolver(socketserver.DatagramRequestHandler):
+    """Gives every name the addresses 127.0.0.1 and ::1."""
+
+    def handle(self):
+        query = self.rfile.read()
+        question = query[12 : query.index(0, 12) + 5]
+        address = b"\x7f\0\0\1" if question[-4:-2] == b"\0\1" else bytes(15) + b"\1"
+        header = query[:2] + struct.pack(">5H", 0x8180, 1, 1, 0, 0)
+        self.wfile.write(header + 2 * question + struct.pack(">IH", 60, len(address)) + address)
+
+
+def test_a_name_with_both_address_families_reaches_an_ipv4_node(tmp_path):
+    with ExitStack() as resources:
+        resolver = resources.enter_context(
+            socketserver.UDPServer(("127.0.0.1", 0), DualStackResolver)
+        )
+        resources.enter_context(ThreadPoolExecutor()).submit(resolver.serve_forever)
+        resources.callback(resolver.shutdown)
+        node = resources.enter_context(socket.create_server(("127.0.0.1", 0)))
+        addresses = [(f"store{index}.invalid", node.getsockname()[1]) for index in range(12)]
+        options = ["--instance=1", f"--bind=127.0.0.1:{find_base_port(1)}"]
+        path = Path(write_configuration(describe_nodes(tmp_path, addresses) + options, tmp_path))
+        path.write_text(replace_resolver(path.read_text(), resolver.server_address[1]))
+        resources.enter_context(run_process(["haproxy", "-f", path]))
+        node.settimeout(60)
+        assert (
+            resources.enter_context(node.accept()[0]).recv(1024).startswith(b"GET /_barrow/health")
+        )
