@@ -22,7 +22,9 @@ mod volume;
 pub use disk::Disk;
 pub use disk::activity::{ActivityRecord, UploadActivity};
 pub use disk::opening::VolumeContents;
-pub use disk::uploads::{DamageRecord, Deletion, FailedRead, ShardWriter, StagedShard};
+pub use disk::uploads::{
+    DamageRecord, Deletion, FailedRead, ObjectFingerprints, ShardWriter, StagedShard,
+};
 pub use disk::write_meter::MeteredShard;
 pub use error::{DiskError, DiskResult};
 pub use format::{Label, ScrubProgress, ShardFooter, UploadFile, parse_upload_name};

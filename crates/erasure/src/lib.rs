@@ -18,14 +18,16 @@
 
 mod checksum;
 mod encoder;
+mod fingerprint;
 mod layout;
 mod reed_solomon;
 mod verifier;
 
 pub use checksum::{CorruptBlock, PartIdentity};
 pub use encoder::{DataCrc, PartEncoder, ShardSegment, ShardSegments};
+pub use fingerprint::Fingerprint;
 pub use layout::{DataExtent, PartLayout};
-pub use reed_solomon::{ReconstructError, reconstruct_shards};
+pub use reed_solomon::{ReconstructError, is_codeword, reconstruct_shards};
 pub use verifier::ShardVerifier;
 
 pub const DATA_SHARD_COUNT: usize = barrow_types::READ_QUORUM;

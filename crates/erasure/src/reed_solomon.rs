@@ -108,3 +108,32 @@ pub fn reconstruct_shards(
     }
     Ok(targets.into_iter().map(AlignedBuffer::freeze).collect())
 }
+
+/// Returns whether more than 8 of `shards` are present, and the others equal what the first 8 give.
+/// They are verified runs of the same stored blocks, as for [`reconstruct_shards`].
+pub fn is_codeword(shards: [Option<&[u8]>; SHARD_COUNT]) -> bool {
+    let present = (0..SHARD_COUNT).filter_map(|index| Some((index, shards[index]?)));
+    let (spare_indexes, spares): (Vec<_>, Vec<_>) = present.skip(DATA_SHARD_COUNT).unzip();
+    let Some(length) = spares.first().map(|spare| spare.len()) else { return false };
+    let mut sources = shards;
+    spare_indexes.iter().for_each(|&index| sources[index] = None);
+    let plan = CODER
+        .decode_plan(&sources.map(|source| source.is_some()), &spare_indexes)
+        .expect("8 sources are present");
+
+    // One block of each spare at a time, which stays in the CPU cache.
+    let mut computed = vec![vec![0; length.min(STORED_BLOCK_SIZE)]; spares.len()];
+    (0..length).step_by(STORED_BLOCK_SIZE).all(|start| {
+        let block_size = STORED_BLOCK_SIZE.min(length - start) - CHECKSUM_SIZE;
+        for range in cover_with_vectors(0..block_size) {
+            let inputs = sources.map(|source| source.map(|source| &source[start..][range.clone()]));
+            let mut outputs: Vec<_> =
+                computed.iter_mut().map(|it| &mut it[range.clone()]).collect();
+            CODER
+                .recover_with(&plan, &inputs, &mut outputs)
+                .expect("all slices have the same length");
+        }
+        iter::zip(&computed, &spares)
+            .all(|(block, spare)| spare[start..].starts_with(&block[..block_size]))
+    })
+}

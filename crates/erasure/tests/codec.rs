@@ -215,7 +215,7 @@ fn the_verifier_accepts_any_chunking_and_names_the_first_damaged_block() {
 #[test]
 fn block_checksums_combine_to_the_crc_of_the_encoded_body_and_of_no_other() {
     let version = PartVersion { counter: 4, attempt_id: 5 };
-    let identity = PartIdentity::new(UploadId { number: 1, nonce: 2 }, 3, version);
+    let identity = PartIdentity::new(UPLOAD_ID, 3, version);
     for size in [1, 8, 1001, STRIPE_SIZE - 1, STRIPE_SIZE, 2 * STRIPE_SIZE + 13] {
         let (mut random, mut body) = (fastrand::Rng::with_seed(1), vec![0; size]);
         random.fill(&mut body);
@@ -225,5 +225,36 @@ fn block_checksums_combine_to_the_crc_of_the_encoded_body_and_of_no_other() {
         assert!(data_crc.matches_body(Crc64::from_bytes(&body)), "size {size}");
         body[random.usize(..size)] ^= 1;
         assert!(!data_crc.matches_body(Crc64::from_bytes(&body)), "size {size}");
+    }
+}
+
+#[test]
+fn any_nine_shards_or_fingerprints_detect_a_flipped_bit() {
+    let version = PartVersion { counter: 4, attempt_id: 5 };
+    let identity = PartIdentity::new(UPLOAD_ID, 3, version);
+    let mut random = fastrand::Rng::with_seed(1);
+    for size in [1, 1001, STRIPE_SIZE + 803] {
+        let mut encoder = PartEncoder::new(identity);
+        encoder.push_chunk((0..size).map(|_| random.u8(..)).collect());
+        let mut shards = encoder.finish().map(|segment| segment.concat());
+        for wrong_index in 0..SHARD_COUNT {
+            let others = (0..SHARD_COUNT).filter(|&index| index != wrong_index);
+            let missing = random.choose_multiple(others, 3);
+            let last_offset = shards[0].len() - CHECKSUM_SIZE - 1;
+            for (offset, is_wrong) in
+                [(0, true), (0, false), (last_offset, true), (last_offset, false)]
+            {
+                shards[wrong_index][offset] ^= 0x80;
+                let present: [_; SHARD_COUNT] =
+                    array::from_fn(|index| (!missing.contains(&index)).then(|| &shards[index][..]));
+                assert_eq!(is_codeword(present), !is_wrong, "size {size}, shard {wrong_index}");
+                let fingerprints = present.map(|shard| {
+                    let mut fingerprint = Fingerprint::default();
+                    fingerprint.append_blocks(shard?);
+                    Some(fingerprint)
+                });
+                assert_eq!(Fingerprint::has_conflict(fingerprints), is_wrong);
+            }
+        }
     }
 }

@@ -47,6 +47,8 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, Ping>();
     router.add_disk_call::<Replica, ReadClock>();
     router.add_disk_call::<Replica, VerifyShard>();
+    router.add_disk_call::<Replica, ReportCorruptShard>();
+    router.add_disk_call::<Replica, ReadFingerprints>();
     router.add_disk_call::<Replica, VerifyManifest>();
     router.add_disk_call::<Replica, VerifyRegister>();
 

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_disk::registers::ScanStep;
-use barrow_disk::{DiskError, DiskResult, FailedRead, IoClass};
+use barrow_disk::{DiskError, DiskResult, FailedRead, IoClass, ObjectFingerprints};
+use barrow_erasure::Fingerprint;
 use barrow_protocol::messages::{
-    DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock, ReadFormatState,
-    VerifyManifest, VerifyRegister, VerifyShard,
+    DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock, ReadFingerprints,
+    ReadFormatState, ReportCorruptShard, VerifyManifest, VerifyRegister, VerifyShard,
 };
 use barrow_types::{PartInfo, Timestamp, UploadRef};
 use bytes::Bytes;
@@ -72,17 +73,17 @@ impl Replica {
         }
     }
 
-    /// Reads a whole shard and returns whether it is intact. If it is not, repair replaces it.
+    /// Reads a whole shard and returns its fingerprint if it is intact. Otherwise repair replaces it.
     pub async fn scrub_shard(
         &self,
         upload: UploadRef,
         part: &PartInfo,
         class: IoClass,
-    ) -> DiskResult<bool> {
+    ) -> DiskResult<Option<Fingerprint>> {
         for attempt in 1..=READ_ATTEMPT_COUNT {
-            match self.disk.verify_shard(upload, part, class).await {
-                Ok(true) => return Ok(true),
-                Ok(false) => break,
+            match self.disk.compute_fingerprint(upload, part, class).await {
+                Ok(Some(fingerprint)) => return Ok(Some(fingerprint)),
+                Ok(None) => break,
                 Err(DiskError::Io(_)) if attempt < READ_ATTEMPT_COUNT => {
                     self.disk.check_device().await?
                 }
@@ -91,7 +92,7 @@ impl Replica {
             }
         }
         self.report_damage(upload);
-        Ok(false)
+        Ok(None)
     }
 }
 
@@ -109,7 +110,23 @@ impl DiskHandler<ReadClock> for Replica {
 
 impl DiskHandler<VerifyShard> for Replica {
     async fn handle_call(self: &Arc<Self>, call: VerifyShard) -> DiskResult<bool> {
-        self.scrub_shard(call.upload, &call.part, IoClass::Repair).await
+        Ok(self.scrub_shard(call.upload, &call.part, IoClass::Repair).await?.is_some())
+    }
+}
+
+impl DiskHandler<ReportCorruptShard> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: ReportCorruptShard) -> DiskResult<()> {
+        self.disk.add_failed_read(FailedRead { upload: call.upload, shard: Some(call.part) });
+        Ok(())
+    }
+}
+
+impl DiskHandler<ReadFingerprints> for Replica {
+    async fn handle_call(
+        self: &Arc<Self>,
+        call: ReadFingerprints,
+    ) -> DiskResult<Option<ObjectFingerprints>> {
+        self.disk.read_fingerprints(call.0).await
     }
 }
 

@@ -25,6 +25,11 @@ impl PartVersion {
     pub fn get_shard_index(&self, member: MemberIndex) -> usize {
         (member + (self.attempt_id % SET_SIZE as u64) as usize) % SET_SIZE
     }
+
+    /// The inverse of [`Self::get_shard_index`].
+    pub fn get_member(&self, shard_index: usize) -> MemberIndex {
+        (shard_index + SET_SIZE - self.get_shard_index(0)) % SET_SIZE
+    }
 }
 
 /// One immutable attempt whose whole body was received and verified.

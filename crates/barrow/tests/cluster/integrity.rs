@@ -65,6 +65,10 @@ impl Fixture {
         self.cluster.run_command(&["admin", "repair"]).await.map(drop)
     }
 
+    async fn verify_first_bytes(&self) -> barrow_client::Result<()> {
+        self.cluster.create_node_client(0).verify_range(BUCKET, KEY, self.content, 0..100).await
+    }
+
     async fn verify_object(&self) -> Result<Value> {
         let name = format!("{BUCKET}/{KEY}");
         let output = self.cluster.try_command(&["admin", "verify", &name, "--json"]).await?;
@@ -110,6 +114,46 @@ async fn verify_finds_wrong_data_and_parity_shards_and_has_them_repaired() -> Re
 }
 
 #[tokio::test]
+async fn get_reads_around_a_wrong_shard_and_has_it_repaired() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    fixture.falsify_block(1, 20)?;
+    fixture.cluster.create_node_client(0).verify_object(BUCKET, KEY, fixture.content).await?;
+    fixture.falsify_block(0, 0)?;
+    // A hedge may outrun the wrong shard, so one read need not notice it.
+    let (path, original) = &fixture.shards[0];
+    for _ in (0..100).take_while(|_| fs::read(path).is_ok_and(|bytes| bytes != *original)) {
+        fixture.verify_first_bytes().await?;
+    }
+    fixture.wait_until_restored().await
+}
+
+#[tokio::test]
+async fn shard_whose_read_fails_with_an_io_error_is_rebuilt() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    let path = &fixture.shards[0].0;
+    fs::remove_file(path)?;
+    // A link to itself cannot be opened.
+    std::os::unix::fs::symlink(path, path)?;
+    wait_until("a read has had the shard discarded", || async {
+        fixture.verify_first_bytes().await?;
+        Ok(!path.is_symlink())
+    })
+    .await?;
+    fixture.wait_until_restored().await
+}
+
+#[tokio::test]
+async fn scrub_finds_wrong_data_and_parity_shards_in_its_first_and_later_passes() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    for (shard_index, stripe_index) in [(11, 23), (3, 1)] {
+        fixture.falsify_block(shard_index, stripe_index)?;
+        fixture.cluster.try_command(&["admin", "scrub", "--wait"]).await?;
+        fixture.wait_until_restored().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_part_with_a_wrong_shard_and_no_spare_is_reported_and_not_rebuilt() -> Result<()> {
     let fixture = Fixture::new().await?;
     fixture.falsify_block(5, 2)?;
@@ -118,6 +162,8 @@ async fn a_part_with_a_wrong_shard_and_no_spare_is_reported_and_not_rebuilt() ->
         Ok(fixture.cluster.get_metrics().await?.sum_values("barrow_undecodable_parts_total") > 0.0)
     })
     .await?;
+    let error = fixture.verify_first_bytes().await.unwrap_err();
+    assert_eq!(error.get_status().map(u16::from), Some(500), "{error}");
     let verification = fixture.verify_object().await?;
     assert_eq!(verification["undecodable_parts"], json!([1]), "{verification}");
     assert_eq!(verification["min_intact_shards"], 0);

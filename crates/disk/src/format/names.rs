@@ -8,6 +8,8 @@ use barrow_types::{
 };
 use hex::FromHex;
 
+use crate::ObjectFingerprints;
+
 pub const LABEL_FILE: &str = "label";
 pub const DATABASE_PATH: &str = "registers.redb";
 /// Starts the name of an empty file that identifies the current opening of the disk.
@@ -72,6 +74,7 @@ pub enum UploadFile {
     Corrupt(PartInfo),
     Marker(PartInfo),
     Refusal(PartInfo),
+    Fingerprints(ObjectFingerprints),
     Manifest(ManifestHash),
 }
 
@@ -86,6 +89,7 @@ impl UploadFile {
             (stem, "corrupt") => parse_part(stem).map(Self::Corrupt),
             (stem, "marker") => parse_part(stem).map(Self::Marker),
             (stem, "refusal") => parse_part(stem).map(Self::Refusal),
+            (stem, "fingerprints") => parse_fingerprints(stem).map(Self::Fingerprints),
             (stem, "manifest") => Some(Self::Manifest(ManifestHash(FromHex::from_hex(stem).ok()?))),
             _ => None,
         };
@@ -110,6 +114,11 @@ fn parse_part(stem: &str) -> Option<PartInfo> {
     Some(PartInfo { number, version, size, md5, checksum, modified })
 }
 
+fn parse_fingerprints(stem: &str) -> Option<ObjectFingerprints> {
+    let fields = stem.split('-').map(|field| u64::from_str_radix(field, 16).ok());
+    fields.collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
 fn parse_checksum(field: &str) -> Option<Checksum> {
     let (name, digest) = field.split_once('-')?;
     let (algorithm, _) = CHECKSUM_NAMES.into_iter().find(|(_, known)| *known == name)?;
@@ -123,6 +132,10 @@ impl fmt::Display for UploadFile {
             Self::Corrupt(part) => (part, "corrupt"),
             Self::Marker(part) => (part, "marker"),
             Self::Refusal(part) => (part, "refusal"),
+            Self::Fingerprints(fingerprints) => {
+                let fields = fingerprints.map(|fingerprint| format!("{fingerprint:x}"));
+                return write!(formatter, "{}.fingerprints", fields.join("-"));
+            }
             Self::Manifest(hash) => return write!(formatter, "{}.manifest", hex::encode(hash.0)),
         };
         let PartInfo { number, version: PartVersion { counter, attempt_id }, size, .. } = part;

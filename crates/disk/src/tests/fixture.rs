@@ -153,6 +153,18 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) {
         .expect("the condition stayed false");
 }
 
+impl Disk {
+    /// Returns whether the shard is present and intact.
+    pub async fn verify_shard(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        class: IoClass,
+    ) -> DiskResult<bool> {
+        Ok(self.compute_fingerprint(upload, part, class).await?.is_some())
+    }
+}
+
 impl Fixture {
     /// Creates a disk that serves.
     pub async fn new() -> Self {

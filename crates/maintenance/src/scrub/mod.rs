@@ -3,15 +3,18 @@
 //! A pass visits uploads in the order of their names and stores its position, so that a disk that
 //! restarts more often than a pass takes is still covered.
 
+mod comparison;
 mod pace;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_disk::{DiskError, DiskResult, IoClass, ScrubProgress};
 use barrow_erasure::PartLayout;
 use barrow_replica::RepairListener;
-use barrow_types::{Timestamp, UploadRef};
+use barrow_set_client::Worker;
+use barrow_types::{Limit, Timestamp, UploadRef};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -19,7 +22,9 @@ use crate::maintained::MaintainedReplica;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_mins(1);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
-const PAGE_SIZE: usize = 4096;
+const PAGE_SIZE: Limit<usize> = Limit::new(4096, 2);
+/// With 3% of a busy disk, the shard of a larger part can take minutes without being stuck.
+const MAX_TRACKED_PART_SIZE: u64 = 256 << 20;
 
 /// Runs while the disk is open.
 pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
@@ -31,6 +36,7 @@ pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
     let progress = stored.unwrap_or(ScrubProgress::IdleSince(get_past_timestamp(&replica, age)));
     let mut scrub = Scrub {
         replica: replica.clone(),
+        worker: worker.clone(),
         progress,
         stored,
         checkpoint_at: Instant::now(),
@@ -49,6 +55,7 @@ fn get_past_timestamp(replica: &MaintainedReplica, age: Duration) -> Timestamp {
 
 struct Scrub {
     replica: Arc<MaintainedReplica>,
+    worker: Worker,
     progress: ScrubProgress,
     stored: Option<ScrubProgress>,
     checkpoint_at: Instant,
@@ -99,7 +106,7 @@ impl Scrub {
             get_past_timestamp(&self.replica, config.get_interval().mul_f64(share));
         let started_at = *self.started_at.get_or_insert(estimated_start);
         loop {
-            let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE).await?;
+            let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE.get()).await?;
             if uploads.is_empty() {
                 let now = self.replica.environment.get_timestamp();
                 self.progress =
@@ -132,10 +139,10 @@ impl Scrub {
     async fn count_uploads(&self, last_verified: Option<UploadRef>) -> DiskResult<(usize, usize)> {
         let (mut verified_count, mut upload_count, mut after) = (0, 0, None);
         loop {
-            let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE).await?;
+            let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE.get()).await?;
             verified_count += uploads.partition_point(|&upload| Some(upload) <= last_verified);
             upload_count += uploads.len();
-            if uploads.len() < PAGE_SIZE {
+            if uploads.len() < PAGE_SIZE.get() {
                 return Ok((verified_count, upload_count));
             }
             after = uploads.last().copied();
@@ -146,15 +153,22 @@ impl Scrub {
     async fn scrub_upload(&self, upload: UploadRef) -> DiskResult<bool> {
         let scrubber = &self.replica.scrubber;
         let inventory = self.replica.disk.get_unsynced_inventory(upload).await?;
-        for hash in inventory.manifests {
+        for &hash in &inventory.manifests {
             if self.replica.disk.scrub_manifest(upload, hash).await.is_err() {
                 self.replica.report_damage(upload);
             }
         }
+        let mut shards = BTreeMap::new();
         for part in inventory.committed {
             let started_at = Instant::now();
-            self.replica.scrub_shard(upload, &part, IoClass::Scrub).await?;
+            let check = self.replica.scrub_shard(upload, &part, IoClass::Scrub);
+            let fingerprint = if part.size <= MAX_TRACKED_PART_SIZE {
+                self.worker.track_step(check).await?
+            } else {
+                check.await?
+            };
             let length = PartLayout::new(part.size).get_shard_length();
+            shards.extend(fingerprint.map(|fingerprint| (part, fingerprint)));
             scrubber.status.lock().verified_bytes += length;
             metrics::counter!("barrow_scrub_verified_bytes_total").increment(length);
 
@@ -173,6 +187,10 @@ impl Scrub {
             if is_requested {
                 return Ok(true);
             }
+        }
+        for hash in inventory.manifests {
+            // The disk checks a manifest whose read has failed.
+            let _ = self.replica.compare_fingerprints(upload, hash, &shards).await;
         }
         Ok(false)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_disk::STALL_THRESHOLD;
-use barrow_types::{ManifestHash, PartInfo, Timestamp, UploadRef};
+use barrow_types::{ManifestHash, PartInfo, SET_SIZE, Timestamp, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::DiskCall;
@@ -40,6 +40,28 @@ impl DiskCall for VerifyShard {
     const METHOD: &str = "shard.verify";
     const TIMEOUT: Duration = Duration::from_mins(2);
     type Reply = bool;
+}
+
+/// Tells a disk that blocks of its shard have failed their checksums. It replies before it checks.
+#[derive(Serialize, Deserialize)]
+pub struct ReportCorruptShard {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+}
+
+impl DiskCall for ReportCorruptShard {
+    const METHOD: &str = "shard.report_corrupt";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = ();
+}
+
+/// Asks for the fingerprints that the disk's last scrub computed for an object, by shard index.
+#[derive(Serialize, Deserialize)]
+pub struct ReadFingerprints(pub UploadRef);
+
+impl DiskCall for ReadFingerprints {
+    const METHOD: &str = "scrub.read_fingerprints";
+    type Reply = Option<[u64; SET_SIZE]>;
 }
 
 /// Fails unless the manifest is present and intact.

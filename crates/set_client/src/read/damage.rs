@@ -1,27 +1,34 @@
-//! Reports the damage that readers find.
+//! Reports the corrupt blocks that readers find. A disk knows by itself of a read that has failed.
 
-use barrow_protocol::messages::VerifyShard;
+use barrow_protocol::messages::{ReportCorruptShard, VerifyShard};
 use barrow_types::{MemberIndex, PartInfo, UploadRef};
 
 use crate::client::SetClient;
 
-/// Further reports are dropped. The next read or scrub finds the same damage.
-const MAX_PENDING_REPORTS: usize = 64;
+/// Further reports are dropped. A disk replies at once, so only unreachable ones can cause that.
+const MAX_PENDING_REPORTS: usize = 4096;
 
 impl SetClient {
-    /// Reports, without waiting, that a reader found the shard of `part` on `member` corrupt or missing.
-    pub(crate) fn report_bad_shard(&self, member: MemberIndex, upload: UploadRef, part: &PartInfo) {
+    /// Reports, without waiting, that the shard of `part` on `member` has failed its checksums. The
+    /// disk reads it again, because the bytes may have been damaged in transit.
+    pub(crate) fn report_corrupt_shard(
+        &self,
+        member: MemberIndex,
+        upload: UploadRef,
+        part: &PartInfo,
+    ) {
         let report = (self.disks[member], upload, part.number);
         let mut pending_reports = self.resources.pending_reports.lock();
         if pending_reports.len() >= MAX_PENDING_REPORTS || !pending_reports.insert(report) {
             return;
         }
         drop(pending_reports);
-        // The disk reads the shard again, because the bytes may have been damaged in transit.
-        let verified = self.call_member(member, &VerifyShard { upload, part: part.clone() });
-        let set = self.clone();
+        let (set, part) = (self.clone(), part.clone());
         self.environment.spawn_task(async move {
-            let _ = verified.await;
+            let reply = set.call_member(member, &ReportCorruptShard { upload, part: part.clone() });
+            if reply.await.is_err_and(|error| error.is_unsupported()) {
+                let _ = set.call_member(member, &VerifyShard { upload, part }).await;
+            }
             set.resources.pending_reports.lock().remove(&report);
         });
     }

@@ -15,18 +15,16 @@ use super::plan::FetchPlan;
 use super::window::{Window, WindowShards};
 use crate::client::SetClient;
 use crate::error::CallError;
+use crate::retry::Retry;
 
 /// Below this delay, scheduling noise and one seek explain a late reply.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Limits the influence that one slow set has on the hedging of reads from other sets.
 const MAX_TYPICAL_LATENCY: Duration = Duration::from_millis(500);
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct FetchRequest {
     pub window: Window,
-    /// The members whose shards to return, read or reconstructed.
-    pub required: MemberSet,
     /// The members that may be asked.
     pub sources: MemberSet,
     /// The sources that are expected to have their shard. The others are a last resort.
@@ -37,17 +35,26 @@ pub struct FetchRequest {
 }
 
 impl SetClient {
-    /// Returns verified shards of `request.window` that include those of `request.required`.
+    /// Returns verified shards of `request.window` that include those of its data members.
     pub(crate) async fn fetch_window(
         &self,
         request: &FetchRequest,
     ) -> Result<WindowShards, StoreError> {
-        let mut plan = self.create_plan(request);
-        match self.execute_plan(&mut plan, request).await {
-            Err(_) if plan.has_unusable_members() && request.window.get_stripes().count() > 1 => {
-                self.fetch_stripe_by_stripe(request).await
-            }
-            result => result,
+        let mut shards = self.fetch_shards(request, false).await?;
+        request.window.reconstruct_missing(&mut shards);
+        Ok(shards)
+    }
+
+    /// Returns verified shards from which the window can be decoded. If there are more than 8, all
+    /// of them were read and not computed. With `needs_spare` it tries to get 9.
+    pub(crate) async fn fetch_shards(
+        &self,
+        request: &FetchRequest,
+        needs_spare: bool,
+    ) -> Result<WindowShards, StoreError> {
+        match self.execute_plan(request, needs_spare).await? {
+            Some(shards) => Ok(shards),
+            None => self.fetch_stripe_by_stripe(request).await,
         }
     }
 
@@ -79,32 +86,43 @@ impl SetClient {
         request: &FetchRequest,
     ) -> Result<WindowShards, StoreError> {
         let mut blocks: [Vec<Bytes>; SET_SIZE] = Default::default();
+        let required = request.window.get_data_members();
         for window in request.window.split_stripes() {
             let request = FetchRequest { window, ..request.clone() };
-            let shards = self.execute_plan(&mut self.create_plan(&request), &request).await?;
-            request
-                .required
-                .iter()
-                .for_each(|member| blocks[member].extend(shards[member].clone()));
+            let shards = self.execute_plan(&request, false).await?;
+            let mut shards = shards.expect("one stripe is not split further");
+            request.window.reconstruct_missing(&mut shards);
+            required.iter().for_each(|member| blocks[member].extend(shards[member].take()));
         }
         Ok(blocks.map(|blocks| (!blocks.is_empty()).then(|| blocks.concat().into())))
     }
 
-    fn create_plan(&self, request: &FetchRequest) -> FetchPlan {
+    fn create_plan(&self, request: &FetchRequest, needs_spare: bool) -> FetchPlan {
         let health = self.get_health();
         let random_bits = self.environment.generate_u64();
         let holders = match request.class {
             IoClass::Client => request.holders - self.get_rebuild_targets(),
             _ => request.holders,
         };
-        FetchPlan::new(request.required, request.sources, holders, health, random_bits)
+        let required = request.window.get_data_members();
+        let plan = FetchPlan::new(required, request.sources, holders, health, random_bits);
+        if needs_spare {
+            plan.with_spare(request.sources - health.failed - health.slow)
+        } else {
+            plan
+        }
     }
 
+    /// Returns `None` if damaged shards leave too few, but the window has several stripes.
     async fn execute_plan(
         &self,
-        plan: &mut FetchPlan,
         request: &FetchRequest,
-    ) -> Result<WindowShards, StoreError> {
+        needs_spare: bool,
+    ) -> Result<Option<WindowShards>, StoreError> {
+        let mut plan = self.create_plan(request, needs_spare);
+        let mut retry = Retry::new(&self.environment, "reading shards", request.retry_timeout);
+        let is_divisible = request.window.get_stripes().count() > 1;
+        let (mut has_damage, mut hedge_delay) = (false, MIN_HEDGE_DELAY);
         let mut shards = WindowShards::default();
         let mut reads = FuturesUnordered::new();
         let started_at = Instant::now();
@@ -114,16 +132,20 @@ impl SetClient {
                 self.read_from_member(member, request).map(move |result| (member, result))
             }));
             if plan.is_blocked() {
-                if !plan.allow_retry() || started_at.elapsed() >= request.retry_timeout {
-                    let (available_count, required_count) = (plan.count_available(), READ_QUORUM);
-                    return Err(StoreError::NoQuorum {
-                        set: self.id,
-                        available_count,
-                        required_count,
-                    });
+                if has_damage && is_divisible {
+                    return Ok(None);
                 }
-                sleep(RETRY_INTERVAL).await;
+                let (available_count, required_count) = (plan.count_available(), READ_QUORUM);
+                let cause = StoreError::NoQuorum { set: self.id, available_count, required_count };
+                if !plan.allow_retry() {
+                    return Err(cause);
+                }
+                retry.wait_for_next_attempt(cause).await?;
                 continue;
+            }
+            // The wait for a mere spare does not grow with each member that is late.
+            if !plan.is_decodable() {
+                hedge_delay = self.get_hedge_delay(started_at.elapsed());
             }
             tokio::select! {
                 biased;
@@ -132,19 +154,22 @@ impl SetClient {
                         shards[member] = Some(shard);
                         plan.record_success(member);
                     }
-                    Err(error) if is_bad_shard(&error) => plan.record_unusable(member),
+                    Err(CallError::Disk(DiskError::NotFound)) => plan.record_unusable(member),
+                    // The error may be transient, and no smaller read is left to try.
+                    Err(CallError::Disk(DiskError::Io(_))) if !is_divisible => plan.record_unavailable(member),
+                    Err(error) if is_bad_shard(&error) => {
+                        has_damage = true;
+                        plan.record_unusable(member);
+                    }
                     Err(_) => plan.record_unavailable(member),
                 },
-                () = sleep(self.get_hedge_delay(started_at.elapsed())), if plan.can_hedge() => {
+                () = sleep(hedge_delay), if plan.can_hedge() => {
                     metrics::counter!("barrow_read_hedges_total").increment(1);
                     plan.mark_overdue();
                 }
             }
         }
-        // Cancels the reads that lost a race, before they use disk bandwidth.
-        drop(reads);
-        request.window.reconstruct_missing(&mut shards, request.required);
-        Ok(shards)
+        Ok(Some(shards))
     }
 
     /// Returns how long to wait for the next reply, given that the previous one took `elapsed`.
@@ -170,7 +195,6 @@ impl SetClient {
             }
             Err(error) if is_bad_shard(error) && request.holders.contains(member) => {
                 metrics::counter!("barrow_read_bad_shards_total").increment(1);
-                self.report_bad_shard(member, window.upload, &window.part);
             }
             _ => {}
         }
@@ -178,6 +202,7 @@ impl SetClient {
     }
 }
 
-pub(crate) fn is_bad_shard(error: &CallError) -> bool {
-    matches!(error, CallError::Disk(DiskError::NotFound | DiskError::Corrupt(_)))
+/// Returns whether `error` concerns one file, so that its disk may still serve others.
+fn is_bad_shard(error: &CallError) -> bool {
+    matches!(error, CallError::Disk(DiskError::NotFound | DiskError::Corrupt(_) | DiskError::Io(_)))
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_disk::{Inventory, IoClass};
+use barrow_disk::{DiskError, Inventory, IoClass};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::ListFiles;
@@ -18,9 +18,9 @@ use futures::StreamExt;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::fetch::is_bad_shard;
 use super::window::Window;
 use crate::client::SetClient;
+use crate::error::CallError;
 
 /// The longest time by which the search for a loss delays the error of a read.
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -155,7 +155,7 @@ impl SetClient {
             {
                 match result {
                     Ok(_) => holders.insert(member),
-                    Err(error) if is_bad_shard(&error) => {}
+                    Err(CallError::Disk(DiskError::NotFound | DiskError::Corrupt(_))) => {}
                     Err(_) => unknown.insert(member),
                 }
             }

@@ -2,6 +2,7 @@
 //!
 //! A byte range is cut into windows of 8 to 64 MiB (`window`). Each window is fetched by its own
 //! task (`fetch`), from the members that a `plan` selects, and every block is verified before use.
+//! `verification` also checks the window against evidence that does not depend on its own shards.
 //! A `reader` keeps a bounded number of windows in flight, so memory does not depend on the size
 //! of the object. They draw from the node's `ReadBudget`, and shrink when it is short.
 
@@ -14,6 +15,7 @@ pub(crate) mod part_hasher;
 pub(crate) mod plan;
 pub(crate) mod reader;
 pub(crate) mod shard_call;
+pub(crate) mod verification;
 pub(crate) mod window;
 
 use std::ops::Range;
@@ -23,6 +25,7 @@ use barrow_types::{ObjectData, ObjectInfo, RegisterId, UploadRef};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use md5::{Digest, Md5};
 
 use self::reader::ObjectReader;
 use crate::client::SetClient;
@@ -44,6 +47,10 @@ impl SetClient {
         }
         let (manifest_hash, holders) = match &object.data {
             ObjectData::Inline(data) => {
+                if object.etag.part_count.is_none() && Md5::digest(data)[..] != object.etag.md5 {
+                    let reason = "the object in the key's record does not have its MD5".into();
+                    return Err(StoreError::UnreadableRecord { reason });
+                }
                 let chunk = data.slice(range.start as usize..range.end as usize);
                 return Ok(stream::iter([Ok(chunk)]).boxed());
             }

@@ -1,10 +1,49 @@
 //! Compares the decoded bytes of a part with the digests that its upload recorded.
 
-use barrow_hashing::{BodyHasher, Crc64, HashOptions};
+use barrow_hashing::{BodyHasher, ChecksumHasher, Crc64, HashOptions};
 use barrow_runtime::Environment;
-use barrow_types::Md5Digest;
+use barrow_types::ChecksumAlgorithm::{Crc32, Crc32c, Crc64Nvme};
+use barrow_types::{Checksum, Md5Digest, PartInfo};
 use bytes::Bytes;
 use md5::{Digest, Md5};
+
+/// Returns the checksum that the client of `part` chose, if that is much cheaper than MD5.
+pub fn find_crc(part: &PartInfo) -> Option<&Checksum> {
+    part.checksum.as_ref().filter(|it| matches!(it.algorithm, Crc32 | Crc32c | Crc64Nvme))
+}
+
+/// Computes the cheapest digest that a part has.
+pub enum PartHasher {
+    Crc(ChecksumHasher),
+    Md5(Md5Hasher),
+}
+
+impl PartHasher {
+    pub fn new(environment: &Environment, part: &PartInfo) -> Self {
+        match find_crc(part) {
+            Some(crc) => Self::Crc(ChecksumHasher::new(crc.algorithm)),
+            None => Self::Md5(Md5Hasher::new(environment)),
+        }
+    }
+
+    pub async fn append_chunks(&mut self, chunks: Vec<Bytes>) {
+        for chunk in chunks {
+            match self {
+                Self::Crc(hasher) => hasher.update(&chunk),
+                Self::Md5(hasher) => hasher.append_chunk(chunk).await,
+            }
+            // The MD5 of a large window would occupy its thread for 100 ms.
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    pub async fn matches_part(self, part: &PartInfo) -> bool {
+        match self {
+            Self::Crc(hasher) => Some(hasher.finish()) == part.checksum,
+            Self::Md5(hasher) => hasher.verify_md5(part.md5).await.is_some(),
+        }
+    }
+}
 
 pub enum Md5Hasher {
     Shared(BodyHasher),

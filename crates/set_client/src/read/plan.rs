@@ -9,6 +9,8 @@ pub struct FetchPlan {
     required: MemberSet,
     /// Healthy holders.
     preferred: MemberSet,
+    /// The members that are worth waiting for to get a ninth shard. Empty if none is needed.
+    spare_sources: MemberSet,
     /// Every member that may be asked, best first.
     candidates: Vec<MemberIndex>,
     received: MemberSet,
@@ -43,6 +45,7 @@ impl FetchPlan {
         Self {
             required,
             preferred: (sources & holders) - health.failed - health.slow,
+            spare_sources: MemberSet::EMPTY,
             candidates,
             received: MemberSet::EMPTY,
             pending: MemberSet::EMPTY,
@@ -52,7 +55,16 @@ impl FetchPlan {
         }
     }
 
+    /// Makes the plan get 9 shards, as long as `spare_sources` can supply them on time.
+    pub fn with_spare(self, spare_sources: MemberSet) -> Self {
+        Self { spare_sources, ..self }
+    }
+
     pub fn is_complete(&self) -> bool {
+        if self.expects_spare() { self.received.len() > READ_QUORUM } else { self.is_decodable() }
+    }
+
+    pub fn is_decodable(&self) -> bool {
         self.is_sufficient(self.received)
     }
 
@@ -60,7 +72,9 @@ impl FetchPlan {
     pub(crate) fn start_reads(&mut self) -> MemberSet {
         let expected = self.received | (self.pending - self.overdue);
         let direct = self.required & self.preferred & self.list_unasked().collect();
-        let selected = if self.is_sufficient(expected) {
+        let selected = if self.expects_spare() {
+            self.list_unasked().take((READ_QUORUM + 1).saturating_sub(expected.len())).collect()
+        } else if self.is_sufficient(expected) {
             MemberSet::EMPTY
         } else if (self.required - expected - direct).is_empty() {
             direct
@@ -81,7 +95,9 @@ impl FetchPlan {
     /// Makes [`Self::start_reads`] select substitutes for all pending members.
     pub(crate) fn mark_overdue(&mut self) {
         self.overdue = self.pending;
-        self.unavailable = MemberSet::EMPTY;
+        if !self.is_decodable() {
+            self.unavailable = MemberSet::EMPTY;
+        }
     }
 
     pub(crate) fn record_success(&mut self, member: MemberIndex) {
@@ -99,10 +115,6 @@ impl FetchPlan {
         self.unusable.insert(member);
     }
 
-    pub(crate) fn has_unusable_members(&self) -> bool {
-        !self.unusable.is_empty()
-    }
-
     /// Whether the window stays incomplete even if every pending read succeeds.
     pub(crate) fn is_blocked(&self) -> bool {
         !self.is_sufficient(self.received | self.pending)
@@ -117,6 +129,11 @@ impl FetchPlan {
     pub(crate) fn allow_retry(&mut self) -> bool {
         let retried = std::mem::take(&mut self.unavailable);
         self.is_sufficient(self.received | self.pending | retried)
+    }
+
+    fn expects_spare(&self) -> bool {
+        let prompt = self.spare_sources - self.overdue - self.unavailable - self.unusable;
+        (self.received | prompt).len() > READ_QUORUM
     }
 
     fn finish_read(&mut self, member: MemberIndex) {
@@ -176,6 +193,21 @@ mod tests {
         plan.mark_overdue();
         assert_eq!(plan.start_reads(), (8..9).collect());
         plan.record_success(7);
+        assert!(plan.is_complete());
+    }
+
+    #[test]
+    fn spare_is_awaited_until_no_prompt_member_is_left() {
+        let mut plan = create_plan(0..8, SetHealth::default()).with_spare((0..11).collect());
+        assert_eq!(plan.start_reads(), (0..9).collect());
+        (0..8).for_each(|member| plan.record_success(member));
+        plan.record_unusable(8);
+        for member in [9, 10] {
+            assert!(plan.is_decodable() && !plan.is_complete());
+            assert_eq!(plan.start_reads(), MemberSet::from_iter([member]));
+            assert!(plan.can_hedge());
+            plan.mark_overdue();
+        }
         assert!(plan.is_complete());
     }
 

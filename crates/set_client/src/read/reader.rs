@@ -152,7 +152,6 @@ impl ObjectReader {
 
     fn spawn_fetch(&mut self, window: Window) -> RemoteHandle<Result<Vec<Bytes>, StoreError>> {
         let request = FetchRequest {
-            required: window.get_data_members(),
             window,
             sources: MemberSet::ALL,
             holders: self.holders,
@@ -160,9 +159,7 @@ impl ObjectReader {
             retry_timeout: std::mem::replace(&mut self.retry_timeout, LATER_RETRY_TIMEOUT),
         };
         let set = self.set.clone();
-        self.set.environment.spawn_scoped(async move {
-            Ok(request.window.extract_data(&set.fetch_window(&request).await?))
-        })
+        self.set.environment.spawn_scoped(async move { set.fetch_correct_data(request).await })
     }
 }
 

@@ -32,17 +32,17 @@ impl SetClient {
         let stream = self.open_stream(member, call, &[]).await?;
         let blocks = self.receive_disk_outcome(member, stream).await?;
 
-        if blocks.len() != window.get_shard_length() {
-            return Err(DiskError::Corrupt(format!("the length of shard {shard_index}")).into());
-        }
-        match window.get_identity().verify_blocks(shard_index, window.get_stripes().start, &blocks)
+        let name = if blocks.len() != window.get_shard_length() {
+            format!("the length of shard {shard_index}")
+        } else if let Err(block) =
+            window.get_identity().verify_blocks(shard_index, window.get_stripes().start, &blocks)
         {
-            Ok(()) => Ok(blocks),
-            Err(block) => {
-                let name = format!("block {} of shard {shard_index}", block.stripe_index);
-                Err(DiskError::Corrupt(name).into())
-            }
-        }
+            format!("block {} of shard {shard_index}", block.stripe_index)
+        } else {
+            return Ok(blocks);
+        };
+        self.report_corrupt_shard(member, window.upload, &window.part);
+        Err(DiskError::Corrupt(name).into())
     }
 
     /// Receives a frame whose header is a [`DiskOutcome`], informs disk health, and returns the

@@ -4,10 +4,10 @@ use std::array;
 use std::ops::Range;
 
 use barrow_erasure::{
-    PartIdentity, PartLayout, STORED_BLOCK_SIZE, STRIPE_SIZE, reconstruct_shards,
+    PartIdentity, PartLayout, STORED_BLOCK_SIZE, STRIPE_SIZE, is_codeword, reconstruct_shards,
 };
 use barrow_rpc::MAX_PAYLOAD_SIZE;
-use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, SET_SIZE, UploadRef};
+use barrow_types::{MemberSet, PartInfo, READ_QUORUM, SET_SIZE, UploadRef};
 use bytes::Bytes;
 
 /// The memory size of a window that reads 1 MiB from each disk. Larger ones save no CPU time.
@@ -101,26 +101,39 @@ impl Window {
         (shard_range.end - shard_range.start) as usize
     }
 
-    /// Returns the members whose shards contain the window's bytes unencoded.
-    pub(crate) fn get_data_members(&self) -> MemberSet {
-        let extents = self.get_layout().get_data_extents(self.range.clone());
-        extents.map(|extent| self.get_member(extent.shard_index)).collect()
+    /// Returns the smallest window of whole stripes that contains this one.
+    pub(crate) fn extend_to_stripes(&self) -> Self {
+        let Range { start, end } = self.get_stripes();
+        let range = start * STRIPE_SIZE as u64..self.part.size.min(end * STRIPE_SIZE as u64);
+        Self { range, ..self.clone() }
     }
 
-    /// Computes the shards of `targets` that are absent. That requires 8 others in `shards`.
-    pub(crate) fn reconstruct_missing(&self, shards: &mut WindowShards, targets: MemberSet) {
-        let missing = targets.iter().filter(|&member| shards[member].is_none());
+    /// Returns the members whose shards contain the part's bytes unencoded.
+    pub(crate) fn get_data_members(&self) -> MemberSet {
+        let extents = self.get_layout().get_data_extents(0..STRIPE_SIZE as u64);
+        extents.map(|extent| self.part.version.get_member(extent.shard_index)).collect()
+    }
+
+    /// Returns whether there are at least 9 `shards`, and they agree.
+    pub(crate) fn is_codeword(&self, shards: &WindowShards) -> bool {
+        is_codeword(array::from_fn(|index| shards[self.part.version.get_member(index)].as_deref()))
+    }
+
+    /// Computes the data members' shards that are absent. That requires 8 others in `shards`.
+    pub(crate) fn reconstruct_missing(&self, shards: &mut WindowShards) {
+        let missing = self.get_data_members().iter().filter(|&member| shards[member].is_none());
         let indexes: Vec<_> =
             missing.map(|member| self.part.version.get_shard_index(member)).collect();
         if indexes.is_empty() {
             return;
         }
-        let sources = array::from_fn(|index| shards[self.get_member(index)].as_deref());
+        let sources =
+            array::from_fn(|index| shards[self.part.version.get_member(index)].as_deref());
         let rebuilt =
             reconstruct_shards(self.get_identity(), self.get_stripes().start, sources, &indexes)
                 .expect("8 verified shards of the window's length are present");
         for (index, shard) in indexes.into_iter().zip(rebuilt) {
-            shards[self.get_member(index)] = Some(shard);
+            shards[self.part.version.get_member(index)] = Some(shard);
         }
     }
 
@@ -129,7 +142,7 @@ impl Window {
         let window_offset = self.get_shard_range().start;
         let extents = self.get_layout().get_data_extents(self.range.clone());
         let chunks = extents.map(|extent| {
-            let shard = shards[self.get_member(extent.shard_index)].as_ref();
+            let shard = shards[self.part.version.get_member(extent.shard_index)].as_ref();
             let start = (extent.shard_offset - window_offset) as usize;
             shard.expect("every data member's shard is present").slice(start..start + extent.length)
         });
@@ -138,10 +151,6 @@ impl Window {
 
     fn get_layout(&self) -> PartLayout {
         PartLayout::new(self.part.size)
-    }
-
-    fn get_member(&self, shard_index: usize) -> MemberIndex {
-        (shard_index + SET_SIZE - self.part.version.get_shard_index(0)) % SET_SIZE
     }
 }
 
@@ -183,7 +192,7 @@ mod tests {
                     let file = &files[version.get_shard_index(member)];
                     (!(5..9).contains(&member)).then(|| file.slice(start as usize..end as usize))
                 });
-                window.reconstruct_missing(&mut shards, window.get_data_members());
+                window.reconstruct_missing(&mut shards);
                 window.extract_data(&shards)
             });
             let expected = &body[range.start as usize..range.end as usize];

@@ -66,7 +66,7 @@ impl SetClient {
             );
             self.call_member(member, &DiscardWrongShard { upload, part: part.clone(), expected })
         });
-        // A shard whose disk does not answer is found again by the next rebuild that reads it.
+        // A shard whose disk does not answer is found again by the next read or scrub.
         join_all(discards).await;
         Ok(Some(comparison.differences.into_keys().collect()))
     }
@@ -112,15 +112,13 @@ impl SetClient {
             let present = list_present(&stored);
             comparison.respondents = comparison.respondents | present;
 
-            let required = window.get_data_members();
             let mut decoded = select_shards(&stored, !excluded);
             if (present - excluded).len() >= READ_QUORUM {
-                window.reconstruct_missing(&mut decoded, required);
+                window.reconstruct_missing(&mut decoded);
             } else {
                 // Each stripe may still have 8 intact blocks.
                 let request = FetchRequest {
                     window: window.clone(),
-                    required,
                     sources: !excluded,
                     holders: present,
                     class,
@@ -147,6 +145,11 @@ impl SetClient {
         comparison.has_matching_md5 = recoder.verify_md5().await;
         Ok(comparison)
     }
+}
+
+pub(crate) fn create_undecodable_error(part: &PartInfo) -> StoreError {
+    let reason = format!("the shards of part {} do not decode to its MD5", part.number);
+    StoreError::UnreadableRecord { reason }
 }
 
 /// Returns the first block in which the `stored` bytes of a shard differ from `expected`.

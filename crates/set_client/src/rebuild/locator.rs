@@ -22,7 +22,8 @@ pub(crate) fn locate_wrong_blocks(
     suspects: MemberSet,
 ) -> MemberSet {
     let present = list_present(blocks);
-    let is_sufficient = |&excluded: &MemberSet| is_codeword(stripe, blocks, present - excluded);
+    let is_sufficient =
+        |&excluded: &MemberSet| stripe.is_codeword(&select_shards(blocks, !excluded));
     [MemberSet::EMPTY, suspects].into_iter().find(is_sufficient).unwrap_or_else(|| {
         let mut candidates: Vec<MemberSet> = (1..1u32 << SET_SIZE)
             .map(|bits| (0..SET_SIZE).filter(|member| bits >> member & 1 == 1).collect())
@@ -32,12 +33,4 @@ pub(crate) fn locate_wrong_blocks(
         candidates.sort_by_key(|members| members.len());
         candidates.into_iter().find(is_sufficient).unwrap_or(MemberSet::EMPTY)
     })
-}
-
-/// Returns whether `members` has spare blocks, and they equal those computed from the first 8.
-fn is_codeword(stripe: &Window, blocks: &WindowShards, members: MemberSet) -> bool {
-    let spares: MemberSet = members.iter().skip(READ_QUORUM).collect();
-    let mut computed = select_shards(blocks, members - spares);
-    stripe.reconstruct_missing(&mut computed, spares);
-    !spares.is_empty() && spares.iter().all(|member| computed[member] == blocks[member])
 }

@@ -59,9 +59,7 @@ impl SetClient {
         {
             committed = self.write_shards(upload, part, !wrong, targets, class).await?;
         }
-        committed.ok_or_else(|| StoreError::UnreadableRecord {
-            reason: format!("the shards of part {} do not decode to its MD5", part.number),
-        })
+        committed.ok_or_else(|| diagnosis::create_undecodable_error(part))
     }
 
     /// Returns `None`, and commits nothing, if the decoded part does not have its MD5.
@@ -85,7 +83,6 @@ impl SetClient {
             let size = reservation.as_ref().map_or(STANDARD_WINDOW_BYTES, |it| it.byte_count);
             remainder = window.split_off(size);
             let request = FetchRequest {
-                required: window.get_data_members(),
                 window,
                 sources,
                 holders: sources - targets,

@@ -1,6 +1,7 @@
 //! What the clients of all sets share, so that a node's memory does not grow with their number.
 
 pub(crate) mod manifest_cache;
+pub(crate) mod part_tasks;
 pub(crate) mod proposer_locks;
 pub(crate) mod read_budget;
 pub(crate) mod straggler_budget;
@@ -9,14 +10,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_config::StoreConfig;
-use barrow_types::{DiskId, PartNumber, UploadRef};
+use barrow_types::{DiskId, MemberSet, PartNumber, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::manifest_cache::ManifestCache;
+use self::part_tasks::PartTasks;
 use self::proposer_locks::ProposerLocks;
 use self::read_budget::ReadBudget;
 use self::straggler_budget::StragglerBudget;
+use crate::read::verification::StripeCrcs;
 use crate::register::contention::BallotClock;
 
 pub struct Resources {
@@ -27,9 +30,12 @@ pub struct Resources {
     pub background_writes: watch::Sender<()>,
     pub manifests: Mutex<ManifestCache>,
     pub read_budget: ReadBudget,
+    pub stripe_crcs: PartTasks<StripeCrcs>,
+    /// The searches for the members whose shard of a part is wrong.
+    pub diagnoses: PartTasks<MemberSet>,
     /// Moving average of the time that a successful shard read takes.
     pub typical_latency: Mutex<Duration>,
-    /// The bad shards that their disks are verifying at this node's request.
+    /// The corrupt shards that this node is reporting to their disks.
     pub pending_reports: Mutex<BTreeSet<(DiskId, UploadRef, PartNumber)>>,
 }
 
@@ -42,6 +48,8 @@ impl Resources {
             background_writes: watch::Sender::new(()),
             manifests: Mutex::default(),
             read_budget: ReadBudget::default(),
+            stripe_crcs: PartTasks::default(),
+            diagnoses: PartTasks::default(),
             typical_latency: Mutex::default(),
             pending_reports: Mutex::default(),
         }

@@ -77,6 +77,7 @@ impl Disk {
                 parts.contains(part) && !files.contains(&UploadFile::Shard(part.clone()))
             }
             UploadFile::Marker(_) | UploadFile::Refusal(_) => false,
+            UploadFile::Fingerprints(_) => true,
             UploadFile::Manifest(other) => *other == hash,
         };
         let garbage = files.iter().filter(|file| !is_needed(file)).cloned().collect();

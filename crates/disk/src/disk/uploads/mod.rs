@@ -10,6 +10,7 @@ mod deletion;
 mod directory;
 mod extent;
 mod failed_reads;
+mod fingerprints;
 mod group_commit;
 mod queries;
 pub(crate) mod reader;
@@ -30,6 +31,7 @@ pub use commit::StagedShard;
 pub use damage::DamageRecord;
 pub use deletion::Deletion;
 pub use failed_reads::FailedRead;
+pub use fingerprints::ObjectFingerprints;
 pub use writer::ShardWriter;
 
 use crate::{Disk, DiskResult, FileSystem, IoClass};

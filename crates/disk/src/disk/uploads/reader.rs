@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use barrow_buffer::FileBytes;
-use barrow_erasure::{PartIdentity, PartLayout, STORED_BLOCK_SIZE};
+use barrow_erasure::{Fingerprint, PartIdentity, PartLayout, STORED_BLOCK_SIZE};
 use barrow_types::{PartInfo, UploadRef};
 
 use super::directory::DirectoryAccess;
@@ -45,14 +45,15 @@ impl Disk {
         .await
     }
 
-    /// Reads a whole shard and returns whether it is present and intact. A corrupt shard stops
-    /// counting as committed.
-    pub async fn verify_shard(
+    /// Reads a whole shard and returns its fingerprint if it is present and intact. A corrupt shard
+    /// stops counting as committed.
+    pub async fn compute_fingerprint(
         &self,
         upload: UploadRef,
         part: &PartInfo,
         class: IoClass,
-    ) -> DiskResult<bool> {
+    ) -> DiskResult<Option<Fingerprint>> {
+        let mut fingerprint = Fingerprint::default();
         let footer = self.build_footer(upload, part);
         let length = footer.get_offset();
         let read_count = (length / VERIFICATION_READ_SIZE).max(1);
@@ -62,18 +63,18 @@ impl Disk {
             let footer = footer.clone();
             let request = Request::new(class, Transfer::Read(end - start));
             let verified = self.run_request(request, move |_, file_system| {
-                verify_range(file_system, &footer, start..end)
+                verify_range(file_system, &footer, start..end, fingerprint)
             });
             match verified.await {
-                Ok(()) => {}
-                Err(DiskError::NotFound) => return Ok(false),
+                Ok(extended) => fingerprint = extended,
+                Err(DiskError::NotFound) => return Ok(None),
                 Err(DiskError::Corrupt(_)) => {
-                    return self.discard_shard(upload, part).await.map(|()| false);
+                    return self.discard_shard(upload, part).await.map(|()| None);
                 }
                 Err(error) => return Err(error),
             }
         }
-        Ok(true)
+        Ok(Some(fingerprint))
     }
 
     /// Stops counting a shard as committed. It is renamed and not removed, because its intact
@@ -130,12 +131,14 @@ pub fn check_read_range(part: &PartInfo, range: &Range<u64>) -> DiskResult<u64> 
     })
 }
 
-/// Verifies the blocks in `range` and, if they are the last ones, the rest of the file.
+/// Verifies the blocks in `range` and, if they are the last ones, the rest of the file. Returns
+/// `fingerprint` with those blocks appended.
 fn verify_range(
     file_system: &dyn FileSystem,
     footer: &ShardFooter,
     range: Range<u64>,
-) -> DiskResult<()> {
+    mut fingerprint: Fingerprint,
+) -> DiskResult<Fingerprint> {
     let ShardFooter { upload, part, shard_index } = footer;
     let path = UploadFile::Shard(part.clone()).get_path(*upload);
     let file = file_system.open_file(&path, OpenMode::Read)?;
@@ -153,5 +156,6 @@ fn verify_range(
     let first_stripe = range.start / STORED_BLOCK_SIZE as u64;
     let is_intact = (!is_last || footer.matches_file_tail(tail)?)
         && identity.verify_blocks(*shard_index, first_stripe, blocks).is_ok();
-    if is_intact { Ok(()) } else { Err(DiskError::Corrupt(path)) }
+    fingerprint.append_blocks(blocks);
+    if is_intact { Ok(fingerprint) } else { Err(DiskError::Corrupt(path)) }
 }

@@ -36,6 +36,7 @@ impl Disk {
             }
             access.discard_shards(&[part])
         })
-        .await
+        .await?;
+        self.store_fingerprints(upload, None).await.map(drop)
     }
 }

@@ -1,0 +1,125 @@
+//! Keeps wrong shards, whose blocks match their checksums, from reaching a reader.
+//!
+//! A window is checked before any of its bytes is returned. A check at the end of a part would be
+//! too late, because many clients keep what they have and resume a broken download from there.
+//!
+//! | Window | Evidence |
+//! |---|---|
+//! | A whole part that has a CRC | That CRC |
+//! | Any other | A ninth shard |
+//! | Without a ninth shard | The digest of the whole part, through the CRCs of its stripes |
+
+use std::sync::Arc;
+
+use barrow_protocol::StoreError;
+use barrow_types::{MemberSet, READ_QUORUM};
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+
+use super::fetch::FetchRequest;
+use super::part_hasher::{PartHasher, find_crc};
+use super::window::{STANDARD_WINDOW_BYTES, Window, WindowShards};
+use crate::client::SetClient;
+use crate::rebuild::diagnosis::create_undecodable_error;
+use crate::rebuild::locator::list_present;
+
+/// The CRC of each stripe of a part that has matched its digest.
+pub type StripeCrcs = Arc<[u32]>;
+
+impl SetClient {
+    /// Returns the bytes of `request.window`. It reads around wrong shards, and has them repaired.
+    pub(crate) async fn fetch_correct_data(
+        &self,
+        mut request: FetchRequest,
+    ) -> Result<Vec<Bytes>, StoreError> {
+        let window = request.window.clone();
+        request.window = window.extend_to_stripes();
+        let mut shards = self.fetch_checked_shards(&request).await?;
+        if shards.is_none()
+            && let Some(wrong) = self.find_wrong_members(&request).await?
+        {
+            request.sources = request.sources - wrong;
+            shards = self.fetch_checked_shards(&request).await?;
+        }
+        Ok(window.extract_data(&shards.ok_or_else(|| create_undecodable_error(&window.part))?))
+    }
+
+    /// Returns the data shards of a window of whole stripes, or `None` if a shard is wrong.
+    async fn fetch_checked_shards(
+        &self,
+        request: &FetchRequest,
+    ) -> Result<Option<WindowShards>, StoreError> {
+        let window @ Window { part, range, .. } = &request.window;
+        let is_whole_part = *range == (0..part.size);
+        let needs_spare = !is_whole_part || find_crc(part).is_none();
+        let mut shards = self.fetch_shards(request, needs_spare).await?;
+        let has_spare = needs_spare && list_present(&shards).len() > READ_QUORUM;
+        if has_spare && !window.is_codeword(&shards) {
+            return Ok(None);
+        }
+        window.reconstruct_missing(&mut shards);
+        let is_correct = if has_spare {
+            true
+        } else if is_whole_part {
+            let mut hasher = PartHasher::new(&self.environment, part);
+            hasher.append_chunks(window.extract_data(&shards)).await;
+            hasher.matches_part(part).await
+        } else {
+            let read = || self.clone().read_stripe_crcs(request.clone());
+            let expected = self.resources.stripe_crcs.run_task(&self.environment, window, read);
+            expected.await?.is_some_and(|expected| {
+                expected[window.get_stripes().start as usize..]
+                    .starts_with(&compute_stripe_crcs(window, &shards))
+            })
+        };
+        Ok(is_correct.then_some(shards))
+    }
+
+    /// Reads the whole part of `request`. Returns `None` if it does not match its digest.
+    async fn read_stripe_crcs(
+        self,
+        mut request: FetchRequest,
+    ) -> Result<Option<StripeCrcs>, StoreError> {
+        metrics::counter!("barrow_read_whole_part_checks_total").increment(1);
+        let Window { upload, part, .. } = request.window.clone();
+        let _lease = self.hold_lease(upload);
+        let (mut hasher, mut crcs) = (PartHasher::new(&self.environment, &part), Vec::new());
+        let mut remainder = Some(Window { upload, part: part.clone(), range: 0..part.size });
+        while let Some(mut window) = remainder.take() {
+            let _reservation = self.resources.read_budget.reserve_bytes(self.id, |headroom| {
+                remainder = window.split_off(STANDARD_WINDOW_BYTES.min(headroom.demand_bytes));
+                Some(window.get_memory_size())
+            });
+            request.window = window;
+            let shards = self.fetch_window(&request).await?;
+            crcs.extend(compute_stripe_crcs(&request.window, &shards));
+            hasher.append_chunks(request.window.extract_data(&shards)).await;
+        }
+        Ok(hasher.matches_part(&part).await.then(|| crcs.into()))
+    }
+
+    async fn find_wrong_members(
+        &self,
+        FetchRequest { window, class, .. }: &FetchRequest,
+    ) -> Result<Option<MemberSet>, StoreError> {
+        let (set, class, Window { upload, part, .. }) = (self.clone(), *class, window.clone());
+        let diagnose = || async move {
+            let _lease = set.hold_lease(upload);
+            set.discard_wrong_shards(upload, &part, class).await
+        };
+        let diagnoses = &self.resources.diagnoses;
+        let result = diagnoses.run_task(&self.environment, window, diagnose).await;
+        diagnoses.forget_result(window);
+        result
+    }
+}
+
+/// The polynomial differs from that of the block checksums, so no error is invisible to both.
+fn compute_stripe_crcs(window: &Window, shards: &WindowShards) -> Vec<u32> {
+    let compute_crc = |blocks: &[Bytes]| {
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        blocks.iter().for_each(|block| digest.update(block));
+        digest.finalize() as u32
+    };
+    window.extract_data(shards).chunks(READ_QUORUM).map(compute_crc).collect()
+}
