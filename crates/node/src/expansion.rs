@@ -12,6 +12,7 @@ use barrow_protocol::messages::AnnounceExpansions;
 use barrow_protocol::records::{DECIDING_SET, ExpansionPhase, ExpansionRecord};
 use barrow_replica::NodeHandler;
 use barrow_types::NodeId;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
@@ -37,9 +38,12 @@ impl Node {
     pub async fn join_cluster(self: Arc<Self>, expansion: Expansion) {
         let number = (self.cluster.map.epoch - 1) as ExpansionNumber;
         let rank = self.cluster.node.0 - self.get_first_node(&expansion).0;
+        let worker = self.cluster.workers.register_worker("join");
         loop {
             sleep(MAX_JOIN_INTERVAL.min(JOIN_INTERVAL * (1 + rank * rank))).await;
-            let Err(error) = self.attempt_join(number, &expansion).await else { break };
+            let result = worker.track_step(self.attempt_join(number, &expansion)).await;
+            worker.record_run(result.as_ref());
+            let Err(error) = result else { break };
             let reason = error.to_string();
             if self.join_error.lock().replace(reason.clone()).as_ref() != Some(&reason) {
                 tracing::info!(expansion = number, reason, "waiting to join the cluster");
@@ -93,12 +97,13 @@ impl Node {
 /// Learns of expansions, and passes them on to the nodes whose known sets are all lost.
 pub(crate) async fn watch_map(node: Arc<Node>) {
     let cluster = &node.cluster;
+    let worker = cluster.workers.register_worker("map");
     // Nodes start at different sets, so that together they cover all sets sooner.
     for (index, slot) in (cluster.node.0 as usize..).zip(node.slots.iter().cycle()) {
         let other_set = cluster.select_active_set(index);
-        if cluster.refresh_map_from(&slot.get_set()).await.is_err() {
-            _ = cluster.refresh_map_from(&other_set).await;
-        }
+        let own_set = slot.get_set();
+        let refresh = cluster.refresh_map_from(&own_set);
+        worker.track_run(refresh.or_else(|_| cluster.refresh_map_from(&other_set))).await;
         let expansions = cluster.list_expansions();
         if !expansions.is_empty() {
             let node_count = cluster.get_map().list_nodes().len() as u64;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketInfo, BucketSettings};
+use barrow_protocol::records::{BucketInfo, BucketRecord, BucketSettings};
 use tokio::time::timeout;
 
 use crate::state::Gateway;
@@ -32,9 +32,11 @@ impl Gateway {
         }
         let bucket = self.locate_bucket(name);
         let created = bucket.home.read_clock().await?;
-        let record = bucket
-            .change_home(|record| record.create_bucket(name, owner, created, settings))
-            .await?;
+        let create = |record: &mut BucketRecord| {
+            record.create_bucket(name, owner, created, settings);
+            record.supersede_retired_homes(bucket.home.generation);
+        };
+        let record = bucket.change_home(create).await?;
         let copying = self.store_on_sets(&bucket.active_sets, &bucket.name, &record);
         _ = timeout(COPY_TIMEOUT, copying).await;
         self.extract_bucket(name, &record)

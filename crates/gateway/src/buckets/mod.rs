@@ -78,8 +78,13 @@ impl Gateway {
 }
 
 impl LocatedBucket<'_> {
+    /// Returns a durable record on which the home may base a change.
     async fn read_home(&self) -> Result<BucketRecord, StoreError> {
-        self.gateway.read_record(&self.home, &self.name).await
+        let stored: BucketRecord = self.gateway.read_record(&self.home, &self.name).await?;
+        let supersede = |it: &mut BucketRecord| it.supersede_retired_homes(self.home.generation);
+        let mut record = stored.clone();
+        supersede(&mut record);
+        if record == stored { Ok(record) } else { self.change_home(supersede).await }
     }
 
     async fn change_home(

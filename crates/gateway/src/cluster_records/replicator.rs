@@ -24,7 +24,7 @@ use super::joining::Transfer;
 use super::{ClusterRecord, KINDS, merge_records};
 use crate::state::Gateway;
 
-const REPLICATION_WORKER: &str = "record replication";
+const REPLICATION_WORKER: &str = "record-replication";
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the load of a cluster with thousands of buckets.
 const INTERVAL_PER_RECORD: Duration = Duration::from_millis(5);
@@ -46,7 +46,7 @@ struct PassOutcome {
 impl Gateway {
     /// Replicates the records of the sets that this node coordinates. It never returns.
     pub async fn run_record_replicator(self: Arc<Self>) {
-        let [replication, changes] = [REPLICATION_WORKER, "pending changes"]
+        let [replication, changes] = [REPLICATION_WORKER, "pending-changes"]
             .map(|name| self.cluster.workers.register_worker(name));
         let mut previous = PassOutcome::default();
         loop {

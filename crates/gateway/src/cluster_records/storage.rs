@@ -1,12 +1,16 @@
 //! Reads and merges a cluster record on one set or on every set, always through consensus.
 
+use std::time::Duration;
+
 use barrow_protocol::StoreError;
-use barrow_set_client::SetClient;
+use barrow_set_client::{Retry, SetClient};
 use barrow_types::{RegisterId, mark_rare_branch};
 use futures::future::join_all;
 
 use super::{ClusterRecord, merge_records};
 use crate::state::Gateway;
+
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Gateway {
     /// Returns a value that 9 disks of `set` have accepted. Only such a value may be copied.
@@ -93,14 +97,20 @@ impl Gateway {
         name: &R::Name,
         record: &R,
     ) -> Result<R, StoreError> {
+        let mut retry =
+            Retry::new(&self.environment, "storing a record on every set", COMMIT_TIMEOUT);
         loop {
             let sets = self.cluster.list_sets();
+            self.store_on_sets(&sets, name, record).await?;
+            // This only reads. It proves that no set was lost before all others had the record, so
+            // every successor will find it.
             let merged = self.store_on_sets(&sets, name, record).await?;
             self.cluster.refresh_map().await?;
             if self.cluster.list_sets().iter().map(|set| set.id).eq(sets.iter().map(|set| set.id)) {
                 return Ok(merged);
             }
             mark_rare_branch!("a set joins while a cluster record is committed");
+            retry.wait_for_next_attempt(StoreError::Contended).await?;
         }
     }
 

@@ -10,8 +10,8 @@ mod v1;
 mod v2;
 mod versioning;
 
-use barrow_types::Timestamp;
 use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
+use barrow_types::{SetGeneration, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -94,8 +94,8 @@ pub struct BucketInfo {
 /// copy is therefore more than one step behind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BucketRecord {
-    /// The set generation of the home that has issued `revision`. It orders values before that does.
-    home_generation: u64,
+    /// Values are ordered by the generation of the home that has decided them, then by revision.
+    home_generation: SetGeneration,
     revision: BucketRevision,
     bucket: Option<BucketInfo>,
     pending: Option<PendingChange>,
@@ -174,7 +174,7 @@ impl BucketRecord {
     /// One may still be on an old disk or in a delayed message, and may have cancelled a prepared
     /// deletion, which therefore starts again. The home does this after a creation, and before any
     /// other change. A record without a bucket stays as it is, so that an old disk can restore one.
-    pub fn supersede_retired_homes(&mut self, home_generation: u64) {
+    pub fn supersede_retired_homes(&mut self, home_generation: SetGeneration) {
         if self.home_generation < home_generation && self.bucket.is_some() {
             self.home_generation = home_generation;
             if let Some(pending) = &mut self.pending

@@ -1,6 +1,7 @@
 //! Version 2 of the bucket record and version 1 of its copy, as release 0.2.0 wrote them. Never
 //! change these definitions.
 
+use barrow_types::SetGeneration;
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +64,7 @@ impl From<BucketCopy> for super::BucketCopy {
 impl super::BucketRecord {
     /// Returns `None` if the record has a field of cluster version 3.
     pub(super) fn to_version_2(&self) -> Option<BucketRecord> {
-        if self.changed_name.is_some() || self.home_generation != 0 {
+        if self.changed_name.is_some() || self.home_generation != SetGeneration::FIRST {
             return None;
         }
         let change = match self.get_pending_change() {

@@ -79,6 +79,7 @@ fn every_safeguard_of_a_change_is_needed() {
         (Flaw::CopyCancelsPreparedDeletion, write),
         (Flaw::CancellationIgnored, write),
         (Flaw::ObjectsScannedBeforeUploads, write),
+        (Flaw::RetiredHomeNotSuperseded, &[ENABLE, SUSPEND, Step::LoseHome]),
         (Flaw::WriterKeepsNoCopy, &[DELETE, Step::BeginPut(OTHER), Step::LoseHome]),
     ] {
         println!("{flaw:?}");
@@ -100,6 +101,7 @@ enum Flaw {
     CancellationIgnored,
     ObjectsScannedBeforeUploads,
     WriterKeepsNoCopy,
+    RetiredHomeNotSuperseded,
 }
 
 struct Scenario {

@@ -5,7 +5,7 @@ use barrow_protocol::records::{
     PartListDigest, WriteConditions,
 };
 use barrow_types::encoding::{Versioned, encode_value};
-use barrow_types::{ManifestHash, NodeId, ObjectKey, Timestamp, UploadId};
+use barrow_types::{ManifestHash, NodeId, ObjectKey, SetGeneration, Timestamp, UploadId};
 
 use super::{ADDED, Flaw, HOME, Map, NAME, OTHER, State};
 use crate::create_object;
@@ -97,8 +97,9 @@ impl State {
             .or_else(|| self.run_version_2_step(step))
     }
 
-    fn read_home(&mut self) -> &mut BucketRecord {
-        self.records[HOME].supersede_retired_homes(self.map.is_home_retired.into());
+    fn read_home(&mut self, flaw: Option<Flaw>) -> &mut BucketRecord {
+        let is_successor = self.map.is_home_retired && flaw != Some(Flaw::RetiredHomeNotSuperseded);
+        self.records[HOME].supersede_retired_homes(SetGeneration(is_successor.into()));
         &mut self.records[HOME]
     }
 
@@ -125,7 +126,7 @@ impl State {
                 next(set, epoch)
             }
             Step::ReadHome(set, epoch) => {
-                self.read_home().cancel_any_deletion();
+                self.read_home(flaw).cancel_any_deletion();
                 match (self.records[HOME].get_bucket(), flaw) {
                     (None, _) => Step::Ended,
                     (_, Some(Flaw::WriterKeepsNoCopy)) => Step::Publish(set, epoch),
@@ -174,13 +175,13 @@ impl State {
         let is_reordered = flaw == Some(Flaw::ObjectsScannedBeforeUploads);
         let after_uploads = if is_reordered { Step::Advance } else { Step::ScanObjects };
         if matches!(step, Step::Begin(_) | Step::Finish) {
-            self.read_home();
+            self.read_home(flaw);
         }
         let home = &mut self.records[HOME];
         Some(match step.clone() {
             Step::Create => {
                 home.create_bucket(NAME, "", Timestamp(0), &Default::default());
-                self.read_home();
+                self.read_home(flaw);
                 Step::Ended
             }
             Step::Begin(request) => {
@@ -212,6 +213,9 @@ impl State {
                     return Some(Step::Ended);
                 }
                 Step::Commit(record, map, set + 1)
+            }
+            Step::Commit(_, map, _) if map.is_home_retired != self.map.is_home_retired => {
+                Step::Ended
             }
             Step::Commit(record, map, _) if map != self.map => Step::Commit(record, self.map, HOME),
             Step::Commit(record, ..) => match record.get_pending_change() {
