@@ -1,6 +1,7 @@
 //! Noncurrent versions have the promises of an object, and leave no files when they are deleted.
 
 mod resets;
+mod unflushed;
 
 use std::fs;
 
