@@ -1,6 +1,7 @@
 //! The paths under `/_barrow/`: health, metrics and the admin [`calls`].
 
 pub mod calls;
+mod confirm_clock;
 mod listing;
 mod revoke_key;
 mod secret_digests;
@@ -24,6 +25,7 @@ use http::request::Parts;
 use metrics_exporter_prometheus::PrometheusHandle;
 
 use crate::calls::*;
+pub use crate::confirm_clock::ConfirmClock;
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
 pub use crate::stop_check::CheckStop;
@@ -183,6 +185,9 @@ impl AdminApi {
                     administration.reset_set(set).await.map_err(convert_format_error)?,
                 )
             }
+            ConfirmClock::NAME => encode_reply::<ConfirmClock>(
+                decode_call::<ConfirmClock>(body)?.execute(&self.node.cluster).await?,
+            ),
             RevokeKey::NAME => {
                 let call: RevokeKey = decode_call(body)?;
                 encode_reply::<RevokeKey>(call.execute(&self.node, signer_id).await?)

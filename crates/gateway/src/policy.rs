@@ -22,7 +22,7 @@ impl PolicyReading {
         key: &LocatedKey,
         bucket: impl Future<Output = Result<BucketInfo, StoreError>>,
     ) -> Result<Self, StoreError> {
-        let read_clock = async { (key.set.read_clock().await, Instant::now()) };
+        let read_clock = async { (key.set.read_time_bounds().await, Instant::now()) };
         let (bucket, (now, read_at)) = futures::join!(bucket, read_clock);
         Ok(Self { policy: WritePolicy::new(&bucket?, now?), read_at })
     }
@@ -34,9 +34,10 @@ impl PolicyReading {
 
     /// Converts `instant` to the clock of the set.
     pub fn get_time(&self, instant: Instant) -> Timestamp {
-        let [later_ms, earlier_ms] =
-            [instant - self.read_at, self.read_at - instant].map(|it| it.as_millis() as u64);
-        Timestamp(self.policy.now.0.saturating_add(later_ms).saturating_sub(earlier_ms))
+        self.policy
+            .now
+            .add_duration(instant - self.read_at)
+            .subtract_duration(self.read_at - instant)
     }
 }
 

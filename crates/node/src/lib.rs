@@ -4,6 +4,7 @@
 //! numbers, tasks, files and the network all arrive through its options, so the same code runs in
 //! the deterministic simulation. `routes` lists every message with its handler.
 
+mod clocks;
 mod expansion;
 #[cfg(test)]
 mod golden;

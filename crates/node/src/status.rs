@@ -16,6 +16,12 @@ impl Node {
             error: None,
             disks: self.list_disk_statuses(),
             pending_restart_sections: self.pending_restart_sections.lock().clone(),
+            clock_offset_seconds: self.cluster.peer_clocks.compare_clocks().find_offset_seconds(),
+            uncounted_seconds: self
+                .slots
+                .iter()
+                .filter_map(|slot| slot.get_set().get_uncounted_seconds())
+                .max_by_key(|seconds| seconds.unsigned_abs()),
             workers: self.cluster.workers.list_statuses(),
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use barrow_maintenance::{MaintainedReplica, export_gauges};
 use futures::FutureExt;
 
+use crate::clocks::{store_counted_times, survey_peer_clocks};
 use crate::expansion::watch_map;
 use crate::node::Node;
 use crate::retirement::gossip_retirements;
@@ -30,6 +31,8 @@ impl Node {
         environment.spawn_task(watch_map(self.clone()));
         environment.spawn_task(self.gateway.clone().run_record_replicator());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));
+        environment.spawn_task(survey_peer_clocks(self.clone()));
+        environment.spawn_task(store_counted_times(self.clone()));
         environment.spawn_task(raise_cluster_version(self.cluster.clone()));
         environment.spawn_task(export_gauges(self.cluster.clone(), self.slots.clone()));
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
 
 use barrow_admission::Requester;
 use barrow_config::AccessKey;
@@ -17,7 +16,9 @@ use tracing::{Instrument, Span, debug, info, info_span, warn};
 
 use crate::admin_handler::AdminAccess;
 use crate::audit::{AuditLevel, AuditRecord};
-use crate::authentication::{Authentication, authenticate_request, find_claimed_key_id};
+use crate::authentication::{
+    Authentication, authenticate_by_clocks, authenticate_request, find_claimed_key_id,
+};
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operations::run_operation;
@@ -85,8 +86,16 @@ impl Service {
             || connection.needs_new_keys.load(Relaxed)
             // A load balancer can move a client to another node only on a new connection.
             || self.isolation.is_isolated()
-            || self.gateway.load.lock().is_withdrawn
+            || self.find_withdrawal_reason().is_some()
             || connection.receive_buffer.needs_replacement(self.pools.get_queue_depth())
+    }
+
+    /// Returns why this node fails its health check although it serves requests.
+    fn find_withdrawal_reason(&self) -> Option<&'static str> {
+        if self.gateway.cluster.peer_clocks.is_local_clock_wrong() {
+            return Some("this one's clock disagrees with its peers and its clients");
+        }
+        self.gateway.load.lock().is_withdrawn.then_some("this one is far slower than its peers")
     }
 
     async fn route_request(
@@ -104,8 +113,10 @@ impl Service {
         if is_admin_call && UNSIGNED_PATHS.contains(&head.uri.path()) {
             exchange.operation = "Monitor";
             exchange.audit.lock_fields().level = AuditLevel::Nothing;
-            if head.uri.path() == HEALTH_PATH && self.gateway.load.lock().is_withdrawn {
-                let message = "Please use another node: this one is far slower than its peers.";
+            if head.uri.path() == HEALTH_PATH
+                && let Some(reason) = self.find_withdrawal_reason()
+            {
+                let message = format!("Please use another node: {reason}.");
                 return Err(ErrorCode::ServiceUnavailable.with_message(message));
             }
             let _permit = self.pools.monitoring.acquire_permit(requester, exchange.arrival).await?;
@@ -119,13 +130,10 @@ impl Service {
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
         exchange.audit.lock_fields().set_query(&query);
-        let authentication = authenticate_request(
-            &mut head,
-            &query,
-            &target,
-            &self.access_keys.borrow(),
-            SystemTime::now(),
-        );
+        let authentication =
+            authenticate_by_clocks(&self.gateway.cluster.peer_clocks, &mut head, |head, now| {
+                authenticate_request(head, &query, &target, &self.access_keys.borrow(), now)
+            });
         if !is_admin_call && let Ok(operation) = identify_operation(&head, &query, &target) {
             exchange.audit.lock_fields().set_operation(operation);
         }

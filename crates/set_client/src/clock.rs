@@ -1,4 +1,4 @@
-//! The time by the clocks of a set's nodes. Retention and expiry never trust a single node.
+//! The time by the clocks of a set's nodes. No stored time depends on a single node.
 
 use std::time::Duration;
 
@@ -9,12 +9,22 @@ use futures::StreamExt;
 use tokio::time::Instant;
 
 use crate::client::SetClient;
+use crate::counted_time::CountedTime;
 
 /// For this long a reading is advanced by the monotonic clock instead of being repeated.
 const READING_LIFETIME: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
+pub(crate) struct ClockState {
+    /// The last time that the members reported.
+    reading: Option<ClockReading>,
+    pub counted: Option<CountedTime>,
+    /// How far the wall clocks were ahead of `counted` when this node last stored it.
+    pub uncounted_seconds: Option<i64>,
+}
+
 #[derive(Clone, Copy)]
-pub(crate) struct ClockReading {
+struct ClockReading {
     time: Timestamp,
     /// By this node's monotonic clock, which stops while the machine is suspended.
     requested_at: Instant,
@@ -27,8 +37,7 @@ impl ClockReading {
     /// The lifetime starts with the request, because the node may have paused before the replies.
     fn extrapolate_time(&self, local_time: Timestamp) -> Option<Timestamp> {
         let age = self.requested_at.elapsed().max(local_time.duration_since(self.local_time));
-        let elapsed_ms = self.received_at.elapsed().as_millis() as u64;
-        (age < READING_LIFETIME).then(|| Timestamp(self.time.0.saturating_add(elapsed_ms)))
+        (age < READING_LIFETIME).then(|| self.time.add_duration(self.received_at.elapsed()))
     }
 }
 
@@ -37,7 +46,7 @@ impl SetClient {
     /// lies between two correct clocks even if one node's is wrong.
     pub async fn read_clock(&self) -> Result<Timestamp, StoreError> {
         let (requested_at, local_time) = (Instant::now(), self.environment.get_timestamp());
-        let reading = *self.clock_reading.lock();
+        let reading = self.clock.lock().reading;
         if let Some(time) = reading.and_then(|it| it.extrapolate_time(local_time)) {
             return Ok(time);
         }
@@ -49,7 +58,7 @@ impl SetClient {
         }
         times.sort();
         let (time, received_at) = (times[WRITE_QUORUM / 2], Instant::now());
-        *self.clock_reading.lock() =
+        self.clock.lock().reading =
             Some(ClockReading { time, requested_at, local_time, received_at });
         Ok(time)
     }

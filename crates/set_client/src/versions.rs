@@ -70,7 +70,7 @@ impl SetClient {
     pub async fn flush_key_record(&self, register: RegisterId) -> Result<(), StoreError> {
         let record: KeyRecord = self.read_durable_register(register).await?;
         let (key, updates, now) =
-            (record.get_key(), record.get_updates(), self.read_clock().await?);
+            (record.get_key(), record.get_updates(), self.read_time_bounds().await?.latest);
         let get_time = |update: &_| record.find_commit_time(update).unwrap_or(now);
         let (revisions, error) = self.store_updates(key, updates, get_time).await;
         self.evict_updates(register, &revisions).await?;
@@ -112,8 +112,8 @@ impl SetClient {
         let (set, (sender, stored)) = (self.clone(), oneshot::channel::<()>());
         self.environment.spawn_task(async move {
             // The members flush what remains, and report their failures.
-            let Ok(now) = set.read_clock().await else { return };
-            let (revisions, _) = set.store_updates(&key, &updates, |_| now).await;
+            let Ok(time) = set.read_time_bounds().await else { return };
+            let (revisions, _) = set.store_updates(&key, &updates, |_| time.latest).await;
             drop(sender);
             _ = set.evict_updates(register, &revisions).await;
         });

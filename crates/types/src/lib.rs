@@ -35,5 +35,5 @@ pub use lock::{ObjectLock, Retention, RetentionMode};
 pub use manifest::Manifest;
 pub use object::{ETag, Holders, ObjectAttributes, ObjectData, ObjectInfo};
 pub use part::{MAX_PART_COUNT, MAX_PART_SIZE, ManifestHash, PartInfo, PartNumber, PartVersion};
-pub use time::Timestamp;
+pub use time::{TimeBounds, Timestamp};
 pub use version_id::{InvalidVersionId, VersionId};

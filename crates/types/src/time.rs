@@ -1,6 +1,6 @@
 //! Wall-clock time.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,8 +11,59 @@ use serde::{Deserialize, Serialize};
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
+    pub fn from_system_time(time: SystemTime) -> Self {
+        Self(0).add_duration(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+    }
+
+    pub fn to_system_time(self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.0)
+    }
+
+    pub fn add_duration(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration.as_millis() as u64))
+    }
+
+    pub fn subtract_duration(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_millis() as u64))
+    }
+
+    pub fn get_distance(self, other: Self) -> Duration {
+        Duration::from_millis(self.0.abs_diff(other.0))
+    }
+
+    /// Is negative if `other` is later than `self`.
+    pub fn count_seconds_since(self, other: Self) -> i64 {
+        (self.0.wrapping_sub(other.0) as i64 as f64 / 1000.0).round() as i64
+    }
+
     /// Returns zero if `earlier` is later than `self`.
     pub fn duration_since(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// The range that contains the true time. A period that protects data starts at `latest`, and has
+/// ended only if `earliest` says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeBounds {
+    /// The time of the wall clocks, which is one of the bounds.
+    pub wall_time: Timestamp,
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+impl TimeBounds {
+    pub fn new(wall_time: Timestamp, counted_time: Timestamp) -> Self {
+        Self {
+            wall_time,
+            earliest: wall_time.min(counted_time),
+            latest: wall_time.max(counted_time),
+        }
+    }
+}
+
+impl From<Timestamp> for TimeBounds {
+    fn from(time: Timestamp) -> Self {
+        Self::new(time, time)
     }
 }

@@ -15,10 +15,12 @@ mod stop_check;
 mod usage;
 
 use std::process::ExitCode;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
+use barrow_admin::ConfirmClock;
 use barrow_admin::calls::{InspectKey, ListUploads, VerifyObject};
-use barrow_types::{ObjectKey, SetId};
+use barrow_types::{ObjectKey, SetId, Timestamp};
 use clap::{Args, Subcommand};
 
 pub use self::client::AdminClient;
@@ -80,6 +82,14 @@ pub enum AdminCommand {
     Scrub(maintenance::ScrubArguments),
     /// Revoke an access key permanently, also on nodes that are down
     RevokeKey(access::RevokeKeyArguments),
+    /// Let retention and expiry follow the wall clocks again, after an outage or a correction of all clocks
+    ConfirmClock {
+        /// The current time in UTC from an independent source, such as "2030-05-17 14:30:00"
+        #[arg(value_parser = humantime::parse_rfc3339_weak)]
+        time: SystemTime,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
     /// Return a set that has lost 5 or more disks to service, without its objects
     ResetSet {
         /// The set's number, as `status` shows it
@@ -138,6 +148,13 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
         AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,
         AdminCommand::Scrub(arguments) => return maintenance::run_scrub(arguments).await,
         AdminCommand::RevokeKey(arguments) => access::revoke_key(arguments).await?,
+        AdminCommand::ConfirmClock { time, config } => {
+            let call = ConfirmClock { time: Timestamp::from_system_time(time) };
+            config.create_admin_client()?.call_cluster(&call).await?;
+            println!(
+                "Retention and expiry follow the wall clocks. Status shows that within a minute."
+            );
+        }
         AdminCommand::ResetSet { set, config, .. } => {
             maintenance::reset_set(&config.create_admin_client()?, SetId(set)).await?
         }

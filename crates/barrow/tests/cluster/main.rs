@@ -4,6 +4,7 @@
 
 mod bench;
 mod catch_up;
+mod clocks;
 mod completion;
 mod credentials;
 mod devices;

@@ -81,7 +81,11 @@ impl Administration {
         // After a reset, the key's record may be older than the version's register.
         let upload = located.get_upload_ref(id);
         if located.set.read_version(upload).await?.is_some() {
-            if !object.attributes.lock.permits_deletion(located.set.read_clock().await?, true) {
+            if !object
+                .attributes
+                .lock
+                .permits_deletion(located.set.read_time_bounds().await?.earliest, true)
+            {
                 return Ok(LostObjectDeletion::Locked);
             }
             located.set.delete_orphaned_version(key, label).await?;

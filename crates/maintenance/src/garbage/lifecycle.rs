@@ -111,7 +111,7 @@ impl MaintainedReplica {
         let selection = Selection::new(format!("{prefix}{}", rule.prefix), "");
         let (mut position, mut result) = (Position::At(selection.prefix.clone()), Ok(()));
         while let Position::At(start) = position {
-            let now = self.set.read_clock().await?;
+            let now = self.set.read_time_bounds().await?.earliest;
             let registers = self.disk.get_registers();
             let DiskScan { rows, end } =
                 scan_names(registers, &selection, start, PAGE_LENGTH.get()).await?;
@@ -245,7 +245,7 @@ impl MaintainedReplica {
                         replaced,
                         must_be_only_version: matches!(item, Expirable::OnlyDeleteMarker(_)),
                         lock_change_count,
-                        versioning: WritePolicy::new(&bucket, now).state,
+                        versioning: WritePolicy::new(&bucket, now.into()).state,
                     }),
                     ..Default::default()
                 };

@@ -14,9 +14,9 @@ use barrow_protocol::envelope::{
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
-    BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, ExpansionRecord, KeyRecord,
-    KeyRecordV2, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord,
-    VersionRecord, encode_record,
+    BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, CLOCK_REGISTER, ClockRecord,
+    ExpansionRecord, KeyRecord, KeyRecordV2, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER,
+    RegisterRecord, RevocationRecord, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
@@ -121,6 +121,7 @@ fn formats_match_the_golden_file() {
     digests.add_register::<BucketRecord>();
     digests.add_released_register::<BucketCopyV1, BucketCopy>();
     digests.add_released_register::<BucketRecordV2, BucketRecord>();
+    digests.add_register::<ClockRecord>();
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<KeyRecord>();
     digests.add_released_register::<KeyRecordV2, KeyRecord>();
@@ -130,6 +131,7 @@ fn formats_match_the_golden_file() {
 
     digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));
     digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));
+    digests.add_register_id("clock", |()| CLOCK_REGISTER);
     digests.add_register_id("expansion", |&number| ExpansionRecord::get_register_id(number));
     digests.add_register_id("key", RegisterId::for_key);
     digests.add_register_id("retirements", |()| RETIREMENTS_REGISTER);

@@ -2,6 +2,7 @@
 //! key or bucket.
 
 mod bucket;
+mod clock;
 mod conditions;
 mod demand;
 mod expansion;
@@ -20,6 +21,7 @@ mod tests;
 mod version;
 
 pub use bucket::*;
+pub use clock::*;
 pub use conditions::*;
 pub use demand::*;
 pub use expansion::*;

@@ -115,6 +115,10 @@ pub struct NodeStatus {
     /// Why the node did not answer. Its disks are then reported as failed.
     pub error: Option<String>,
     pub disks: Vec<DiskStatus>,
+    /// How far the node's wall clock is ahead of its peers', if they differ by over a minute.
+    pub clock_offset_seconds: Option<i64>,
+    /// The largest lead or lag of the wall clocks against the counted time of one of its sets.
+    pub uncounted_seconds: Option<i64>,
     /// The sections that differed at the last reload, and that only a restart applies.
     pub pending_restart_sections: Vec<String>,
     /// The background work that belongs to no disk.

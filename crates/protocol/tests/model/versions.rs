@@ -101,7 +101,7 @@ enum Action {
 fn create_policy(revision: u64, status: VersioningStatus, now: Timestamp) -> WritePolicy {
     let state = VersioningState { generation: 1, versioning: Versioning { revision, status } };
     let has_object_lock = status == VersioningStatus::Enabled;
-    WritePolicy { state, has_object_lock, default_retention: None, now }
+    WritePolicy { state, has_object_lock, now, ..Default::default() }
 }
 
 impl State {

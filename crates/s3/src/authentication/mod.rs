@@ -1,5 +1,6 @@
 //! Finds the access key that signed a request.
 
+mod clocks;
 mod v2;
 mod v4;
 
@@ -15,6 +16,7 @@ use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::PayloadSigning;
 use crate::protocol::normalization::{copy_query_to_headers, normalize_headers};
 use crate::protocol::query::Query;
+pub(crate) use clocks::authenticate_by_clocks;
 pub(crate) use v4::find_signing_time;
 
 pub(crate) struct Authentication {

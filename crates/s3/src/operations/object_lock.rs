@@ -156,7 +156,7 @@ fn parse_retention(
     let Some((mode, date)) = mode.zip(date) else { return Ok(None) };
     let mode = parse_choice(mode_name, mode, MODES)?;
     let until = parse_deadline(date).ok_or_else(|| S3Error::from_invalid_value(date_name, date))?;
-    if until <= request.get_gateway().environment.get_timestamp() {
+    if until <= request.get_gateway().cluster.peer_clocks.compare_clocks().get_earliest_time() {
         let message = format!("{date_name} is {date:?}, but must be in the future.");
         return Err(ErrorCode::InvalidArgument.with_message(message));
     }

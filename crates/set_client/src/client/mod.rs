@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::observations::SetObservations;
-use crate::clock::ClockReading;
+use crate::clock::ClockState;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
 use crate::resources::Resources;
@@ -46,8 +46,7 @@ pub struct SetState {
     pub resources: Arc<Resources>,
     /// Until when the members are assumed to have ample space.
     pub ample_space_until: Mutex<Option<Instant>>,
-    /// The last time that the members reported, and when.
-    pub(crate) clock_reading: Mutex<Option<ClockReading>>,
+    pub(crate) clock: Mutex<ClockState>,
     nodes: NodeClient,
     member_names: [String; SET_SIZE],
     observations: Mutex<SetObservations>,
@@ -98,7 +97,7 @@ impl SetClient {
             config,
             resources,
             ample_space_until: Mutex::default(),
-            clock_reading: Mutex::default(),
+            clock: Mutex::default(),
             nodes,
             member_names,
             observations,

@@ -25,6 +25,7 @@ pub use self::shared_read::SharedRead;
 use crate::client::SetClient;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
+use crate::peer_clocks::PeerClocks;
 use crate::resources::Resources;
 use crate::workers::Workers;
 
@@ -46,6 +47,7 @@ pub struct Cluster {
     pub config: Arc<StoreConfig>,
     pub environment: Environment,
     pub versions: NodeVersions,
+    pub peer_clocks: PeerClocks,
     /// The background work of this node that belongs to no open disk.
     pub workers: Workers,
     nodes: NodeClient,
@@ -94,6 +96,7 @@ impl Cluster {
             node,
             map,
             config,
+            peer_clocks: PeerClocks::new(environment.clone()),
             environment,
             versions,
             workers: Workers::default(),

@@ -78,7 +78,7 @@ fn delayed_delete_marker_does_not_shorten_the_life_of_the_version_that_it_replac
 
         // The steps of a DeleteObject, with a pause before its swap.
         let bucket = gateway.get_key_bucket(&object.key).await?;
-        let policy = &WritePolicy::new(&bucket, object.key.set.read_clock().await?);
+        let policy = &WritePolicy::new(&bucket, object.key.set.read_time_bounds().await?);
         sleep(5 * LIFECYCLE_DAY).await;
         let (request, view) = (&DeleteRequest::default(), &Default::default());
         let deletion =

@@ -1,5 +1,6 @@
 //! Decides what needs an operator's attention, for both `status` and the dashboard.
 
+mod clocks;
 mod hardware;
 mod requests;
 mod sets;
@@ -74,6 +75,7 @@ pub fn list_problems(
     problems.extend(requests::list_request_problems(cluster, gateways));
     problems.extend(hardware::list_hardware_problems(cluster, gateways, rpc_addresses));
     problems.extend(list_configuration_problems(&cluster.configuration));
+    problems.extend(clocks::list_clock_problems(cluster));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems
 }

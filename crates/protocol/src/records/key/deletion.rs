@@ -74,7 +74,7 @@ impl KeyRecord {
             return Ok(Deletion { version: request.version, is_delete_marker: false });
         };
         let lock = object.as_ref().map(|object| object.attributes.lock).unwrap_or_default();
-        if !lock.permits_deletion(policy.now, request.bypasses_governance) {
+        if !lock.permits_deletion(policy.get_earliest_time(), request.bypasses_governance) {
             return Err(KeyError::Locked);
         }
         match &mut self.history {

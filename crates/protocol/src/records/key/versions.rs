@@ -122,7 +122,11 @@ impl KeyRecord {
             _ if !policy.has_object_lock => return Err(KeyError::ObjectLockDisabled),
             AttributeChange::LegalHold(is_held) => attributes.lock.legal_hold = Some(is_held),
             AttributeChange::Retention { retention, bypasses_governance } => {
-                if !attributes.lock.permits_retention(retention, policy.now, bypasses_governance) {
+                if !attributes.lock.permits_retention(
+                    retention,
+                    policy.get_earliest_time(),
+                    bypasses_governance,
+                ) {
                     return Err(KeyError::Locked);
                 }
                 attributes.lock.retention = retention;
@@ -184,7 +188,7 @@ impl KeyRecord {
         let previous_date = previous.as_ref().map(|version| version.label.modified);
         let previous_date = previous_date.max(self.removed_modified.take());
         let modified = compute_date(initiated, previous_date, policy.now);
-        let (sequence, published) = (policy.now.0, policy.now);
+        let (sequence, published) = (policy.now.0, policy.get_latest_time());
         let mut label = VersionLabel { upload, sequence, is_null, modified, published };
         if let Some(history) = &mut self.history {
             if let Some(null) = history.null_label.filter(|_| is_null) {
@@ -192,7 +196,7 @@ impl KeyRecord {
             }
             match previous {
                 Some(version) if !is_null || !version.label.is_null => {
-                    history.add_noncurrent(version, policy.now);
+                    history.add_noncurrent(version, published);
                 }
                 Some(version) if history.is_current_restored => {
                     history.add_update(version.label, None);

@@ -1,6 +1,8 @@
 //! What a swap on a key must know about its bucket and the time.
 
-use barrow_types::{Retention, Timestamp};
+use std::time::Duration;
+
+use barrow_types::{Retention, TimeBounds, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::records::bucket::{BucketGeneration, BucketInfo, Versioning};
@@ -25,17 +27,32 @@ pub struct WritePolicy {
     pub default_retention: Option<Retention>,
     /// By the clock of the set.
     pub now: Timestamp,
+    /// How far `now` may be ahead of the true time.
+    pub max_clock_lead: Duration,
+    pub max_clock_lag: Duration,
 }
 
 impl WritePolicy {
-    pub fn new(bucket: &BucketInfo, now: Timestamp) -> Self {
+    pub fn new(bucket: &BucketInfo, time: TimeBounds) -> Self {
         let (generation, settings) = (bucket.generation, &bucket.settings);
         let default = settings.object_lock.and_then(|lock| lock.default_retention);
         Self {
             state: VersioningState { generation, versioning: settings.versioning },
             has_object_lock: settings.object_lock.is_some(),
-            default_retention: default.map(|default| default.start_retention(now)),
-            now,
+            default_retention: default.map(|default| default.start_retention(time.latest)),
+            now: time.wall_time,
+            max_clock_lead: time.wall_time.duration_since(time.earliest),
+            max_clock_lag: time.latest.duration_since(time.wall_time),
         }
+    }
+
+    /// Returns the time that decides whether a retention has ended.
+    pub fn get_earliest_time(&self) -> Timestamp {
+        self.now.subtract_duration(self.max_clock_lead)
+    }
+
+    /// Returns the time from which the age of a new version counts.
+    pub fn get_latest_time(&self) -> Timestamp {
+        self.now.add_duration(self.max_clock_lag)
     }
 }

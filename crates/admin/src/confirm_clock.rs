@@ -1,0 +1,39 @@
+//! The call that makes retention and expiry trust the wall clocks again.
+
+use barrow_s3::{ErrorCode, Result};
+use barrow_set_client::Cluster;
+use barrow_types::Timestamp;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::calls::AdminCall;
+
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmClock {
+    /// The current time, as the operator states it.
+    pub time: Timestamp,
+}
+
+impl AdminCall for ConfirmClock {
+    const NAME: &str = "confirm-clock";
+    type Reply = ();
+}
+
+impl ConfirmClock {
+    /// A set that fails does not stop the others.
+    pub(crate) async fn execute(self, cluster: &Cluster) -> Result<()> {
+        cluster.refresh_map().await?;
+        let sets = cluster.list_active_sets();
+        let results = join_all(sets.iter().map(|set| set.confirm_clock(self.time))).await;
+        for (set, result) in sets.iter().zip(results) {
+            result?.map_err(|time| {
+                ErrorCode::InvalidArgument.with_message(format!(
+                    "The clocks of set {} differ from the given time by {:+} s. Correct them first.",
+                    set.id.0,
+                    time.count_seconds_since(self.time)
+                ))
+            })?;
+        }
+        Ok(())
+    }
+}

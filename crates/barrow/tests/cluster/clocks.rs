@@ -1,0 +1,103 @@
+//! Wrong wall clocks cost only time. The nodes run under libfaketime.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use barrow_client::{Client, Method, Request};
+use barrow_testkit::{Cluster, wait_until};
+
+use crate::{BUCKET, configure_cluster, start_cluster_with};
+
+const NODE_COUNT: usize = 3;
+
+async fn start_cluster_with_clocks() -> Result<(Cluster, Client)> {
+    let builder = configure_cluster().with_nodes(NODE_COUNT).with_disks_per_node(4);
+    let builder = builder.with_setting("garbage.sweep_interval", "1s");
+    let (mut cluster, client) = start_cluster_with(builder).await?;
+    cluster.kill_nodes(0..NODE_COUNT).await?;
+    for index in 0..NODE_COUNT {
+        let path = cluster.get_directory().join(format!("clock{index}"));
+        fs::write(&path, "+0")?;
+        let prefix = [
+            "env",
+            "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1",
+            "FAKETIME_CACHE_DURATION=1",
+            &format!("FAKETIME_TIMESTAMP_FILE={}", path.display()),
+        ];
+        cluster.nodes[index].command.splice(..0, prefix.map(str::to_owned));
+    }
+    cluster.start_nodes(0..NODE_COUNT).await?;
+    cluster.wait_until_healthy().await?;
+    Ok((cluster, client))
+}
+
+/// `offset` has a sign and a unit, as in `+2h`.
+fn set_clock_offset(cluster: &Cluster, index: usize, offset: &str) -> Result<()> {
+    let path = cluster.get_directory().join(format!("clock{index}"));
+    fs::write(path.with_extension("new"), offset)?;
+    Ok(fs::rename(path.with_extension("new"), path)?)
+}
+
+async fn wait_for_status_text(cluster: &Cluster, text: &str) -> Result<()> {
+    wait_until(&format!("status says {text:?}"), || async {
+        let output = cluster.try_command(&["admin", "status"]).await?;
+        Ok(String::from_utf8(output.stdout)?.contains(text))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn node_with_a_wrong_clock_serves_valid_requests_and_leaves_the_rotation() -> Result<()> {
+    let (cluster, _) = start_cluster_with_clocks().await?;
+    let client = cluster.create_node_client(1);
+    let is_in_rotation =
+        || async { Ok(client.send(&Request::new(Method::GET, "/_barrow/health")).await.is_ok()) };
+    for (offset, direction) in [("+2h", "ahead of"), ("-400d", "behind")] {
+        set_clock_offset(&cluster, 1, offset)?;
+        wait_for_status_text(&cluster, &format!("{direction} those of its peers")).await?;
+        wait_for_status_text(&cluster, "node1: clock differs").await?;
+        client.put_object(BUCKET, "master", offset).await?;
+        assert_eq!(client.get_object(BUCKET, "master").await?, offset);
+        assert!(!is_in_rotation().await?);
+        set_clock_offset(&cluster, 1, "+0")?;
+        wait_until("the node returns to the rotation", is_in_rotation).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn jump_of_most_clocks_ends_no_retention_even_across_a_restart() -> Result<()> {
+    let (cluster, _) = start_cluster_with_clocks().await?;
+    let client = cluster.create_node_client(0).with_options(|options| options.max_attempts = 3)?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let lock = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+                <DefaultRetention><Mode>COMPLIANCE</Mode><Days>90</Days></DefaultRetention>\
+                </Rule></ObjectLockConfiguration>";
+    client.configure_bucket(BUCKET, "object-lock", lock).await?;
+    let mut versions = vec![client.put_version(BUCKET, "master", "before the jumps").await?];
+
+    for (offset, direction) in [("-1y", "ahead of"), ("+1y", "behind")] {
+        cluster.kill_nodes(0..NODE_COUNT).await?;
+        (1..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, offset))?;
+        cluster.start_nodes(0..NODE_COUNT).await?;
+        cluster.wait_until_healthy().await?;
+        wait_for_status_text(&cluster, &format!("{direction} those of its peers")).await?;
+        versions.push(client.put_version(BUCKET, "master", offset).await?);
+        for version in &versions {
+            let error = client.delete_version(BUCKET, "master", version).await.unwrap_err();
+            assert!(error.to_string().contains("lock protects"), "{error}");
+        }
+    }
+    wait_for_status_text(&cluster, "wall clocks: unconfirmed").await?;
+
+    let confirm_clock = async |offset| {
+        let time = humantime::format_rfc3339(SystemTime::now() + offset).to_string();
+        cluster.run_command(&["admin", "confirm-clock", &time]).await
+    };
+    let error = confirm_clock(Duration::ZERO).await.unwrap_err();
+    assert!(error.to_string().contains("differ from the given time"), "{error}");
+    confirm_clock(Duration::from_hours(365 * 24)).await?;
+    Ok(client.delete_version(BUCKET, "master", &versions[0]).await?)
+}

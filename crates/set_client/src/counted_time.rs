@@ -1,0 +1,130 @@
+//! The counted time of a set, which protects retention and expiry even if every wall clock jumps.
+//!
+//! It starts at the time of the wall clocks. Each node advances it by its monotonic clock, and the
+//! members store it in a register. It therefore misses the time in which the whole set was down, and
+//! regains that slowly, or at once if an operator confirms the wall clocks.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{CLOCK_REGISTER, ClockRecord};
+use barrow_types::{TimeBounds, Timestamp, mark_rare_branch};
+use tokio::time::Instant;
+
+use crate::client::SetClient;
+
+/// The wall clocks are trusted while they are this close to the counted time.
+const TOLERANCE: Duration = Duration::from_mins(5);
+/// A node that reads the register for the first time starts behind by up to this much.
+pub const CLOCK_STORE_INTERVAL: Duration = Duration::from_mins(1);
+/// While the counted time is behind the wall clocks, it runs faster by 1 part in this many.
+const SLEW_DIVISOR: u32 = 1000;
+
+/// A value of the register, and an instant at which it had been written.
+#[derive(Clone, Copy)]
+pub(crate) struct CountedTime {
+    record: ClockRecord,
+    received_at: Instant,
+}
+
+impl CountedTime {
+    fn extrapolate_record(&self) -> ClockRecord {
+        ClockRecord {
+            time: self.record.time.add_duration(self.received_at.elapsed()),
+            ..self.record
+        }
+    }
+}
+
+impl SetClient {
+    /// Returns the time of the wall clocks, widened to the counted time if they contradict it.
+    pub async fn read_time_bounds(&self) -> Result<TimeBounds, StoreError> {
+        let wall_time = self.read_clock().await?;
+        let is_close = |record: &ClockRecord| record.time.get_distance(wall_time) <= TOLERANCE;
+        if is_close(&self.get_counted_time()) {
+            return Ok(wall_time.into());
+        }
+        let mut counted = self.merge_counted_time(self.read_register(CLOCK_REGISTER).await?);
+        if counted.generation == 0 {
+            counted = self.advance_counted_time(wall_time).await?;
+        }
+        if is_close(&counted) {
+            return Ok(wall_time.into());
+        }
+        mark_rare_branch!("the wall clocks contradict the counted time");
+        Ok(TimeBounds::new(wall_time, counted.time))
+    }
+
+    /// Stores the counted time, unless another node has just done so.
+    pub async fn store_counted_time(&self) -> Result<(), StoreError> {
+        let stored: ClockRecord = self.read_register(CLOCK_REGISTER).await?;
+        let wall_time = self.read_clock().await?;
+        let mut counted = self.merge_counted_time(stored);
+        if stored.generation == 0
+            || counted.time.duration_since(stored.time) >= CLOCK_STORE_INTERVAL / 2
+        {
+            counted = self.advance_counted_time(wall_time).await?;
+        }
+        self.clock.lock().uncounted_seconds = Some(wall_time.count_seconds_since(counted.time));
+        Ok(())
+    }
+
+    /// Returns how far the wall clocks were ahead at the last [`Self::store_counted_time`].
+    pub fn get_uncounted_seconds(&self) -> Option<i64> {
+        self.clock.lock().uncounted_seconds
+    }
+
+    /// Sets the counted time to that of the wall clocks, unless those differ from `confirmed_time`.
+    /// Returns their time in that case.
+    pub async fn confirm_clock(
+        &self,
+        confirmed_time: Timestamp,
+    ) -> Result<Result<(), Timestamp>, StoreError> {
+        let time = self.read_clock().await?;
+        if time.get_distance(confirmed_time) > TOLERANCE {
+            return Ok(Err(time));
+        }
+        let restart =
+            |counted: ClockRecord, _| ClockRecord { generation: counted.generation + 1, time };
+        self.change_counted_time(restart).await.map(|_| Ok(()))
+    }
+
+    async fn advance_counted_time(&self, wall_time: Timestamp) -> Result<ClockRecord, StoreError> {
+        self.change_counted_time(|counted, stored_time| {
+            if counted.generation == 0 {
+                return ClockRecord { generation: 1, time: wall_time };
+            }
+            let slew = counted.time.duration_since(stored_time) / SLEW_DIVISOR;
+            let time = counted.time.add_duration(slew.min(wall_time.duration_since(counted.time)));
+            ClockRecord { time, ..counted }
+        })
+        .await
+    }
+
+    /// `change` gets the counted time, and the time in the register.
+    async fn change_counted_time(
+        &self,
+        change: impl Fn(ClockRecord, Timestamp) -> ClockRecord + Send + Sync,
+    ) -> Result<ClockRecord, StoreError> {
+        let store = |stored: &mut ClockRecord| {
+            *stored = change(self.get_counted_time().max(*stored), stored.time);
+            Ok(*stored)
+        };
+        Ok(self.merge_counted_time(self.change_register(CLOCK_REGISTER, store).await?))
+    }
+
+    /// Returns generation 0 until this node has read a stored time.
+    fn get_counted_time(&self) -> ClockRecord {
+        self.clock.lock().counted.map(|it| it.extrapolate_record()).unwrap_or_default()
+    }
+
+    /// Continues from `record` if that is later than this node's count, and returns the count.
+    fn merge_counted_time(&self, record: ClockRecord) -> ClockRecord {
+        let counted = &mut self.clock.lock().counted;
+        let current = counted.map(|it| it.extrapolate_record()).unwrap_or_default();
+        if record > current {
+            *counted = Some(CountedTime { record, received_at: Instant::now() });
+        }
+        current.max(record)
+    }
+}
