@@ -143,3 +143,13 @@ def test_missing_feature_can_be_read_and_disabled_but_not_enabled(s3, bucket):
         response = getattr(s3, f"get_bucket_{name}")(Bucket=bucket)
         del response["ResponseMetadata"]
         assert response == disabled
+
+
+def test_lifecycle_reports_the_default_transition_size(s3, bucket):
+    rules = {"Rules": [{"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 1}}]}
+    arguments = {"Bucket": bucket, "LifecycleConfiguration": rules}
+    field = "TransitionDefaultMinimumObjectSize"
+    assert s3.put_bucket_lifecycle_configuration(**arguments)[field] == "all_storage_classes_128K"
+    assert s3.get_bucket_lifecycle_configuration(Bucket=bucket)[field] == "all_storage_classes_128K"
+    arguments[field] = "varies_by_storage_class"
+    assert get_error_code(s3.put_bucket_lifecycle_configuration, **arguments) == "NotImplemented"

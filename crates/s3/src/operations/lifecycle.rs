@@ -6,19 +6,22 @@ use barrow_protocol::records::{BucketSettings, Expiration, LifecycleRule};
 use http::StatusCode;
 
 use super::settings::change_settings;
-use crate::error::{ErrorCode, Result};
+use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::document::{Element, Field, parse_document};
 use crate::protocol::target::check_key_length;
 use crate::protocol::time::{format_iso_date, parse_deadline};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
-use crate::response::{Response, respond_with_status, respond_with_xml};
+use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
 
 /// Every write reads its bucket's settings, so they must stay small.
 const MAX_RULE_COUNT: usize = 100;
 const MAX_ID_LENGTH: usize = 255;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+/// Terraform waits until a response has the value that it has requested.
+const TRANSITION_SIZE_HEADER: &str = "x-amz-transition-default-minimum-object-size";
+const DEFAULT_TRANSITION_SIZE: &str = "all_storage_classes_128K";
 
 pub async fn get_lifecycle(request: &Request) -> Result<Response> {
     let rules = request.get_bucket_settings().await?.lifecycle;
@@ -28,13 +31,23 @@ pub async fn get_lifecycle(request: &Request) -> Result<Response> {
     }
     let mut xml = XmlWriter::new("LifecycleConfiguration");
     rules.iter().for_each(|rule| xml.add_parent("Rule", |xml| add_rule_elements(xml, rule)));
-    Ok(respond_with_xml(xml))
+    Ok(add_transition_size(respond_with_xml(xml)))
 }
 
 pub async fn put_lifecycle(request: &Request, payload: Payload) -> Result<Response> {
+    if let Some(size) = request.get_header(TRANSITION_SIZE_HEADER)?
+        && !size.eq_ignore_ascii_case(DEFAULT_TRANSITION_SIZE)
+    {
+        return Err(S3Error::from_unsupported(format!("{TRANSITION_SIZE_HEADER} {size:?}")));
+    }
     let document = payload.read_document(request).await?;
     store_rules(request, &document, parse_rules(&document)?).await?;
-    Ok(Response::default())
+    Ok(add_transition_size(Response::default()))
+}
+
+fn add_transition_size(mut response: Response) -> Response {
+    response.set_header(TRANSITION_SIZE_HEADER, DEFAULT_TRANSITION_SIZE);
+    response
 }
 
 pub async fn delete_lifecycle(request: &Request) -> Result<Response> {
