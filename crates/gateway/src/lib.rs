@@ -18,6 +18,7 @@ mod locate;
 mod located_key;
 mod manifests;
 mod objects;
+mod outages;
 mod permits;
 mod placing;
 mod policy;

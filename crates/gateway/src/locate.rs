@@ -9,25 +9,28 @@
 //! - If the home fails or is silent for 1 s, a reader asks the other sets, in rounds of growing
 //!   size. Any 8 holders serve an object, with everything else gone. If no set claims the key, the
 //!   answer is 503.
-//! - A cached owner that no longer owns the key sends the gateway to the home, never to 404.
+//! - A cached owner that no longer owns the key sends the gateway to the home, never to 404 or
+//!   to a refusal.
 //! - A listing may see a key on two sets. Each row was current when it was scanned, so it returns
 //!   either.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Forward, Handover, KeyRecord, Ownership, Transfer};
-use barrow_set_client::{Cluster, SetClient};
+use barrow_set_client::{Cluster, Retry, SetClient};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
 use tokio::time::timeout;
 
-use crate::located_key::{LocatedKey, repeat_until_outcome_known};
+use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey, repeat_until_outcome_known};
 use crate::state::Gateway;
 
 /// A set that has not answered a read after this long counts as silent, and others are asked too.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Each step after the third has lost a race against another request.
-const MAX_CHANGE_STEPS: usize = 16;
+/// Each further step has lost a race against another request.
+const UNCONTENDED_STEP_COUNT: u32 = 4;
 
 /// The record that a change tries next.
 #[derive(Clone)]
@@ -38,6 +41,13 @@ pub(crate) enum Route {
     Forward(Handover),
 }
 
+impl Route {
+    /// Returns the route that starts at the probable owner `key`.
+    pub fn from_owner(key: LocatedKey) -> Self {
+        if key.is_home() { Self::Home } else { Self::Cached(key) }
+    }
+}
+
 impl Gateway {
     /// Returns the set that owns `key`, and its record. Needs only 8 disks of that set, unless the
     /// key is between two owners. Then the record is empty and is not the owner's.
@@ -45,11 +55,8 @@ impl Gateway {
     /// An empty key may change owner at any time, so add to it only with [`Self::change_key`].
     pub async fn locate_key(&self, key: &ObjectKey) -> Result<(LocatedKey, KeyRecord), StoreError> {
         let home = self.locate_home(key);
-        if let Some(cached) = self.find_cached_owner(&home) {
-            match timeout(SILENCE_TIMEOUT, cached.read_record()).await {
-                Ok(Ok(record)) if cached.is_owner(&record) => return Ok((cached, record)),
-                _ => self.forget_owner(&home),
-            }
+        if let Some(cached) = self.read_cached_owner(&home).await {
+            return Ok(cached);
         }
         let read_claim = |set: SetClient| {
             let key = home.with_set(set);
@@ -68,6 +75,19 @@ impl Gateway {
         }
         self.cache_owner(&key);
         Ok((key, record))
+    }
+
+    /// Returns the cached owner and its record, or evicts an entry that its set does not confirm.
+    pub(crate) async fn read_cached_owner(
+        &self,
+        home: &LocatedKey,
+    ) -> Option<(LocatedKey, KeyRecord)> {
+        let cached = self.find_cached_owner(home)?;
+        match timeout(SILENCE_TIMEOUT, cached.read_record()).await {
+            Ok(Ok(record)) if cached.is_owner(&record) => return Some((cached, record)),
+            _ => self.forget_owner(home),
+        }
+        None
     }
 
     /// Returns the set that issued the upload `id`. It has the upload for as long as that exists.
@@ -89,7 +109,10 @@ impl Gateway {
         let home = self.locate_home(key);
         let owner = match upload {
             Some(id) => id.get_set().and_then(|set| self.find_key_on_set(&home, set)),
-            None => self.find_cached_owner(&home),
+            // A request must not wait for a failed set that the key may have left.
+            None => {
+                self.find_cached_owner(&home).filter(|key| key.set.check_known_quorum().is_ok())
+            }
         };
         owner.unwrap_or(home)
     }
@@ -121,7 +144,9 @@ impl Gateway {
         mut route: Route,
         change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
     ) -> Result<(LocatedKey, T), StoreError> {
-        for _ in 0..MAX_CHANGE_STEPS {
+        let mut retry = Retry::new(&self.environment, "finding the key's set", CONTENTION_TIMEOUT)
+            .with_min_attempts(UNCONTENDED_STEP_COUNT);
+        loop {
             route = match route {
                 Route::Home => {
                     let change_unless_forwarded = |record: &mut KeyRecord| {
@@ -133,14 +158,19 @@ impl Gateway {
                     }
                 }
                 Route::Cached(key) => {
-                    let change_if_owner =
-                        |record: &mut KeyRecord| key.is_owner(record).then(|| change(record));
+                    let has_run_change = AtomicBool::new(false);
+                    let change_if_owner = |record: &mut KeyRecord| {
+                        has_run_change.fetch_or(key.is_owner(record), Relaxed);
+                        key.is_owner(record).then(|| change(record))
+                    };
                     let outcome = key.change_record(change_if_owner).await;
                     if let Ok(Some(result)) = outcome {
                         return Ok((key, result));
                     }
                     self.forget_owner(home);
-                    if let Err(error @ StoreError::OutcomeUnknown) = outcome {
+                    if let Err(error @ StoreError::OutcomeUnknown) = outcome
+                        && has_run_change.into_inner()
+                    {
                         return Err(error);
                     }
                     Route::Home
@@ -167,8 +197,8 @@ impl Gateway {
                     }
                 }
             };
+            retry.wait_for_next_attempt(StoreError::Contended).await?;
         }
-        Err(StoreError::Contended)
     }
 
     pub(crate) fn locate_home(&self, key: &ObjectKey) -> LocatedKey {
@@ -201,7 +231,7 @@ impl Gateway {
         }
     }
 
-    fn forget_owner(&self, key: &LocatedKey) {
+    pub(crate) fn forget_owner(&self, key: &LocatedKey) {
         self.owners.0.lock().pop(&key.register);
     }
 }

@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use barrow_admission::{Admission, Permit, Refusal};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, SetClient};
-use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId, WRITE_QUORUM};
+use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId};
 
 use crate::state::Gateway;
 
@@ -114,7 +114,7 @@ impl Gateway {
                     }
                 }
             };
-            match result {
+            match self.verify_storage_full(result, source.get_declared_length()).await {
                 Err(error) if error.is_transient() && !source.has_started() => cause = Some(error),
                 result => return Ok(result?),
             }
@@ -146,11 +146,10 @@ fn explain_refusal(
     last_error: Option<StoreError>,
     set: &SetClient,
 ) -> WriteError {
-    let usable_count = (!set.get_health().failed).len();
-    let outage =
-        (usable_count < WRITE_QUORUM).then(|| StoreError::from_write_quorum(set.id, usable_count));
     WriteError::Refused {
         refusal,
-        cause: last_error.or(outage).filter(|_| refusal == Refusal::Timeout),
+        cause: last_error
+            .or(set.check_known_quorum().err())
+            .filter(|_| refusal == Refusal::Timeout),
     }
 }

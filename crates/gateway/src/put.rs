@@ -34,6 +34,8 @@ impl Gateway {
         request: PutRequest,
         body: BodyRequest<'_>,
     ) -> Result<PublishedObject, WriteError> {
+        // A stale entry would make the request wait in the queue of the wrong set.
+        Box::pin(self.read_cached_owner(&self.locate_home(&request.key))).await;
         let put = Put::new(self, request);
         self.write_with_permit(put.key.set.clone(), None, body, put).await
     }

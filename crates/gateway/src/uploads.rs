@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{CompletionEpoch, MultipartSettings, Upload, UploadKind};
+use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
 use barrow_set_client::{Body, PartRequest};
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, Timestamp,
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::located_key::LocatedKey;
 use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
+use crate::placing::SpaceRequirement;
 use crate::requests::UploadParts;
 use crate::state::Gateway;
 
@@ -72,26 +73,41 @@ impl BodyWrite for PartWrite<'_> {
 }
 
 impl Gateway {
+    /// Waits until `deadline` for any set that the upload needs.
     pub async fn create_upload(
         &self,
         key: &ObjectKey,
         attributes: ObjectAttributes,
         checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
         creator: &str,
+        deadline: Instant,
     ) -> Result<UploadId, StoreError> {
-        let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
-        let created = self.locate_home(key).set.read_clock().await?;
-        let creator = Some(creator.into());
+        let read_settings = || async {
+            let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
+            let created = self.locate_home(key).set.read_clock().await?;
+            let (attributes, creator) = (attributes.clone(), Some(creator.into()));
+            Ok(MultipartSettings { bucket_generation, attributes, checksum, creator, created })
+        };
         let settings =
-            MultipartSettings { bucket_generation, attributes, checksum, creator, created };
-        let nonce = UploadId::build_nonce(created, self.environment.generate_u64());
-        let creation = self.place_and_change_key(key, 0, |record| {
+            self.retry_during_outage("reading the bucket", deadline, read_settings).await?;
+        let nonce = UploadId::build_nonce(settings.created, self.environment.generate_u64());
+        let add_upload = |record: &mut KeyRecord| {
             if let Some(upload) = record.find_upload_by_nonce(nonce) {
                 return Ok(upload.id);
             }
-            record.create_upload(key, nonce, created, UploadKind::Multipart(settings.clone()))
-        });
-        Ok(creation.await?.1?)
+            record.create_upload(
+                key,
+                nonce,
+                settings.created,
+                UploadKind::Multipart(settings.clone()),
+            )
+        };
+        let create = || async {
+            let space = SpaceRequirement { bytes: 0, waits_for_space: Instant::now() < deadline };
+            let result = self.place_and_change_key(key, space, add_upload).await;
+            Ok(self.verify_storage_full(result, 0).await?.1?)
+        };
+        self.retry_during_outage("creating the upload", deadline, create).await
     }
 
     /// Stores one part. Success means that every later Complete sees this attempt or a newer one.

@@ -30,6 +30,7 @@ impl Node {
         let environment = &self.cluster.environment;
         environment.spawn_task(watch_map(self.clone()));
         environment.spawn_task(self.gateway.clone().run_record_replicator());
+        environment.spawn_task(self.gateway.clone().run_key_returns());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));
         environment.spawn_task(survey_peer_clocks(self.clone()));
         environment.spawn_task(store_counted_times(self.clone()));

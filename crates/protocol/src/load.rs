@@ -2,9 +2,15 @@
 
 use std::time::Duration;
 
-use barrow_types::MemberIndex;
+use barrow_types::{MemberIndex, WRITE_QUORUM};
 
 use crate::messages::UploadCounts;
+
+/// New keys leave this fraction of a set free while another set has space. A key that has an object
+/// cannot move, so its next version needs that *headroom*.
+pub const HEADROOM_FRACTION: f64 = 0.05;
+/// A set with this fraction free has space for the keys that would use another set's headroom.
+pub const SURPLUS_FRACTION: f64 = 2.0 * HEADROOM_FRACTION;
 
 /// Sizes and rates count the bytes of objects, of which each disk stores an eighth.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,6 +33,10 @@ pub struct SetLoad {
 }
 
 impl SetLoad {
+    pub fn has_write_quorum(&self) -> bool {
+        self.writable_disk_count >= WRITE_QUORUM
+    }
+
     pub fn is_full(&self) -> bool {
         self.free_bytes == 0 && self.capacity_bytes > 0
     }

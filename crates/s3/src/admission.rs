@@ -5,8 +5,9 @@ use std::time::Duration;
 use barrow_admission::{Admission, Download, Pool, PoolPermit, Refusal, Requester};
 use barrow_config::S3Config;
 use barrow_gateway::{BodyRequest, BodySource};
+use barrow_protocol::StoreError;
 use barrow_types::{SetId, UploadId};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::Instant;
 
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::Operation;
@@ -16,7 +17,6 @@ use crate::request::Request;
 
 /// Below the 6 s after which the Rust SDK abandons a body that is not being read.
 const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
-const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Request {
     /// Returns `None` for the operations that write a body, whose permit the gateway takes.
@@ -30,13 +30,15 @@ impl Request {
             _ => &pools.metadata,
         };
         let permit = self.enter_pool(pool, self.get_set()).await?;
-        if matches!(
-            operation,
-            CreateMultipartUpload | CompleteMultipartUpload | AbortMultipartUpload
-        ) {
-            self.run_unless_isolated(self.wait_for_write_quorum(self.arrival)).await??;
+        let deadline = self.get_outage_deadline(self.arrival);
+        match operation {
+            CreateMultipartUpload => self.wait_for_revocations(deadline).await?,
+            CompleteMultipartUpload | AbortMultipartUpload => {
+                self.wait_for_read(deadline, || self.check_upload_quorum()).await?;
+                self.wait_for_revocations(deadline).await?;
+            }
+            _ => self.check_revocations().await?,
         }
-        self.check_revocations().await?;
         Ok(Some(permit))
     }
 
@@ -54,31 +56,46 @@ impl Request {
         Ok(permit)
     }
 
-    /// A prompt error would let a gap of seconds use up a client's attempts, and fail its upload.
-    async fn wait_for_write_quorum(&self, start: Instant) -> Result<()> {
-        let timeout = SHORT_QUEUE_TIMEOUT.min(self.service.pools.bodies.get_queue_timeout());
-        let set = self.guess_set();
-        // The first check is no wait, so it may outlast a very short timeout.
-        let Err(mut error) = set.check_write_quorum().await else { return Ok(()) };
-        let check_again = async {
-            loop {
-                sleep(QUORUM_POLL_INTERVAL).await;
-                let Err(next_error) = set.check_write_quorum().await else { break };
-                error = next_error;
-            }
-        };
-        let result = timeout_at(start + timeout, check_again).await;
-        result.map_err(|_| S3Error::from_queue_timeout(error))
+    /// Returns until when a Create, Complete or Abort that waits for a set from `start` does so.
+    pub fn get_outage_deadline(&self, start: Instant) -> Instant {
+        start + SHORT_QUEUE_TIMEOUT.min(self.service.pools.bodies.get_queue_timeout())
     }
 
-    /// Returns whether the key's set lacked a write quorum, and has regained it within the timeout.
+    /// Repeats `read` while its set is down, and refuses the request at `deadline`.
+    pub async fn wait_for_read<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        deadline: Instant,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let reading = Box::pin(self.get_gateway().retry_during_outage("a read", deadline, read));
+        self.run_unless_isolated(reading).await?.map_err(S3Error::from_failed_wait)
+    }
+
+    /// Like [`Self::check_revocations`], but waits until `deadline` for a set that can answer.
+    pub async fn wait_for_revocations(&self, deadline: Instant) -> Result<()> {
+        self.wait_for_read(deadline, || self.refresh_revocations()).await?;
+        self.check_known_revocations()
+    }
+
+    /// Fails if the set of the request's upload lacks a write quorum. An invalid id is left to the
+    /// operation.
+    async fn check_upload_quorum(&self) -> Result<(), StoreError> {
+        let Ok(id) = self.get_upload_id() else { return Ok(()) };
+        match self.get_gateway().locate_upload(&self.target, id).await {
+            Ok(key) => key.set.check_write_quorum().await,
+            Err(error) if error.is_transient() => Err(error),
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// Returns whether the upload's set lacked a write quorum, and has regained it in time.
     pub async fn wait_for_outage_end(&self) -> bool {
-        let wait = async {
-            let Err(error) = self.guess_set().check_write_quorum().await else { return false };
-            tracing::warn!(%error, "a request waits for its set to regain a quorum");
-            self.wait_for_write_quorum(Instant::now()).await.is_ok()
+        let Ok(Err(error)) = self.run_unless_isolated(self.check_upload_quorum()).await else {
+            return false;
         };
-        self.run_unless_isolated(wait).await.unwrap_or(false)
+        tracing::warn!(%error, "a request waits for its set to regain a quorum");
+        let deadline = self.get_outage_deadline(Instant::now());
+        self.wait_for_read(deadline, || self.check_upload_quorum()).await.is_ok()
     }
 
     /// Waits until the key's set can serve a GetObject of `size` bytes without delaying others.
@@ -115,7 +132,7 @@ impl Request {
     }
 
     /// Runs `future`, but cancels it if this is a first attempt and the node becomes isolated.
-    pub async fn run_unless_isolated<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+    async fn run_unless_isolated<T>(&self, future: impl Future<Output = T>) -> Result<T> {
         tokio::select! {
             biased;
             output = future => Ok(output),

@@ -66,7 +66,7 @@ impl From<StoreError> for S3Error {
 impl From<WriteError> for S3Error {
     fn from(error: WriteError) -> Self {
         match error {
-            WriteError::Refused { cause: Some(cause), .. } => Self::from_queue_timeout(cause),
+            WriteError::Refused { cause: Some(cause), .. } => Self::from_failed_wait(cause),
             WriteError::Refused { refusal, .. } => refusal.into(),
             WriteError::Failed(error) => error.into(),
         }
@@ -74,9 +74,9 @@ impl From<WriteError> for S3Error {
 }
 
 impl S3Error {
-    /// Returns the refusal of a request that has waited until its timeout for `cause` to end.
-    pub(crate) fn from_queue_timeout(cause: StoreError) -> Self {
-        Self { code: SlowDown, ..cause.into() }
+    /// Returns the error of a request that waits out a transient `cause`. Its timeout is a refusal.
+    pub(crate) fn from_failed_wait(cause: StoreError) -> Self {
+        if cause.is_transient() { Self { code: SlowDown, ..cause.into() } } else { cause.into() }
     }
 }
 

@@ -15,6 +15,7 @@
 //!    body as the store pulls it.
 //!
 //! `cors` answers preflights, and adds its headers to the responses that a browser receives.
+//! `deadlines` limits the retries of a request.
 //! `state` holds what all requests share.
 //! `audit` collects what a request did, and emits its line of the audit log.
 //! `withdrawal` fails the health check of a node that is far slower than its peers.
@@ -27,6 +28,7 @@ mod authentication;
 mod causes;
 mod connection;
 mod cors;
+mod deadlines;
 mod error;
 mod http_server;
 mod isolation;

@@ -44,7 +44,7 @@ pub use health::{SetHealth, compute_median};
 pub use peer_clocks::PeerClocks;
 pub use read::ObjectStream;
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
-pub use retry::{Retry, run_with_deadline};
+pub use retry::{Retry, extend_deadline, inherit_deadline, run_with_deadline};
 pub use workers::{Worker, Workers};
 pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};
 pub use write::request::PartRequest;

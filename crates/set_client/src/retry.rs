@@ -12,10 +12,12 @@
 //!
 //! A deadline only keeps a further attempt from starting. It never cancels one.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_runtime::Environment;
+use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
 
 /// The limit of the random delay before the second retry. The first one starts at once.
@@ -23,17 +25,30 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
 tokio::task_local! {
-    static REQUEST_DEADLINE: Instant;
+    static REQUEST_DEADLINE: Cell<Instant>;
 }
 
 /// Runs `request` so that no [`Retry`] in it continues after `deadline`, however they are nested.
-/// A spawned task does not inherit the deadline.
+/// A spawned task gets the deadline only through [`inherit_deadline`].
 pub async fn run_with_deadline<T>(deadline: Instant, request: impl Future<Output = T>) -> T {
-    REQUEST_DEADLINE.scope(limit_to_request_deadline(deadline), request).await
+    REQUEST_DEADLINE.scope(limit_to_request_deadline(deadline).into(), request).await
+}
+
+/// Returns `work` with the caller's deadline, for another task or a response body to run.
+pub fn inherit_deadline<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    match REQUEST_DEADLINE.try_with(Cell::clone) {
+        Ok(deadline) => REQUEST_DEADLINE.scope(deadline, work).left_future(),
+        Err(_) => work.right_future(),
+    }
+}
+
+/// Leaves the request at least `timeout` from now, after a step whose duration its client chooses.
+pub fn extend_deadline(timeout: Duration) {
+    _ = REQUEST_DEADLINE.try_with(|it| it.set(it.get().max(Instant::now() + timeout)));
 }
 
 fn limit_to_request_deadline(deadline: Instant) -> Instant {
-    REQUEST_DEADLINE.try_with(|outer| deadline.min(*outer)).unwrap_or(deadline)
+    REQUEST_DEADLINE.try_with(|outer| deadline.min(outer.get())).unwrap_or(deadline)
 }
 
 /// The state of one retry loop.
@@ -43,6 +58,7 @@ pub struct Retry {
     started_at: Instant,
     deadline: Instant,
     attempt_count: u32,
+    min_attempt_count: u32,
     backoff: Duration,
 }
 
@@ -57,8 +73,14 @@ impl Retry {
             started_at,
             deadline: limit_to_request_deadline(started_at + timeout),
             attempt_count: 0,
+            min_attempt_count: 1,
             backoff: Duration::ZERO,
         }
+    }
+
+    /// Permits `count` attempts whatever the time, for a loop whose attempts can outlast a timeout.
+    pub fn with_min_attempts(self, count: u32) -> Self {
+        Self { min_attempt_count: count, ..self }
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -68,9 +90,20 @@ impl Retry {
     /// Records that an attempt has failed with `cause`, and waits until the next one may start.
     /// After the deadline it returns `cause`, or [`StoreError::RetryTimeout`] for mere contention.
     pub async fn wait_for_next_attempt(&mut self, cause: StoreError) -> Result<(), StoreError> {
+        let delay = self.environment.generate_jitter(self.backoff);
+        self.backoff = (2 * self.backoff).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
+        self.wait_for_delay(delay, cause).await
+    }
+
+    /// Like [`Self::wait_for_next_attempt`], for a loop that computes its own `delay`.
+    pub async fn wait_for_delay(
+        &mut self,
+        delay: Duration,
+        cause: StoreError,
+    ) -> Result<(), StoreError> {
         self.attempt_count += 1;
         let now = Instant::now();
-        if now >= self.deadline {
+        if now >= self.deadline && self.attempt_count >= self.min_attempt_count {
             return Err(match cause {
                 StoreError::Contended => StoreError::RetryTimeout {
                     operation: self.operation.to_owned(),
@@ -80,11 +113,9 @@ impl Retry {
                 cause => cause,
             });
         }
-        if !self.backoff.is_zero() {
-            let delay = self.environment.generate_jitter(self.backoff);
+        if !delay.is_zero() {
             sleep_until(self.deadline.min(now + delay)).await;
         }
-        self.backoff = (2 * self.backoff).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
         Ok(())
     }
 }
@@ -109,6 +140,26 @@ mod tests {
         let (start, cause) = (Instant::now(), StoreError::from_write_quorum(SetId(3), 8));
         assert_eq!(fail_repeatedly(cause.clone(), Duration::from_secs(10)).await, cause);
         assert_eq!(start.elapsed().as_secs(), 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spawned_task_inherits_an_extended_deadline() {
+        let start = Instant::now();
+        let request = async {
+            extend_deadline(Duration::from_secs(3));
+            let task = fail_repeatedly(StoreError::Contended, Duration::from_secs(10));
+            tokio::spawn(inherit_deadline(task)).await.unwrap();
+        };
+        run_with_deadline(start, request).await;
+        assert_eq!(start.elapsed().as_secs(), 3);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn minimum_attempts_outlast_the_deadline() {
+        let mut retry =
+            Retry::new(&Environment::from_system(), "testing", Duration::ZERO).with_min_attempts(2);
+        assert!(retry.wait_for_next_attempt(StoreError::Contended).await.is_ok());
+        assert!(retry.wait_for_next_attempt(StoreError::Contended).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,13 +1,16 @@
 //! The choice of a master's set, and keys whose owner is not their home.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Request, Upload};
 use barrow_config::Config;
 use barrow_testkit::{Cluster, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
 use futures::future::try_join_all;
+use tokio::time::sleep;
 
-use crate::{BUCKET, KIB, configure_cluster, start_cluster_with};
+use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster_with};
 
 const PART_SIZE: u64 = 64 * KIB;
 
@@ -25,6 +28,10 @@ impl Site {
             start_cluster_with(builder.with_disks_per_node(disks_per_node)).await?;
         cluster.wait_until_healthy().await?;
         Ok(Self { config: Config::load_file(&cluster.config_path)?, cluster, client })
+    }
+
+    fn create_single_attempt_client(&self, node: usize) -> Result<Client> {
+        Ok(self.cluster.create_node_client(node).with_options(|it| it.max_attempts = 1)?)
     }
 
     fn get_home(&self, key: &str) -> u32 {
@@ -47,6 +54,21 @@ impl Site {
 
     fn list_disks(&self, set: u32) -> [String; 12] {
         self.config.map.get_members(SetId(set)).map(|disk| self.config.map.get_disk_name(disk))
+    }
+
+    /// Limits the disks of `set` to at most 32 MiB, and returns the free bytes of one.
+    async fn set_disk_capacity(&self, set: u32, capacity: u64) -> Result<u64> {
+        let fault = format!("--capacity {capacity}B");
+        try_join_all(self.list_disks(set).iter().map(|disk| self.cluster.set_fault(disk, &fault)))
+            .await?;
+        let read_load = async |field: &str| {
+            let status = self.cluster.get_status().await?;
+            anyhow::Ok(status["sets"][set as usize]["load"][field].as_u64().unwrap_or(0) / 8)
+        };
+        let has_capacity =
+            || async { Ok(read_load("capacity_bytes").await? == capacity - 2 * MIB) };
+        wait_until("the capacity applies", has_capacity).await?;
+        read_load("free_bytes").await
     }
 
     /// Creates an upload of the empty `key` on `owner`, by making the other sets busy.
@@ -255,17 +277,10 @@ async fn idle_cluster_places_masters_on_sets_with_twelve_live_disks() -> Result<
 #[tokio::test]
 async fn new_keys_leave_a_full_home() -> Result<()> {
     let site = Site::start(12, 2).await?;
-    for disk in site.list_disks(0) {
-        site.cluster.set_fault(&disk, "--capacity 32MiB").await?;
-    }
+    site.set_disk_capacity(0, 32 * MIB).await?;
     let content = Content::new(1, 4096 * KIB);
     // These are larger than the set.
     let keys: Vec<_> = site.list_keys("object", 0).take(80).collect();
-    wait_until("the capacity applies", || async {
-        let status = site.cluster.get_status().await?;
-        Ok(status["sets"][0]["load"]["capacity_bytes"] == 8 * 30 * 1024 * KIB)
-    })
-    .await?;
     for key in &keys {
         site.client.put_object(BUCKET, key, content).await?;
     }
@@ -275,5 +290,65 @@ async fn new_keys_leave_a_full_home() -> Result<()> {
     }
     let key = site.list_keys("master", 0).next().unwrap();
     assert_eq!(site.get_owner(&site.client.create_upload(BUCKET, &key).await?), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn new_keys_leave_headroom_and_wait_for_the_set_that_has_space() -> Result<()> {
+    let site = Site::start(24, 1).await?;
+    let client = site.create_single_attempt_client(site.list_nodes(0)[0])?;
+    let mut keys = site.list_keys("master", 0);
+    let existing_key = keys.next().unwrap();
+    client.put_object(BUCKET, &existing_key, Content::new(1, 8 * 20 * MIB)).await?;
+    site.cluster.wait_until_healthy().await?;
+    let free_bytes = site.set_disk_capacity(0, 32 * MIB).await?;
+    site.set_disk_capacity(0, 32 * MIB - free_bytes + 900 * KIB).await?;
+    // The reply refreshes the gateway's view of the home's space.
+    client.head_object(BUCKET, &existing_key).await?;
+    let new_key = keys.next().unwrap();
+    client.put_object(BUCKET, &new_key, create_content(1)).await?;
+    assert_eq!(site.cluster.inspect_object(BUCKET, &new_key).await?["set"], 1);
+
+    let stopped_nodes = site.list_nodes(1)[..4].to_vec();
+    site.cluster.kill_nodes(stopped_nodes.clone()).await?;
+    let end_outage = async {
+        sleep(Duration::from_secs(2)).await;
+        site.cluster.start_nodes(stopped_nodes).await
+    };
+    let create = async { Ok(client.create_upload(BUCKET, &keys.next().unwrap()).await?) };
+    assert_eq!(site.get_owner(&tokio::try_join!(create, end_outage)?.0), 1);
+    finish_upload(&client, &client.create_upload(BUCKET, &existing_key).await?, 2).await
+}
+
+#[tokio::test]
+async fn emptied_keys_do_not_need_their_former_owner() -> Result<()> {
+    let site = Site::start(24, 1).await?;
+    let nodes = site.list_nodes(0);
+    let (client, other_client) =
+        (site.create_single_attempt_client(nodes[0])?, site.cluster.create_node_client(nodes[1]));
+    let [aborted, deleted] = [0, 1].map(|index| site.list_keys("master", 0).nth(index).unwrap());
+    // Uploads on the home make set 1 the better choice.
+    for key in site.list_keys("stored", 0).take(4) {
+        client.put_object(BUCKET, &key, "content").await?;
+        client.upload_part(&client.create_upload(BUCKET, &key).await?, 1, "part").await?;
+    }
+    let uploads = [
+        client.create_upload(BUCKET, &aborted).await?,
+        client.create_upload(BUCKET, &deleted).await?,
+    ];
+    assert_eq!(uploads.each_ref().map(|upload| site.get_owner(upload)), [1, 1]);
+    finish_upload(&client, &uploads[1], 1).await?;
+    other_client.abort_upload(&uploads[0]).await?;
+    other_client.delete_object(BUCKET, &deleted).await?;
+    wait_until("both keys are on their home", || async {
+        let metrics = site.cluster.get_node_metrics(nodes[1]).await?;
+        Ok(metrics.sum_values("barrow_placement_returns_total") == 2.0)
+    })
+    .await?;
+
+    // The first gateway still has both keys in its cache of owners.
+    site.cluster.kill_nodes(site.list_nodes(1)[..4].to_vec()).await?;
+    finish_upload(&client, &client.create_upload(BUCKET, &aborted).await?, 2).await?;
+    client.put_object(BUCKET, &deleted, create_content(3)).await?;
     Ok(())
 }

@@ -121,8 +121,8 @@ async fn paused_attempt_cannot_outrank_its_retry() -> Result<()> {
     };
     let (paused_response, part) = tokio::join!(client.send_once(&paused), send_retry);
 
-    // The attempt learns that it was overtaken only from its commits.
-    assert_eq!(paused_response?.status, StatusCode::INTERNAL_SERVER_ERROR);
+    // The overtaken attempt is ordered before its retry.
+    assert_eq!(paused_response?.status, StatusCode::OK);
     client.complete_upload(&upload, &[part?]).await?;
     Ok(client.verify_object(BUCKET, "master", retry_content).await?)
 }

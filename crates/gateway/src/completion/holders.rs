@@ -3,11 +3,12 @@
 use std::future::ready;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use barrow_disk::IoClass;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
-use barrow_set_client::Rebuild;
+use barrow_set_client::{Rebuild, Retry};
 use barrow_types::{Manifest, MemberSet, UploadRef, WRITE_QUORUM};
 use futures::{StreamExt, stream};
 
@@ -15,14 +16,16 @@ use crate::located_key::LocatedKey;
 use crate::manifests::StoredManifest;
 
 /// A set has 3 members more than a write needs, and each failed round replaces at least one.
-const MAX_FAILED_ROUNDS: usize = 4;
+const MIN_FAILED_ROUNDS: u32 = 4;
+/// Further failed rounds are repeated for this long, in which a restarted disk can return.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct HolderSearch<'a> {
     key: &'a LocatedKey,
     upload: UploadRef,
     /// Members that failed in an earlier round.
     failed_members: MemberSet,
-    failed_round_count: usize,
+    retry: Retry,
 }
 
 /// The members that a round could not use, and the error to report if no later round succeeds.
@@ -30,7 +33,9 @@ struct RoundFailure(MemberSet, StoreError);
 
 impl<'a> HolderSearch<'a> {
     pub fn new(key: &'a LocatedKey, upload: UploadRef) -> Self {
-        Self { key, upload, failed_members: MemberSet::EMPTY, failed_round_count: 0 }
+        let retry = Retry::new(&key.set.environment, "finding 9 holders", SEARCH_TIMEOUT)
+            .with_min_attempts(MIN_FAILED_ROUNDS);
+        Self { key, upload, failed_members: MemberSet::EMPTY, retry }
     }
 
     /// Tries to store `manifest` on 9 members, given what `respondents` reported about its `parts`.
@@ -46,8 +51,7 @@ impl<'a> HolderSearch<'a> {
             Ok(stored) => Ok(stored),
             Err(RoundFailure(members, error)) => {
                 self.failed_members = self.failed_members | members;
-                self.failed_round_count += 1;
-                if self.failed_round_count < MAX_FAILED_ROUNDS { Ok(None) } else { Err(error) }
+                self.retry.wait_for_next_attempt(error).await.map(|()| None)
             }
         }
     }

@@ -16,17 +16,18 @@ use barrow_protocol::records::{
     CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
     Upload,
 };
+use barrow_set_client::{Retry, inherit_deadline};
 use barrow_types::{Manifest, ObjectData};
 
 use self::holders::HolderSearch;
-use crate::located_key::LocatedKey;
+use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey};
 use crate::manifests::StoredManifest;
 use crate::policy::PolicyReading;
 use crate::requests::CompleteRequest;
 use crate::state::Gateway;
 
-/// How many epochs one request may run or wait for.
-const MAX_EPOCH_ATTEMPTS: usize = 6;
+/// How many epochs one request may run or wait for, however long their rebuilds take.
+const MIN_EPOCH_ATTEMPTS: u32 = 6;
 
 impl Gateway {
     /// Publishes an upload. The work continues if the caller drops the future, so that the retry
@@ -40,8 +41,10 @@ impl Gateway {
         let digest = request.compute_digest();
         let completion = Completion { gateway: self.clone(), key, digest, request };
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.environment.spawn_task(async move { _ = sender.send(completion.run_request().await) });
-        receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown))
+        self.environment.spawn_task(inherit_deadline(async move {
+            _ = sender.send(completion.run_request().await)
+        }));
+        self.verify_storage_full(receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown)), 0).await
     }
 }
 
@@ -90,11 +93,14 @@ impl Completion {
         let (key, CompleteRequest { upload_id, conditions, .. }) = (&self.key, &self.request);
         let begin =
             |record: &mut KeyRecord| record.begin_completion(*upload_id, self.digest, conditions);
-        for _ in 0..MAX_EPOCH_ATTEMPTS {
+        let mut retry =
+            Retry::new(&key.set.environment, "completing the upload", CONTENTION_TIMEOUT)
+                .with_min_attempts(MIN_EPOCH_ATTEMPTS);
+        loop {
             match key.change_record_idempotently(begin).await? {
                 Ok(CompletionStart::Published(object)) => return Ok(object),
                 Ok(CompletionStart::Running(upload)) => match self.run_epoch(&upload).await {
-                    Err(StoreError::Contended) => {}
+                    Err(StoreError::Contended | StoreError::RetryTimeout { .. }) => {}
                     result => return result,
                 },
                 Err(KeyError::OtherCompletion(epoch)) => {
@@ -102,8 +108,8 @@ impl Completion {
                 }
                 Err(error) => return Err(error.into()),
             }
+            retry.wait_for_next_attempt(StoreError::Contended).await?;
         }
-        Err(StoreError::Contended)
     }
 
     /// Ends the running epoch of `upload`, by publishing it or by reopening it.

@@ -1,16 +1,19 @@
 //! Moves an empty key to the set that is best for its next upload.
 
 mod ranking;
+mod returns;
+mod sample;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::load::SetLoad;
+use barrow_protocol::load::{HEADROOM_FRACTION, SURPLUS_FRACTION, SetLoad};
 use barrow_protocol::records::{Forward, Generation, KeyRecord, Ownership, Transfer};
 use barrow_set_client::SetClient;
-use barrow_types::{ObjectKey, RegisterId};
+use barrow_types::ObjectKey;
 use futures::future::join_all;
 use metrics::counter;
 
 use self::ranking::Ranking;
+use self::sample::Sample;
 use crate::locate::{Route, transfer_key};
 use crate::located_key::{LocatedKey, repeat_until_outcome_known};
 use crate::put::MAX_INLINE_SIZE;
@@ -18,36 +21,62 @@ use crate::state::Gateway;
 
 /// How many samples a request takes while the best set is degraded or nearly full.
 const MAX_SAMPLE_ROUNDS: usize = 4;
-/// Each refused reservation means that another request has taken the set since it was measured.
-const MAX_RESERVATION_ATTEMPTS: usize = 64;
+
+/// What an upload needs from the set of an empty key.
+#[derive(Clone, Copy)]
+pub(crate) struct SpaceRequirement {
+    /// A set with fewer free bytes counts as full.
+    pub bytes: u64,
+    /// Whether to fail rather than use a set's headroom, while one that may have space is down.
+    pub waits_for_space: bool,
+}
+
+enum Placement {
+    /// The key is not empty, its owner is the best set, or every set has reported that it is full.
+    Stays(LocatedKey),
+    Moved(Route),
+}
 
 impl Gateway {
     /// Like [`Self::change_key_idempotently`], but first moves `key` to the best set if it is empty.
-    /// A set with fewer than `required_bytes` free counts as full.
+    /// An empty key gets [`StoreError::StorageFull`] only if no set can take it even without a fault.
     pub(crate) async fn place_and_change_key<T: Send>(
         &self,
         key: &ObjectKey,
-        required_bytes: u64,
+        space: SpaceRequirement,
         change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
     ) -> Result<(LocatedKey, T), StoreError> {
         let home = self.locate_home(key);
-        let route = match self.place_key(&home, required_bytes).await {
-            Ok(Some(route)) => route,
-            result => {
-                if let Err(error) = result {
-                    tracing::debug!(%error, "a key keeps its owner, because moving it failed");
+        // `full_set_cause` is why the key is on a full set, if it turns out to be.
+        let (route, full_set_cause) = match self.place_key(&home, space).await {
+            Ok(Placement::Stays(owner)) => (Route::from_owner(owner), None),
+            Ok(Placement::Moved(route)) => (route, Some(StoreError::Contended)),
+            Err(error) => {
+                tracing::debug!(%error, "a key keeps its owner, because moving it failed");
+                let cause = match error {
+                    StoreError::StorageFull { set } if set != home.home => StoreError::Contended,
+                    // No client can observe the move.
+                    StoreError::OutcomeUnknown => StoreError::Contended,
+                    error => error,
+                };
+                let owner = self.guess_owner(key, None);
+                let needs_other_set = owner.set.lacks_room(space.bytes).await
+                    || space.waits_for_space && owner.set.is_free_fraction_below(HEADROOM_FRACTION);
+                if needs_other_set && cause.is_transient() {
+                    return Err(cause);
                 }
-                return self.change_key_idempotently(key, change).await;
+                (Route::from_owner(owner), Some(cause))
             }
         };
-        repeat_until_outcome_known(&self.environment, || {
-            self.change_owner_record(&home, route.clone(), &change)
-        })
-        .await
+        let commit_change = || self.change_owner_record(&home, route.clone(), &change);
+        match (repeat_until_outcome_known(&self.environment, commit_change).await, full_set_cause) {
+            (Err(StoreError::StorageFull { .. }), Some(cause)) => Err(cause),
+            (result, _) => result,
+        }
     }
 
     /// Like [`Self::change_key_idempotently`], but moves an empty key if its owner, which is
-    /// probably the set of `key`, has no room for an object of `size` bytes.
+    /// probably the set of `key`, has no room for an object of `size` bytes beside its headroom.
     pub(crate) async fn change_key_with_room<T: Send>(
         &self,
         key: &LocatedKey,
@@ -55,38 +84,58 @@ impl Gateway {
         change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
     ) -> Result<(LocatedKey, T), StoreError> {
         // An inline object is hardly larger than the forward that would replace it.
-        if size <= MAX_INLINE_SIZE || !key.set.lacks_room(size).await {
+        if size <= MAX_INLINE_SIZE || !is_short_of_space(&key.set, size).await {
             match self.change_key_idempotently(&key.name, &change).await {
                 Err(StoreError::StorageFull { .. }) => {}
                 result => return result,
             }
         }
-        Box::pin(self.place_and_change_key(&key.name, size, change)).await
+        let space = SpaceRequirement { bytes: size, waits_for_space: false };
+        Box::pin(self.place_and_change_key(&key.name, space, change)).await
     }
 
-    /// Returns `None` if the key keeps its owner.
     async fn place_key(
         &self,
         home: &LocatedKey,
-        required_bytes: u64,
-    ) -> Result<Option<Route>, StoreError> {
-        let sets = self.cluster.list_active_sets();
-        if sets.len() == 1 {
-            return Ok(None);
+        space: SpaceRequirement,
+    ) -> Result<Placement, StoreError> {
+        if self.cluster.count_active_sets() == 1 && !is_short_of_space(&home.set, space.bytes).await
+        {
+            return Ok(Placement::Stays(home.clone()));
         }
         let mut record = home.read_record().await?;
         let (observed, mut owner) = (record.get_ownership(), home.clone());
         if let Ownership::Forwarded(forward) = observed {
             owner = self.follow_forward(home, forward).await?;
             record = owner.read_record().await?;
+            if record.get_ownership() == Ownership::Released(forward.generation) {
+                // A move was interrupted, and must end before the next one can choose this set.
+                Box::pin(self.return_key(home)).await?;
+                return Err(StoreError::Contended);
+            }
         }
         if !record.is_empty() {
-            return Ok(None);
+            return Ok(Placement::Stays(owner));
         }
-        let sample = self.sample_sets(&owner.set, sets, required_bytes).await;
-        let target = choose_set(sample, home.register).await;
-        let Some(target) = target.filter(|set| set.id != owner.set.id) else { return Ok(None) };
+        if is_short_of_space(&owner.set, space.bytes).await {
+            // A node that has just started knows only the sets of its configuration file.
+            Box::pin(self.cluster.refresh_map()).await?;
+        }
+        let sample = self.sample_sets(&owner.set, space.bytes).await;
+        sample.check_unavailable_sets(space.waits_for_space)?;
+        let is_other = |set: &SetClient| set.id != owner.set.id;
+        let Some(target) = sample.choose_set(home.register).await.filter(is_other) else {
+            return Ok(Placement::Stays(owner));
+        };
 
+        let transfer = match observed {
+            Ownership::Forwarded(previous) => {
+                let release = owner.change_record(|record| record.release_key(previous)).await?;
+                let Some(release) = release else { return Ok(Placement::Stays(owner)) };
+                Transfer::FromOtherSet(release)
+            }
+            _ => Transfer::FromHome(observed),
+        };
         let mut forward = None;
         if target.id != home.set.id {
             self.cluster.confirm_activation(&target).await?;
@@ -95,65 +144,51 @@ impl Gateway {
                 |record: &mut KeyRecord| record.invite_key(&home.name, home.home, generation);
             let set = target.id;
             let Some(generation) = home.with_set(target).change_record(invite).await? else {
-                return Ok(None);
+                return Err(StoreError::Contended);
             };
             forward = Some(Forward { set, generation });
         }
-        let transfer = match observed {
-            Ownership::Forwarded(previous) => {
-                let release = owner.change_record(|record| record.release_key(previous)).await?;
-                let Some(release) = release else { return Ok(None) };
-                Transfer::FromOtherSet(release)
-            }
-            _ => Transfer::FromHome(observed),
-        };
         counter!("barrow_placement_transfers_total").increment(1);
-        transfer_key(home, &transfer, forward).await.map(Some)
+        transfer_key(home, &transfer, forward).await.map(Placement::Moved)
     }
 
-    /// Measures `owner` and random others of `sets`.
-    async fn sample_sets(
-        &self,
-        owner: &SetClient,
-        mut sets: Vec<SetClient>,
-        required_bytes: u64,
-    ) -> Vec<(SetClient, SetLoad)> {
+    /// Measures `owner` and random other sets.
+    async fn sample_sets(&self, owner: &SetClient, required_bytes: u64) -> Sample {
         let sample_count = self.cluster.config.placement.sample_count.get();
-        sets.retain(|set| set.id != owner.id);
-        let mut sample = self.cluster.draw_sets(&mut sets, sample_count - 1);
+        let mut candidates = self.cluster.list_active_sets();
+        candidates.retain(|set| set.id != owner.id);
+        let mut drawn = self.cluster.draw_sets(&mut candidates, sample_count - 1);
         // The last of equal sets wins, and staying with the owner would never fill a new set.
-        sample.insert(0, owner.clone());
+        drawn.insert(0, owner.clone());
         let measure_load = async |set: &SetClient| {
             let load = set.measure_load().await;
             if load.free_bytes < required_bytes { SetLoad { free_bytes: 0, ..load } } else { load }
         };
-        let (mut measured, mut loads) = (Vec::new(), Vec::new());
+        let mut sample = Sample::default();
         for round_count in 1.. {
-            loads.extend(join_all(sample.iter().map(measure_load)).await);
-            measured.extend(sample);
-            let ranking = Ranking::new(&loads);
-            let may_improve = sample_count > 1 && ranking.needs_more_samples();
-            let is_full = ranking.find_best().is_none() && loads.iter().any(SetLoad::is_full);
-            if sets.is_empty() || !(is_full || may_improve && round_count < MAX_SAMPLE_ROUNDS) {
+            sample.loads.extend(join_all(drawn.iter().map(measure_load)).await);
+            sample.sets.extend(drawn);
+            let needs_more_samples = match sample.find_best_free_fraction() {
+                None if sample.loads.iter().any(SetLoad::is_full) => true,
+                Some(..HEADROOM_FRACTION)
+                    if round_count >= MAX_SAMPLE_ROUNDS || sample_count == 1 =>
+                {
+                    candidates.retain(|set| !set.is_free_fraction_below(SURPLUS_FRACTION));
+                    true
+                }
+                _ if round_count >= MAX_SAMPLE_ROUNDS || sample_count == 1 => false,
+                _ => Ranking::new(&sample.loads).needs_more_samples(),
+            };
+            if candidates.is_empty() || !needs_more_samples {
                 break;
             }
-            sample = self.cluster.draw_sets(&mut sets, sample_count);
+            drawn = self.cluster.draw_sets(&mut candidates, sample_count);
         }
-        measured.into_iter().zip(loads).collect()
+        sample
     }
 }
 
-/// Returns the best set of `sample`, or `None` if none accepts uploads. That set counts the upload
-/// of `register` from now on, so that simultaneous requests do not all choose it.
-async fn choose_set(sample: Vec<(SetClient, SetLoad)>, register: RegisterId) -> Option<SetClient> {
-    let (sets, mut loads): (Vec<_>, Vec<_>) = sample.into_iter().unzip();
-    for _ in 0..MAX_RESERVATION_ATTEMPTS {
-        let ranking = Ranking::new(&loads);
-        let best = ranking.find_best()?;
-        let max_count = ranking.compute_max_upload_count(best);
-        if sets[best].reserve_upload(&mut loads[best], register, max_count).await {
-            return Some(sets[best].clone());
-        }
-    }
-    Ranking::new(&loads).find_best().map(|best| sets[best].clone())
+/// Returns whether `set` lacks room for `size` bytes, or has only its headroom left.
+async fn is_short_of_space(set: &SetClient, size: u64) -> bool {
+    set.lacks_room(size).await || set.is_free_fraction_below(HEADROOM_FRACTION)
 }

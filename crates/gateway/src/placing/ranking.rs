@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use barrow_protocol::load::SetLoad;
-use barrow_types::{SET_SIZE, WRITE_QUORUM};
+use barrow_protocol::load::{HEADROOM_FRACTION, SURPLUS_FRACTION, SetLoad};
+use barrow_types::SET_SIZE;
 
 /// Below this fraction of free space, a set's share of the uploads falls with its square, unless no
 /// other set has more free bytes.
@@ -21,6 +21,9 @@ const MAX_SPARE_SLOWDOWN: f64 = 4.0;
 const MIN_EQUAL_RATE_FRACTION: f64 = 0.7;
 /// A reservation is refused if this many others have come first, even without a better set.
 const MAX_ADDED_UPLOADS: u32 = 64;
+/// A set with this many active uploads spares no other set's headroom. If it took those of a whole
+/// cluster, their parts would time out.
+const MAX_SURPLUS_UPLOADS: u32 = 32;
 
 /// A later variant outranks every value of an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -73,8 +76,19 @@ impl<'a> Ranking<'a> {
         })
     }
 
+    /// Returns whether the set of `load` has only its headroom left, and another set has space.
+    fn keeps_headroom(&self, load: &SetLoad) -> bool {
+        let has_surplus = |other: &SetLoad| {
+            other.has_write_quorum()
+                && other.get_free_fraction() >= SURPLUS_FRACTION
+                && other.free_bytes > load.free_bytes
+                && other.uploads.active_count < MAX_SURPLUS_UPLOADS
+        };
+        load.get_free_fraction() < HEADROOM_FRACTION && self.loads.iter().any(has_surplus)
+    }
+
     fn compute_rank(&self, load: &SetLoad) -> Rank {
-        if load.writable_disk_count < WRITE_QUORUM || load.is_full() {
+        if !load.has_write_quorum() || load.is_full() || self.keeps_headroom(load) {
             return Rank::Unusable;
         }
         let upload_count = f64::from(load.uploads.active_count + 1);
@@ -172,6 +186,14 @@ mod tests {
             [SetLoad { free_bytes: 0, ..IDLE }, SetLoad { writable_disk_count: 8, ..IDLE }];
         assert_eq!(Ranking::new(&unusable).find_best(), None);
         assert_preferred(nearly_full, unusable[1]);
+    }
+
+    #[test]
+    fn headroom_is_kept_until_the_set_with_space_is_overloaded() {
+        let in_headroom = SetLoad { free_bytes: 49, ..IDLE };
+        assert_preferred(create_busy_set(MAX_SURPLUS_UPLOADS - 1, 100), in_headroom);
+        assert_preferred(in_headroom, create_busy_set(MAX_SURPLUS_UPLOADS, 1000));
+        assert_preferred(SetLoad { free_bytes: 50, ..IDLE }, create_busy_set(16, 1000));
     }
 
     #[test]

@@ -4,10 +4,12 @@ use barrow_config::Right;
 use barrow_gateway::CompleteRequest;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
+use barrow_set_client::Retry;
 use barrow_types::ChecksumAlgorithm;
 use http::HeaderMap;
 
 use super::put::WriteGuard;
+use crate::deadlines::LONG_REQUEST_TIMEOUT;
 use crate::error::Result;
 use crate::operations::keep_alive::{Document, respond_detached};
 use crate::payload::Payload;
@@ -21,8 +23,6 @@ use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::Response;
-
-const MAX_OUTAGE_COUNT: usize = 16;
 
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;
@@ -67,7 +67,9 @@ async fn complete_across_outages(
     request: &Request,
     completion: CompleteRequest,
 ) -> Result<PublishedObject, StoreError> {
-    let (mut outage_count, mut may_take_effect) = (0, false);
+    let mut retry =
+        Retry::new(&request.get_gateway().environment, "resuming Complete", LONG_REQUEST_TIMEOUT);
+    let mut may_take_effect = false;
     loop {
         let error = match request.get_gateway().complete_upload(completion.clone()).await {
             Ok(object) => return Ok(object),
@@ -76,11 +78,12 @@ async fn complete_across_outages(
         may_take_effect |= error == StoreError::OutcomeUnknown;
         let is_transient =
             matches!(error, StoreError::OutcomeUnknown | StoreError::NoQuorum { .. });
-        if !is_transient || outage_count == MAX_OUTAGE_COUNT || !request.wait_for_outage_end().await
+        if !is_transient
+            || !request.wait_for_outage_end().await
+            || retry.wait_for_next_attempt(error.clone()).await.is_err()
         {
             return Err(if may_take_effect { StoreError::OutcomeUnknown } else { error });
         }
-        outage_count += 1;
     }
 }
 

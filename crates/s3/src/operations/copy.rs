@@ -1,6 +1,6 @@
 //! CopyObject and UploadPartCopy. The gateway reads the source and writes it like an upload.
 
-use std::future::{pending, ready};
+use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,11 +8,9 @@ use barrow_config::Right;
 use barrow_gateway::OpenObject;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ETagPattern, PublishedObject};
-use barrow_set_client::Retry;
 use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey, ObjectLock, VersionId};
 use futures::{StreamExt, TryFutureExt};
 use tokio::sync::SetOnce;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::multipart::store_part;
@@ -184,7 +182,7 @@ async fn find_source(
     key: &ObjectKey,
     id: Option<VersionId>,
 ) -> Result<Arc<OpenObject>> {
-    let source = request.run_unless_isolated(look_up_source(request, key, id)).await??;
+    let source = look_up_source(request, key, id).await?;
     match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source.info)? {
         ReadDecision::Proceed => Ok(Arc::new(source)),
         ReadDecision::NotModified => {
@@ -203,22 +201,16 @@ async fn look_up_source(
     let (gateway, deadline) = (request.get_gateway(), request.get_queue_deadline());
     let set = gateway.guess_owner(key, None).set.id;
     let _permit = request.enter_pool(&request.service.pools.metadata, set).await?;
-    let mut retry =
-        Retry::new(&gateway.environment, "finding the source", deadline - Instant::now());
-    loop {
-        let refresh = request.refresh_revocations().await;
-        request.check_known_revocations()?;
-        match ready(refresh).and_then(|()| gateway.open_version(key, id)).await {
-            Err(cause) if cause.is_transient() => {
-                retry.wait_for_next_attempt(cause).await.map_err(S3Error::from_queue_timeout)?;
-            }
-            Err(StoreError::DeleteMarker { is_named: true, .. }) => {
-                let message = "The source of a copy must not be a delete marker.";
-                return Err(ErrorCode::InvalidRequest.with_message(message));
-            }
-            result => return Ok(result?),
+    request.wait_for_revocations(deadline).await?;
+    let open_source = || async {
+        match gateway.open_version(key, id).await {
+            Err(StoreError::DeleteMarker { is_named: true, .. }) => Ok(None),
+            result => result.map(Some),
         }
-    }
+    };
+    let message = "The source of a copy must not be a delete marker.";
+    let source = request.wait_for_read(deadline, open_source).await?;
+    source.ok_or_else(|| ErrorCode::InvalidRequest.with_message(message))
 }
 
 /// The body reads nothing until the copy has started.

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_set_client::inherit_deadline;
 use barrow_types::VersionId;
 use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
@@ -151,7 +152,7 @@ where
 {
     let audit = request.audit.clone();
     audit.lock_fields().ignores_response = true;
-    operation(request).in_current_span().inspect(move |result| {
+    inherit_deadline(operation(request)).in_current_span().inspect(move |result| {
         audit.record_outcome(result.as_ref().map(|Document { versions, .. }| {
             let version = versions.iter().find(|(name, _)| *name == VERSION_HEADER);
             let version_id = version.and_then(|(_, id)| Some(id.as_ref()?.to_string()));

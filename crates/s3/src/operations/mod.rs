@@ -17,6 +17,10 @@ mod settings;
 mod tagging;
 mod versioning;
 
+use std::pin::pin;
+
+use barrow_set_client::run_with_deadline;
+
 use crate::error::Result;
 use crate::operation::Operation;
 use crate::payload::Payload;
@@ -25,6 +29,15 @@ use crate::response::Response;
 
 /// Runs an operation that the request's key has the right to call.
 pub(crate) async fn run_operation(
+    operation: Operation,
+    request: Request,
+    payload: Payload,
+) -> Result<Response> {
+    let deadline = request.get_deadline(operation);
+    run_with_deadline(deadline, pin!(call_handler(operation, request, payload))).await
+}
+
+async fn call_handler(
     operation: Operation,
     request: Request,
     payload: Payload,

@@ -10,7 +10,7 @@ use http::header::ETAG;
 use super::object_lock::parse_lock_headers;
 use super::put::WriteGuard;
 use crate::authentication::find_signing_time;
-use crate::error::Result;
+use crate::error::{Result, S3Error};
 use crate::payload::{Payload, UploadSource};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::{
@@ -27,16 +27,22 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
     let (gateway, key) = (request.get_gateway(), &request.target);
     let attributes = parse_attributes(&request.head.headers, parse_lock_headers(request).await?)?;
     let checksum = parse_upload_checksum(&request.head.headers)?;
+    let deadline = request.get_outage_deadline(request.arrival);
     // Complete enforces the overwrite right. This check only fails the upload earlier.
-    if let Some(denial) = WriteGuard::from_request(request)?.denial {
+    let has_object = || async {
         match gateway.get_object_info(key).await {
-            Ok(_) => return Err(denial),
-            Err(StoreError::NoSuchKey) => {}
-            Err(error) => return Err(error.into()),
+            Err(StoreError::NoSuchKey) => Ok(false),
+            result => result.map(|_| true),
         }
+    };
+    if let Some(denial) = WriteGuard::from_request(request)?.denial
+        && request.wait_for_read(deadline, has_object).await?
+    {
+        return Err(denial);
     }
-    let upload_id =
-        gateway.create_upload(key, attributes, checksum, &request.access_key.id).await?;
+    let creation =
+        gateway.create_upload(key, attributes, checksum, &request.access_key.id, deadline);
+    let upload_id = creation.await.map_err(S3Error::from_failed_wait)?;
     request.audit.lock_fields().upload_id = Some(upload_id.to_string());
 
     let mut xml = XmlWriter::new("InitiateMultipartUploadResult");

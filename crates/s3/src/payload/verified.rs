@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use barrow_hashing::{BodyHasher, Crc64, HashOptions, Sha256Digest};
-use barrow_set_client::ObjectStream;
 use barrow_set_client::{BodyError, VerifiedDigests, report_memory_error};
+use barrow_set_client::{ObjectStream, extend_deadline};
 use barrow_types::{ChecksumAlgorithm, Md5Digest};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,6 +12,7 @@ use tokio::sync::SetOnce;
 
 use super::chunked::Trailer;
 use super::reader::PayloadReader;
+use crate::deadlines::REQUEST_TIMEOUT;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::checksum::{BodyChecksum, get_names, parse_checksum};
 
@@ -143,6 +144,7 @@ impl VerifiedBody {
     }
 
     pub(super) async fn verify_digests(&mut self) -> Result<VerifiedDigests> {
+        extend_deadline(REQUEST_TIMEOUT);
         let actual = self.received_length;
         if let Some(length) = self.declared_length.filter(|&length| length != actual) {
             let message = format!("The body has {actual} bytes, but {length} were declared.");

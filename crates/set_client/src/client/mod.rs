@@ -3,6 +3,7 @@
 pub(crate) mod load;
 pub(crate) mod observations;
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,10 +14,9 @@ use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
     DEFAULT_CALL_TIMEOUT, DiskCall, DiskOutcome, MemberAddress, StreamCall, encode_request,
 };
-use barrow_protocol::messages::Ping;
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
-use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetGeneration, SetId};
+use barrow_types::{DiskId, MemberIndex, MemberSet, ObjectKey, SET_SIZE, SetGeneration, SetId};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -47,6 +47,8 @@ pub struct SetState {
     /// Until when the members are assumed to have ample space.
     pub ample_space_until: Mutex<Option<Instant>>,
     pub(crate) clock: Mutex<ClockState>,
+    /// The keys of other homes that this node has emptied on this set, and not yet returned.
+    pub(crate) emptied_keys: Mutex<BTreeSet<ObjectKey>>,
     nodes: NodeClient,
     member_names: [String; SET_SIZE],
     observations: Mutex<SetObservations>,
@@ -98,6 +100,7 @@ impl SetClient {
             resources,
             ample_space_until: Mutex::default(),
             clock: Mutex::default(),
+            emptied_keys: Mutex::default(),
             nodes,
             member_names,
             observations,
@@ -193,19 +196,5 @@ impl SetClient {
             Ok(stream)
         };
         opening.await.inspect_err(|error| self.record_disk_error(member, error))
-    }
-
-    /// Returns whether `member` does the work that one member does for the whole set: it is
-    /// healthy, and every member before it is not. Two members may both believe so for a moment,
-    /// so that work must be safe to repeat.
-    pub async fn is_coordinator(&self, member: MemberIndex) -> bool {
-        for candidate in 0..=member {
-            let is_reachable = self.call_member(candidate, &Ping).await.is_ok();
-            let health = self.get_health();
-            if is_reachable && !(health.slow | health.failed).contains(candidate) {
-                return candidate == member;
-            }
-        }
-        false
     }
 }

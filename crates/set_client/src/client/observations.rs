@@ -18,6 +18,7 @@ use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep};
 
 use super::SetClient;
+use super::load::MAX_FULL_DISKS;
 use crate::error::CallError;
 use crate::health::latencies::ReplyLatencies;
 use crate::health::selection::SetLoad;
@@ -63,6 +64,8 @@ struct Observation {
     condition: Condition,
     writes: WriteEstimate,
     load: DiskLoad,
+    /// From the last report, however old.
+    free_fraction: Option<f64>,
     observed_at: Option<Instant>,
     polled_at: Option<Instant>,
     is_polled: bool,
@@ -154,6 +157,14 @@ impl SetClient {
         load.predict_delay(upload, added_bytes / DATA_SHARD_COUNT as u64)
     }
 
+    /// Fails if too many members have recently failed for a write. It does no I/O.
+    pub fn check_known_quorum(&self) -> Result<(), StoreError> {
+        match (!self.get_health().failed).len() {
+            WRITE_QUORUM.. => Ok(()),
+            usable_count => Err(StoreError::from_write_quorum(self.id, usable_count)),
+        }
+    }
+
     /// Asks all members, and fails unless a write quorum of them serves.
     pub async fn check_write_quorum(&self) -> Result<(), StoreError> {
         let serving = self.call_members(MemberSet::ALL, &Ping).filter(|(_, reply)| {
@@ -164,6 +175,14 @@ impl SetClient {
             WRITE_QUORUM => Ok(()),
             serving_count => Err(StoreError::from_write_quorum(self.id, serving_count)),
         }
+    }
+
+    /// Returns whether the members last reported that under `fraction` of the set is free. It does
+    /// no I/O, and a set that has never answered counts as empty.
+    pub fn is_free_fraction_below(&self, fraction: f64) -> bool {
+        let observations = self.lock_observations();
+        let fractions = observations.members.iter().filter_map(|member| member.free_fraction);
+        fractions.filter(|&free_fraction| free_fraction < fraction).count() > MAX_FULL_DISKS
     }
 
     /// Returns the members on which a read would wait behind rebuilt shards, and watches them.
@@ -236,7 +255,11 @@ impl SetClient {
         let observation = &mut self.lock_observations().members[member];
         let (writes, load) = report.map(|report| (report.writes, report.load)).unwrap_or_default();
         let observed_at = Some(Instant::now());
-        *observation = Observation { condition, writes, load, observed_at, ..*observation };
+        let space = report.map(DiskReport::get_usable_space).filter(|space| space.total_bytes > 0);
+        let free_fraction = space.map(|it| it.available_bytes as f64 / it.total_bytes as f64);
+        let free_fraction = free_fraction.or(observation.free_fraction);
+        *observation =
+            Observation { condition, writes, load, free_fraction, observed_at, ..*observation };
     }
 
     fn start_polling(&self, members: MemberSet, minimum_age: Duration) {

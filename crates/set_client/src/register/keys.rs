@@ -1,12 +1,17 @@
 //! Changes of a key's record, which can make files garbage.
 
+use std::collections::BTreeSet;
+
 use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::ReleaseFiles;
 use barrow_protocol::records::{FileOwners, KeyError, KeyRecord, ManifestReceipts, VersionRecord};
-use barrow_types::{MemberSet, RegisterId, UploadRef};
+use barrow_types::{MemberSet, ObjectKey, RegisterId, UploadRef};
 
 use crate::client::SetClient;
+
+/// Bounds the memory of a node that cannot reach the homes. Further keys stay on their owner.
+const MAX_EMPTIED_KEYS: usize = 1024;
 
 impl SetClient {
     /// Commits `change`, and then tells the members which files it has made garbage. It does not
@@ -30,7 +35,10 @@ impl SetClient {
     ) -> Result<T, StoreError> {
         let change_and_list_releases = |record: &mut KeyRecord, starts: &StartVector| {
             let owners = FileOwners::from_record(record);
+            let was_empty = record.is_empty();
             let result = change(record, starts);
+            let is_emptied = !was_empty && record.is_empty() && record.get_claimed_home().is_some();
+            let emptied_key = is_emptied.then(|| record.get_key().clone());
             let updates = owners.list_updates(record);
             let flush = (!updates.is_empty()).then(|| (record.get_key().clone(), updates.to_vec()));
             let release = ReleaseFiles {
@@ -41,11 +49,14 @@ impl SetClient {
                     .iter()
                     .any(|it| it.get_settings().is_some()),
             };
-            Ok((result, release, flush))
+            Ok((result, release, flush, emptied_key))
         };
-        let (result, release, flush) = self
+        let (result, release, flush, emptied_key) = self
             .change_register_with_fence(register, fence.cloned(), change_and_list_releases)
             .await?;
+        if let Some(key) = emptied_key {
+            self.record_emptied_key(key);
+        }
         if !release.releases.is_empty() {
             drop(self.call_members(MemberSet::ALL, &release));
         }
@@ -53,6 +64,18 @@ impl SetClient {
             self.flush_updates(register, key, updates).await;
         }
         Ok(result)
+    }
+
+    /// Queues `key`, which this set owns and which is empty, for its return to its home.
+    pub fn record_emptied_key(&self, key: ObjectKey) {
+        let mut keys = self.emptied_keys.lock();
+        if keys.len() < MAX_EMPTIED_KEYS {
+            keys.insert(key);
+        }
+    }
+
+    pub fn take_emptied_keys(&self) -> BTreeSet<ObjectKey> {
+        std::mem::take(&mut self.emptied_keys.lock())
     }
 
     /// Like [`Self::record_holders`], for a noncurrent version.

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use self::contention::Contention;
 use self::phases::PhaseError;
 use crate::client::SetClient;
+use crate::retry::Retry;
 
 /// No new round starts after this long. Stock clients wait 60 s for a response.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -82,36 +83,42 @@ impl SetClient {
             results.push(result);
             (payload, results.len() - 1)
         };
-        let deadline = Instant::now() + OPERATION_TIMEOUT;
-        let lock =
-            self.resources.locks.acquire_lock((self.id, self.generation, id), deadline).await?;
+        let retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
+        let lock = self
+            .resources
+            .locks
+            .acquire_lock((self.id, self.generation, id), retry.get_deadline())
+            .await?;
         // Only a prepare phase learns of starts before anything is sent. A member that has missed
         // one would accept an outdated result, and the next round would have to adopt it.
         let previous = lock.take_committed_round().filter(|_| fence.is_none());
         let commit = self
-            .run_proposer(id, WRITE_QUORUM, previous, fence, deadline, &mut change_payload)
+            .run_proposer(id, WRITE_QUORUM, previous, fence, retry, &mut change_payload)
             .await?;
         lock.save_committed_round(commit.proposal);
         results.swap_remove(commit.outcome)
     }
 
     async fn read_payload(&self, id: RegisterId, quorum: usize) -> Result<Payload, StoreError> {
-        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        let retry = Retry::new(&self.environment, "reading a register", OPERATION_TIMEOUT);
         for delay_ms in READ_RETRY_DELAYS_MS {
             if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
                 return Ok(payload);
             }
             sleep(Duration::from_millis(delay_ms)).await;
         }
-        let _lock =
-            self.resources.locks.acquire_lock((self.id, self.generation, id), deadline).await?;
+        let _lock = self
+            .resources
+            .locks
+            .acquire_lock((self.id, self.generation, id), retry.get_deadline())
+            .await?;
         // The previous holder of the lock has probably settled the register.
         if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
             return Ok(payload);
         }
         metrics::counter!("barrow_register_write_backs_total").increment(1);
         let commit =
-            self.run_proposer(id, quorum, None, None, deadline, &mut |_, _| (None, 0)).await?;
+            self.run_proposer(id, quorum, None, None, retry, &mut |_, _| (None, 0)).await?;
         Ok(commit.proposal.value.payload)
     }
 
@@ -122,7 +129,7 @@ impl SetClient {
         quorum: usize,
         mut previous: Option<Proposal>,
         mut fence: Option<StartVector>,
-        deadline: Instant,
+        mut retry: Retry,
         change: &mut PayloadChange<'_>,
     ) -> Result<Commit<Payload, RunIndex>, StoreError> {
         let mut proposer = Proposer::new(quorum);
@@ -152,10 +159,9 @@ impl SetClient {
                         round_start.elapsed(),
                         proposer.may_take_effect(),
                     );
-                    if Instant::now() + backoff > deadline {
-                        break StoreError::Contended;
+                    if let Err(error) = retry.wait_for_delay(backoff, StoreError::Contended).await {
+                        break error;
                     }
-                    sleep(backoff).await;
                 }
             }
         };

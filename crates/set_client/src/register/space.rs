@@ -65,6 +65,17 @@ impl SetClient {
         scarce_disks.iter().filter(|(_, it)| !it.has_room(required_bytes)).count() > MAX_FULL_DISKS
     }
 
+    /// Returns the error for a write of `size` bytes that a full disk has refused. One full disk
+    /// does not make a set full: the write then failed because others were unavailable.
+    pub async fn explain_full_disk(&self, size: u64) -> StoreError {
+        *self.ample_space_until.lock() = None;
+        if self.lacks_room(size).await {
+            return StoreError::StorageFull { set: self.id };
+        }
+        let usable_count = (!self.get_health().failed).len().saturating_sub(MAX_FULL_DISKS);
+        StoreError::from_write_quorum(self.id, usable_count.min(WRITE_QUORUM - 1))
+    }
+
     /// Returns the members without ample space. It may omit a single one.
     async fn find_scarce_disks(&self) -> Vec<(MemberIndex, DiskReport)> {
         let now = Instant::now();

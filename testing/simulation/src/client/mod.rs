@@ -24,6 +24,8 @@ use crate::world::{Endpoint, Random, World};
 /// Signatures state whole seconds.
 pub const SIGNING_RESOLUTION: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a Create waits for a set, as in the S3 API.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(25);
 const EARLY_DISCONNECT_RATE: f64 = 0.05;
 const MAX_ATTEMPT_COUNT: u32 = 8;
 
@@ -41,7 +43,15 @@ pub struct Connection {
 impl Connection {
     pub async fn create_upload(&self, key: &ObjectKey) -> Result<UploadId, StoreError> {
         let gateway = &self.node.gateway;
-        gateway.create_upload(key, Default::default(), None, "client").await
+        gateway
+            .create_upload(
+                key,
+                Default::default(),
+                None,
+                "client",
+                tokio::time::Instant::now() + OUTAGE_TIMEOUT,
+            )
+            .await
     }
 
     /// `attempt` counts the client's attempts from 1.

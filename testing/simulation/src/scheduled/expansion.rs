@@ -67,7 +67,9 @@ fn get_node(world: &World, node: NodeId) -> Arc<Node> {
 async fn upload_master_to_set(world: &World, key: &ObjectKey, set: SetId) -> Result<UploadId> {
     let gateway = get_node(world, NodeId(0)).gateway.clone();
     for _ in 0..MAX_PLACEMENT_ATTEMPTS {
-        let id = gateway.create_upload(key, Default::default(), None, "client").await?;
+        let id = gateway
+            .create_upload(key, Default::default(), None, "client", tokio::time::Instant::now())
+            .await?;
         if world.find_set(key, id).id != set {
             gateway.abort_upload(key, id).await?;
             continue;
@@ -198,7 +200,15 @@ async fn replace_master_on_home(world: &World, key: &ObjectKey) -> Result<Upload
     gateway.delete_object(key, &DeleteRequest::default(), None).await?;
     let other_key = |number| ObjectKey::new(&key.bucket, format!("other{number}"));
     for number in 0..MAX_PLACEMENT_ATTEMPTS {
-        gateway.create_upload(&other_key(number), Default::default(), None, "client").await?;
+        gateway
+            .create_upload(
+                &other_key(number),
+                Default::default(),
+                None,
+                "client",
+                tokio::time::Instant::now(),
+            )
+            .await?;
     }
     upload_master_to_set(world, key, FIRST_SET).await
 }

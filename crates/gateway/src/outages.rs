@@ -1,0 +1,69 @@
+//! Waits for gaps in a set's quorum.
+//!
+//! A stock client makes three attempts within 3 s, and none after a 507. A prompt error would
+//! therefore let a gap of seconds fail a whole upload.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_set_client::Retry;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::state::Gateway;
+
+const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// An operation is repeated after this long even if its set is still down, since another may do.
+const MAX_QUORUM_WAIT: Duration = Duration::from_secs(2);
+
+impl Gateway {
+    /// Repeats `attempt` until `deadline` while it fails transiently, and in between waits for the
+    /// set that its error names. `attempt` must recognize its own effect.
+    pub async fn retry_during_outage<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        operation: &'static str,
+        deadline: Instant,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, StoreError> {
+        let mut retry = Retry::new(&self.environment, operation, deadline - Instant::now());
+        let mut may_take_effect = false;
+        let error = loop {
+            let cause = match attempt().await {
+                Ok(output) => return Ok(output),
+                Err(cause) => cause,
+            };
+            let failed_set = match cause {
+                StoreError::NoQuorum { set, .. } => self.cluster.find_set(set),
+                _ if cause.is_transient() || cause == StoreError::OutcomeUnknown => None,
+                _ => break cause,
+            };
+            may_take_effect |= cause == StoreError::OutcomeUnknown;
+            if let Err(error) = retry.wait_for_next_attempt(cause).await {
+                break error;
+            }
+            let wait_for_quorum = async {
+                while let Some(set) = &failed_set
+                    && set.check_write_quorum().await.is_err()
+                {
+                    sleep(QUORUM_POLL_INTERVAL).await;
+                }
+            };
+            _ = timeout_at(deadline.min(Instant::now() + MAX_QUORUM_WAIT), wait_for_quorum).await;
+        };
+        Err(if may_take_effect { StoreError::OutcomeUnknown } else { error })
+    }
+
+    /// Returns the `result` of a write of `size` bytes, with [`StoreError::StorageFull`] only if the
+    /// set would also be full with all of its disks.
+    pub(crate) async fn verify_storage_full<T>(
+        &self,
+        result: Result<T, StoreError>,
+        size: u64,
+    ) -> Result<T, StoreError> {
+        if let Err(StoreError::StorageFull { set }) = result
+            && let Some(set) = self.cluster.find_set(set)
+        {
+            return Err(Box::pin(set.explain_full_disk(size)).await);
+        }
+        result
+    }
+}
