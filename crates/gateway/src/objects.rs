@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Invocation, KeyError, PublishedObject, Version};
-use barrow_set_client::ObjectStream;
+use barrow_set_client::{ObjectStream, PartCheck};
 use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey, VersionId};
 use futures::future::RemoteHandle;
 
@@ -77,9 +77,14 @@ pub struct OpenObject {
 }
 
 impl OpenObject {
-    /// Reads `range`, which lies within the object.
+    /// Reads `range`, which lies within the object, and checks the digest of each whole part in it.
     pub async fn read_range(&self, range: Range<u64>) -> Result<ObjectStream, StoreError> {
-        self.key.set.read_object(self.key.register, &self.info, range).await
+        self.key.set.read_object(self.key.register, &self.info, range, PartCheck::All).await
+    }
+
+    /// Like [`Self::read_range`], but computes no MD5 while the part's shards agree.
+    pub async fn download_range(&self, range: Range<u64>) -> Result<ObjectStream, StoreError> {
+        self.key.set.read_object(self.key.register, &self.info, range, PartCheck::CrcOnly).await
     }
 
     /// Returns `None` for an object that is stored in its register.

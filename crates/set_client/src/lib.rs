@@ -42,7 +42,7 @@ pub use counted_time::CLOCK_STORE_INTERVAL;
 pub use error::CallError;
 pub use health::{SetHealth, compute_median};
 pub use peer_clocks::PeerClocks;
-pub use read::ObjectStream;
+pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use retry::{Retry, extend_deadline, inherit_deadline, run_with_deadline};
 pub use workers::{Worker, Workers};

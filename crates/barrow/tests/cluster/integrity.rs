@@ -4,7 +4,9 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use barrow_client::Content;
+use barrow_client::{Content, Method, Request};
+use barrow_disk::ShardFooter;
+use barrow_erasure::{PartEncoder, PartIdentity};
 use barrow_testkit::{Cluster, Disk, Network, wait_until};
 use serde_json::{Value, json};
 
@@ -140,6 +142,32 @@ async fn shard_whose_read_fails_with_an_io_error_is_rebuilt() -> Result<()> {
     })
     .await?;
     fixture.wait_until_restored().await
+}
+
+#[tokio::test]
+async fn part_whose_shards_agree_on_wrong_bytes_is_not_copied() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    let ShardFooter { upload, part, .. } = ShardFooter::from_file_tail(&fixture.shards[0].1)?;
+    let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, part.number, part.version));
+    encoder.push_chunk(Content::new(2, SIZE).to_bytes());
+    for ((path, original), segment) in fixture.shards.iter().zip(encoder.finish()) {
+        let blocks = segment.concat();
+        fs::write(path, [&blocks, &original[blocks.len()..]].concat())?;
+    }
+    let client = fixture.cluster.create_node_client(0);
+    let copy = Request::for_object(Method::PUT, BUCKET, "copy")
+        .with_header("x-amz-copy-source", format!("{BUCKET}/{KEY}"));
+    // A slow copy reports its error in the body of a 200.
+    if let Ok(mut response) = client.send_once(&copy).await {
+        while let Ok(Some(_)) = response.read_chunk().await {}
+    }
+    assert_eq!(
+        fixture.cluster.get_metrics().await?.sum_values("barrow_undecodable_parts_total"),
+        1.0
+    );
+    let error = client.get_object(BUCKET, "copy").await.unwrap_err();
+    assert_eq!(error.get_status().map(u16::from), Some(404), "{error}");
+    Ok(())
 }
 
 #[tokio::test]

@@ -104,7 +104,7 @@ async fn open_body(
 ) -> Result<ResponseBody> {
     let (request_id, sent_bytes) = (request.id, counter!("barrow_s3_sent_bytes_total"));
     let mut download = request.start_download(range.end - range.start).await?;
-    let mut chunks = opened.read_range(range).await?;
+    let mut chunks = opened.download_range(range).await?;
     let chunks = stream::poll_fn(move |context| {
         let progress = chunks.poll_next_unpin(context);
         match &progress {

@@ -33,6 +33,15 @@ use crate::client::SetClient;
 /// Verified bytes of an object. After an error the consumer must break its connection.
 pub type ObjectStream = BoxStream<'static, Result<Bytes, StoreError>>;
 
+/// Which of the parts that a read covers wholly are also compared with their digests. That finds a
+/// part whose shards all agree on wrong bytes, but only at its last window.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PartCheck {
+    /// Those that have a CRC. An MD5 costs more CPU time than all the rest of a read.
+    CrcOnly,
+    All,
+}
+
 impl SetClient {
     /// Reads `range`, which lies within `object`. Returns once the first bytes are decoded, so
     /// that an unreadable object fails before the response starts.
@@ -41,6 +50,7 @@ impl SetClient {
         register: RegisterId,
         object: &ObjectInfo,
         range: Range<u64>,
+        check: PartCheck,
     ) -> Result<ObjectStream, StoreError> {
         if range.is_empty() {
             return Ok(stream::empty().boxed());
@@ -59,7 +69,8 @@ impl SetClient {
         let upload = UploadRef { register, id: object.upload_id };
         let start_reader = async {
             let manifest = self.load_manifest(upload, manifest_hash).await?;
-            let mut reader = ObjectReader::new(self.clone(), upload, holders, manifest, range);
+            let mut reader =
+                ObjectReader::new(self.clone(), upload, holders, manifest, range, check);
             Ok((reader.read_window().await?, reader))
         };
         let (first_chunks, reader) = match start_reader.await {

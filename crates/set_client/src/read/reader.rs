@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures::future::RemoteHandle;
 use tokio::time::Instant;
 
+use super::PartCheck;
 use super::fetch::FetchRequest;
+use super::part_hasher::{PartHasher, find_crc};
 use super::window::{MAX_WINDOW_BYTES, STANDARD_WINDOW_BYTES, Window};
 use crate::client::SetClient;
 use crate::resources::read_budget::{Headroom, Reservation};
@@ -48,9 +50,15 @@ pub struct ObjectReader {
     last_delivery: Option<(Instant, usize)>,
     retry_timeout: Duration,
     lease_task: Option<RemoteHandle<()>>,
+    check: PartCheck,
+    /// Covers the current part from its start, if that part is being checked.
+    hasher: Option<PartHasher>,
 }
 
 struct WindowTask {
+    window: Window,
+    /// Whether the window starts a part that `check` selects.
+    starts_check: bool,
     chunks: RemoteHandle<Result<Vec<Bytes>, StoreError>>,
     reservation: Reservation,
     started_at: Instant,
@@ -75,6 +83,7 @@ impl ObjectReader {
         holders: MemberSet,
         manifest: Arc<Manifest>,
         range: Range<u64>,
+        check: PartCheck,
     ) -> Self {
         let mut parts = list_part_ranges(upload, manifest, range);
         let mut reader = Self {
@@ -88,6 +97,8 @@ impl ObjectReader {
             in_flight: VecDeque::new(),
             retry_timeout: FIRST_RETRY_TIMEOUT,
             lease_task: None,
+            check,
+            hasher: None,
         };
         reader.start_windows(true);
         // The grace period of deletion protects a read whose windows have all started.
@@ -104,11 +115,16 @@ impl ObjectReader {
                 adapt_allowance(self.allowed_bytes, size, time.elapsed(), self.limit_bytes);
         }
         self.start_windows(true);
-        let Some(WindowTask { chunks, reservation, started_at }) = self.in_flight.pop_front()
+        let Some(WindowTask { window, starts_check, chunks, reservation, started_at }) =
+            self.in_flight.pop_front()
         else {
             return Ok(None);
         };
         let chunks = chunks.await?;
+        if starts_check {
+            self.hasher = Some(PartHasher::new(&self.set.environment, &window.part));
+        }
+        self.check_part_digest(&window, &chunks).await?;
         self.limit_bytes = if !self.set.has_seeking_disks() {
             READ_AHEAD_BYTES
         } else if started_at.elapsed() > MAX_WINDOW_LATENCY {
@@ -124,6 +140,21 @@ impl ObjectReader {
         Ok(Some(chunks.into_iter().map(attach_reservation).collect()))
     }
 
+    async fn check_part_digest(
+        &mut self,
+        window: &Window,
+        chunks: &[Bytes],
+    ) -> Result<(), StoreError> {
+        let Some(mut hasher) = self.hasher.take() else { return Ok(()) };
+        hasher.append_chunks(chunks.to_vec()).await;
+        if window.range.end < window.part.size {
+            self.hasher = Some(hasher);
+        } else if !hasher.matches_part(&window.part).await {
+            return Err(self.set.report_undecodable_part(window.upload, &window.part));
+        }
+        Ok(())
+    }
+
     fn start_windows(&mut self, is_consumer_waiting: bool) {
         while self.in_flight.len() < MAX_WINDOWS_IN_FLIGHT
             && let Some(mut window) = self.remainder.clone()
@@ -131,6 +162,7 @@ impl ObjectReader {
             let bytes_in_flight =
                 self.in_flight.iter().map(|task| task.reservation.byte_count).sum();
             let is_demand = is_consumer_waiting && self.in_flight.is_empty();
+            let is_whole_part = window.is_whole_part();
             let mut remainder = None;
             let choose_size = |headroom| {
                 let size =
@@ -140,9 +172,16 @@ impl ObjectReader {
             };
             let budget = &self.set.resources.read_budget;
             let Some(reservation) = budget.reserve_bytes(self.set.id, choose_size) else { return };
+            let needs_check = match find_crc(&window.part) {
+                // The fetch of a single window compares the CRC itself.
+                Some(_) => remainder.is_some(),
+                None => self.check == PartCheck::All,
+            };
             self.remainder = remainder.or_else(|| self.later_parts.next());
-            let chunks = self.spawn_fetch(window);
+            let chunks = self.spawn_fetch(window.clone());
             self.in_flight.push_back(WindowTask {
+                window,
+                starts_check: is_whole_part && needs_check,
                 chunks,
                 reservation,
                 started_at: Instant::now(),

@@ -49,9 +49,8 @@ impl SetClient {
         &self,
         request: &FetchRequest,
     ) -> Result<Option<WindowShards>, StoreError> {
-        let window @ Window { part, range, .. } = &request.window;
-        let is_whole_part = *range == (0..part.size);
-        let needs_spare = !is_whole_part || find_crc(part).is_none();
+        let window @ Window { part, .. } = &request.window;
+        let needs_spare = !window.is_whole_part() || find_crc(part).is_none();
         let mut shards = self.fetch_shards(request, needs_spare).await?;
         let has_spare = needs_spare && list_present(&shards).len() > READ_QUORUM;
         if has_spare && !window.is_codeword(&shards) {
@@ -60,7 +59,7 @@ impl SetClient {
         window.reconstruct_missing(&mut shards);
         let is_correct = if has_spare {
             true
-        } else if is_whole_part {
+        } else if window.is_whole_part() {
             let mut hasher = PartHasher::new(&self.environment, part);
             hasher.append_chunks(window.extract_data(&shards)).await;
             hasher.matches_part(part).await

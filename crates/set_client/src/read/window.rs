@@ -101,6 +101,10 @@ impl Window {
         (shard_range.end - shard_range.start) as usize
     }
 
+    pub(crate) fn is_whole_part(&self) -> bool {
+        self.range == (0..self.part.size)
+    }
+
     /// Returns the smallest window of whole stripes that contains this one.
     pub(crate) fn extend_to_stripes(&self) -> Self {
         let Range { start, end } = self.get_stripes();

@@ -43,14 +43,7 @@ impl SetClient {
         class: IoClass,
     ) -> Result<Option<MemberSet>, StoreError> {
         let Some(comparison) = self.find_matching_pass(upload, part, class).await? else {
-            metrics::counter!("barrow_undecodable_parts_total").increment(1);
-            tracing::error!(
-                set = self.id.0,
-                register = hex::encode(upload.register.0),
-                upload_id = %upload.id,
-                part_number = part.number,
-                "a part does not match its MD5, and the wrong shards cannot be identified"
-            );
+            self.report_undecodable_part(upload, part);
             return Ok(None);
         };
         let discards = comparison.differences.iter().map(|(&member, expected)| {
@@ -69,6 +62,19 @@ impl SetClient {
         // A shard whose disk does not answer is found again by the next read or scrub.
         join_all(discards).await;
         Ok(Some(comparison.differences.into_keys().collect()))
+    }
+
+    /// Logs and counts that no shards of `part` give its digest, and returns the error for that.
+    pub(crate) fn report_undecodable_part(&self, upload: UploadRef, part: &PartInfo) -> StoreError {
+        metrics::counter!("barrow_undecodable_parts_total").increment(1);
+        tracing::error!(
+            set = self.id.0,
+            register = hex::encode(upload.register.0),
+            upload_id = %upload.id,
+            part_number = part.number,
+            "a part does not match its MD5, and the wrong shards cannot be identified"
+        );
+        create_undecodable_error(part)
     }
 
     async fn find_matching_pass(

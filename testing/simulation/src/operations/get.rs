@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
+use barrow_set_client::PartCheck;
 use barrow_types::{ObjectInfo, VersionId, mark_rare_branch};
 use futures::TryStreamExt;
 
@@ -116,7 +117,10 @@ pub async fn read_version(
     let (name, info) = (key.name.clone(), object.clone());
     let reply = workload.send_once(async move |connection| {
         let key = connection.node.gateway.locate_upload(&name, info.upload_id).await?;
-        let stream = key.set.read_object(key.register, &info, start as u64..end as u64).await?;
+        let stream = key
+            .set
+            .read_object(key.register, &info, start as u64..end as u64, PartCheck::All)
+            .await?;
         tokio::time::sleep(pause).await;
         stream.try_collect::<Vec<_>>().await
     });
