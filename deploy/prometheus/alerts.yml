@@ -208,6 +208,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} must restart to apply its configuration file"
           runbook: docs/runbook.md#upgrade-or-restart
+      - alert: BarrowClockDiffers
+        expr: barrow_clock_offset_seconds != 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from those of its peers"
+          runbook: docs/clocks.md
       - alert: BarrowCertificateExpiring
         expr: min by (certificate) (barrow_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: warning }

@@ -23,10 +23,12 @@ use crate::{KIB, start_cluster_with};
 const NEW_BINARY: &str = env!("CARGO_BIN_EXE_barrow");
 const LOAD_BUCKET: &str = "load";
 
+type Masters = Vec<(String, Content)>;
+
 /// Clients with 3 attempts that upload, overwrite, read and delete. None of that may fail.
 struct Load {
     is_stopping: Arc<AtomicBool>,
-    clients: Vec<JoinHandle<Result<Vec<(String, Content)>>>>,
+    clients: Vec<JoinHandle<Result<Masters>>>,
     _balancer: LoadBalancer,
 }
 
@@ -62,7 +64,7 @@ async fn run_client(
     client: Client,
     index: u64,
     is_stopping: Arc<AtomicBool>,
-) -> Result<Vec<(String, Content)>> {
+) -> Result<Masters> {
     let (mut masters, reused_key) = (Vec::new(), format!("{index}/state"));
     while !is_stopping.load(Relaxed) {
         let key = format!("{index}/{}", masters.len());
