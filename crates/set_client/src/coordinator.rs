@@ -3,7 +3,7 @@
 use std::future::ready;
 
 use barrow_protocol::messages::{CoordinatorState, Ping, ReadCoordinatorState};
-use barrow_types::{MemberIndex, MemberSet};
+use barrow_types::{MemberIndex, MemberSet, mark_rare_branch};
 use futures::StreamExt;
 
 use crate::client::SetClient;
@@ -22,6 +22,7 @@ impl SetClient {
         for candidate in 0..member {
             let Some(state) = self.read_coordinator_state(candidate, &call).await else { continue };
             if state.is_behind || self.has_live_member(!state.reachable).await {
+                mark_rare_branch!("a live member is unfit to coordinate its set");
                 continue;
             }
             failing_count += usize::from(state.is_failing);

@@ -26,6 +26,9 @@ const MAX_PASS_COUNT: usize = 3;
 const UPLOAD_CONCURRENCY: usize = 32;
 /// Above this write delay, every rebuilt shard takes the disk time of 9 shards from clients.
 const SATURATED_DELAY: Duration = Duration::from_secs(1);
+/// Uploads skip a few shards even without a fault. A set that lacks no more than this many gets them
+/// also at saturation, because it would otherwise be degraded for as long as the peak lasts.
+const MAX_UNPOSTPONED_SHARD_COUNT: usize = 32;
 
 pub(crate) async fn run_backfill_rounds(replica: &MaintainedReplica) {
     let worker = replica.workers.register_worker(BACKFILL_WORKER);
@@ -42,6 +45,7 @@ struct BackfillRound<'a> {
     deadline: Instant,
     /// The members that get no rebuilt shards. A slow one gets them when clients do not write.
     excluded: MemberSet,
+    has_small_backlog: bool,
     /// The uploads of one I/O class share `Rebuild::MAX_CONCURRENCY` permits.
     client_permits: Semaphore,
     repair_permits: Semaphore,
@@ -50,39 +54,40 @@ struct BackfillRound<'a> {
 impl<'a> BackfillRound<'a> {
     fn new(replica: &'a MaintainedReplica) -> Self {
         let health = replica.set.get_health();
+        let tracker = replica.backfill.tracker.lock();
         let is_loaded = replica.activity.has_recent_shard(POLL_INTERVAL)
-            || !replica.backfill.tracker.lock().get_write_delay().is_zero();
+            || !tracker.get_write_delay().is_zero();
         Self {
             replica,
             deadline: Instant::now() + ROUND_DURATION,
             excluded: if is_loaded { health.failed | health.slow } else { health.failed },
+            has_small_backlog: tracker.count_missing_shards() <= MAX_UNPOSTPONED_SHARD_COUNT,
             client_permits: Semaphore::new(Rebuild::MAX_CONCURRENCY),
             repair_permits: Semaphore::new(Rebuild::MAX_CONCURRENCY),
         }
     }
 
-    /// Fails if shards were to be rebuilt and none was.
+    /// Fails while the rebuilds of an upload keep failing.
     async fn run_uploads(&self) -> Result<(), String> {
         let tracker = &self.replica.backfill.tracker;
         let live = tracker.lock().get_live_members();
         let uploads = tracker.lock().list_rebuilds(live - self.excluded);
         let run_upload = |upload| async move {
-            let mut results = Vec::new();
-            while results.len() < MAX_PASS_COUNT
-                && results.last().is_none_or(Result::is_ok)
-                && Instant::now() < self.deadline
-                && let Some(result) = self.backfill_upload(upload).await
-            {
-                tracker.lock().record_rebuild(upload, result.clone().err());
-                if result.is_err() {
-                    metrics::counter!("barrow_repair_failures_total").increment(1);
+            for _ in 0..MAX_PASS_COUNT {
+                if Instant::now() >= self.deadline {
+                    break;
                 }
-                results.push(result);
+                let Some(result) = self.backfill_upload(upload).await else { break };
+                let has_failed = result.is_err();
+                tracker.lock().record_rebuild(upload, result.err());
+                if has_failed {
+                    metrics::counter!("barrow_repair_failures_total").increment(1);
+                    break;
+                }
             }
-            results
         };
-        let results = stream::iter(uploads).map(run_upload).buffer_unordered(UPLOAD_CONCURRENCY);
-        results.concat().await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
+        stream::iter(uploads).for_each_concurrent(UPLOAD_CONCURRENCY, run_upload).await;
+        tracker.lock().find_repair_error().map_or(Ok(()), Err)
     }
 
     /// Returns `None` if no rebuild was started, and an error if all of them failed.
@@ -135,7 +140,8 @@ impl<'a> BackfillRound<'a> {
 
     /// While clients saturate the disks, only a part that has no shard to spare gets more.
     fn can_postpone(&self, part: &ResolvedPart) -> bool {
-        (part.holders | part.pending).len() > WRITE_QUORUM
+        !self.has_small_backlog
+            && (part.holders | part.pending).len() > WRITE_QUORUM
             && self.replica.backfill.tracker.lock().get_write_delay() > SATURATED_DELAY
     }
 

@@ -13,7 +13,7 @@ use barrow_disk::registers::IndexRow;
 use barrow_protocol::records::ALL_OBJECTS_SCOPE;
 use barrow_replica::RepairListener;
 use barrow_set_client::Worker;
-use barrow_types::{Limit, RegisterId};
+use barrow_types::{Limit, RegisterId, mark_rare_branch};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -154,6 +154,7 @@ impl Pass<'_> {
             self.visit_objects(|register| async move { queue.add_check(register, Check::Holders) })
                 .await?;
             if is_trusted() {
+                mark_rare_branch!("a disk counts before the end of its first pass");
                 queue.complete_entries(self.number);
             }
         }

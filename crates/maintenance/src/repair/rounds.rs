@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_set_client::Worker;
 use barrow_types::{MemberIndex, RegisterId, WRITE_QUORUM};
 use futures::{StreamExt, stream};
@@ -95,11 +96,11 @@ pub struct Round<'a> {
 impl Round<'_> {
     /// Returns whether more work on the register's object may start.
     ///
-    /// Each shard takes 8 reads from the disks that clients are using. While they are, a slow disk
-    /// is worth that only for an object that is down to a write quorum of holders.
+    /// Each shard takes 8 reads from the disks that clients are using. While they are, a disk that
+    /// stays slow is worth that only for an object that is down to a write quorum of holders.
     pub(crate) fn may_continue(&self, register: RegisterId) -> bool {
-        let (report, scan) = (self.replica.disk.get_report(), self.scan.lock());
-        let is_deferred = report.is_slow
+        let (slow_since, scan) = (*self.replica.activity.slow_since.lock(), self.scan.lock());
+        let is_deferred = slow_since.is_some_and(|time| time.elapsed() >= LATE_THRESHOLD)
             && scan.is_serving_clients
             && scan.get_sources(register).len() > WRITE_QUORUM;
         Instant::now() < self.deadline && !is_deferred && self.replica.disk.check_serving().is_ok()

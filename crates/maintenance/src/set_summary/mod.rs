@@ -19,7 +19,7 @@ use barrow_protocol::messages::{SetSummary, SummarizeSet};
 use barrow_protocol::reports::{Health, JsonReport, LoadStatus, SetStatus, convert_report, v2};
 use barrow_replica::DiskHandler;
 use barrow_set_client::SetClient;
-use barrow_types::{Limit, MemberSet, READ_QUORUM};
+use barrow_types::{Limit, MemberSet, READ_QUORUM, mark_rare_branch};
 use tokio::time::Instant;
 
 use self::objects::{Tally, compute_health};
@@ -51,12 +51,11 @@ impl MaintainedReplica {
             self.set.measure_load(),
         );
         let (([uploads, overdue_uploads], is_index_current), scan) = scan?;
+        let has_all_keys = is_index_current && scan.has_recent_objects();
         // An upload that has left this disk's index is in its repair queue only after a check.
-        let is_complete = is_index_current
+        let is_complete = has_all_keys
             && scan.unconfirmed.is_empty()
-            && scan.has_recent_objects()
             && (scan.live - scan.checking).contains(self.member);
-        let lacks_evidence = barrier.is_some() && !is_complete;
 
         let previous = call.barrier.and_then(|barrier| barrier.awaited_uploads);
         let mut awaited = scan.list_uploads_in_progress();
@@ -69,14 +68,16 @@ impl MaintainedReplica {
         let expected_health = compute_health(&scan, |missing| !scan.is_in_progress(missing));
         let status = SetStatus {
             has_answered: true,
-            has_pending_checks: !(scan.unconfirmed | scan.unchecked).is_empty(),
+            has_pending_checks: !(scan.checking | scan.unconfirmed | scan.unchecked).is_empty(),
             load: describe_load(load, scan.least_space),
             ..create_set_status(&self.set)
         };
         let mut status = self.count_objects(Tally::new(status, scan, awaited.clone())).await?;
         status.health = add_upload_health(status.health, &uploads);
-        if lacks_evidence && status.health == Health::Healthy {
-            (status.health, status.has_pending_checks) = (Health::Degraded, true);
+        if barrier.is_some() && !is_complete {
+            mark_rare_branch!("status lacks the evidence of a live member");
+            let least = if has_all_keys { Health::Degraded } else { Health::Unknown };
+            (status.health, status.has_pending_checks) = (status.health.max(least), true);
         }
         status.uploads = summarize_uploads(uploads);
         let is_listed = is_complete && awaited.len() <= MAX_AWAITED_UPLOADS.get();

@@ -372,6 +372,17 @@ impl Tracker {
         ranked.into_iter().map(|(.., upload)| upload).collect()
     }
 
+    /// Counts the shards of readable parts that no member has or is writing.
+    pub(crate) fn count_missing_shards(&self) -> usize {
+        let parts = self.entries.values().flat_map(|entry| &entry.parts);
+        let readable = parts.filter(|part| part.holders.len() >= READ_QUORUM);
+        readable.map(|part| (!(part.holders | part.pending)).len()).sum()
+    }
+
+    pub(crate) fn find_repair_error(&self) -> Option<String> {
+        self.entries.values().find_map(|entry| entry.repair_error.clone())
+    }
+
     /// `error` is `Some` if shards were to be rebuilt and none was.
     pub(crate) fn record_rebuild(&mut self, upload: UploadRef, error: Option<String>) {
         let Some(entry) = self.entries.get_mut(&upload) else { return };
