@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use barrow_admission::{Admission, Permit, Refusal};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, SetClient};
-use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId};
+use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId, mark_rare_branch};
 
 use crate::state::Gateway;
 
@@ -118,6 +118,7 @@ impl Gateway {
                 Err(error) if error.is_transient() && !source.has_started() => cause = Some(error),
                 result => return Ok(result?),
             }
+            mark_rare_branch!("a request returns to the queue");
             let permit = Arc::into_inner(permit).expect("only a commit shares the permit");
             decision = permit.return_to_queue().await;
         }

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::client::SetClient;
+use crate::register::keys::find_returnable_key;
 
 /// How long a committed change waits for its flush, which keeps a hot key's record small.
 const FLUSH_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -158,8 +159,11 @@ impl SetClient {
         }
         let evict = |record: &mut KeyRecord| {
             revisions.iter().for_each(|&revision| record.evict_update(revision));
-            Ok(())
+            Ok(find_returnable_key(record))
         };
-        self.change_register(register, evict).await
+        if let Some(key) = self.change_register(register, evict).await? {
+            self.record_emptied_key(key);
+        }
+        Ok(())
     }
 }

@@ -16,7 +16,7 @@ use barrow_protocol::versions::{
 use barrow_rpc::{RpcError, Stream};
 use barrow_set_client::CallError;
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{PartVersion, WRITE_QUORUM};
+use barrow_types::{PartVersion, WRITE_QUORUM, mark_rare_branch};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
@@ -198,6 +198,7 @@ impl ShardReceiver<'_> {
         let (ShardTarget { upload, number, version, .. }, disk) = (self.target, &self.replica.disk);
         // An older gateway can use the version again after its streams have failed.
         if is_first(version) && disk.get_cluster_version().is_some_and(|it| it.required >= 3) {
+            mark_rare_branch!("a disk records that the gateway of a first attempt has vanished");
             // Without the refusal, status only reports the attempt as a possible loss.
             _ = disk.store_refusal(upload, describe_abandonment(number, version)).await;
         }

@@ -37,8 +37,7 @@ impl SetClient {
             let owners = FileOwners::from_record(record);
             let was_empty = record.is_empty();
             let result = change(record, starts);
-            let is_emptied = !was_empty && record.is_empty() && record.get_claimed_home().is_some();
-            let emptied_key = is_emptied.then(|| record.get_key().clone());
+            let emptied_key = find_returnable_key(record).filter(|_| !was_empty);
             let updates = owners.list_updates(record);
             let flush = (!updates.is_empty()).then(|| (record.get_key().clone(), updates.to_vec()));
             let release = ReleaseFiles {
@@ -103,4 +102,9 @@ impl SetClient {
         self.change_key_record_with_fence(upload.register, Some(receipts.get_fence()), add_holders)
             .await
     }
+}
+
+/// Returns the key of `record` if that is empty, and its home is another set.
+pub(crate) fn find_returnable_key(record: &KeyRecord) -> Option<ObjectKey> {
+    (record.is_empty() && record.get_claimed_home().is_some()).then(|| record.get_key().clone())
 }

@@ -12,7 +12,9 @@ use barrow_protocol::versions::{
     OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, choose_marker, get_next_counter, may_commit,
     needs_markers,
 };
-use barrow_types::{MemberSet, PartInfo, PartVersion, Timestamp, UploadRef, WRITE_QUORUM};
+use barrow_types::{
+    MemberSet, PartInfo, PartVersion, Timestamp, UploadRef, WRITE_QUORUM, mark_rare_branch,
+};
 use metrics::counter;
 use tokio::time::sleep;
 
@@ -49,14 +51,12 @@ impl SetClient {
         let (mut fanout, opening) =
             self.open_attempt(self.create_target(upload, request, body)).await?;
         fanout.confirm_permit(permit)?;
-        let max_signing_time =
-            request.signed_at.map(|it| self.compute_max_signing_time(it, permit));
         let (info, segments) = self.send_body(&mut fanout, body).await?;
         let commit = if !needs_markers(info.version) {
             permit.record_commit();
             fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
             self.finish_first_commit(fanout, permit.clone()).await?
-        } else if max_signing_time.is_some_and(|time| opening.is_stale(&info, time)) {
+        } else if request.signed_at.is_some() && self.is_stale(&info, &opening, permit).await? {
             drop((fanout, segments));
             sleep(REFUSAL_DELAY).await;
             self.store_record(upload, Record::Refusal(info), WRITE_QUORUM, None).await?;
@@ -75,6 +75,11 @@ impl SetClient {
             true => self.order_overlapping_attempts(upload, &info, &opening).await?,
             false => info.clone(),
         };
+        if marker.version < info.version {
+            mark_rare_branch!("a part is ordered before an overlapping one that was signed later");
+        } else if marker.version > info.version {
+            mark_rare_branch!("a part outranks an overlapping one that was signed earlier");
+        }
         if needs_markers(info.version) || marker != info {
             let markers = Record::Markers(vec![marker]);
             self.store_record(upload, markers, WRITE_QUORUM, Some(commit.receipts)).await?;
@@ -82,16 +87,21 @@ impl SetClient {
         Ok(info)
     }
 
-    /// Returns the latest signing time that can make a request stale. If its `signed_at` agrees with
-    /// this node's clock, then it was not delayed, and a time in the future is from a wrong clock.
-    fn compute_max_signing_time(&self, signed_at: Timestamp, permit: &Permit) -> Timestamp {
-        let now = self.environment.get_timestamp();
-        let arrival_ms = now.0.saturating_sub(permit.get_request_age().as_millis() as u64);
-        if arrival_ms.abs_diff(signed_at.0) < CLOCK_TOLERANCE_MS {
-            now
-        } else {
-            Timestamp(u64::MAX)
+    /// Returns whether the signed `part` is stale. If its signing time agrees with the set's clock,
+    /// then it was not delayed, and a predecessor's time in the future is from a wrong client clock.
+    async fn is_stale(
+        &self,
+        part: &PartInfo,
+        opening: &OpeningStates,
+        permit: &Permit,
+    ) -> Result<bool, StoreError> {
+        if !opening.is_stale(part, Timestamp(u64::MAX)) {
+            return Ok(false);
         }
+        let now = self.read_clock().await?;
+        let arrival_ms = now.0.saturating_sub(permit.get_request_age().as_millis() as u64);
+        Ok(arrival_ms.abs_diff(part.modified.0) >= CLOCK_TOLERANCE_MS
+            || opening.is_stale(part, now))
     }
 
     /// Returns the result of [`choose_marker`], or `own` if that stays open for too long.

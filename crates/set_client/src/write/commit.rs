@@ -7,7 +7,7 @@ use barrow_admission::Permit;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CommitReceipts, Record, ShardTarget};
 use barrow_protocol::versions::describe_abandonment;
-use barrow_types::{MemberSet, READ_QUORUM};
+use barrow_types::{MemberSet, READ_QUORUM, mark_rare_branch};
 use tokio::sync::oneshot;
 
 use super::fanout::Fanout;
@@ -48,7 +48,9 @@ impl SetClient {
             let result = finish_commit(fanout).await;
             drop((permit, drain_guard));
             let has_failed = result.is_err();
-            _ = sender.send(result);
+if sender.send(result).is_err() {
+ mark_rare_branch!("a part commits after its client has left");
+}
             if has_failed && let Err(error) = set.record_abandonment(target).await {
                 tracing::warn!(%error, part = target.number, "cannot record that a part has failed");
             }
