@@ -42,6 +42,8 @@ PutObjects was not compared.
 
 ## The rules in 0.2.0
 
+[Cluster records](cluster-records.md) has replaced these.
+
 A bucket's register alone decides its state, and every other set has a copy. A write reads only the
 copy on its own set, and a GET of an existing object reads none. A change of settings or a deletion:
 

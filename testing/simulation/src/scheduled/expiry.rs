@@ -1,15 +1,21 @@
 //! A version expires only under a rule that was durable while the version was unlocked.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use barrow_consensus::Request;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{AttributeChange, BucketSettings, LifecycleRule};
-use barrow_types::{ObjectKey, RegisterId, VersionId};
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::Propose;
+use barrow_protocol::records::{
+    AttributeChange, BucketRecord, BucketSettings, LifecycleRule, decode_record,
+};
+use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, VersionId};
 use tokio::time::sleep;
 
 use super::pause::put_object;
-use super::{LIFECYCLE_DAY, ONE_SET, run_test};
+use super::{LIFECYCLE_DAY, ONE_SET, drop_calls, run_test};
 use crate::checks::expiry::create_rule;
 use crate::wait::wait_until;
 
@@ -148,25 +154,32 @@ fn rule_that_only_eight_disks_have_accepted_expires_nothing() -> Result<()> {
         gateway.create_bucket(&key.bucket, "owner").await?;
         put_object(world, &key).await?;
 
-        let drives = &world.sets[home.0 as usize].drives[8..];
-        let set_error_rate = |error_rate| {
-            for drive in drives {
-                drive.change_faults(|faults| faults.error_rate = error_rate);
+        // 4 members of the home fail just before the swap that finishes the change.
+        let (register, has_failed) = (RegisterId::for_bucket("rules"), AtomicBool::new(false));
+        let failure = drop_calls(world, move |_, call| {
+            if call.method == Propose::METHOD
+                && let Ok(Propose { id, request: Request::Accept(proposal), .. }) =
+                    call.decode_message()
+                && id == register
+                && let Ok(record) = decode_record::<BucketRecord>(&proposal.value.payload)
+                && record.get_bucket().is_some_and(|bucket| !bucket.settings.lifecycle.is_empty())
+            {
+                has_failed.store(true, Ordering::Relaxed);
             }
-        };
-        // This runs just before the swap that stores the rule.
+            has_failed.load(Ordering::Relaxed)
+                && call.address.is_some_and(|it| it.set == home && it.member >= READ_QUORUM)
+        });
         let add_rule = |settings: &mut BucketSettings| {
             settings.lifecycle = vec![create_rule(1)];
-            set_error_rate(1.0);
             Ok(())
         };
         let result = gateway.change_bucket_settings(&key.bucket, None, add_rule).await;
         assert_eq!(result, Err(StoreError::OutcomeUnknown));
-        ensure!(!gateway.get_bucket(&key.bucket).await?.settings.lifecycle.is_empty());
+        ensure!(!gateway.get_bucket_settings(&key.bucket).await?.lifecycle.is_empty());
         sleep(2 * LIFECYCLE_DAY).await;
         gateway.open_object(&key).await.context("the object has expired")?;
 
-        set_error_rate(0.0);
+        world.network.rules.remove_rule(failure);
         wait_until("the object expires", async || {
             let is_expired = gateway.open_object(&key).await.err() == Some(StoreError::NoSuchKey);
             Ok(is_expired.then_some(()).context("it exists"))

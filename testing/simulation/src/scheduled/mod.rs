@@ -1,5 +1,6 @@
 //! Tests with a written schedule, for interleavings that too few random seeds reach.
 
+mod buckets;
 mod clock;
 mod expansion;
 mod expiry;
@@ -67,6 +68,14 @@ fn delay_calls(
     world.network.rules.add_rule(move |message| {
         let request = Disruption::Delay(rule(message.sender, &message.get_envelope())?);
         Some(Disruptions { request, ..Default::default() })
+    })
+}
+
+/// Adds a rule that returns whether a call of a node is lost, and returns its id.
+fn drop_calls(world: &World, rule: impl Fn(NodeId, &Envelope) -> bool + Send + 'static) -> usize {
+    world.network.rules.add_rule(move |message| {
+        let loss = Disruptions { request: Disruption::Loss, ..Default::default() };
+        rule(message.sender, &message.get_envelope()).then_some(loss)
     })
 }
 
