@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use barrow_admission::AdmissionStatus;
 use barrow_disk::FaultChange;
+use barrow_maintenance::FormatReport;
 use barrow_maintenance::LostObjectDeletion;
-use barrow_maintenance::{FormatReport, ResetReport};
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{RiskCursor, RiskPage};
 use barrow_protocol::reports::{ClusterStatus, DiskStatus, Inspection, UploadList, Verification};
@@ -172,17 +172,6 @@ pub struct FormatCluster;
 impl AdminCall for FormatCluster {
     const NAME: &str = "format";
     type Reply = FormatReport;
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct ResetSet {
-    pub set: SetId,
-}
-
-impl AdminCall for ResetSet {
-    const NAME: &str = "reset-set";
-    const TIMEOUT: Duration = Duration::from_hours(1);
-    type Reply = ResetReport;
 }
 
 /// Describes the map as the node that receives it knows it.

@@ -3,6 +3,7 @@
 pub mod calls;
 mod confirm_clock;
 mod listing;
+pub mod retirement;
 mod revoke_key;
 mod secret_digests;
 mod stop_check;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use barrow_admission::{Admission, Refusal};
 use barrow_config::FaultsConfig;
-use barrow_maintenance::FormatError;
+use barrow_maintenance::{FormatError, RetirementError};
 use barrow_node::Node;
 use barrow_protocol::messages;
 use barrow_protocol::reports::Inspection;
@@ -26,6 +27,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
+use crate::retirement::ResetSet;
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
 pub use crate::stop_check::CheckStop;
@@ -152,7 +154,9 @@ impl AdminApi {
             ListKeysAtRisk::NAME => {
                 let ListKeysAtRisk { set, start } = decode_call(body)?;
                 if self.node.cluster.fetch_set(set).await?.is_none() {
-                    return Err(convert_format_error(FormatError::UnknownSet { set: set.0 }));
+                    return Err(retirement::convert_error(RetirementError::UnknownSet {
+                        set: set.0,
+                    }));
                 }
                 encode_reply::<ListKeysAtRisk>(administration.list_keys_at_risk(set, start).await?)
             }
@@ -179,12 +183,6 @@ impl AdminApi {
             FormatCluster::NAME => encode_reply::<FormatCluster>(
                 administration.format_cluster().await.map_err(convert_format_error)?,
             ),
-            ResetSet::NAME => {
-                let ResetSet { set } = decode_call(body)?;
-                encode_reply::<ResetSet>(
-                    administration.reset_set(set).await.map_err(convert_format_error)?,
-                )
-            }
             ConfirmClock::NAME => encode_reply::<ConfirmClock>(
                 decode_call::<ConfirmClock>(body)?.execute(&self.node.cluster).await?,
             ),
@@ -192,7 +190,7 @@ impl AdminApi {
                 let call: RevokeKey = decode_call(body)?;
                 encode_reply::<RevokeKey>(call.execute(&self.node, signer_id).await?)
             }
-            _ => Err(S3Error::from_unsupported(format!("The admin call {name:?}"))),
+            _ => Box::pin(retirement::route_call(administration, name, body)).await,
         }
     }
 
@@ -252,9 +250,9 @@ impl AdminApi {
 
 fn convert_format_error(error: FormatError) -> S3Error {
     let code = match error {
-        FormatError::DisksUnavailable { .. }
-        | FormatError::MembersNotMerged { .. }
-        | FormatError::Disk { .. } => ErrorCode::ServiceUnavailable,
+        FormatError::DisksUnavailable { .. } | FormatError::Disk { .. } => {
+            ErrorCode::ServiceUnavailable
+        }
         _ => ErrorCode::InvalidRequest,
     };
     code.with_message(error.to_string())

@@ -5,7 +5,7 @@
 
 use std::io::{self, ErrorKind};
 
-use crate::disk::opening::lock_volume;
+use crate::disk::opening::{lock_volume, read_root_record};
 use crate::files::{create_if_missing, ignore_error, remove_if_present};
 use crate::format::{
     ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, DATABASE_PATH, LABEL_FILE, Label, RETIRED_DIRECTORY,
@@ -22,6 +22,13 @@ impl DiskIo {
             Ok(retire_contents(file_system, &label)?)
         })
         .await
+    }
+
+    /// Returns the label in `directory`, which is `""` for the root, if it has an intact one.
+    pub async fn read_label(&self, directory: &str) -> DiskResult<Option<Label>> {
+        let path = format!("{directory}/{LABEL_FILE}").trim_start_matches('/').to_owned();
+        self.run_job(IoClass::Metadata, move |file_system| read_root_record(file_system, &path))
+            .await
     }
 
     /// Returns the paths of the subdirectories of `retired/`.

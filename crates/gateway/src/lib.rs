@@ -25,12 +25,13 @@ mod policy;
 mod put;
 mod put_rules;
 mod requests;
+mod restoration;
 mod revocations;
 mod state;
 mod uploads;
 mod versions;
 
-pub use cluster_records::{ClusterRecord, MemberDisk, RecordDisk};
+pub use cluster_records::{ClusterRecord, RecordDisk};
 pub use listing::page::{ListEntry, ListPage, ListRequest};
 pub use listing::versions::ListedVersion;
 pub use located_key::LocatedKey;

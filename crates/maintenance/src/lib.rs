@@ -14,6 +14,7 @@ mod maintained;
 mod opening;
 mod repair;
 mod repair_queue;
+mod retirement;
 mod scrub;
 mod scrub_state;
 mod set_scan;
@@ -21,9 +22,14 @@ mod set_summary;
 mod upload_tracker;
 
 pub use administration::Administration;
-pub use administration::formatting::{FormatError, FormatReport, ResetReport};
+pub use administration::formatting::{FormatError, FormatReport};
 pub use administration::risks::LostObjectDeletion;
 pub use administration::stop_check::StopCheck;
 pub use gauges::export_gauges;
 pub use maintained::MaintainedReplica;
 pub use opening::get_disk_status;
+pub use retirement::RetirementError;
+pub use retirement::reset::ResetReport;
+pub use retirement::salvage::{
+    SalvageEntry, SalvagePage, SalvageSource, SalvageSources, SalvageState,
+};

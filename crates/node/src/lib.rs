@@ -10,6 +10,7 @@ mod expansion;
 mod golden;
 mod handlers;
 mod node;
+mod old_disks;
 mod retirement;
 mod router;
 mod routes;

@@ -12,6 +12,8 @@ use barrow_set_client::{Cluster, ClusterOptions};
 use barrow_types::DiskId;
 use parking_lot::Mutex;
 
+use crate::old_disks::OldDisks;
+
 pub struct Node {
     pub cluster: Arc<Cluster>,
     pub gateway: Arc<Gateway>,
@@ -22,6 +24,7 @@ pub struct Node {
     pub pending_restart_sections: Mutex<Vec<String>>,
     /// Why the last attempt to add this node to the cluster failed, until one succeeds.
     pub join_error: Mutex<Option<String>>,
+    pub old_disks: OldDisks,
     /// In the order of `DiskId::index`.
     pub slots: Vec<Arc<DiskSlot<MaintainedReplica>>>,
 }
@@ -43,6 +46,7 @@ impl Node {
             config_summary: Mutex::default(),
             pending_restart_sections: Mutex::default(),
             join_error: Mutex::default(),
+            old_disks: OldDisks::default(),
             slots,
         })
     }

@@ -70,6 +70,7 @@ impl NodeHandler<ExchangeRetirements> for Node {
 
 impl NodeHandler<LockDiskForReset> for Node {
     async fn handle_call(self: &Arc<Self>, call: LockDiskForReset) -> DiskResult<ResetDiskState> {
+        self.cluster.adopt_retirements(&call.retirements);
         self.find_disk(call.disk)?.lock_for_reset(call.attempt).await
     }
 }

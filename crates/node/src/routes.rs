@@ -63,16 +63,19 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, ReadUploadLoad>();
     router.add_disk_call::<Replica, ReserveUpload>();
     router.add_disk_call::<Replica, ScanClaims>();
-    router.add_disk_call::<Replica, MergeMember>();
-    router.add_disk_call::<Replica, ResetRead<ExchangeStarts>>();
-    router.add_disk_call::<Replica, ResetRead<ListVersions>>();
-    router.add_disk_call::<Replica, ResetRead<ReadCopies>>();
-    router.add_disk_call::<Replica, RestoreRegisters>();
 
     router.add_node_call::<ExchangeRetirements>();
     router.add_node_call::<LockDiskForReset>();
     router.add_node_call::<RetireDisk>();
     router.add_node_call::<EraseRetiredData>();
+
+    router.add_node_call::<FindOldDisks>();
+    router.add_node_call::<ScanOldIndex>();
+    router.add_node_call::<ReadOldRegisters>();
+    router.add_node_call::<ListOldFiles>();
+    router.add_node_call::<ReadOldManifest>();
+    router.add_node_call::<ReadOldShard>();
+    router.add_disk_call::<Replica, LinkRetiredShard>();
 
     router.add_disk_call::<Replica, RenewLease>();
     router.add_disk_call::<Replica, ListFiles>();

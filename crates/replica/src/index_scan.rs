@@ -16,8 +16,16 @@ pub async fn scan_names(
     start: Bytes,
     limit: usize,
 ) -> DiskResult<DiskScan> {
-    let selection = selection.clone();
-    let visit_row = move |scan: &mut DiskScan, row: IndexRow| {
+    let visit_row = create_name_visitor(selection.clone(), limit);
+    registers.scan_index(start, DiskScan { rows: Vec::new(), end: Position::End }, visit_row).await
+}
+
+/// Returns the function that collects the rows of [`scan_names`].
+pub fn create_name_visitor(
+    selection: Selection,
+    limit: usize,
+) -> impl FnMut(&mut DiskScan, IndexRow) -> ScanStep {
+    move |scan, row| {
         if !row.key.starts_with(&selection.prefix) {
             return ScanStep::Stop;
         }
@@ -31,8 +39,7 @@ pub async fn scan_names(
         };
         scan.rows.push(row);
         step
-    };
-    registers.scan_index(start, DiskScan { rows: Vec::new(), end: Position::End }, visit_row).await
+    }
 }
 
 /// Returns the open and completing uploads, PutObjects included, according to one disk's own

@@ -10,7 +10,7 @@
 //! | `write`, `rebuild`, `manifests` | Store a client's shard, a rebuilt shard and a manifest |
 //! | `registers`, `reads`, `index_scan`, `records` | Vote, and serve shards and the index |
 //! | `checks`, `monitor` | Verify files, and compare the disk's speed with its peers' |
-//! | `upload_load`, `claims` | Report the load for placement, and restore forwards after a reset |
+//! | `upload_load`, `claims` | Report the load for placement, and the claims on keys of other sets |
 //! | `deletion` | Deletes the files that a committed record has released |
 
 mod active_uploads;
@@ -34,6 +34,6 @@ mod upload_load;
 mod write;
 
 pub use handler::{DiskHandler, NodeHandler, StreamHandler};
-pub use index_scan::{list_open_uploads, scan_names};
+pub use index_scan::{create_name_visitor, list_open_uploads, scan_names};
 pub use replica::{RepairListener, Replica};
 pub use slot::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_erasure::PartLayout;
 use barrow_protocol::envelope::DiskOutcome;
-use barrow_protocol::messages::{Claim, ClaimShard, WriteRebuiltShard};
+use barrow_protocol::messages::{Claim, ClaimShard, LinkRetiredShard, WriteRebuiltShard};
 use barrow_rpc::Stream;
 use barrow_types::encoding::encode_value;
 use bytes::Bytes;
@@ -28,6 +28,12 @@ impl DiskHandler<ClaimShard> for Replica {
         let is_granted = !inventory.in_progress.contains(&(part.number, part.version))
             && self.claims.acquire_claim(upload, part.number);
         Ok(if is_granted { Claim::Granted } else { Claim::Busy })
+    }
+}
+
+impl DiskHandler<LinkRetiredShard> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: LinkRetiredShard) -> DiskResult<()> {
+        self.disk.link_shard(&call.directory, call.upload, call.part).await?.commit().await
     }
 }
 

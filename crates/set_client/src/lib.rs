@@ -37,7 +37,7 @@ mod write;
 
 pub use barrow_hashing::Crc64;
 pub use client::{MemberReplies, SetClient};
-pub use cluster::{Cluster, ClusterOptions, SharedRead};
+pub use cluster::{Cluster, ClusterOptions, SharedRead, UpgradeError};
 pub use counted_time::CLOCK_STORE_INTERVAL;
 pub use error::CallError;
 pub use health::{SetHealth, compute_median};

@@ -1,17 +1,16 @@
-//! `barrow admin repair`, `scrub` and `reset-set`.
+//! `barrow admin repair` and `scrub`.
 
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_admin::calls::{ControlScrub, GetClusterStatus, ResetSet, StartRepair};
+use barrow_admin::calls::{ControlScrub, GetClusterStatus, StartRepair};
 use barrow_protocol::reports::{ClusterStatus, Health};
-use barrow_types::{READ_QUORUM, SetId};
+use barrow_types::READ_QUORUM;
 use clap::Args;
 use indicatif::ProgressBar;
 use tokio::time::sleep;
 
-use super::output::{escape_name, summarize_first_lines, summarize_lines};
 use super::status::has_settled;
 use super::status::{
     count_pending_uploads, describe_repair, describe_scrub, list_disks, print_status,
@@ -72,21 +71,6 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<ExitCode> {
     wait_for_work(&client, |status| get_scrub_progress(status, call.disk.as_deref())).await?;
     wait_for_work(&client, get_repair_progress).await?;
     print_status(&client, false).await
-}
-
-pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
-    let report = client.call_newest_node(&ResetSet { set }).await?;
-    let status = report.previous_status;
-    let names: Vec<_> =
-        status.named_objects.iter().map(|object| escape_name(&object.name)).collect();
-    println!("Formatted these disks of set {}:{}", set.0, summarize_lines(&report.formatted_disks));
-    println!(
-        "The set held {} objects. Those with fewer than 8 holders are lost, unless old disks \
-         return. `barrow admin at-risk` lists them all:{}",
-        status.object_count,
-        summarize_first_lines(&names, status.problem_object_count)
-    );
-    Ok(())
 }
 
 /// Shows the result of `get_progress` until it is `None`.

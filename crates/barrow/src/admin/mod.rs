@@ -9,7 +9,9 @@ mod objects;
 mod output;
 mod probe;
 mod problems;
+mod retirement;
 mod risks;
+mod salvage;
 mod status;
 mod stop_check;
 mod usage;
@@ -90,11 +92,23 @@ pub enum AdminCommand {
         #[command(flatten)]
         config: ConfigArgument,
     },
-    /// Return a set that has lost 5 or more disks to service, without its objects
+    /// Retire a set that has lost 5 or more disks, and start an empty successor. It deletes nothing
     ResetSet {
         /// The set's number, as `status` shows it
         set: u32,
-        /// Confirm that the lost disks will not come back
+        /// Confirm that the set's objects are lost until `salvage` restores them from 8 old disks
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+    /// Restore the objects of a retired set from any 8 of its old disks. Exits 2 if some remain lost
+    Salvage(salvage::SalvageArguments),
+    /// Delete what the disks of a set keep from before its reset
+    EraseRetired {
+        /// The set's number, as `status` shows it
+        set: u32,
+        /// Confirm that `salvage` no longer needs this data
         #[arg(long, required = true)]
         accept_data_loss: bool,
         #[command(flatten)]
@@ -156,7 +170,11 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
             );
         }
         AdminCommand::ResetSet { set, config, .. } => {
-            maintenance::reset_set(&config.create_admin_client()?, SetId(set)).await?
+            retirement::reset_set(&config.create_admin_client()?, SetId(set)).await?
+        }
+        AdminCommand::Salvage(arguments) => return salvage::run_salvage(arguments).await,
+        AdminCommand::EraseRetired { set, config, .. } => {
+            retirement::erase_retired_data(&config.create_admin_client()?, SetId(set)).await?
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use barrow_client::{Client, Content};
 use barrow_config::Config;
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
-use barrow_types::{ObjectKey, RegisterId, SetId};
+use barrow_types::SetId;
 use futures::FutureExt;
 use tokio::process::Command;
 
@@ -265,7 +265,6 @@ async fn masters_on_an_added_set_survive_the_loss_of_the_first_set() -> Result<(
     Ok(())
 }
 
-/// A blank disk discards its registers when it opens, and with them the forwards of a reset.
 #[tokio::test]
 async fn disks_that_restart_during_a_reset_do_not_serve_without_the_forwards() -> Result<()> {
     let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
@@ -280,23 +279,13 @@ async fn disks_that_restart_during_a_reset_do_not_serve_without_the_forwards() -
 
     let reset_set = || cluster.try_command(&["admin", "reset-set", "0", "--accept-data-loss"]);
     let (other_disks, has_reset_ended) = (&cluster.list_disks()[3..12], Cell::new(false));
-    // A disk stores register ids with their bytes reversed.
-    let RegisterId(mut register) = RegisterId::for_key(&ObjectKey::new(BUCKET, &key));
-    register.reverse();
-    let has_forward = |disk: &&Disk| {
-        let mut files = disk.list_files().into_iter().flat_map(|(path, _)| fs::read(path));
-        files.any(|bytes| bytes.windows(register.len()).any(|window| window == register))
-    };
     let is_formatted = |disk: &&Disk| disk.path.join("label").exists();
     let restart_nodes = async {
-        let is_restored =
-            || async { Ok(has_reset_ended.get() || other_disks.iter().all(has_forward)) };
-        wait_until("the forward is restored", is_restored).await?;
-        cluster.kill_nodes(1..4).await?;
-        cluster.start_nodes(1..4).await?;
         let is_settled =
             || async { Ok(has_reset_ended.get() || other_disks.iter().all(is_formatted)) };
         wait_until("the reset has formatted the disks or failed", is_settled).await?;
+        cluster.kill_nodes(1..4).await?;
+        cluster.start_nodes(1..4).await?;
         cluster.wipe_nodes(0..1).await
     };
     futures::try_join!(reset_set().inspect(|_| has_reset_ended.set(true)), restart_nodes)?;

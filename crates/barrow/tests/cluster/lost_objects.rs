@@ -16,12 +16,7 @@ async fn read_output(cluster: &Cluster, arguments: &[&str]) -> Result<String> {
 
 /// Empties 5 disks and resets their set.
 pub async fn lose_set(cluster: &Cluster) -> Result<()> {
-    lose_disks(cluster, 5).await
-}
-
-/// Empties the first `disk_count` disks and resets their set.
-pub async fn lose_disks(cluster: &Cluster, disk_count: usize) -> Result<()> {
-    cluster.wipe_nodes(0..disk_count).await?;
+    cluster.wipe_nodes(0..5).await?;
     reset_set(cluster).await
 }
 
@@ -92,7 +87,12 @@ async fn old_disk_recovers_lost_objects_and_prevents_their_deletion() -> Result<
     cluster.pause_node(0);
     let old_disk = cluster.snapshot_disk(cluster.list_disks()[0])?;
     cluster.resume_node(0);
-    lose_set(&cluster).await?;
+    cluster.kill_nodes(0..5).await?;
+    cluster.list_disks()[..5]
+        .iter()
+        .flat_map(|disk| disk.find_files("shard"))
+        .try_for_each(fs::remove_file)?;
+    cluster.start_nodes(0..5).await?;
     let list_path = save_list(&cluster, 1).await?;
 
     cluster.kill_node(0).await?;

@@ -27,6 +27,7 @@ mod reads;
 mod repair;
 mod replaced_parts;
 mod s3_api;
+mod salvage;
 mod scrub_control;
 mod setup;
 mod slow_readers;

@@ -6,5 +6,6 @@ mod records;
 pub use names::*;
 #[cfg(test)]
 pub(crate) use records::v1;
+pub use records::v2::Label as LabelV2;
 pub use records::{Label, ScrubProgress, ShardFooter};
 pub(crate) use records::{decode_sealed, encode_sealed};

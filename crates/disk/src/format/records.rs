@@ -2,7 +2,7 @@
 //! its CRC and a magic number, so that it can be found and checked from the end of a file.
 
 pub(crate) mod v1;
-mod v2;
+pub(crate) mod v2;
 
 use barrow_buffer::ALIGNMENT;
 use barrow_erasure::PartLayout;

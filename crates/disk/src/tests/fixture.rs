@@ -64,6 +64,9 @@ impl FileSystem for Interceptor {
         fail_if(&self.fails_directory_syncs)?;
         self.inner.sync_directory(path)
     }
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        self.inner.link_file(source, destination)
+    }
     fn remove_file(&self, path: &str) -> io::Result<()> {
         fail_if(&self.fails_removals)?;
         self.inner.remove_file(path)

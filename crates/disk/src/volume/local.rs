@@ -94,6 +94,10 @@ impl FileSystem for LocalFileSystem {
         fs::rename(self.root.join(source), self.resolve_for_writing(destination)?)
     }
 
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        fs::hard_link(self.root.join(source), self.resolve_for_writing(destination)?)
+    }
+
     fn remove_file(&self, path: &str) -> io::Result<()> {
         fs::remove_file(self.resolve_for_writing(path)?)
     }

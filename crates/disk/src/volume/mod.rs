@@ -44,8 +44,10 @@ pub enum OpenMode {
 pub trait FileSystem: Send + Sync + 'static {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>>;
     fn get_file_size(&self, path: &str) -> io::Result<u64>;
-    /// Moves a file, possibly to another directory, and replaces `destination` atomically.
+    /// Moves a file or directory, possibly to another parent, and replaces `destination` atomically.
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;
+    /// Gives a file a second path, which must not exist.
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()>;
     fn remove_file(&self, path: &str) -> io::Result<()>;
     /// Creates one directory, whose parent must exist.
     fn create_directory(&self, path: &str) -> io::Result<()>;

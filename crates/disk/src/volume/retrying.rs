@@ -66,6 +66,10 @@ impl FileSystem for Retrying {
         add_path(destination, self.device.rename_file(source, destination))
     }
 
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        add_path(destination, self.device.link_file(source, destination))
+    }
+
     fn remove_file(&self, path: &str) -> io::Result<()> {
         add_path(path, self.device.remove_file(path))
     }

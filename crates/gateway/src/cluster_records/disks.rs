@@ -104,14 +104,14 @@ pub(super) async fn list_disk_names(
 }
 
 /// Returns the names on 8 serving disks of `set`, which include every name that 9 have accepted.
-pub(super) async fn list_set_names(
+pub(crate) async fn list_set_names(
     set: &SetClient,
-    scopes: &[&'static str],
+    scopes: &[&str],
 ) -> Result<BTreeSet<String>, StoreError> {
     let mut names = BTreeSet::new();
     for &scope in scopes {
         let scan_member = |member| async move {
-            MemberDisk { set: set.clone(), member }.scan_pages(scope.into()).await
+            MemberDisk { set: set.clone(), member }.scan_pages(scope.to_owned().into()).await
         };
         let mut scans: FuturesUnordered<_> = MemberSet::ALL.iter().map(scan_member).collect();
         let (mut available_count, required_count) = (0, READ_QUORUM);

@@ -25,7 +25,8 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketRecord, ExpansionRecord, RegisterRecord, RevocationRecord};
 use barrow_types::{RegisterId, Retirements};
 
-pub use self::disks::{MemberDisk, RecordDisk};
+pub use self::disks::RecordDisk;
+pub(crate) use self::disks::list_set_names;
 use self::joining::JoinableKind;
 use self::replicator::ReplicatedKind;
 use crate::state::Gateway;

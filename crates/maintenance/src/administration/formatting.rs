@@ -1,26 +1,16 @@
-//! The two operator steps that let a blank disk count as one that has lost nothing: formatting a
-//! new cluster, and resetting a set that has too few disks with state left to catch up from.
+//! Formats the disks of a new cluster or an expansion, which lets a blank disk count as one that has
+//! lost nothing.
 
 use std::time::Duration;
 
-use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskFormatState, FormatDisk, ReadFormatState};
-use barrow_protocol::reports::SetStatus;
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{
-    Incarnation, MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM,
-};
+use barrow_types::{Incarnation, MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 
 use super::Administration;
-use super::lost_set::LostSet;
-
-/// How long a set may take to serve again after its reset.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
-const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
@@ -36,20 +26,6 @@ pub enum FormatError {
          restore its other disks, or reset the set if they are lost"
     )]
     SetLost { set: u32, formatted_count: usize },
-    #[error("set {set} has {formatted_count} formatted disks, so it recovers without a reset")]
-    SetNotLost { set: u32, formatted_count: usize },
-    #[error("set {set} does not exist")]
-    UnknownSet { set: u32 },
-    #[error(
-        "set {set} cannot be reset until every other set accepts writes, or is lost and has all \
-         its disks open, because they may own its keys: {source}"
-    )]
-    OwnersUnknown { set: u32, source: StoreError },
-    #[error(
-        "the blank disks of set {set} have not copied the records of its other disks; repeat the \
-         command while all 12 work: {source}"
-    )]
-    MembersNotMerged { set: u32, source: StoreError },
     #[error("formatting {disk} failed: {source}")]
     Disk { disk: String, source: CallError },
 }
@@ -60,14 +36,6 @@ pub struct FormatReport {
     pub formatted_count: usize,
     /// Disks that were not open. Each joins by itself once it is.
     pub unavailable_disks: Vec<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ResetReport {
-    pub formatted_disks: Vec<String>,
-    /// The objects that the surviving disks knew before the reset. All but those stored inline in
-    /// their registers are lost.
-    pub previous_status: SetStatus,
 }
 
 #[derive(Default)]
@@ -81,11 +49,6 @@ struct FormatState {
 impl FormatState {
     fn get_unavailable(&self) -> MemberSet {
         !(self.blank | self.formatted)
-    }
-
-    fn to_lost_set(&self, set: SetClient) -> LostSet {
-        let blank_incarnations = self.blank_incarnations.clone();
-        LostSet { set, survivors: self.formatted, blank_incarnations }
     }
 
     fn require_disks(&self, set: &SetClient, required_count: usize) -> Result<(), FormatError> {
@@ -138,80 +101,10 @@ impl Administration {
         try_join_all(sets.iter().map(format_set)).await.map(drop)
     }
 
-    /// Lets a set that has lost the state of 5 or more disks serve again, and accepts the loss.
-    /// All 12 disks must be open, so that no survivor is overlooked.
-    pub async fn reset_set(&self, id: SetId) -> Result<ResetReport, FormatError> {
-        // Any set may own keys of this one.
-        let refresh = self.refresh_map_without_quorum().await;
-        refresh.map_err(|source| FormatError::OwnersUnknown { set: id.0, source })?;
-        let set = &self.cluster.find_set(id).ok_or(FormatError::UnknownSet { set: id.0 })?;
-        let state = self.read_format_state(set, MemberSet::ALL.len()).await?;
-        let formatted_count = state.formatted.len();
-        if formatted_count >= READ_QUORUM {
-            return Err(FormatError::SetNotLost { set: set.id.0, formatted_count });
-        }
-        let previous_status = self.get_set_status(set, state.formatted, MemberSet::EMPTY).await;
-        let target = state.to_lost_set(set.clone());
-        let merge = target.merge_members().await;
-        merge.map_err(|source| FormatError::MembersNotMerged { set: id.0, source })?;
-        let lost = self.list_lost_sets().await;
-        let restoration = async {
-            self.restore_ownership(&target, &lost).await?;
-            self.restore_shared_records(&target, &lost).await
-        };
-        restoration.await.map_err(|source| FormatError::OwnersUnknown { set: id.0, source })?;
-        self.format_blank_disks(set, &state).await?;
-        if let Err(error) = self.synchronize_reset_set(set).await {
-            tracing::warn!(set = set.id.0, %error, "the buckets are synchronized in the background");
-        }
-        tracing::warn!(
-            set = set.id.0,
-            object_count = previous_status.object_count,
-            "a set was reset"
-        );
-        Ok(ResetReport { formatted_disks: set.describe_members(state.blank), previous_status })
-    }
-
-    /// Refreshes the map. If no set has a quorum, it learns the expansions from the disks that have
-    /// survived, and fails unless they cover the configured map.
-    async fn refresh_map_without_quorum(&self) -> Result<(), StoreError> {
-        let Err(error) = self.cluster.refresh_map().await else { return Ok(()) };
-        for set in self.cluster.list_possible_sets() {
-            let lost = self.read_format_state(&set, 0).await.unwrap_or_default().to_lost_set(set);
-            self.cluster
-                .learn_expansions(|id| lost.read_surviving_record(id).map_ok(|it| it.1))
-                .await?;
-        }
-        if self.cluster.get_map().epoch < self.cluster.map.epoch { Err(error) } else { Ok(()) }
-    }
-
-    async fn list_lost_sets(&self) -> Vec<LostSet> {
-        let find_lost_set = async |set: SetClient| {
-            let state = self.read_format_state(&set, SET_SIZE).await.ok()?;
-            (state.formatted.len() < READ_QUORUM).then(|| state.to_lost_set(set))
-        };
-        join_all(self.cluster.list_sets().into_iter().map(find_lost_set))
-            .await
-            .into_iter()
-            .flatten()
-            .collect()
-    }
-
-    /// Waits until a `set` that was reset serves, and exchanges the buckets with the other sets,
-    /// whose copies may be older than its survivors' records.
-    async fn synchronize_reset_set(&self, set: &SetClient) -> Result<(), StoreError> {
-        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-        loop {
-            let sets = self.cluster.list_active_sets();
-            match self.gateway.copy_records(&sets, &sets, &[]).await {
-                Err(error @ StoreError::NoQuorum { set: id, .. }) if id != set.id => {
-                    return Err(error);
-                }
-                // The disks of `set` start to serve one by one.
-                Err(_) if Instant::now() < deadline => sleep(CATCH_UP_POLL_INTERVAL).await,
-                result => return result,
-            }
-        }
+    /// Returns whether all 12 disks of `set` are open, and fewer than 8 have its state.
+    pub(crate) async fn is_set_lost(&self, set: &SetClient) -> bool {
+        let state = self.read_format_state(set, SET_SIZE).await;
+        state.is_ok_and(|state| state.formatted.len() < READ_QUORUM)
     }
 
     async fn read_format_state(

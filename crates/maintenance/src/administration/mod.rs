@@ -3,12 +3,9 @@
 pub(crate) mod configuration;
 pub(crate) mod faults;
 pub(crate) mod formatting;
-mod forwards;
 pub(crate) mod inspection;
-mod lost_set;
 mod responsive;
 pub(crate) mod risks;
-mod shared_records;
 pub(crate) mod status;
 pub(crate) mod stop_check;
 mod uploads;

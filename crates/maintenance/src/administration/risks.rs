@@ -54,7 +54,8 @@ impl Administration {
         key: &ObjectKey,
         id: UploadId,
     ) -> Result<LostObjectDeletion, StoreError> {
-        let located = self.gateway.locate_upload(key, id).await?;
+        // A restored version can be on another set than the one that its upload id names.
+        let (located, _) = self.gateway.locate_key(key).await?;
         let version = located.set.read_version(located.get_upload_ref(id)).await?;
         let Some(Version { label, object: Some(object), .. }) = version else {
             return Ok(LostObjectDeletion::Changed);

@@ -10,7 +10,7 @@ use barrow_protocol::reports::{
     LATE_THRESHOLD, NodeStatus, RepairStatus, SetStatus, convert_report, v2,
 };
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
+use barrow_types::{MemberSet, NodeId, SET_SIZE, SetId, WRITE_QUORUM};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -69,7 +69,12 @@ impl Administration {
             let elapsed = barrier.map_or(LATE_THRESHOLD, |time| time.elapsed());
             let pause = (elapsed / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
             if health <= expected || elapsed + pause >= LATE_THRESHOLD {
-                let sets = summaries.into_iter().map(|summary| summary.status).collect();
+                let retirements = self.cluster.get_retirements();
+                let sets = summaries.into_iter().map(|SetSummary { status, .. }| SetStatus {
+                    is_reset_pending: retirements.is_pending(SetId(status.set)),
+                    ..status
+                });
+                let sets = sets.collect();
                 return combine_statuses(health, configuration, nodes, sets);
             }
             sleep(pause).await;
@@ -206,17 +211,4 @@ async fn fetch_summary(
     let status = report.await.map_or_else(|| create_set_status(reporters.set), |report| report.0);
     let expected_health = status.health;
     SetSummary { status, expected_health, awaited_uploads: None, is_index_current: false }
-}
-
-impl Administration {
-    /// Asks `candidates` in turn to summarize `set`, without waiting for `unresponsive`.
-    pub(crate) async fn get_set_status(
-        &self,
-        set: &SetClient,
-        candidates: MemberSet,
-        unresponsive: MemberSet,
-    ) -> SetStatus {
-        let reporters = Reporters { set, candidates, unresponsive, expected_count: 0 };
-        fetch_summary(reporters, |members| SummarizeSet { members, barrier: None }).await.status
-    }
 }

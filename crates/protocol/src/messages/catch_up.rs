@@ -1,5 +1,4 @@
-//! What a disk asks its peers. A peer answers while it catches up. While it is blank, it answers only
-//! [`ResetRead`].
+//! What a disk asks its peers. A peer answers while it catches up, but not while it is blank.
 
 use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::Inventory;
@@ -48,29 +47,6 @@ pub struct ReadCopies(pub Vec<RegisterId>);
 
 impl DiskCall for ReadCopies {
     const METHOD: &str = "catch_up.read_copies";
-    const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = Vec<(RegisterId, AcceptorState)>;
-}
-
-/// The same call during a reset, which must also find what a failed reset has left on a blank disk.
-/// The reply never counts toward a catch-up.
-#[derive(Serialize, Deserialize)]
-pub struct ResetRead<C>(pub C);
-
-impl DiskCall for ResetRead<ExchangeStarts> {
-    const METHOD: &str = "reset.exchange_starts";
-    const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = PeerSummary;
-}
-
-impl DiskCall for ResetRead<ListVersions> {
-    const METHOD: &str = "reset.list_versions";
-    const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = Vec<(RegisterId, RegisterVersion)>;
-}
-
-impl DiskCall for ResetRead<ReadCopies> {
-    const METHOD: &str = "reset.read_copies";
     const ALLOWS_CATCHING_UP: bool = true;
     type Reply = Vec<(RegisterId, AcceptorState)>;
 }

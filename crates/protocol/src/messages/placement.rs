@@ -1,8 +1,7 @@
 //! The load of a set, and the keys that it owns for other sets.
 
-use barrow_consensus::{AcceptorState, Ballot};
 use barrow_disk::STALL_THRESHOLD;
-use barrow_types::{Incarnation, MemberIndex, RegisterId};
+use barrow_types::RegisterId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -51,7 +50,7 @@ impl DiskCall for ReserveUpload {
     type Reply = UploadCounts;
 }
 
-/// Lists a page of the index rows with `prefix` from `start`, even on a survivor of a lost set.
+/// Lists a page of the index rows with `prefix` from `start`, even while the disk catches up.
 #[derive(Serialize, Deserialize)]
 pub struct ScanClaims {
     pub prefix: Bytes,
@@ -62,31 +61,4 @@ impl DiskCall for ScanClaims {
     const METHOD: &str = "placement.scan_claims";
     const ALLOWS_CATCHING_UP: bool = true;
     type Reply = DiskScan;
-}
-
-/// Makes a blank disk of a lost set copy the registers of this member, which may be blank too.
-#[derive(Serialize, Deserialize)]
-pub struct MergeMember(pub MemberIndex);
-
-impl DiskCall for MergeMember {
-    const METHOD: &str = "placement.merge_member";
-    /// A repeated call copies only what the disk still lacks.
-    const TIMEOUT: Duration = Duration::from_mins(10);
-    const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = ();
-}
-
-/// Stores registers on a blank disk of a lost set, before it is formatted. Any other disk refuses.
-/// Returns the highest ballot that the disk has promised in any of these registers.
-#[derive(Serialize, Deserialize)]
-pub struct RestoreRegisters {
-    /// The disk that the reset found. A late call must not reach one that has replaced it since.
-    pub incarnation: Incarnation,
-    pub states: Vec<(RegisterId, AcceptorState)>,
-}
-
-impl DiskCall for RestoreRegisters {
-    const METHOD: &str = "placement.restore_registers";
-    const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = Ballot;
 }

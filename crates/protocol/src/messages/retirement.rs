@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_disk::DiskResult;
-use barrow_types::{DiskId, Retirements, SetGeneration};
+use barrow_types::{DiskId, READ_QUORUM, Retirements, SetGeneration, SetId};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::NodeCall;
@@ -27,6 +27,7 @@ pub struct ResetAttempt(pub u64);
 pub struct LockDiskForReset {
     pub disk: DiskId,
     pub attempt: ResetAttempt,
+    pub retirements: Retirements,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,12 +37,45 @@ pub struct ResetDiskState {
     /// The generation whose state the disk has. `None` if it is blank or retired.
     pub member_generation: Option<SetGeneration>,
     pub retirements: Retirements,
-    pub write_version: u16,
 }
 
 impl NodeCall for LockDiskForReset {
     const METHOD: &str = "retirement.lock_disk";
     type Reply = DiskResult<ResetDiskState>;
+}
+
+/// What a reset does with a set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ResetPlan {
+    LockLost,
+    NotLost {
+        formatted_count: usize,
+    },
+    /// An earlier reset has formatted this successor, but not activated it.
+    Resume(SetGeneration),
+    /// The successor's generation must exceed those of all sets, because keys move between them.
+    Retire {
+        highest_generation: SetGeneration,
+    },
+}
+
+impl ResetPlan {
+    /// `states` are the replies of all disks of `set` to the second lock of `attempt`.
+    pub fn from_states(set: SetId, attempt: ResetAttempt, states: &[ResetDiskState]) -> Self {
+        if states.iter().any(|state| state.previous_attempt != Some(attempt)) {
+            return Self::LockLost;
+        }
+        let mut retirements = Retirements::default();
+        states.iter().for_each(|state| _ = retirements.merge_retirements(&state.retirements));
+        let generation = retirements.get_generation(set);
+        match states.iter().filter(|state| state.member_generation == Some(generation)).count() {
+            ..READ_QUORUM => {
+                Self::Retire { highest_generation: retirements.get_highest_generation() }
+            }
+            _ if retirements.is_pending(set) => Self::Resume(generation),
+            formatted_count => Self::NotLost { formatted_count },
+        }
+    }
 }
 
 /// Moves a disk's files of earlier generations aside, if `attempt` has its lock.

@@ -7,9 +7,8 @@ use barrow_types::{
 
 use super::conditions::{ETagPattern, WriteConditions};
 use super::key::{
-    FileRetention, Forward, Generation, KeyError, KeyRecord, MAX_COMPLETION_COUNT,
-    MAX_UPLOADS_PER_KEY, MultipartSettings, Ownership, PartListDigest, PublishedObject, Transfer,
-    UploadKind,
+    FileRetention, Generation, KeyError, KeyRecord, MAX_COMPLETION_COUNT, MAX_UPLOADS_PER_KEY,
+    MultipartSettings, PartListDigest, PublishedObject, UploadKind,
 };
 use super::{
     ANSWER_LIFETIME, ObjectEntryFilter, RegisterRecord, VersionRecord, VersioningStatus,
@@ -232,20 +231,4 @@ fn multipart_uploads_are_limited_without_blocking_puts() -> Result<(), KeyError>
     }
     assert_eq!(create_upload(&mut record), Err(KeyError::TooManyUploads));
     record.begin_put(&ObjectKey::new("bucket", "key"), 7, Timestamp(0), NodeId(0), ALWAYS).map(drop)
-}
-
-/// A reset that was paused renews the forward after another has let the set serve again.
-#[test]
-fn key_has_one_owner_after_a_late_renewal_of_its_forward() {
-    let (mut home, mut other) = (KeyRecord::default(), KeyRecord::default());
-    let create_forward = |number| Forward { set: SetId(1), generation: Generation(number) };
-    other.invite_key(&ObjectKey::new("bucket", "key"), SetId(0), Generation(1));
-    home.transfer_key(&Transfer::FromHome(Ownership::Initial), Some(create_forward(1)));
-    let handover = home.get_handover().unwrap();
-
-    assert!(home.renew_forward(create_forward(2)));
-    let release = other.release_key(create_forward(2)).unwrap();
-    home.transfer_key(&Transfer::FromOtherSet(release), None);
-    other.adopt_key(&handover);
-    assert_eq!((home.is_owner(true), other.is_owner(false)), (true, false));
 }

@@ -245,6 +245,8 @@ pub struct SetStatus {
     pub health: Health,
     /// Whether a disk has reported on the set. If none has, all counts are 0.
     pub has_answered: bool,
+    /// Whether the set is retired, and its successor does not serve yet.
+    pub is_reset_pending: bool,
     pub disks: Vec<String>,
     pub live_disk_count: usize,
     /// Whether a disk has yet to check objects, whose holders may be fewer than counted.

@@ -9,6 +9,7 @@ mod completion;
 mod expansion;
 mod ownership;
 mod part_versions;
+mod retirement;
 mod versions;
 
 use std::fmt::Debug;

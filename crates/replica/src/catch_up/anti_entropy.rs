@@ -15,7 +15,6 @@ use barrow_types::{MemberIndex, MemberSet, SET_SIZE, WRITE_QUORUM};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
 
-use super::transfer::Source;
 use crate::replica::Replica;
 use crate::state::Backlog;
 
@@ -78,7 +77,7 @@ impl Replica {
         summary: PeerSummary,
         started_at: Instant,
     ) -> Result<(), CallError> {
-        self.merge_peer(Source::WithData(peer), summary).await?;
+        self.merge_peer(peer, summary).await?;
         // A peer that is catching up may have been rolled back.
         if state == DiskState::Serving {
             let compared_at = &mut self.backlog.lock().compared_at[peer];

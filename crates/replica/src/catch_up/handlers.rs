@@ -1,5 +1,4 @@
-//! What a disk asks its peers. A peer answers while it catches up. While it is blank, it answers only
-//! [`ResetRead`].
+//! What a disk asks its peers. A peer answers while it catches up, but not while it is blank.
 
 use std::sync::Arc;
 
@@ -8,7 +7,7 @@ use barrow_disk::registers::RegisterVersion;
 use barrow_disk::{DiskError, DiskResult, DiskState, Inventory};
 use barrow_protocol::messages::{
     ExchangeStarts, ListOpenUploads, ListVersions, PeerSummary, ReadCopies,
-    ReadInventoryForCatchUp, ResetRead, VERSION_PAGE_SIZE,
+    ReadInventoryForCatchUp, VERSION_PAGE_SIZE,
 };
 use barrow_types::{RegisterId, UploadRef};
 
@@ -36,7 +35,11 @@ async fn read_unless_blank<T>(
 
 impl DiskHandler<ExchangeStarts> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ExchangeStarts) -> DiskResult<PeerSummary> {
-        read_unless_blank(self, self.handle_call(ResetRead(call))).await
+        let read = async {
+            let starts = self.disk.get_registers().merge_starts(call.0).await?;
+            Ok(PeerSummary { starts, group_digests: self.disk.get_registers().get_group_digests() })
+        };
+        read_unless_blank(self, read).await
     }
 }
 
@@ -45,7 +48,12 @@ impl DiskHandler<ListVersions> for Replica {
         self: &Arc<Self>,
         call: ListVersions,
     ) -> DiskResult<Vec<(RegisterId, RegisterVersion)>> {
-        read_unless_blank(self, self.handle_call(ResetRead(call))).await
+        let read = async {
+            let ListVersions { group, range_digests, after } = call;
+            let registers = self.disk.get_registers();
+            registers.list_versions(group, &range_digests, after, VERSION_PAGE_SIZE).await
+        };
+        read_unless_blank(self, read).await
     }
 }
 
@@ -54,37 +62,8 @@ impl DiskHandler<ReadCopies> for Replica {
         self: &Arc<Self>,
         call: ReadCopies,
     ) -> DiskResult<Vec<(RegisterId, AcceptorState)>> {
-        read_unless_blank(self, self.handle_call(ResetRead(call))).await
-    }
-}
-
-impl DiskHandler<ResetRead<ExchangeStarts>> for Replica {
-    async fn handle_call(
-        self: &Arc<Self>,
-        ResetRead(call): ResetRead<ExchangeStarts>,
-    ) -> DiskResult<PeerSummary> {
-        let starts = self.disk.get_registers().merge_starts(call.0).await?;
-        Ok(PeerSummary { starts, group_digests: self.disk.get_registers().get_group_digests() })
-    }
-}
-
-impl DiskHandler<ResetRead<ListVersions>> for Replica {
-    async fn handle_call(
-        self: &Arc<Self>,
-        ResetRead(call): ResetRead<ListVersions>,
-    ) -> DiskResult<Vec<(RegisterId, RegisterVersion)>> {
-        let ListVersions { group, range_digests, after } = call;
-        let registers = self.disk.get_registers();
-        registers.list_versions(group, &range_digests, after, VERSION_PAGE_SIZE).await
-    }
-}
-
-impl DiskHandler<ResetRead<ReadCopies>> for Replica {
-    async fn handle_call(
-        self: &Arc<Self>,
-        ResetRead(call): ResetRead<ReadCopies>,
-    ) -> DiskResult<Vec<(RegisterId, AcceptorState)>> {
-        self.disk.get_registers().read_copies(call.0, COPY_PAGE_SIZE).await
+        let read = async { self.disk.get_registers().read_copies(call.0, COPY_PAGE_SIZE).await };
+        read_unless_blank(self, read).await
     }
 }
 

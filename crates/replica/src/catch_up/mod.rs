@@ -26,7 +26,6 @@ use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, WRITE_QUORUM};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
-use self::transfer::Source;
 use crate::replica::Replica;
 
 /// The peers that a disk must have merged before it counts toward a write quorum.
@@ -159,7 +158,7 @@ impl Replica {
         let mut merged = MemberSet::EMPTY;
         let mut deadline = OptionalDeadline::default();
         for (peer, summary) in summaries {
-            let merge = self.merge_peer(Source::WithData(peer), summary);
+            let merge = self.merge_peer(peer, summary);
             match deadline.run_step(merged.len() < peers.required_count, merge).await {
                 Some(Ok(())) => merged.insert(peer),
                 Some(Err(error)) => tracing::debug!(peer, %error, "merging a peer failed"),

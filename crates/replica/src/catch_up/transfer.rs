@@ -1,11 +1,7 @@
 //! Copies the registers in which one peer is ahead.
 
-use barrow_consensus::StartVector;
 use barrow_disk::registers::DigestGroup;
-use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{
-    ExchangeStarts, ListVersions, PeerSummary, ReadCopies, ResetRead, VERSION_PAGE_SIZE,
-};
+use barrow_protocol::messages::{ListVersions, PeerSummary, ReadCopies, VERSION_PAGE_SIZE};
 use barrow_set_client::CallError;
 use barrow_types::{MemberIndex, RegisterId};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,25 +11,11 @@ use crate::replica::Replica;
 /// Groups transferred at once. Their merges share fsyncs.
 const GROUP_CONCURRENCY: usize = 16;
 
-/// The peer whose registers are copied.
-#[derive(Clone, Copy)]
-pub(crate) enum Source {
-    /// The transfer fails if this peer is blank.
-    WithData(MemberIndex),
-    /// This peer may be blank.
-    ForReset(MemberIndex),
-}
-
 impl Replica {
-    pub(crate) async fn compare_with_peer(&self, peer: Source) -> Result<(), CallError> {
-        let summary = self.call_source(peer, ExchangeStarts(StartVector::default())).await?;
-        self.merge_peer(peer, summary).await
-    }
-
     /// On success `disk` durably includes everything that `peer` had when it sent `summary`.
     pub(crate) async fn merge_peer(
         &self,
-        peer: Source,
+        peer: MemberIndex,
         summary: PeerSummary,
     ) -> Result<(), CallError> {
         let registers = self.disk.get_registers();
@@ -45,12 +27,12 @@ impl Replica {
         Ok(())
     }
 
-    async fn merge_group(&self, peer: Source, group: DigestGroup) -> Result<(), CallError> {
+    async fn merge_group(&self, peer: MemberIndex, group: DigestGroup) -> Result<(), CallError> {
         let registers = self.disk.get_registers();
         let range_digests = registers.get_range_digests(group);
         let mut listing = ListVersions { group, range_digests, after: None };
         loop {
-            let versions = self.call_source(peer, listing.clone()).await?;
+            let versions = self.set.call_member(peer, &listing).await?.value;
             listing.after = versions.get(VERSION_PAGE_SIZE - 1).map(|&(id, _)| id);
             let outdated = registers.select_outdated(versions).await?;
             self.update_backlog(|backlog| backlog.lagging_counts.insert(group, outdated.len()));
@@ -64,26 +46,15 @@ impl Replica {
 
     async fn copy_registers(
         &self,
-        peer: Source,
+        peer: MemberIndex,
         mut ids: Vec<RegisterId>,
     ) -> Result<(), CallError> {
         while !ids.is_empty() {
-            let copies = self.call_source(peer, ReadCopies(ids.clone())).await?;
+            let copies = self.set.call_member(peer, &ReadCopies(ids.clone())).await?.value;
             ids.drain(..copies.len());
             metrics::counter!("barrow_register_copies_total").increment(copies.len() as u64);
             self.disk.get_registers().merge_copies(copies).await?;
         }
         Ok(())
-    }
-
-    async fn call_source<C: DiskCall>(&self, peer: Source, call: C) -> Result<C::Reply, CallError>
-    where
-        ResetRead<C>: DiskCall<Reply = C::Reply>,
-    {
-        let reply = match peer {
-            Source::WithData(member) => self.set.call_member(member, &call).await?,
-            Source::ForReset(member) => self.set.call_member(member, &ResetRead(call)).await?,
-        };
-        Ok(reply.value)
     }
 }

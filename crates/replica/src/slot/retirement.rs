@@ -32,7 +32,6 @@ impl<O: Opening> DiskSlot<O> {
             previous_attempt: transition.reset_attempt.replace(attempt),
             member_generation,
             retirements: self.cluster.get_retirements(),
-            write_version: self.cluster.versions.get_write_version(),
         })
     }
 

@@ -22,6 +22,7 @@ use tokio::sync::{SetOnce, watch};
 
 use self::growth::View;
 pub use self::shared_read::SharedRead;
+pub use self::upgrade::UpgradeError;
 use crate::client::SetClient;
 use crate::error::CallError;
 use crate::nodes::NodeClient;

@@ -3,7 +3,10 @@
 //! A [`SetClient`] never changes its generation, so no operation spans two. All calls of a retired
 //! client fail. Requests get that client until the successor is active.
 
+use std::sync::Arc;
+
 use barrow_config::StoreConfig;
+use barrow_placement::ClusterMap;
 use barrow_protocol::messages::ExchangeRetirements;
 use barrow_types::{NodeId, Retirements, SetId};
 use tokio::sync::watch;
@@ -46,6 +49,11 @@ impl Cluster {
     pub fn get_latest_generation(&self, id: SetId) -> SetClient {
         let successor = self.view.read().successors.get(&id).cloned();
         successor.unwrap_or_else(|| self.get_set(id))
+    }
+
+    /// Returns the configured map if that is a later epoch than [`Self::get_map`].
+    pub fn get_largest_map(&self) -> Arc<ClusterMap> {
+        std::cmp::max_by_key(self.get_map(), self.map.clone(), |map| map.epoch)
     }
 
     /// Returns a separate view for a reset, in which the successors that are pending now are active.

@@ -122,7 +122,7 @@ impl SetClient {
     }
 
     /// Members that this node believes failed are asked too, because they may have recovered.
-    async fn list_member_files(&self, upload: UploadRef) -> BTreeMap<MemberIndex, Inventory> {
+    pub async fn list_member_files(&self, upload: UploadRef) -> BTreeMap<MemberIndex, Inventory> {
         let mut required = !self.get_health().failed;
         let mut replies = self.call_members(MemberSet::ALL, &ListFiles(upload));
         let mut inventories = BTreeMap::new();

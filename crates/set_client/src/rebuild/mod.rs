@@ -8,6 +8,7 @@ pub(crate) mod claims;
 pub(crate) mod diagnosis;
 pub(crate) mod locator;
 pub(crate) mod recoder;
+mod salvage;
 pub(crate) mod shard_call;
 
 use std::time::Duration;
@@ -121,10 +122,7 @@ impl SetClient {
             }
         }
 
-        let commits = targets.iter().zip(writers).map(|(member, writer)| async move {
-            writer.wait_for_commit().await.then_some(member)
-        });
-        let committed: MemberSet = join_all(commits).await.into_iter().flatten().collect();
+        let committed = RebuiltShardWriter::wait_for_commits(writers).await;
         metrics::counter!("barrow_shards_rebuilt_total").increment(committed.len() as u64);
         Ok(Some(committed))
     }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use barrow_protocol::messages::WriteRebuiltShard;
 use barrow_rpc::Stream;
-use barrow_types::MemberIndex;
+use barrow_types::{MemberIndex, MemberSet};
 use bytes::Bytes;
+use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::client::SetClient;
@@ -45,14 +46,22 @@ impl<'a> RebuiltShardWriter<'a> {
         }
     }
 
-    /// Returns whether the disk confirmed that it committed the shard.
-    pub(crate) async fn wait_for_commit(self) -> bool {
+    /// Returns the members that confirmed that they committed their shard.
+    pub(crate) async fn wait_for_commits(writers: Vec<Self>) -> MemberSet {
+        join_all(writers.into_iter().map(Self::wait_for_commit))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    async fn wait_for_commit(self) -> Option<MemberIndex> {
         let Self { set, member, stream } = self;
         let outcome = async { set.receive_disk_outcome(member, stream?).await }.await;
         if let Err(error) = &outcome {
             let disk = set.get_member_name(member);
             tracing::debug!(disk, %error, "a rebuilt shard was not committed");
         }
-        outcome.is_ok()
+        outcome.is_ok().then_some(member)
     }
 }

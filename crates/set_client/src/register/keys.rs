@@ -34,6 +34,7 @@ impl SetClient {
         change: impl Fn(&mut KeyRecord, &StartVector) -> T + Send + Sync,
     ) -> Result<T, StoreError> {
         let change_and_list_releases = |record: &mut KeyRecord, starts: &StartVector| {
+            record.observe_generation(self.generation);
             let owners = FileOwners::from_record(record);
             let was_empty = record.is_empty();
             let result = change(record, starts);

@@ -177,6 +177,14 @@ impl FileSystem for Mount {
         Ok(())
     }
 
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        let (source_parent, source_name) = self.resolve_parent(source)?;
+        let (parent, name) = self.resolve_parent(destination)?;
+        let inode = source_parent.lock().current.get(source_name).cloned();
+        parent.lock().current.insert(name.to_owned(), inode.ok_or(ErrorKind::NotFound)?);
+        Ok(())
+    }
+
     fn remove_file(&self, path: &str) -> io::Result<()> {
         let (parent, name) = self.resolve_parent(path)?;
         let entries = &mut parent.lock().current;

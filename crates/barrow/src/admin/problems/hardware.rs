@@ -8,6 +8,7 @@ use barrow_protocol::reports::{ClusterStatus, DiskStatus, NodeStatus, WorkerStat
 use barrow_set_client::compute_median;
 
 use super::Severity::{Notice, Warning};
+use super::retirement::find_retired_disk;
 use super::sets::is_nearly_full;
 use super::{NEARLY_FULL_FRACTION, Problem};
 use crate::admin::output::{compute_used_fraction, format_age, format_bytes, format_fullness};
@@ -40,8 +41,9 @@ pub fn list_hardware_problems(
     for disk in disks {
         let set_load = cluster.sets.get(disk.set as usize).map(|set| set.load).unwrap_or_default();
         let size_problem = sizes_by_set.get(&disk.set).and_then(|it| find_size_problem(disk, it));
-        let disk_problems =
-            find_disk_problem(disk, is_nearly_full(set_load)).into_iter().chain(size_problem);
+        let problem =
+            find_retired_disk(disk).or_else(|| find_disk_problem(disk, is_nearly_full(set_load)));
+        let disk_problems = problem.into_iter().chain(size_problem);
         problems.extend(disk_problems.chain(list_worker_problems(disk)).map(|problem| Problem {
             path: disk.path.clone(),
             set: Some(disk.set),

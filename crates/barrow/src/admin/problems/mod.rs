@@ -3,6 +3,7 @@
 mod clocks;
 mod hardware;
 mod requests;
+mod retirement;
 mod sets;
 
 use std::cmp::Reverse;
@@ -76,6 +77,7 @@ pub fn list_problems(
     problems.extend(hardware::list_hardware_problems(cluster, gateways, rpc_addresses));
     problems.extend(list_configuration_problems(&cluster.configuration));
     problems.extend(clocks::list_clock_problems(cluster));
+    problems.extend(retirement::list_retired_data(cluster));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems
 }

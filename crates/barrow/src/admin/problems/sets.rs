@@ -4,6 +4,7 @@ use barrow_protocol::reports::{ClusterStatus, DiskStatus, Health, LoadStatus, Se
 use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
 use super::Severity::{Critical, Notice, Warning};
+use super::retirement::find_pending_reset;
 use super::{NEARLY_FULL_FRACTION, Problem};
 use crate::admin::output::{compute_used_fraction, format_fullness};
 use crate::admin::status::list_disks;
@@ -22,9 +23,11 @@ pub fn list_set_problems(cluster: &ClusterStatus) -> Vec<Problem> {
     }
     let sets = cluster.sets.iter().zip(writable_counts);
     let advice = get_space_advice(cluster);
-    sets.flat_map(|(set, count)| [find_service_problem(set, count, advice), find_data_problem(set)])
-        .flatten()
-        .collect()
+    let list_problems = |(set, count)| {
+        let problem = find_pending_reset(set).or_else(|| find_service_problem(set, count, advice));
+        [problem, find_data_problem(set)]
+    };
+    sets.flat_map(list_problems).flatten().collect()
 }
 
 pub fn is_nearly_full(load: LoadStatus) -> bool {

@@ -60,11 +60,7 @@ impl Load {
     }
 }
 
-async fn run_client(
-    client: Client,
-    index: u64,
-    is_stopping: Arc<AtomicBool>,
-) -> Result<Masters> {
+async fn run_client(client: Client, index: u64, is_stopping: Arc<AtomicBool>) -> Result<Masters> {
     let (mut masters, reused_key) = (Vec::new(), format!("{index}/state"));
     while !is_stopping.load(Relaxed) {
         let key = format!("{index}/{}", masters.len());

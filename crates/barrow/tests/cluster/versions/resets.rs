@@ -1,4 +1,6 @@
-//! Records from before a reset that return on an old disk must not affect what was written since.
+//! Release 0.2.0 reset a set without a new generation, which can have left old records beside later
+//! ones. They must not affect what was written since. These tests create that state by formatting
+//! or rolling back the whole set.
 
 use anyhow::Result;
 use barrow_client::{Client, Content, Upload};
@@ -6,9 +8,33 @@ use barrow_testkit::{Cluster, DiskSnapshot, wait_until};
 
 use super::{KEY, SIZE, list_ids, put_versions, start_versioned_cluster};
 use crate::garbage::wait_for_sweeps;
-use crate::lost_objects::{delete_lost, lose_disks, reset_set, save_list};
+use crate::lost_objects::{delete_lost, save_list};
 use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB};
+
+/// This node never restarts before the old disks return, so its ballots only rise.
+const GATEWAY: usize = 11;
+
+async fn start_cluster() -> Result<(Cluster, Client)> {
+    let (cluster, _) = start_versioned_cluster().await?;
+    let client = cluster.create_node_client(GATEWAY);
+    Ok((cluster, client))
+}
+
+/// Rolls the first disks back to `snapshots`, and empties the others.
+async fn replace_all_disks(cluster: &Cluster, snapshots: &[DiskSnapshot]) -> Result<()> {
+    cluster.kill_nodes(0..GATEWAY).await?;
+    cluster.list_disks().iter().try_for_each(|disk| disk.wipe_files())?;
+    let is_blank = |it: &serde_json::Value| it["nodes"][GATEWAY]["disks"][0]["state"] == "blank";
+    wait_for_status(cluster, "the gateway's disk is blank", is_blank).await?;
+    snapshots.iter().try_for_each(DiskSnapshot::roll_back_disk)?;
+    cluster.start_nodes(0..GATEWAY).await?;
+    wait_until("the cluster is formatted", || async {
+        cluster.run_command(&["cluster", "format"]).await.map(|_| true)
+    })
+    .await?;
+    wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12).await
+}
 
 /// An inline object, so that one old disk suffices to recover it.
 struct StoredVersion {
@@ -27,11 +53,12 @@ impl StoredVersion {
     }
 }
 
-/// Copies the first 4 disks. At least one of them is among the 9 that have acknowledged a change.
-async fn snapshot_disks(cluster: &Cluster) -> Result<Vec<DiskSnapshot>> {
-    cluster.kill_nodes(0..4).await?;
-    let snapshots = cluster.list_disks()[..4].iter().map(|it| cluster.snapshot_disk(it)).collect();
-    cluster.start_nodes(0..4).await?;
+/// Copies the first `count` disks. Of 4, one is among the 9 that have acknowledged a change.
+async fn snapshot_disks(cluster: &Cluster, count: usize) -> Result<Vec<DiskSnapshot>> {
+    cluster.kill_nodes(0..count).await?;
+    let snapshots =
+        cluster.list_disks()[..count].iter().map(|it| cluster.snapshot_disk(it)).collect();
+    cluster.start_nodes(0..count).await?;
     wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
         .await?;
     snapshots
@@ -39,8 +66,8 @@ async fn snapshot_disks(cluster: &Cluster) -> Result<Vec<DiskSnapshot>> {
 
 /// Empties every disk, and creates the bucket again with object lock. Returns 4 old disks.
 async fn reset_cluster(cluster: &Cluster, client: &Client) -> Result<Vec<DiskSnapshot>> {
-    let snapshots = snapshot_disks(cluster).await?;
-    lose_disks(cluster, 12).await?;
+    let snapshots = snapshot_disks(cluster, 4).await?;
+    replace_all_disks(cluster, &[]).await?;
     wait_until("the bucket exists", || async {
         client.create_bucket(BUCKET).await?;
         client.set_versioning(BUCKET, "Enabled").await?;
@@ -80,7 +107,7 @@ async fn restore_old_disks(
 
 #[tokio::test]
 async fn deleting_orphaned_versions_hides_no_later_version() -> Result<()> {
-    let (cluster, client) = &start_versioned_cluster().await?;
+    let (cluster, client) = &start_cluster().await?;
     let mut orphans = Vec::new();
     for seed in 0..8 {
         orphans.push(StoredVersion::put_object(client, seed).await?);
@@ -118,7 +145,7 @@ async fn deleting_orphaned_versions_hides_no_later_version() -> Result<()> {
 
 #[tokio::test]
 async fn orphan_that_was_restored_is_not_mistaken_for_the_current_version() -> Result<()> {
-    let (cluster, client) = &start_versioned_cluster().await?;
+    let (cluster, client) = &start_cluster().await?;
     let orphan = StoredVersion::put_object(client, 0).await?;
     let marker = client.add_delete_marker(BUCKET, KEY).await?;
     client.delete_version(BUCKET, KEY, &marker).await?;
@@ -136,7 +163,7 @@ async fn orphan_that_was_restored_is_not_mistaken_for_the_current_version() -> R
 
 #[tokio::test]
 async fn key_that_has_seen_versioning_suspended_keeps_versions_once_it_is_enabled() -> Result<()> {
-    let (cluster, client) = &start_versioned_cluster().await?;
+    let (cluster, client) = &start_cluster().await?;
     let old = StoredVersion::put_object(client, 0).await?;
     client.set_versioning(BUCKET, "Suspended").await?;
     client.put_object(BUCKET, KEY, "null").await?;
@@ -157,20 +184,16 @@ async fn reopen_published_upload(
     put_count: u64,
 ) -> Result<(Upload, String)> {
     let upload = client.create_upload(BUCKET, KEY).await?;
-    let survivors = snapshot_disks(cluster).await?;
+    let survivors = snapshot_disks(cluster, 8).await?;
     let part = client.upload_part(&upload, 1, Content::new(10, SIZE)).await?;
     client.complete_upload(&upload, &[part]).await?;
     client.add_delete_marker(BUCKET, KEY).await?;
     wait_for_status(cluster, "the version is flushed", |it| it["sets"][0]["object_count"] == 1)
         .await?;
     cluster.wait_until_healthy().await?;
-    let old_disks = snapshot_disks(cluster).await?;
+    let old_disks = snapshot_disks(cluster, 4).await?;
 
-    cluster.kill_nodes(0..12).await?;
-    survivors.iter().try_for_each(DiskSnapshot::roll_back_disk)?;
-    cluster.list_disks()[4..].iter().try_for_each(|disk| disk.wipe_files())?;
-    cluster.start_nodes(0..12).await?;
-    reset_set(cluster).await?;
+    replace_all_disks(cluster, &survivors).await?;
     put_versions(client, put_count).await?;
     restore_snapshots(cluster, &old_disks).await?;
     Ok((upload, save_list(cluster, 1).await?))
@@ -178,7 +201,7 @@ async fn reopen_published_upload(
 
 /// Completes a reopened upload with other bytes, and reads them once they are noncurrent.
 async fn verify_second_publication(put_count: u64, deletes_orphan: bool) -> Result<()> {
-    let (cluster, client) = &start_versioned_cluster().await?;
+    let (cluster, client) = &start_cluster().await?;
     let (upload, list_path) = reopen_published_upload(cluster, client, put_count).await?;
     let content = Content::new(11, SIZE);
     let part = client.upload_part(&upload, 1, content).await?;

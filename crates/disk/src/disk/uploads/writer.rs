@@ -17,6 +17,7 @@ use super::commit::StagedShard;
 use super::directory::Directory;
 use super::extent::ExtentBuffer;
 use super::group_commit::GroupedWrite;
+use crate::format::UploadFile;
 use crate::io::{Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode};
 
@@ -111,6 +112,36 @@ impl Disk {
         if let (_, true) = self.0.space.get_usage() {
             return Err(DiskError::Full);
         }
+        let (uploads, shard) = (&self.0.uploads, self.register_shard(upload, number, version)?);
+        let (created_at, buffer) =
+            (Instant::now(), ExtentBuffer::new(uploads.buffered_bytes.clone()));
+        let (verifier, written_size) = (None, Some(0));
+        Ok(ShardWriter { shard, class, created_at, size_hint, buffer, verifier, written_size })
+    }
+
+    /// Stages a hard link to the shard of `part` in `directory`, which has the layout of a disk.
+    pub async fn link_shard(
+        &self,
+        directory: &str,
+        upload: UploadRef,
+        part: PartInfo,
+    ) -> DiskResult<StagedShard> {
+        let source = format!("{directory}/{}", UploadFile::Shard(part.clone()).get_path(upload));
+        let shard = self.register_shard(upload, part.number, part.version)?;
+        self.run_job(IoClass::Metadata, move |_, file_system| {
+            shard.exists.store(true, Ordering::Relaxed);
+            file_system.link_file(&source, &shard.path)?;
+            Ok(StagedShard { shard, part, requester: None })
+        })
+        .await
+    }
+
+    fn register_shard(
+        &self,
+        upload: UploadRef,
+        number: PartNumber,
+        version: PartVersion,
+    ) -> DiskResult<Arc<TemporaryShard>> {
         let uploads = &self.0.uploads;
         let increment = |count| (count < MAX_WRITER_COUNT).then_some(count + 1);
         let counted =
@@ -122,18 +153,14 @@ impl Disk {
         let in_progress = &mut state.inventory.in_progress;
         in_progress.insert(in_progress.partition_point(|other| *other < attempt), attempt);
         drop(state);
-        let shard = Arc::new(TemporaryShard {
+        Ok(Arc::new(TemporaryShard {
             disk: self.clone(),
             directory,
             attempt,
             path: self.0.temporary_files.generate_path(),
             file: Mutex::new(None),
             exists: AtomicBool::new(false),
-        });
-        let (created_at, buffer) =
-            (Instant::now(), ExtentBuffer::new(uploads.buffered_bytes.clone()));
-        let (verifier, written_size) = (None, Some(0));
-        Ok(ShardWriter { shard, class, created_at, size_hint, buffer, verifier, written_size })
+        }))
     }
 }
 

@@ -49,6 +49,10 @@ impl FileSystem for FaultyFileSystem {
         self.begin_operation(Operation::Lookup)?.rename_file(source, destination)
     }
 
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        self.begin_operation(Operation::Lookup)?.link_file(source, destination)
+    }
+
     fn remove_file(&self, path: &str) -> io::Result<()> {
         self.begin_operation(Operation::Lookup)?.remove_file(path)
     }

@@ -71,6 +71,7 @@ impl KeyRecord {
             return self.add_delete_marker(policy, confirmed);
         }
         let Some(Version { label, replaced, object }) = target else {
+            self.log_deletion(request.version.unwrap_or(VersionId::Null));
             return Ok(Deletion { version: request.version, is_delete_marker: false });
         };
         let lock = object.as_ref().map(|object| object.attributes.lock).unwrap_or_default();
@@ -81,6 +82,7 @@ impl KeyRecord {
             Some(history) if replaced.is_some() => history.remove_noncurrent(label, None),
             _ => self.remove_current(label, view)?,
         }
+        self.log_deletion(label.get_version_id());
         Ok(Deletion { version: request.version, is_delete_marker: object.is_none() })
     }
 

@@ -18,21 +18,11 @@ impl KeyRecord {
             previous.key == Default::default() || self.key == previous.key,
             "a record keeps its key",
         )?;
-        if self.is_discarded(previous) {
-            return Ok(());
-        }
         self.check_ownership(previous)?;
         self.check_uploads(previous)?;
         self.check_counters(previous)?;
         self.check_current_version(previous)?;
         self.check_held_versions(previous)
-    }
-
-    /// The reset of a set empties a record whose claim to its key is outdated.
-    fn is_discarded(&self, previous: &Self) -> bool {
-        let has_claim = self.get_claimed_home().is_some() || self.is_owner(false);
-        let is_home_owner = self.is_owner(true) && self.placement == previous.placement;
-        self.is_empty() && !self.has_history() && !has_claim && !is_home_owner
     }
 
     fn check_ownership(&self, previous: &Self) -> Invariants {
@@ -93,6 +83,12 @@ impl KeyRecord {
         let Some(label) = self.current.filter(|_| self.current != previous.current) else {
             return Ok(());
         };
+        if self.restoration_count > previous.restoration_count {
+            return require_invariant(
+                previous.current.is_none() || !previous.is_written_since_reset(),
+                "a version of a retired set replaces no later write",
+            );
+        }
         let upload = previous.find_upload(label.upload);
         let is_restored = self.history.as_ref().is_some_and(|history| history.is_current_restored);
         if is_restored {

@@ -15,6 +15,7 @@ mod deletion;
 mod history;
 mod invariants;
 mod ownership;
+mod restoration;
 mod unflushed;
 mod upload;
 mod v1;
@@ -38,6 +39,8 @@ pub use self::history::ArchiveView;
 use self::history::History;
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
+use self::restoration::ChangeLog;
+pub use self::restoration::{RetiredVersion, VersionPresence};
 use self::unflushed::CommitTime;
 pub use self::upload::*;
 pub use self::v2::KeyRecord as KeyRecordV2;
@@ -132,6 +135,10 @@ pub struct KeyRecord {
     removed_modified: Option<Timestamp>,
     /// Of the updates whose flush has failed, in ascending revision.
     commit_times: Vec<CommitTime>,
+    /// `None` until the key has been on the successor of a retired set.
+    changes: Option<Box<ChangeLog>>,
+    /// How many versions of retired sets this record has taken.
+    restoration_count: u64,
 }
 
 impl Versioned for KeyRecord {

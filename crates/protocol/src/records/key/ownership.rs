@@ -16,7 +16,7 @@
 use barrow_types::{ObjectKey, SetId, Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
 
-use super::KeyRecord;
+use super::{ChangeLog, KeyRecord};
 use crate::records::invocations::InvocationLog;
 
 /// Identifies one period of ownership. It is random, so it does not repeat after a set is reset.
@@ -75,6 +75,7 @@ impl TransferredState {
 pub struct Handover {
     pub forward: Forward,
     state: TransferredState,
+    changes: Option<Box<ChangeLog>>,
 }
 
 /// Proves that the set of a forward does not own the key in that generation, and never will.
@@ -83,6 +84,8 @@ pub struct Release {
     forward: Forward,
     /// `None` if the set never adopted the key, so that the home's state is still the latest.
     state: Option<TransferredState>,
+    /// A successor passes this on even if it never adopted the key.
+    changes: Option<Box<ChangeLog>>,
 }
 
 /// The state from which the home may give a key another owner.
@@ -109,7 +112,11 @@ impl KeyRecord {
 
     pub fn get_handover(&self) -> Option<Handover> {
         let Ownership::Forwarded(forward) = self.get_ownership() else { return None };
-        Some(Handover { forward, state: TransferredState::from_record(self) })
+        Some(Handover {
+            forward,
+            state: TransferredState::from_record(self),
+            changes: self.changes.clone(),
+        })
     }
 
     /// Returns the key's home if that is another set, and this set owns the key or may adopt it.
@@ -144,10 +151,10 @@ impl KeyRecord {
         } else if self.is_owner(false) {
             return None;
         }
-        // A late `renew_forward` may have replaced the generation that a gateway is about to adopt.
         self.placement.invitation = None;
         let was_adopted = self.get_ownership() == Ownership::Released(generation);
-        Some(Release { forward, state: was_adopted.then(|| TransferredState::from_record(self)) })
+        let state = was_adopted.then(|| TransferredState::from_record(self));
+        Some(Release { forward, state, changes: self.changes.clone() })
     }
 
     /// Forwards the key to `target`, or takes it back if that is `None`. Returns false, without a
@@ -160,12 +167,13 @@ impl KeyRecord {
             {
                 current
             }
-            Transfer::FromOtherSet(Release { forward, state })
+            Transfer::FromOtherSet(Release { forward, state, changes })
                 if current == Ownership::Forwarded(*forward) =>
             {
                 if let Some(state) = state {
                     state.update_record(self);
                 }
+                self.merge_changes(changes.as_deref());
                 Ownership::Owned(forward.generation)
             }
             _ => return false,
@@ -175,17 +183,18 @@ impl KeyRecord {
     }
 
     /// Makes the set of `handover` the owner, if its invitation for that generation still stands.
-    pub fn adopt_key(&mut self, Handover { forward, state }: &Handover) {
+    pub fn adopt_key(&mut self, Handover { forward, state, changes }: &Handover) {
         if self.placement.invitation.take_if(|it| *it == forward.generation).is_some() {
             self.placement.ownership = Ownership::Owned(forward.generation);
             state.update_record(self);
+            self.merge_changes(changes.as_deref());
             let base_number = UploadId::get_base_number(forward.set);
             self.last_upload_number = self.last_upload_number.max(base_number);
         }
     }
 }
 
-/// The steps of resetting a lost set. Its own records may then be arbitrarily old.
+/// The steps that give the successor of a retired set its forwards and keys.
 impl KeyRecord {
     /// Keeps this set from adopting a forward of a lost home. Returns its generation if it has.
     pub fn cancel_invitation(&mut self) -> Option<Generation> {
@@ -194,38 +203,27 @@ impl KeyRecord {
         Some(generation)
     }
 
-    /// Makes the record of a lost home point to the set that owns the key.
+    /// Points the record of a new home to the key's owner, unless a request has changed it.
     pub fn restore_forward(&mut self, forward: Forward) {
-        self.discard_contents();
-        self.placement.ownership = Ownership::Forwarded(forward);
-    }
-
-    /// If the home forwards to the lost set of `renewed`, replaces the generation and returns true.
-    /// That voids any release which the lost set has given and forgotten.
-    pub fn renew_forward(&mut self, renewed: Forward) -> bool {
-        let is_match = self.get_handover().is_some_and(|it| it.forward.set == renewed.set);
-        if is_match {
-            self.placement.ownership = Ownership::Forwarded(renewed);
-        }
-        is_match
-    }
-
-    /// Lets a lost set remain the owner in `generation`, or ends its claim if that is `None`.
-    pub fn restore_claim(&mut self, generation: Option<Generation>) {
-        match self.cancel_invitation().and(generation) {
-            Some(generation) => self.placement.ownership = Ownership::Owned(generation),
-            None => self.discard_contents(),
+        if *self == (Self { changes: self.changes.clone(), ..Self::default() }) {
+            self.placement.ownership = Ownership::Forwarded(forward);
         }
     }
 
-    /// Keeps the upload numbers, so that the sweep deletes the files.
-    fn discard_contents(&mut self) {
-        let (key, number) = (std::mem::take(&mut self.key), self.last_upload_number);
-        *self = Self {
-            key,
-            last_upload_number: number,
-            last_forgotten_number: number,
-            ..Self::default()
+    /// Steps 1 and 2 of a transfer to this successor, from its predecessor if the home has the forward
+    /// `previous` to that, and otherwise from a new home. Returns `None` if this set is the owner.
+    pub fn invite_lost_key(
+        &mut self,
+        key: &ObjectKey,
+        home: SetId,
+        previous: Option<Forward>,
+        generation: Generation,
+    ) -> Option<(Transfer, Generation)> {
+        let transfer = match previous {
+            _ if self.is_owner(false) => return None,
+            Some(forward) => Transfer::FromOtherSet(self.release_key(forward)?),
+            None => Transfer::FromHome(Ownership::Initial),
         };
+        Some((transfer, self.invite_key(key, home, generation)?))
     }
 }

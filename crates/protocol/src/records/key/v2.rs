@@ -50,8 +50,11 @@ impl From<KeyRecord> for super::KeyRecord {
 }
 
 impl super::KeyRecord {
-    /// Drops the times that version 2 lacks. Returns `None` if an answer would be lost.
+    /// Drops the times that version 2 lacks. Returns `None` if anything else would be lost.
     pub(in crate::records) fn to_v2(&self) -> Option<KeyRecord> {
+        if self.changes.is_some() {
+            return None;
+        }
         Some(KeyRecord {
             invocations: self.invocations.to_v2(KeyAnswer::to_v2)?,
             key: self.key.clone(),

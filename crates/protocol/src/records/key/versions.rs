@@ -63,7 +63,7 @@ impl KeyRecord {
     /// once, an upload that has ended never becomes open again, and a deleted version never returns.
     /// Returns `None` if the version's own register decides.
     pub fn find_retention(&self, id: UploadId) -> Option<FileRetention> {
-        if id.number > self.last_upload_number || self.find_upload(id).is_some() {
+        if self.may_issue_upload(id) || self.find_upload(id).is_some() {
             return Some(FileRetention::All);
         }
         (self.find_held_id(id).is_some() || self.get_eviction_count() == 0)
@@ -184,6 +184,7 @@ impl KeyRecord {
         policy: &WritePolicy,
     ) -> VersionLabel {
         let is_null = self.adopt_policy(policy) != VersioningStatus::Enabled;
+        self.log_write(is_null);
         let previous = self.take_current();
         let previous_date = previous.as_ref().map(|version| version.label.modified);
         let previous_date = previous_date.max(self.removed_modified.take());
@@ -251,9 +252,7 @@ impl KeyRecord {
     fn resolve_version_id(&self, id: Option<VersionId>) -> Option<(u64, UploadId)> {
         let label = match id {
             Some(VersionId::Unique { sequence, upload }) => return Some((sequence, upload)),
-            Some(VersionId::Null) => {
-                self.current.filter(|it| it.is_null).or_else(|| self.history.as_ref()?.null_label)
-            }
+            Some(VersionId::Null) => self.find_null_label(),
             None => self.current,
         };
         label.map(|label| (label.sequence, label.upload))

@@ -11,7 +11,7 @@ use barrow_types::{ManifestHash, UploadId};
 use stateright::{Model, Property};
 
 use self::requests::{Read, Write};
-use self::reset::Reset;
+use self::reset::{Phase, Reset, SUCCESSOR};
 use crate::{SAFETY, assert_caught, assert_safe, create_object, run_checker};
 
 /// The index of a set.
@@ -39,6 +39,8 @@ enum Defect {
     InvitationsNotCancelled,
     ClaimsNotVerified,
     ForwardNotRenewed,
+    ForwardReplacesAnyRecord,
+    ChangesNotLogged,
 }
 
 #[test]
@@ -89,15 +91,34 @@ fn reset_of_the_home_or_the_owner_leaves_one_owner() {
     let create_scenario = |set| Scenario {
         writes: writes.to_vec(),
         copied_set: Some(set),
-        loses_set: true,
+        reset_count: 2,
         ..Scenario::default()
     };
     create_scenario(HOME).check_protocol(&[
         Defect::ForwardsNotRestored,
         Defect::InvitationsNotCancelled,
+        Defect::ForwardReplacesAnyRecord,
         Defect::AdoptionNeedsNoInvitation,
     ]);
     create_scenario(A).check_protocol(&[Defect::ClaimsNotVerified, Defect::ForwardNotRenewed]);
+}
+
+#[test]
+fn neither_a_late_reset_nor_a_salvage_undoes_a_write_or_deletion() {
+    for (set, salvages) in [(HOME, false), (A, false), (HOME, true), (A, true)] {
+        let first_write = if set == HOME { Write::ChangeHome } else { Write::Locate(A) };
+        let mut writes = vec![first_write, Write::Locate(B)];
+        writes.extend(salvages.then_some(Write::ChangeHome));
+        let scenario = Scenario {
+            writes,
+            publishes: true,
+            copied_set: Some(set),
+            reset_count: if salvages { 1 } else { 2 },
+            salvages,
+            ..Scenario::default()
+        };
+        scenario.check_protocol(salvages.then_some(Defect::ChangesNotLogged).as_slice());
+    }
 }
 
 #[derive(Clone, Default)]
@@ -111,8 +132,10 @@ struct Scenario {
     rolls_back: bool,
     /// The set whose record is copied once, for a paused sweep or as the state of its survivors.
     copied_set: Option<Set>,
-    /// Whether `copied_set` is lost and reset.
-    loses_set: bool,
+    /// How many resets run at once. Unless this is 0, `copied_set` is lost.
+    reset_count: usize,
+    /// Whether the old disks are found only after the reset.
+    salvages: bool,
     defect: Option<Defect>,
 }
 
@@ -127,7 +150,10 @@ struct State {
     /// The value that a set returns to if the disks with its last change roll back.
     rollback: Option<(Set, KeyRecord)>,
     has_partial_change: bool,
-    reset: Reset,
+    phase: Phase,
+    resets: Vec<Reset>,
+    is_changed_since_loss: bool,
+    is_restored: bool,
     last_invocation: Option<Invocation>,
     has_wrong_answer: bool,
 }
@@ -144,7 +170,9 @@ enum Action {
     /// Aborts the uploads and deletes the object.
     EmptyKey(Set),
     CopyRecord,
-    Reset,
+    LoseSet,
+    Reset(usize),
+    Salvage(Set),
 }
 
 impl Scenario {
@@ -167,13 +195,13 @@ impl Scenario {
         let is_reachable = |set| set == HOME || forward == Some(set) || self.is_lost(state, HOME);
         let has_last_answer = |set: Set| {
             let answer = state.records[set].find_answer(state.last_invocation);
-            self.loses_set || answer.is_some() == state.last_invocation.is_some()
+            self.reset_count > 0 || answer.is_some() == state.last_invocation.is_some()
         };
         !state.has_wrong_answer
             && owners.len() <= 1
             && owners.iter().all(|&set| is_reachable(set) && has_last_answer(set))
             && sets.clone().all(|set| state.is_owner(set) || state.records[set].is_empty())
-            && (self.loses_set || sets.clone().all(|set| self.are_files_retained(state, set)))
+            && (self.reset_count > 0 || sets.clone().all(|set| self.are_files_retained(state, set)))
     }
 
     /// A sweep may apply the deletion rule to a record that it has read at any earlier time.
@@ -229,8 +257,13 @@ impl Scenario {
                 let record = state.records[self.copied_set?].clone();
                 state.old_copy.replace(record).is_none().then_some(())?;
             }
-            Action::Reset => self.run_reset_step(state)?,
+            Action::LoseSet => self.lose_set(state)?,
+            Action::Reset(index) => self.run_reset_step(state, index)?,
+            Action::Salvage(set) => self.restore_version(state, set)?,
         }
+        state.is_changed_since_loss |= self.publishes
+            && state.phase != Phase::BeforeLoss
+            && matches!(action, Action::Publish(_) | Action::EmptyKey(_));
         Some(())
     }
 
@@ -241,6 +274,10 @@ impl Scenario {
             if set == HOME { Defect::ForwardReadFromEight } else { Defect::ReleaseReadFromEight };
         if !is_read(defect) {
             state.rollback.take_if(|(partial, _)| *partial == set);
+        }
+        let is_successor = self.copied_set == Some(set) && state.phase == Phase::Active;
+        if is_successor && self.publishes && !self.has_defect(Defect::ChangesNotLogged) {
+            state.records[set].observe_generation(SUCCESSOR);
         }
         (!self.is_lost(state, set)).then(|| &mut state.records[set])
     }
@@ -271,7 +308,11 @@ impl Model for Scenario {
         for set in SETS {
             actions.extend([Action::Read(set), Action::Publish(set), Action::EmptyKey(set)]);
         }
-        actions.extend([Action::RollBack, Action::CopyRecord, Action::Reset]);
+        actions.extend([Action::RollBack, Action::CopyRecord, Action::LoseSet]);
+        actions.extend((0..state.resets.len()).map(Action::Reset));
+        if self.salvages && state.phase == Phase::Active {
+            actions.extend(SETS.map(Action::Salvage));
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -284,8 +325,12 @@ impl Model for Scenario {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFETY, Self::is_safe),
-            Property::sometimes("B follows A as the owner", |_, state: &State| {
-                let was_on_a = matches!(state.records[A].get_ownership(), Ownership::Released(_));
+            Property::sometimes("a version is restored", |scenario: &Self, state: &State| {
+                state.is_restored || !scenario.publishes || scenario.reset_count == 0
+            }),
+            Property::sometimes("B follows A as the owner", |scenario: &Self, state: &State| {
+                let was_on_a = matches!(state.records[A].get_ownership(), Ownership::Released(_))
+                    || !scenario.writes.contains(&Write::Locate(A));
                 was_on_a && !state.records[B].is_empty()
             }),
         ]

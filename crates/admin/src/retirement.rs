@@ -1,0 +1,136 @@
+//! The calls of `reset-set`, `salvage` and `erase-retired`.
+
+use std::time::Duration;
+
+use barrow_maintenance::{
+    Administration, ResetReport, RetirementError, SalvageEntry, SalvagePage, SalvageSource,
+    SalvageSources,
+};
+use barrow_s3::{ErrorCode, Response, Result, S3Error};
+use barrow_types::{ObjectKey, SetId};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::AdminCall;
+use crate::{decode_call, encode_reply};
+
+/// These calls take longer the more keys or files a set has.
+const CALL_TIMEOUT: Duration = Duration::from_hours(12);
+
+#[derive(Serialize, Deserialize)]
+pub struct ResetSet {
+    pub set: SetId,
+}
+
+impl AdminCall for ResetSet {
+    const NAME: &str = "reset-set";
+    const TIMEOUT: Duration = CALL_TIMEOUT;
+    type Reply = ResetReport;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FindSalvageSources {
+    pub paths: Vec<String>,
+}
+
+impl AdminCall for FindSalvageSources {
+    const NAME: &str = "salvage-sources";
+    type Reply = SalvageSources;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListSalvageEntries {
+    pub source: SalvageSource,
+    pub start: String,
+}
+
+impl AdminCall for ListSalvageEntries {
+    const NAME: &str = "salvage-list";
+    const TIMEOUT: Duration = CALL_TIMEOUT;
+    type Reply = SalvagePage;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SalvageRecords {
+    pub source: SalvageSource,
+}
+
+impl AdminCall for SalvageRecords {
+    const NAME: &str = "salvage-records";
+    const TIMEOUT: Duration = CALL_TIMEOUT;
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SalvageKey {
+    pub source: SalvageSource,
+    pub key: ObjectKey,
+}
+
+impl AdminCall for SalvageKey {
+    const NAME: &str = "salvage-key";
+    const TIMEOUT: Duration = CALL_TIMEOUT;
+    type Reply = Vec<SalvageEntry>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct EraseRetired {
+    pub set: SetId,
+}
+
+impl AdminCall for EraseRetired {
+    const NAME: &str = "erase-retired";
+    const TIMEOUT: Duration = CALL_TIMEOUT;
+    type Reply = ();
+}
+
+/// Fails as unsupported unless `name` is a call of this module.
+pub(crate) async fn route_call(
+    administration: &Administration,
+    name: &str,
+    body: &[u8],
+) -> Result<Response> {
+    match name {
+        ResetSet::NAME => {
+            let ResetSet { set } = decode_call(body)?;
+            encode_result::<ResetSet>(administration.reset_set(set).await)
+        }
+        FindSalvageSources::NAME => {
+            let FindSalvageSources { paths } = decode_call(body)?;
+            encode_result::<FindSalvageSources>(administration.find_salvage_sources(&paths).await)
+        }
+        ListSalvageEntries::NAME => {
+            let ListSalvageEntries { source, start } = decode_call(body)?;
+            encode_result::<ListSalvageEntries>(
+                administration.list_salvage_entries(&source, &start).await,
+            )
+        }
+        SalvageRecords::NAME => {
+            let SalvageRecords { source } = decode_call(body)?;
+            encode_result::<SalvageRecords>(administration.salvage_records(&source).await)
+        }
+        SalvageKey::NAME => {
+            let SalvageKey { source, key } = decode_call(body)?;
+            encode_result::<SalvageKey>(administration.salvage_key(&source, &key).await)
+        }
+        EraseRetired::NAME => {
+            let EraseRetired { set } = decode_call(body)?;
+            encode_result::<EraseRetired>(administration.erase_retired_data(set).await)
+        }
+        _ => Err(S3Error::from_unsupported(format!("The admin call {name:?}"))),
+    }
+}
+
+fn encode_result<C: AdminCall>(result: Result<C::Reply, RetirementError>) -> Result<Response> {
+    encode_reply::<C>(result.map_err(convert_error)?)
+}
+
+pub(crate) fn convert_error(error: RetirementError) -> S3Error {
+    let code = match error {
+        RetirementError::UnknownSet { .. }
+        | RetirementError::SetNotLost { .. }
+        | RetirementError::NoOldDisk { .. }
+        | RetirementError::InvalidOldDisk(_) => ErrorCode::InvalidRequest,
+        _ => ErrorCode::ServiceUnavailable,
+    };
+    code.with_message(error.to_string())
+}

@@ -1,0 +1,36 @@
+//! The problems that the reset of a set leaves.
+
+use barrow_protocol::reports::{ClusterStatus, DiskStatus, SetStatus};
+
+use super::Problem;
+use super::Severity::{Critical, Notice, Warning};
+use crate::admin::status::list_disks;
+
+/// Replaces the problem of a set that does not answer.
+pub fn find_pending_reset(set: &SetStatus) -> Option<Problem> {
+    let cause = "it is retired, and its successor does not serve yet";
+    let next_step = "Reset any other lost set, or repeat `barrow admin reset-set` for this one.";
+    set.is_reset_pending.then(|| {
+        Problem::new(Critical, format!("set {}", set.set), "reset unfinished", cause, next_step)
+    })
+}
+
+/// Replaces the problem of a foreign disk.
+pub fn find_retired_disk(disk: &DiskStatus) -> Option<Problem> {
+    let next_step = "Mount its replacement here again. `barrow admin salvage` reads the old disk at \
+                     any path, and `barrow admin erase-retired` makes it an empty member.";
+    let cause = disk.error.as_ref().filter(|_| disk.is_retired)?;
+    Some(Problem::new(Warning, &disk.id, "retired", cause, next_step))
+}
+
+pub fn list_retired_data(cluster: &ClusterStatus) -> impl Iterator<Item = Problem> {
+    cluster.sets.iter().filter(|set| !set.is_reset_pending).filter_map(|set| {
+        let count =
+            list_disks(cluster).filter(|it| it.set == set.set && it.has_retired_data).count();
+        let cause = format!("disks that keep data from before its reset: {count}");
+        let next_step = "Run `barrow admin salvage` with the old disks. Afterwards \
+                         `barrow admin erase-retired` frees the space.";
+        (count > 0)
+            .then(|| Problem::new(Notice, format!("set {}", set.set), "old data", cause, next_step))
+    })
+}

@@ -1,0 +1,229 @@
+//! `barrow admin salvage`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use barrow_admin::retirement::{
+    FindSalvageSources, ListSalvageEntries, SalvageKey, SalvageRecords,
+};
+use barrow_maintenance::{SalvageEntry, SalvageSource, SalvageState};
+use barrow_types::{MemberSet, READ_QUORUM};
+use clap::Args;
+use futures::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+
+use super::output::{escape_name, format_bytes, print_report, warn_of_failures};
+use super::{AdminClient, ReportArguments};
+
+const KEY_CONCURRENCY: usize = 4;
+/// A node may restart, or a client may interfere, during a copy of hours.
+const MAX_CONSECUTIVE_FAILURES: u32 = 3;
+
+#[derive(Args)]
+pub struct SalvageArguments {
+    /// Where old disks are mounted. Every node looks in each directory. Old data on the set's own disks is found without one
+    #[arg(value_name = "DIRECTORY")]
+    directories: Vec<PathBuf>,
+    /// Only the keys whose BUCKET/KEY starts with this
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Only list what would be restored
+    #[arg(long, conflicts_with = "yes")]
+    dry_run: bool,
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+#[derive(Serialize)]
+struct SalvageReport {
+    versions: Vec<SalvageEntry>,
+    /// One message for each key that failed.
+    errors: Vec<String>,
+}
+
+pub async fn run_salvage(arguments: SalvageArguments) -> Result<ExitCode> {
+    let SalvageArguments { directories, prefix, dry_run, yes, report: output } = arguments;
+    ensure!(!output.json || dry_run || yes, "--json needs --dry-run or --yes");
+    let client = output.config.create_admin_client()?;
+    let mut plan = Vec::new();
+    for source in find_sources(&client, &directories).await? {
+        let entries = list_entries(&client, &source, &prefix).await?;
+        plan.push((source, entries));
+    }
+    let versions = plan.iter().flat_map(|(_, entries)| entries.clone()).collect();
+    let mut report = SalvageReport { versions, errors: Vec::new() };
+    let restorable_count = count_entries(&report, SalvageState::Restorable);
+    if dry_run || restorable_count == 0 {
+        print_report(&report, output.json, write_plan)?;
+    } else {
+        if !output.json {
+            write_plan(&mut io::stdout(), &report)?;
+        }
+        if !yes {
+            ask_for_confirmation(restorable_count)?;
+        }
+        report = restore_entries(&client, plan).await?;
+        print_report(&report, output.json, write_outcome)?;
+    }
+    let is_complete =
+        report.errors.is_empty() && count_entries(&report, SalvageState::TooFewDisks) == 0;
+    Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::from(2) })
+}
+
+async fn find_sources(client: &AdminClient, directories: &[PathBuf]) -> Result<Vec<SalvageSource>> {
+    let convert_path = |directory: &PathBuf| {
+        let path = std::path::absolute(directory)?;
+        path.to_str().map(str::to_owned).with_context(|| format!("the path {path:?} is not UTF-8"))
+    };
+    let paths = directories.iter().map(convert_path).collect::<Result<_>>()?;
+    let found = client.call_cluster(&FindSalvageSources { paths }).await?;
+    warn_of_failures(&found.failures);
+    ensure!(
+        !found.sources.is_empty(),
+        "no disk has data from before a reset; name the directories where old disks are mounted"
+    );
+    for SalvageSource { set, disks, locations } in &found.sources {
+        let member_count = disks.iter().map(|disk| disk.member).collect::<MemberSet>().len();
+        eprintln!(
+            "Set {} has {member_count} old disks, and an object needs {READ_QUORUM}: {}",
+            set.0,
+            escape_name(&locations.join(", "))
+        );
+    }
+    Ok(found.sources)
+}
+
+async fn list_entries(
+    client: &AdminClient,
+    source: &SalvageSource,
+    prefix: &str,
+) -> Result<Vec<SalvageEntry>> {
+    let (mut entries, mut next_start) = (Vec::new(), Some(prefix.to_owned()));
+    while let Some(start) = next_start.filter(|start| start.starts_with(prefix)) {
+        let page =
+            client.call_cluster(&ListSalvageEntries { source: source.clone(), start }).await?;
+        entries
+            .extend(page.entries.into_iter().filter(|it| it.key.to_string().starts_with(prefix)));
+        next_start = page.next_start;
+    }
+    Ok(entries)
+}
+
+fn ask_for_confirmation(version_count: usize) -> Result<()> {
+    eprint!("Restore the {version_count} restorable versions? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    if !["y", "yes"].contains(&answer.trim().to_lowercase().as_str()) {
+        bail!("nothing was restored; answer y, or pass --yes");
+    }
+    Ok(())
+}
+
+async fn restore_entries(
+    client: &AdminClient,
+    mut plan: Vec<(SalvageSource, Vec<SalvageEntry>)>,
+) -> Result<SalvageReport> {
+    let total_bytes =
+        plan.iter().flat_map(|(_, entries)| entries).map(|it| it.remaining_bytes).sum();
+    let style = ProgressStyle::with_template(
+        "{wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left",
+    )?;
+    let (progress, mut errors) = (ProgressBar::new(total_bytes).with_style(style), Vec::new());
+    for (source, entries) in plan.iter_mut().filter(|(_, entries)| has_restorable(entries)) {
+        client.call_cluster(&SalvageRecords { source: source.clone() }).await?;
+        let keys = stream::iter(entries.chunk_by_mut(|a, b| a.key == b.key));
+        let mut results = keys
+            .map(|entries| restore_key(client, source, entries, &progress))
+            .buffered(KEY_CONCURRENCY);
+        while let Some(result) = results.next().await {
+            errors.extend(result.err().map(|error| format!("{error:#}")));
+        }
+    }
+    progress.finish_and_clear();
+    Ok(SalvageReport {
+        versions: plan.into_iter().flat_map(|(_, entries)| entries).collect(),
+        errors,
+    })
+}
+
+/// Updates `entries`, which are those of one key, until none is restorable.
+async fn restore_key(
+    client: &AdminClient,
+    source: &SalvageSource,
+    entries: &mut [SalvageEntry],
+    progress: &ProgressBar,
+) -> Result<()> {
+    let (call, mut failure_count) =
+        (SalvageKey { source: source.clone(), key: entries[0].key.clone() }, 0);
+    while has_restorable(entries) {
+        let updates = match client.call_cluster(&call).await {
+            Err(_) if failure_count + 1 < MAX_CONSECUTIVE_FAILURES => {
+                failure_count += 1;
+                tokio::time::sleep(std::time::Duration::from_secs(failure_count.into())).await;
+                continue;
+            }
+            result => result.with_context(|| call.key.to_string())?,
+        };
+        failure_count = 0;
+        for entry in entries.iter_mut() {
+            let update = updates.iter().find(|update| update.upload_id == entry.upload_id);
+            let update =
+                update.with_context(|| format!("{}: the old disks have changed", call.key))?;
+            progress.inc(entry.remaining_bytes.saturating_sub(update.remaining_bytes));
+            entry.clone_from(update);
+        }
+    }
+    Ok(())
+}
+
+fn has_restorable(entries: &[SalvageEntry]) -> bool {
+    entries.iter().any(|entry| entry.state == SalvageState::Restorable)
+}
+
+fn count_entries(report: &SalvageReport, state: SalvageState) -> usize {
+    report.versions.iter().filter(|entry| entry.state == state).count()
+}
+
+const STATE_NAMES: [(SalvageState, &str); 4] = [
+    (SalvageState::Restored, "restored"),
+    (SalvageState::Restorable, "restorable"),
+    (SalvageState::Superseded, "superseded"),
+    (SalvageState::TooFewDisks, "too few disks"),
+];
+
+fn write_plan(output: &mut dyn Write, report: &SalvageReport) -> io::Result<()> {
+    for (state, state_name) in STATE_NAMES {
+        for entry in report.versions.iter().filter(|entry| entry.state == state) {
+            let size = entry.size.map_or("delete marker".to_owned(), format_bytes);
+            write!(
+                output,
+                "{state_name:<13}  {size:>13}  {}",
+                escape_name(&entry.key.to_string())
+            )?;
+            match entry.version_id.as_str() {
+                "null" => writeln!(output)?,
+                id => writeln!(output, " (version {id})")?,
+            }
+        }
+    }
+    write_outcome(output, report)
+}
+
+fn write_outcome(output: &mut dyn Write, report: &SalvageReport) -> io::Result<()> {
+    for error in &report.errors {
+        writeln!(output, "failed: {}", escape_name(error))?;
+    }
+    if report.versions.is_empty() {
+        return writeln!(output, "The old disks have no version that the cluster lacks.");
+    }
+    let counts = STATE_NAMES.map(|(state, name)| (count_entries(report, state), name));
+    let counts = counts.iter().filter(|(count, _)| *count > 0);
+    let counts: Vec<_> = counts.map(|(count, name)| format!("{name}: {count}")).collect();
+    writeln!(output, "Versions {}.", counts.join(", "))
+}

@@ -1,0 +1,169 @@
+//! `barrow admin salvage` and `erase-retired`, and old disks that return after a reset.
+
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use barrow_client::{Client, Content};
+use barrow_testkit::{Cluster, Disk};
+use serde_json::Value;
+
+use crate::lost_objects::{reset_set, save_list};
+use crate::repair::{upload_master, verify_master, wait_for_status};
+use crate::{BUCKET, KIB, start_cluster};
+
+/// Gives `nodes` empty disks, and returns the old ones, whose paths end with `suffix`.
+async fn replace_disks(cluster: &Cluster, nodes: Range<usize>, suffix: &str) -> Result<Vec<Disk>> {
+    cluster.kill_nodes(nodes.clone()).await?;
+    let replace_disk = |&disk: &&Disk| {
+        let path = disk.path.with_extension(suffix);
+        fs::rename(&disk.path, &path).and_then(|()| fs::create_dir(&disk.path))?;
+        Ok(Disk { path, ..disk.clone() })
+    };
+    let old_disks = cluster.list_disks()[nodes.clone()].iter().map(replace_disk).collect();
+    cluster.start_nodes(nodes).await?;
+    old_disks
+}
+
+/// Returns the exit status, and the standard output and error together.
+async fn run_salvage(cluster: &Cluster, disks: &[Disk], options: &str) -> Result<(i32, String)> {
+    let mut arguments = vec!["admin", "salvage"];
+    arguments.extend(
+        disks.iter().map(|disk| disk.path.to_str().unwrap()).chain(options.split_whitespace()),
+    );
+    let output = cluster.try_command(&arguments).await?;
+    Ok((output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat())?))
+}
+
+async fn check_salvage(
+    cluster: &Cluster,
+    disks: &[Disk],
+    options: &str,
+    expected: (i32, &str),
+) -> Result<()> {
+    let (status, text) = run_salvage(cluster, disks, options).await?;
+    assert!(status == expected.0 && text.contains(expected.1), "exit status {status}: {text}");
+    Ok(())
+}
+
+fn read_files(disks: &[Disk]) -> Vec<(PathBuf, Vec<u8>)> {
+    let files = disks.iter().flat_map(Disk::list_files);
+    files.map(|(path, _)| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+async fn list_versions(client: &Client) -> Result<Vec<String>> {
+    Ok(client.list_versions(BUCKET, 1000).await?.into_iter().map(|it| it.version_id).collect())
+}
+
+#[tokio::test]
+async fn one_old_disk_and_seven_survivors_restore_what_has_not_changed() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let content = Content::new(1, 100 * KIB);
+    upload_master(client, 0).await?;
+    for key in ["deleted", "frame", "replaced"] {
+        client.put_object(BUCKET, key, content).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let old_disks = &replace_disks(cluster, 0..5, "old").await?[..1];
+    reset_set(cluster).await?;
+    save_list(cluster, 4).await?;
+    client.delete_object(BUCKET, "deleted").await?;
+    client.put_object(BUCKET, "replaced", "later").await?;
+
+    let old_files = read_files(old_disks);
+    check_salvage(cluster, &[], "--yes", (2, "superseded: 2, too few disks: 2")).await?;
+    check_salvage(cluster, &[], "/absent", (2, "no node has a disk of this cluster")).await?;
+    check_salvage(cluster, old_disks, "", (2, "masters/master0")).await?;
+    check_salvage(cluster, old_disks, "--dry-run", (0, "restorable: 2, superseded: 2")).await?;
+    check_salvage(cluster, old_disks, "--yes --prefix masters/f", (0, "Versions restored: 1."))
+        .await?;
+    assert!(verify_master(client, 0).await.is_err());
+    check_salvage(cluster, old_disks, "--yes", (0, "restored: 1, superseded: 2")).await?;
+    assert!(read_files(old_disks) == old_files, "salvage has changed an old disk");
+
+    cluster.wait_until_healthy().await?;
+    let status = cluster.run_command(&["admin", "status"]).await?;
+    assert!(status.contains("from before its reset: 7"), "{status}");
+    cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
+    assert!(!cluster.run_command(&["admin", "status"]).await?.contains("its reset"));
+    assert_eq!(cluster.find_files("manifest").len(), 2 * 12);
+    verify_master(client, 0).await?;
+    client.verify_object(BUCKET, "frame", content).await?;
+    assert_eq!(client.get_object(BUCKET, "replaced").await?, "later");
+    assert_eq!(client.get_object(BUCKET, "deleted").await.unwrap_err().get_code(), "NoSuchKey");
+    Ok(())
+}
+
+#[tokio::test]
+async fn eight_old_disks_restore_buckets_versions_and_locks_after_two_total_losses() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    let (contents, mut ids) =
+        ([100, 1, 700].map(|size| Content::new(size, size * KIB)), Vec::new());
+    for content in contents {
+        ids.push(client.put_version(BUCKET, "master", content).await?);
+    }
+    client.set_legal_hold(BUCKET, "master", &ids[0], true).await?;
+    client.add_delete_marker(BUCKET, "master").await?;
+    cluster.wait_until_healthy().await?;
+    let expected = list_versions(client).await?;
+    let old_disks = replace_disks(cluster, 0..12, "first").await?;
+    reset_set(cluster).await?;
+    replace_disks(cluster, 0..12, "second").await?;
+    reset_set(cluster).await?;
+
+    check_salvage(cluster, &old_disks[5..], "--yes", (2, "too few disks: 4")).await?;
+    // With a ninth disk, a corrupt shard is rebuilt.
+    for path in old_disks[3].find_files("shard") {
+        let bytes = fs::read(&path)?;
+        fs::write(path, [&[!bytes[0]], &bytes[1..]].concat())?;
+    }
+    check_salvage(cluster, &old_disks[3..], "--yes", (0, "Versions restored: 4.")).await?;
+    assert_eq!(list_versions(client).await?, expected);
+    for (id, content) in ids.iter().zip(contents) {
+        client.verify_version(BUCKET, "master", id, content).await?;
+    }
+    let refusal = client.delete_version(BUCKET, "master", &ids[0]).await.unwrap_err();
+    assert_eq!(refusal.get_code(), "AccessDenied");
+
+    client.delete_version(BUCKET, "master", &ids[2]).await?;
+    check_salvage(cluster, &old_disks[4..], "--yes", (0, "Versions superseded: 1.")).await?;
+    cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn old_disk_at_its_position_is_refused_until_it_is_erased() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    upload_master(client, 0).await?;
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..5, "old").await?;
+    reset_set(cluster).await?;
+    upload_master(client, 1).await?;
+
+    let position = &[cluster.list_disks()[0].clone()];
+    cluster.kill_node(0).await?;
+    fs::remove_dir_all(&position[0].path)?;
+    fs::rename(&old_disks[0].path, &position[0].path)?;
+    let old_files = read_files(position);
+    cluster.start_node(0).await?;
+    let is_refused = |status: &Value| status["nodes"][0]["disks"][0]["is_retired"] == true;
+    wait_for_status(cluster, "the old disk is refused", is_refused).await?;
+    let status = String::from_utf8(cluster.try_command(&["admin", "status"]).await?.stdout)?;
+    assert!(
+        status.contains("from before the reset of set 0") && status.contains("salvage"),
+        "{status}"
+    );
+
+    check_salvage(cluster, &[], "--yes", (0, "Versions restored: 1.")).await?;
+    let select_uploads = |mut files: Vec<(PathBuf, _)>| {
+        files.retain(|(path, _)| path.extension().is_some_and(|it| it == "shard"));
+        files
+    };
+    assert!(select_uploads(read_files(position)) == select_uploads(old_files));
+    cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
+    cluster.wait_until_healthy().await?;
+    verify_master(client, 0).await?;
+    verify_master(client, 1).await
+}

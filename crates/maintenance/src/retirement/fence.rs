@@ -1,0 +1,103 @@
+//! Retires a lost set, and formats its successor.
+//!
+//! No set need have a quorum, so the 12 disks themselves exclude concurrent resets. A reset locks
+//! all of them twice. If the second round finds its own locks, it had all at one time, and no earlier
+//! reset can change a disk after it has read that. It therefore never retires a successor that
+//! another reset can still complete, and only the reset that creates a generation formats its disks.
+
+use barrow_disk::DiskResult;
+use barrow_protocol::envelope::NodeCall;
+use barrow_protocol::messages::{
+    EraseRetiredData, LockDiskForReset, ResetAttempt, ResetPlan, RetireDisk,
+};
+use barrow_set_client::{CallError, SetClient};
+use barrow_types::{DiskId, Retirements, SetId};
+use futures::future::join_all;
+
+use super::RetirementError;
+use crate::administration::Administration;
+
+impl Administration {
+    /// Locks the disks of `set` for `attempt`, and decides what a reset must do.
+    pub(super) async fn plan_reset(
+        &self,
+        set: &SetClient,
+        attempt: ResetAttempt,
+    ) -> Result<ResetPlan, RetirementError> {
+        let retirements = &self.cluster.get_retirements();
+        let create_call =
+            |disk| LockDiskForReset { disk, attempt, retirements: retirements.clone() };
+        let lock_disks = || self.call_all_disks(set, create_call);
+        lock_disks().await?;
+        let states = lock_disks().await?;
+        states.iter().for_each(|state| self.cluster.adopt_retirements(&state.retirements));
+        Ok(ResetPlan::from_states(set.id, attempt, &states))
+    }
+
+    /// Makes all disks of `set` members of a pending successor. `attempt` must have their locks.
+    pub(super) async fn retire_disks(
+        &self,
+        set: &SetClient,
+        attempt: ResetAttempt,
+        plan: ResetPlan,
+    ) -> Result<(), RetirementError> {
+        let environment = &self.cluster.environment;
+        let (generation, is_new_generation) = match plan {
+            ResetPlan::LockLost => return Err(RetirementError::LockLost { set: set.id.0 }),
+            ResetPlan::NotLost { formatted_count } => {
+                return Err(RetirementError::SetNotLost { set: set.id.0, formatted_count });
+            }
+            ResetPlan::Resume(generation) => (generation, false),
+            ResetPlan::Retire { highest_generation } => {
+                let now = environment.get_timestamp();
+                (highest_generation.generate_successor(now, attempt.0), true)
+            }
+        };
+        self.call_all_disks(set, |disk| RetireDisk {
+            disk,
+            attempt,
+            generation,
+            is_new_generation,
+        })
+        .await?;
+        self.announce_retirements(&Retirements::from_successor(set.id, generation, false)).await;
+        Ok(())
+    }
+
+    /// Returns once every node that answers has `retirements`. The others get them by gossip.
+    pub(super) async fn announce_retirements(&self, retirements: &Retirements) {
+        let cluster = &self.cluster;
+        cluster.adopt_retirements(retirements);
+        let map = cluster.get_largest_map();
+        join_all(map.list_nodes().map(|node| cluster.exchange_retirements(node))).await;
+    }
+
+    /// Deletes what the disks of the set `id` keep from before its resets.
+    pub async fn erase_retired_data(&self, id: SetId) -> Result<(), RetirementError> {
+        let set =
+            self.cluster.fetch_set(id).await?.ok_or(RetirementError::UnknownSet { set: id.0 })?;
+        self.call_all_disks(&set, EraseRetiredData).await?;
+        tracing::warn!(set = id.0, "erased the data from before the reset of a set");
+        Ok(())
+    }
+
+    /// Returns the replies by member, or an error that names every disk that failed.
+    pub(super) async fn call_all_disks<T, C: NodeCall<Reply = DiskResult<T>>>(
+        &self,
+        set: &SetClient,
+        create_call: impl Fn(DiskId) -> C,
+    ) -> Result<Vec<T>, RetirementError> {
+        let calls = set.disks.map(|disk| self.cluster.call_node(disk.node, &create_call(disk)));
+        let (mut values, mut failures) = (Vec::new(), Vec::new());
+        for (member, reply) in join_all(calls).await.into_iter().enumerate() {
+            match reply.and_then(|result| result.map_err(CallError::from)) {
+                Ok(value) => values.push(value),
+                Err(error) => failures.push(format!("{}: {error}", set.describe_member(member))),
+            }
+        }
+        if failures.is_empty() {
+            return Ok(values);
+        }
+        Err(RetirementError::DisksUnavailable { set: set.id.0, failures })
+    }
+}

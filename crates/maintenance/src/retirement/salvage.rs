@@ -1,0 +1,272 @@
+//! `barrow admin salvage`. No call keeps any state, so the command can be interrupted and repeated.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ReadFormatState};
+use barrow_protocol::records::VersionPresence;
+use barrow_set_client::{CallError, SetClient};
+use barrow_types::{MemberSet, NodeId, ObjectData, ObjectKey, SET_SIZE, SetId};
+use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::RetirementError;
+use super::files::{FileSearch, ObjectFiles};
+use super::old_set::{OldSet, OldVersion, describe_location};
+use crate::administration::Administration;
+
+/// [`Administration::salvage_key`] starts no further part after this long.
+const STEP_DURATION: Duration = Duration::from_secs(10);
+
+/// The old disks of one set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SalvageSource {
+    pub set: SetId,
+    pub disks: Vec<OldDisk>,
+    /// Where each of `disks` is, such as `store7:/mnt/old`.
+    pub locations: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SalvageSources {
+    pub sources: Vec<SalvageSource>,
+    /// The nodes and disks that could not be searched.
+    pub failures: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SalvageState {
+    Restorable,
+    /// The cluster has the version and its data.
+    Restored,
+    /// A later write or deletion takes precedence.
+    Superseded,
+    /// Fewer than 8 disks have its record or its shards.
+    TooFewDisks,
+}
+
+/// One version on the old disks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SalvageEntry {
+    #[serde(flatten)]
+    pub key: ObjectKey,
+    pub version_id: String,
+    pub upload_id: String,
+    /// `None` for a delete marker.
+    pub size: Option<u64>,
+    /// The part of `size` that is yet to be copied.
+    pub remaining_bytes: u64,
+    pub state: SalvageState,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SalvagePage {
+    /// Without the versions that are restored already.
+    pub entries: Vec<SalvageEntry>,
+    pub next_start: Option<String>,
+}
+
+impl Administration {
+    /// Searches the disks of all sets that have been reset, and `paths` on every node.
+    pub async fn find_salvage_sources(
+        &self,
+        paths: &[String],
+    ) -> Result<SalvageSources, RetirementError> {
+        let cluster = &self.cluster;
+        cluster.refresh_map().await?;
+        let sets = cluster
+            .get_retirements()
+            .iter()
+            .filter_map(|(id, _)| cluster.find_set(id))
+            .collect::<Vec<_>>();
+        let positions = sets.iter().flat_map(|set| set.disks);
+        let volumes = positions.map(|disk| (disk.node, OldVolume::Position(disk.index))).collect();
+        let (mut disks, mut failures) = self.search_volumes(volumes).await;
+        // A node that has yet to learn of a reset still reports its disk as a member.
+        disks.retain(|disk| {
+            !disk.directory.is_empty()
+                || disk.generation < cluster.get_retirements().get_generation(disk.set)
+        });
+        for path in paths {
+            let nodes = cluster.get_map().list_nodes();
+            let volumes = nodes.map(|node| (node, OldVolume::Path(path.clone()))).collect();
+            let (found, path_failures) = self.search_volumes(volumes).await;
+            if found.is_empty() {
+                return Err(RetirementError::NoOldDisk {
+                    path: path.clone(),
+                    failures: path_failures,
+                });
+            }
+            disks.extend(found);
+            failures.extend(path_failures);
+        }
+        // Nodes that share a machine find the same directory.
+        disks.sort();
+        disks.dedup_by(|a, b| OldDisk { node: b.node, ..a.clone() } == *b);
+
+        let mut sources = Vec::new();
+        for set in cluster.list_sets() {
+            let mut disks: Vec<_> =
+                disks.iter().filter(|disk| disk.set == set.id).cloned().collect();
+            if !disks.is_empty() {
+                remove_open_disks(&set, &mut disks).await;
+                let locations = disks.iter().map(|disk| describe_location(cluster, disk)).collect();
+                sources.push(SalvageSource { set: set.id, disks, locations });
+            }
+        }
+        Ok(SalvageSources { sources, failures })
+    }
+
+    async fn search_volumes(
+        &self,
+        volumes: Vec<(NodeId, OldVolume)>,
+    ) -> (Vec<OldDisk>, Vec<String>) {
+        let search_volume = |(node, volume)| async move {
+            let reply = self.cluster.call_node(node, &FindOldDisks(volume)).await;
+            (node, reply.and_then(|result| result.map_err(CallError::from)))
+        };
+        let (map, mut disks, mut failures) = (self.cluster.get_map(), Vec::new(), Vec::new());
+        for (node, reply) in join_all(volumes.into_iter().map(search_volume)).await {
+            match reply {
+                Ok(found) => disks.extend(found),
+                Err(error) => failures.push(format!("{}: {error}", map.get_node(node).name)),
+            }
+        }
+        (disks, failures)
+    }
+
+    /// Lists what a salvage would do, from `bucket/key` = `start` on. It changes nothing.
+    pub async fn list_salvage_entries(
+        &self,
+        source: &SalvageSource,
+        start: &str,
+    ) -> Result<SalvagePage, RetirementError> {
+        let (_, old_set) = &self.open_source(source).await?;
+        let (keys, next_start) = old_set.list_keys(start).await?;
+        let list_entries = async |key: &ObjectKey| {
+            let mut entries = Vec::new();
+            for old in old_set.list_versions(key).await? {
+                entries.push(self.salvage_version(old_set, &old, None).await?);
+            }
+            Ok::<_, StoreError>(entries)
+        };
+        let mut entries = try_join_all(keys.iter().map(list_entries)).await?.concat();
+        entries.retain(|entry| entry.state != SalvageState::Restored);
+        Ok(SalvagePage { entries, next_start })
+    }
+
+    /// Restores the buckets and revoked keys that no surviving disk knew.
+    pub async fn salvage_records(&self, source: &SalvageSource) -> Result<(), RetirementError> {
+        let (_, old_set) = self.open_source(source).await?;
+        let (sets, disks) = (self.cluster.list_sets(), Vec::from_iter(old_set.list_record_disks()));
+        Ok(self.gateway.copy_records(&sets, &sets, &disks).await?)
+    }
+
+    /// Restores the versions of `key` for a limited time. Repeat it while any is still restorable.
+    pub async fn salvage_key(
+        &self,
+        source: &SalvageSource,
+        key: &ObjectKey,
+    ) -> Result<Vec<SalvageEntry>, RetirementError> {
+        let (set, old_set) = self.open_source(source).await?;
+        let (mut step, mut entries) = (Step { set, deadline: None }, Vec::new());
+        for old in old_set.list_versions(key).await? {
+            entries.push(self.salvage_version(&old_set, &old, Some(&mut step)).await?);
+        }
+        Ok(entries)
+    }
+
+    /// Without a `step`, it only determines the state.
+    async fn salvage_version(
+        &self,
+        old_set: &OldSet<'_>,
+        OldVersion { retired, is_from_quorum }: &OldVersion,
+        step: Option<&mut Step>,
+    ) -> Result<SalvageEntry, StoreError> {
+        let (label, object) = (retired.version.label, retired.version.object.as_ref());
+        let size = object.map(|object| object.size);
+        let create_entry = |state, remaining_bytes| {
+            let (version_id, upload_id) =
+                (label.get_version_id().to_string(), label.upload.to_string());
+            Ok(SalvageEntry {
+                key: retired.key.clone(),
+                version_id,
+                upload_id,
+                size,
+                remaining_bytes,
+                state,
+            })
+        };
+        let step =
+            step.filter(|step| step.deadline.is_none_or(|deadline| Instant::now() < deadline));
+        let (mut owner, mut presence) = self.gateway.check_presence(retired).await?;
+        if presence == VersionPresence::Missing && !is_from_quorum {
+            return create_entry(SalvageState::TooFewDisks, 0);
+        }
+        if let Some(step) = step.as_deref().filter(|_| presence == VersionPresence::Missing) {
+            self.gateway.reclaim_key(&retired.key, &step.set).await?;
+            (owner, presence) = self.gateway.restore_version(retired).await?;
+        }
+        let manifest = match (presence, object.map(|object| &object.data)) {
+            (VersionPresence::Superseded, _) => return create_entry(SalvageState::Superseded, 0),
+            (_, Some(&ObjectData::Sharded { manifest, .. })) => manifest,
+            (VersionPresence::Missing, _) if step.is_none() => {
+                return create_entry(SalvageState::Restorable, size.unwrap_or(0));
+            }
+            _ => return create_entry(SalvageState::Restored, 0),
+        };
+        let upload = owner.get_upload_ref(label.upload);
+        let remaining_bytes =
+            match (ObjectFiles::find_files(old_set, &owner.set, upload, manifest).await?, step) {
+                (FileSearch::TooFewShards, _) => return create_entry(SalvageState::TooFewDisks, 0),
+                (FileSearch::Complete, _) => None,
+                (FileSearch::Recoverable(_), None) => size,
+                (FileSearch::Recoverable(files), Some(step)) => {
+                    files
+                        .copy_files(*step.deadline.get_or_insert(Instant::now() + STEP_DURATION))
+                        .await?
+                }
+            };
+        match remaining_bytes {
+            Some(byte_count) => create_entry(SalvageState::Restorable, byte_count),
+            None => create_entry(SalvageState::Restored, 0),
+        }
+    }
+
+    /// `source` comes from a client, so its ids may be invalid.
+    async fn open_source(
+        &self,
+        source: &SalvageSource,
+    ) -> Result<(SetClient, OldSet<'_>), RetirementError> {
+        let set = self.cluster.fetch_set(source.set).await?;
+        let set = set.ok_or(RetirementError::UnknownSet { set: source.set.0 })?;
+        let node_count = self.cluster.get_largest_map().list_nodes().len();
+        let is_valid = |disk: &OldDisk| {
+            disk.set == set.id && disk.member < SET_SIZE && (disk.node.0 as usize) < node_count
+        };
+        if let Some(disk) = source.disks.iter().find(|disk| !is_valid(disk)) {
+            return Err(RetirementError::InvalidOldDisk(Box::new(disk.clone())));
+        }
+        Ok((set, OldSet::new(&self.cluster, source.disks.clone())))
+    }
+}
+
+/// One call of [`Administration::salvage_key`].
+struct Step {
+    /// The successor of the old disks' set.
+    set: SetClient,
+    /// Starts with the first copy, so that every call makes progress.
+    deadline: Option<Instant>,
+}
+
+/// Removes the current members of `set`, whose files change while they are read.
+async fn remove_open_disks(set: &SetClient, disks: &mut Vec<OldDisk>) {
+    let mut replies = set.call_members(MemberSet::ALL, &ReadFormatState);
+    while let Some((_, reply)) = replies.next().await {
+        let incarnation = reply.ok().map(|reply| reply.report.incarnation);
+        disks.retain(|disk| !disk.directory.is_empty() || Some(disk.incarnation) != incarnation);
+    }
+}

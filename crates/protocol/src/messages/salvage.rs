@@ -1,0 +1,130 @@
+//! Reads the disks of retired sets. No call changes such a disk.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use barrow_consensus::AcceptorState;
+use barrow_disk::{DiskResult, Inventory};
+use barrow_types::{
+    Incarnation, ManifestHash, MemberIndex, NodeId, PartInfo, RegisterId, SetGeneration, SetId,
+    UploadRef,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::listing::DiskScan;
+use crate::envelope::{DiskCall, NodeCall};
+
+/// The first call to a disk verifies its whole register database.
+const OLD_DISK_TIMEOUT: Duration = Duration::from_mins(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OldVolume {
+    /// The node's configured disk with this index.
+    Position(u16),
+    /// Any other directory of the node.
+    Path(String),
+}
+
+/// The files of one former member of a set.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OldDisk {
+    pub set: SetId,
+    pub generation: SetGeneration,
+    pub member: MemberIndex,
+    pub incarnation: Incarnation,
+    pub volume: OldVolume,
+    /// Relative to the root of `volume`.
+    pub directory: String,
+    pub node: NodeId,
+}
+
+/// Lists the old disks in `volume`. A path that does not exist has none.
+#[derive(Serialize, Deserialize)]
+pub struct FindOldDisks(pub OldVolume);
+
+impl NodeCall for FindOldDisks {
+    const METHOD: &str = "salvage.find_disks";
+    type Reply = DiskResult<Vec<OldDisk>>;
+}
+
+/// A disk whose database is missing or corrupt has no rows.
+#[derive(Serialize, Deserialize)]
+pub struct ScanOldIndex {
+    pub disk: OldDisk,
+    pub prefix: Bytes,
+    pub start: Bytes,
+    pub limit: usize,
+}
+
+impl NodeCall for ScanOldIndex {
+    const METHOD: &str = "salvage.scan_index";
+    const TIMEOUT: Duration = OLD_DISK_TIMEOUT;
+    type Reply = DiskResult<DiskScan>;
+}
+
+/// Returns one state for each id.
+#[derive(Serialize, Deserialize)]
+pub struct ReadOldRegisters {
+    pub disk: OldDisk,
+    pub ids: Vec<RegisterId>,
+}
+
+impl NodeCall for ReadOldRegisters {
+    const METHOD: &str = "salvage.read_registers";
+    const TIMEOUT: Duration = OLD_DISK_TIMEOUT;
+    type Reply = DiskResult<Vec<AcceptorState>>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListOldFiles {
+    pub disk: OldDisk,
+    pub upload: UploadRef,
+}
+
+impl NodeCall for ListOldFiles {
+    const METHOD: &str = "salvage.list_files";
+    const TIMEOUT: Duration = OLD_DISK_TIMEOUT;
+    type Reply = DiskResult<Inventory>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReadOldManifest {
+    pub disk: OldDisk,
+    pub upload: UploadRef,
+    pub hash: ManifestHash,
+}
+
+impl NodeCall for ReadOldManifest {
+    const METHOD: &str = "salvage.read_manifest";
+    const TIMEOUT: Duration = OLD_DISK_TIMEOUT;
+    type Reply = DiskResult<Bytes>;
+}
+
+/// The caller verifies the block checksums.
+#[derive(Serialize, Deserialize)]
+pub struct ReadOldShard {
+    pub disk: OldDisk,
+    pub upload: UploadRef,
+    pub part: PartInfo,
+    pub range: Range<u64>,
+}
+
+impl NodeCall for ReadOldShard {
+    const METHOD: &str = "salvage.read_shard";
+    const TIMEOUT: Duration = Duration::from_mins(1);
+    type Reply = DiskResult<Bytes>;
+}
+
+/// Commits the shard that a survivor keeps in its retired `directory`. That takes no space.
+#[derive(Serialize, Deserialize)]
+pub struct LinkRetiredShard {
+    pub directory: String,
+    pub upload: UploadRef,
+    pub part: PartInfo,
+}
+
+impl DiskCall for LinkRetiredShard {
+    const METHOD: &str = "salvage.link_shard";
+    type Reply = ();
+}
