@@ -41,7 +41,7 @@ impl Batch {
         let run_thread = || {
             while let Some(seed) = take_seed() {
                 let outcome = std::panic::catch_unwind(|| run_seed(seed));
-                match outcome.unwrap_or_else(|_| Err(anyhow!("a task panicked"))) {
+                match outcome.unwrap_or_else(|_| Err(anyhow!("the simulation panicked"))) {
                     Ok(_) => result.lock().passed_count += 1,
                     Err(error) => {
                         result.lock().failed_seeds.push(seed);

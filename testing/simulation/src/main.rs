@@ -9,6 +9,9 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates a Barrow cluster under faults and checks its promises.
 ///
 /// Exits with 0 if every seed that ran has passed, with 1 if one has failed, and with 2 for invalid

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use anyhow::{Context, Result, bail};
+use tokio::runtime::{Builder, RngSeed};
 use tokio::time::timeout;
 
 use crate::checks::addressing::check_addressing;
-use crate::checks::convergence::check_convergence;
+use crate::checks::convergence::{StoredObject, check_convergence};
 use crate::checks::expiry::check_expiry;
+use crate::checks::full_sets::{check_full_cluster, check_full_home};
 use crate::checks::holders::observe_recoveries;
+use crate::checks::isolated_set::check_isolated_set;
 use crate::checks::survivors::check_eight_survivors;
+use crate::checks::wrong_shards::check_wrong_shards;
 use crate::faults::inject_faults;
 use crate::model::Key;
 use crate::operations::OperationMix;
@@ -28,7 +31,7 @@ const FAULT_PHASE_TIMEOUT: Duration = Duration::from_mins(20);
 /// With a longer day of lifecycle rules, expiring everything takes too much CPU time.
 const MAX_EXPIRY_DAY: Duration = Duration::from_secs(10);
 
-/// Runs one simulation, and returns the first violation as an error. Panics if any task panics.
+/// Runs one simulation, and returns the first violation as an error.
 ///
 /// The result is the next random number after the run. Two runs that differ anywhere differ in it.
 pub fn run_seed(seed: u64) -> Result<u64> {
@@ -52,7 +55,6 @@ pub fn run_in_world<T>(
         .enable_time()
         .start_paused(true)
         .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
-        .unhandled_panic(UnhandledPanic::ShutdownRuntime)
         .build()?;
     runtime.block_on(async {
         let random = Random::from_seed(seed);
@@ -61,6 +63,7 @@ pub fn run_in_world<T>(
         let world = &World::start_cluster(random, parameters);
         tokio::select! {
             biased;
+            () = world.task_panic.cancelled() => bail!("a task of a node panicked"),
             result = Box::pin(run(world)) => result,
             never = observe_recoveries(world) => never,
         }
@@ -77,27 +80,38 @@ async fn run_phases(workload: &Workload<'_>) -> Result<()> {
         configure_bucket(workload, &keys[0]).await?;
     }
     let (mix, mut objects) = (OperationMix::generate(workload), Vec::new());
-    for _ in 0..random.generate_in(1..=2) {
+    let has_stable_bucket = !workload.keys[0].bucket.is_deletable;
+    for round in 0..random.generate_in(1..=2) {
         run_round(workload, &mix).await?;
         workload.check_replies()?;
-        if random.generate_bool(0.5) {
+        if round == 0 && has_stable_bucket && random.generate_bool(0.2) {
+            check_isolated_set(workload, &workload.keys[3]).await?;
+        } else if has_stable_bucket && random.generate_bool(0.4) {
             let upload =
                 async || Ok(upload_master(workload, &workload.keys[1]).await?.then_some(()));
-            create_bucket(workload, &workload.keys[1].bucket).await?;
             wait_for_answer("an upload succeeds", upload).await?;
         }
         objects = check_convergence(workload).await?;
+        workload.check_replies()?;
     }
-    let bucket = &workload.keys[0].bucket;
+    run_final_check(workload, &objects).await?;
+    workload.check_replies()
+}
+
+/// Runs one of the checks that leave the cluster unfit for another round.
+async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) -> Result<()> {
+    let (world, bucket) = (workload.world, &workload.keys[0].bucket);
     let can_expire = bucket.is_configurable
         && world.parameters.config.garbage.lifecycle_day <= MAX_EXPIRY_DAY
         && !world.may_have_wrong_set_clock();
-    if can_expire && random.generate_bool(0.5) {
-        check_expiry(workload, bucket).await?;
-    } else {
-        check_eight_survivors(workload, &objects).await?;
+    tracing::info!("the final check begins");
+    match world.random.generate_in(..10) {
+        0 => check_full_cluster(workload, objects).await,
+        1 => check_wrong_shards(workload, objects).await,
+        2 if world.sets.len() > 1 => check_full_home(workload, &workload.keys[4]).await,
+        3..8 if can_expire => check_expiry(workload, bucket).await,
+        _ => check_eight_survivors(workload, objects).await,
     }
-    workload.check_replies()
 }
 
 /// Formats the cluster and creates the buckets.

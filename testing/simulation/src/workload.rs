@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::client::{Payload, Reply, is_retryable};
 use crate::model::contents::Contents;
 use crate::model::{Bucket, Calendar, Interval, Key, to_ticks};
-use crate::world::World;
+use crate::world::{Drive, World};
 
 /// The shards of a body of this size are large enough for group commit.
 const GROUPED_BODY_SIZE: usize = 530_000;
@@ -47,6 +47,8 @@ impl<'a> Workload<'a> {
             (&masters, "hot", 6),
             (&masters, "reel/cold", random.choose_item(&[0, 2, 6])),
             (&masters, "reel/spare", random.choose_item(&[0, 0, 2])),
+            (&masters, "unused/isolated", 0),
+            (&masters, "unused/placed", 0),
             (&scratch, "key", random.choose_item(&[0, 3, 12])),
         ];
         let keys = keys.map(|(bucket, name, weight)| Key {
@@ -105,7 +107,11 @@ impl<'a> Workload<'a> {
                 tracing::debug!(%error, "a request has failed");
                 Ok(None)
             }
-            Err(StoreError::StorageFull { .. }) if self.world.has_had_full_drives.get() => Ok(None),
+            Err(StoreError::StorageFull { set })
+                if self.world.sets[set.0 as usize].drives.iter().any(Drive::has_been_full) =>
+            {
+                Ok(None)
+            }
             result => result.map(Some).context("unexpected error"),
         }
     }

@@ -9,6 +9,7 @@ use barrow_protocol::reports::Health;
 use barrow_types::{MemberSet, ObjectData, ObjectInfo, ObjectKey, VersionId, mark_rare_branch};
 use futures::future::try_join_all;
 
+use super::cluster_records::check_cluster_records;
 use super::files::check_files;
 use super::lost_objects::FileCopies;
 use super::open_uploads::abort_repaired_uploads;
@@ -51,6 +52,7 @@ pub async fn check_convergence<'a>(workload: &'a Workload<'_>) -> Result<Vec<Sto
             }
             progress = progress.and(abort_repaired_uploads(workload, bucket).await?);
         }
+        progress = progress.and(check_cluster_records(workload).await);
         let Some(objects) = list_stored_objects(workload).await? else {
             return Ok(Err(anyhow!("the versions cannot be listed")));
         };
@@ -74,7 +76,7 @@ pub async fn check_convergence<'a>(workload: &'a Workload<'_>) -> Result<Vec<Sto
         set.state_losses.lock().clear();
         set.damages.lock().clear();
     }
-    workload.check_replies().map(|()| objects)
+    Ok(objects)
 }
 
 pub async fn wait_until_readable(

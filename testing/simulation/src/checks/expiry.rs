@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow};
 use barrow_protocol::records::{AttributeChange, Expiration, LifecycleRule};
-use barrow_types::{ObjectLock, mark_rare_branch};
+use barrow_types::{ObjectLock, WRITE_QUORUM, mark_rare_branch};
 
 use super::convergence::{StoredObject, check_convergence, list_stored_objects};
 use crate::model::Bucket;
@@ -11,6 +11,7 @@ use crate::operations::buckets::{create_bucket, delete_bucket};
 use crate::operations::settings::{Setting, change_setting};
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
+use crate::world::{Disruption, Disruptions, World};
 
 /// Expires everything after `days`.
 pub fn create_rule(days: u32) -> LifecycleRule {
@@ -27,6 +28,7 @@ pub async fn check_expiry(workload: &Workload<'_>, bucket: &Bucket) -> Result<()
     let set_rule =
         async || change_setting(workload, bucket, Setting::Rules(vec![create_rule(1)])).await;
     wait_for_answer("the rule is stored", set_rule).await?;
+    let rule = block_first_member(workload.world);
     let locked = wait_until("only locked versions remain", async || {
         let Some(mut objects) = list_stored_objects(workload).await? else {
             return Ok(Err(anyhow!("the versions cannot be listed")));
@@ -39,6 +41,7 @@ pub async fn check_expiry(workload: &Workload<'_>, bucket: &Bucket) -> Result<()
         })
     })
     .await?;
+    rule.into_iter().for_each(|id| workload.world.network.rules.remove_rule(id));
     workload.check_replies()?;
     for StoredObject { key, id, info } in locked {
         mark_rare_branch!("a locked version outlives a rule");
@@ -55,4 +58,20 @@ pub async fn check_expiry(workload: &Workload<'_>, bucket: &Bucket) -> Result<()
     deletion.await.context("a rule expires everything")?;
     wait_for_answer("the bucket exists", async || create_bucket(workload, bucket).await).await?;
     check_convergence(workload).await.map(drop)
+}
+
+/// Sometimes the member that applies the rules answers calls but can send none, so that another must
+/// take over. Returns the id of that network rule.
+fn block_first_member(world: &World) -> Option<usize> {
+    let node = world.sets[0].get_node(0);
+    let keeps_quorum =
+        world.sets[0].disks.iter().filter(|disk| disk.node != node).count() >= WRITE_QUORUM;
+    let loss = Disruptions { request: Disruption::Loss, ..Default::default() };
+    (keeps_quorum && world.random.generate_bool(0.3)).then(|| {
+        world.has_had_faults.set(true);
+        world
+            .network
+            .rules
+            .add_rule(move |it| (it.sender == node && it.receiver != node).then_some(loss))
+    })
 }

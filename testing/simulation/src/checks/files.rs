@@ -51,7 +51,13 @@ pub fn check_files(set: &DriveSet, expected: &BTreeSet<String>) -> Result<()> {
     let id = set.id.0;
     for (member, drive) in set.drives.iter().enumerate() {
         let mut files = drive.list_files();
-        files.retain(|path, _| path.contains('/'));
+        files.retain(|path, _| match path.rsplit_once('/') {
+            // Scrub leaves this file in the directory of an object that it has checked.
+            Some((directory, name)) if name.ends_with(".fingerprints") => {
+                !expected.iter().any(|it| it.starts_with(directory))
+            }
+            parts => parts.is_some(),
+        });
         let actual: BTreeSet<_> = files.keys().cloned().collect();
         let missing: Vec<_> = expected.difference(&actual).collect();
         ensure!(missing.is_empty(), "member {member} of set {id} lacks {missing:#?}");

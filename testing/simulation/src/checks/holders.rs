@@ -18,12 +18,7 @@ impl StateLoss {
     /// knowing of the recovery.
     fn may_follow_publication(&self, set: &DriveSet, hash: ManifestHash) -> bool {
         let Some((time, snapshots)) = &self.recovery else { return true };
-        let has_record = |snapshot: &Snapshot| {
-            let paths = snapshot.list_files();
-            let databases = paths.keys().filter(|path| path.starts_with("registers"));
-            let mut contents = databases.filter_map(|path| snapshot.read_file(path));
-            contents.any(|bytes| bytes.windows(hash.0.len()).any(|window| window == hash.0))
-        };
+        let has_record = |snapshot: &Snapshot| snapshot.has_in_registers(&hash.0);
         let proposal = set.publications.find_proposal_before(hash, self.member, *time);
         proposal.is_some_and(|is_accepted| is_accepted || snapshots.iter().any(has_record))
     }

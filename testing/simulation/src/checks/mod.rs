@@ -1,11 +1,15 @@
 //! Checks that look at the drives, or that need a phase of their own. `run` calls the latter.
 
 pub mod addressing;
+pub mod cluster_records;
 pub mod convergence;
 pub mod expiry;
 pub mod files;
+pub mod full_sets;
 pub mod holders;
+pub mod isolated_set;
 pub mod lost_objects;
 pub mod open_uploads;
 pub mod redundancy;
 pub mod survivors;
+pub mod wrong_shards;

@@ -13,9 +13,6 @@ use crate::operations::upload::list_parts;
 use crate::workload::Workload;
 use crate::world::{DamageKind, DriveSet, FileState, World};
 
-/// No larger object is stored in its register.
-const MAX_INLINE_SIZE: usize = 12 << 10;
-
 pub struct RedundancyCheck<'a> {
     workload: &'a Workload<'a>,
     start: Instant,
@@ -82,11 +79,17 @@ impl<'a> RedundancyCheck<'a> {
                         holders | damaged
                     };
                 }
-                (holders - stopping, path)
+                (holders - stopping, path.as_str())
             });
             let best = attempts.max_by_key(|(holders, _)| holders.len());
             deficits
                 .extend(best.filter(|(holders, _)| holders.len() < min_count).map(|it| (body, it)));
+        }
+        // Searching the registers is slow, and the latest write is the most likely to be missing.
+        if let Some(body) = self.bodies.iter().rfind(|it| it.is_inline && min_count == SET_SIZE) {
+            let holders = self.find_register_holders(body);
+            deficits
+                .extend((holders != MemberSet::ALL).then_some((body, (holders, "the register"))));
         }
         // The files of a deleted body disappear too, so only one that still exists counts.
         let existing = self.find_existing(deficits.iter().map(|&(body, _)| body)).await?;
@@ -96,6 +99,16 @@ impl<'a> RedundancyCheck<'a> {
             ensure!(!is_current, "only the members {holders:?} hold {path} of {}", body.key);
         }
         Ok(())
+    }
+
+    fn find_register_holders(&self, body: &StoredBody) -> MemberSet {
+        let sets = self.workload.world.sets.iter().zip(&self.unaware_members);
+        let holders = sets.map(|(set, &unaware)| {
+            let members =
+                (0..SET_SIZE).filter(|&it| set.drives[it].view_files().has_in_registers(&body.md5));
+            MemberSet::from_iter(members) | set.find_losses(self.start) | unaware
+        });
+        holders.max_by_key(|holders| holders.len()).unwrap_or_default()
     }
 
     /// Returns the MD5s of the parts that the keys and uploads of `bodies` have now.
@@ -161,7 +174,7 @@ impl<'a> RedundancyCheck<'a> {
             return file.is_durable || path.ends_with(".corrupt");
         };
         let is_remembered = |time| time > process_start || path.ends_with(".corrupt");
-        matches!(damage.kind, DamageKind::FlippedBit | DamageKind::BadSector)
+        !matches!(damage.kind, DamageKind::Truncation | DamageKind::LostWrite)
             && !damage.detection_time.is_some_and(|time| time < self.start && is_remembered(time))
     }
 }
@@ -174,8 +187,8 @@ pub fn check_durability(world: &World, content: &Content) -> Result<()> {
         let is_shard = |path: &String| path.ends_with(".shard") && path.contains(&md5);
         periods.filter(|periods| periods.iter().flatten().any(is_shard)).count()
     };
-    let is_durable = content.parts[0].bytes.len() <= MAX_INLINE_SIZE
-        || world.sets.iter().any(|set| count_holders(set) >= WRITE_QUORUM);
+    let is_durable =
+        content.is_inline() || world.sets.iter().any(|set| count_holders(set) >= WRITE_QUORUM);
     ensure!(is_durable, "P3: fewer than 9 drives have synced the acknowledged object {md5}");
     Ok(())
 }

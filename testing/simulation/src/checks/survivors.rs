@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use barrow_types::{DiskId, READ_QUORUM, SET_SIZE, VersionId};
+use barrow_disk::UploadFile;
+use barrow_types::{DiskId, ManifestHash, READ_QUORUM, SET_SIZE, UploadRef, VersionId};
 
 use super::convergence::{StoredObject, wait_until_readable};
 use crate::model::Key;
+use crate::operations::upload::resumption::abandon_upload;
 use crate::workload::Workload;
 use crate::world::{DriveSet, World};
 
@@ -17,7 +19,9 @@ pub async fn check_eight_survivors(
     objects: &[StoredObject<'_>],
 ) -> Result<()> {
     let (world, sets) = (workload.world, workload.world.list_installed_sets());
-    world.has_had_faults.set(true);
+    if world.random.generate_bool(0.3) {
+        make_open_upload_unreadable(workload).await?;
+    }
     let choose_survivors = |set| choose_survivors(world, set);
     for set in sets.iter().filter(|_| sets.len() > 1) {
         let keys = objects
@@ -31,6 +35,17 @@ pub async fn check_eight_survivors(
     let survivors = sets.iter().flat_map(choose_survivors).collect();
     let keys: Vec<_> = workload.keys.iter().map(|key| (key, None)).collect();
     read_from_survivors(workload, &survivors, &keys).await
+}
+
+/// One survivor cannot read the directory of an open upload, which must not affect any object.
+async fn make_open_upload_unreadable(workload: &Workload<'_>) -> Result<()> {
+    let (world, key) = (workload.world, &workload.keys[0]);
+    let Some(id) = abandon_upload(workload, key).await? else { return Ok(()) };
+    let path = UploadFile::Manifest(ManifestHash([0; 32])).get_path(UploadRef::new(&key.name, id));
+    let directory = path.rsplit_once('/').map(|(directory, _)| directory.to_owned());
+    let drive = &world.find_set(&key.name, id).drives[world.random.generate_in(..SET_SIZE)];
+    drive.change_faults(|faults| faults.unreadable_directory = directory);
+    Ok(())
 }
 
 /// Returns the members of `set` on two thirds of its nodes.
@@ -51,10 +66,7 @@ async fn read_from_survivors(
 ) -> Result<()> {
     let world = workload.world;
     world.list_installed_nodes().iter().for_each(|&node| world.cut_power(node));
-    for (disk, drive) in world.sets.iter().flat_map(|set| set.disks.iter().zip(&set.drives)) {
-        let error_rate = if survivors.contains(disk) { 0.0 } else { 1.0 };
-        drive.change_faults(|faults| faults.error_rate = error_rate);
-    }
+    world.fail_drives(|set, member| !survivors.contains(&set.disks[member]));
     survivors.iter().for_each(|disk| world.start_node(disk.node));
     for &(key, id) in keys {
         let context = || format!("P4: only {} disks are running", survivors.len());

@@ -38,18 +38,18 @@ impl Payload {
 }
 
 impl Connection {
-    /// A body that is not `is_valid` fails its checksum after the last byte.
-    pub fn open_body(&self, payload: Payload, is_valid: bool) -> impl Body + use<> {
+    /// A body that is not `is_valid` fails its checksum after the last byte, or changes in the
+    /// gateway's memory after it was hashed.
+    pub fn open_body(&self, mut payload: Payload, mut is_valid: bool) -> impl Body + use<> {
+        let crc64 = Crc64::from_bytes(&payload.bytes);
+        if !is_valid && self.random.generate_bool(0.5) {
+            let mut bytes = payload.bytes.to_vec();
+            bytes[self.random.generate_in(..payload.bytes.len())] ^= 1;
+            (payload.bytes, is_valid) = (bytes.into(), true);
+        }
         let length = payload.bytes.len();
         let (random, disconnection) = (self.random.clone(), self.disconnection.clone());
-        ClientBody {
-            crc64: Crc64::from_bytes(&payload.bytes),
-            length,
-            payload,
-            is_valid,
-            random,
-            disconnection,
-        }
+        ClientBody { crc64, length, payload, is_valid, random, disconnection }
     }
 }
 

@@ -94,6 +94,7 @@ where
 {
     let nodes = world.list_installed_nodes().iter().map(|&it| (it, world.is_alive(it).into()));
     let node = world.random.choose_weighted(nodes).unwrap_or(world.nodes[0]);
+    tracing::debug!(node = node.0, "a request is sent");
     send_request_to(world, node, request).await
 }
 

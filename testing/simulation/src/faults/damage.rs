@@ -35,7 +35,7 @@ pub async fn damage_upload_files(incident: &Incident<'_>) {
     let kind = incident.world.random.choose_item(&LATENT_DAMAGES);
     incident.record_damage();
     for path in incident.choose_upload_files() {
-        incident.get_drive().damage_file(&path, kind);
+        incident.get_drive().damage_file(&path, kind, usize::MAX);
     }
 }
 
@@ -50,7 +50,7 @@ pub async fn damage_root_file(incident: &Incident<'_>) {
     let is_essential = path == "label" || path.starts_with("registers");
     let kind =
         if is_essential { DamageKind::FlippedBit } else { random.choose_item(&LATENT_DAMAGES) };
-    incident.get_drive().damage_file(path, kind);
+    incident.get_drive().damage_file(path, kind, usize::MAX);
     incident.stop_nodes(&[incident.get_drive_node()], World::kill_node).await;
 }
 
@@ -59,7 +59,9 @@ pub async fn lose_files_while_down(incident: &Incident<'_>) {
     let (drive, paths) = (incident.get_drive(), incident.choose_upload_files());
     incident.record_damage();
     match incident.world.random.generate_in(..3) {
-        0 => paths.iter().for_each(|path| drive.damage_file(path, DamageKind::Truncation)),
+        0 => paths
+            .iter()
+            .for_each(|path| drive.damage_file(path, DamageKind::Truncation, usize::MAX)),
         1 => paths.iter().for_each(|path| drive.remove_path(path)),
         _ => choose_upload_directory(incident).iter().for_each(|path| drive.remove_path(path)),
     }

@@ -7,11 +7,9 @@ use tokio::time::{Instant, sleep};
 
 use super::Incident;
 use super::damage::choose_upload_directory;
-use crate::world::{CAPACITY_BYTES, DriveFaults, Snapshot};
+use crate::world::{CAPACITY_BYTES, DriveFaults, FULL_DRIVE_FREE_BYTES, Snapshot};
 
 const ERROR_RATES: [f64; 4] = [0.02, 0.1, 0.3, 1.0];
-/// A disk refuses more kinds of write at each of these, within its reserve of 1 GiB.
-const FREE_BYTES: [u64; 4] = [900 << 20, 500 << 20, 100 << 20, 0];
 
 impl Incident<'_> {
     /// Sets `field` to `value` for the duration, on the drive and sometimes on others of its set.
@@ -63,8 +61,7 @@ pub async fn hang_jobs(incident: &Incident<'_>) {
 }
 
 pub async fn fill_drives(incident: &Incident<'_>) {
-    incident.world.has_had_full_drives.set(true);
-    let free_bytes = incident.world.random.choose_item(&FREE_BYTES);
+    let free_bytes = incident.world.random.choose_item(&FULL_DRIVE_FREE_BYTES);
     incident.impair_drives(|it| &mut it.used_bytes, CAPACITY_BYTES - free_bytes).await;
 }
 

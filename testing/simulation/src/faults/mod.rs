@@ -120,9 +120,9 @@ impl Incident<'_> {
 /// Each round uses only some kinds of fault, because a mix of all kinds seldom leaves a quorum.
 pub async fn inject_faults(world: &World, window: Duration) {
     let (random, deadline) = (&world.random, Instant::now() + window);
-    world.has_had_faults.set(true);
     // Rolling state loss uses the whole allowance of lost members, so it excludes the other kinds.
     let is_rolling = random.generate_bool(ROLLING_STATE_LOSS_RATE);
+    world.has_had_faults.update(|it| it || is_rolling);
     let choices = FAULTS.iter().filter(|fault| !is_rolling || fault.scope != Scope::Loss);
     let choose_kind = |_| random.choose_weighted(choices.clone().map(|it| (it, it.weight)));
     let kinds: Vec<_> = (0..random.generate_in(1..=7)).filter_map(choose_kind).collect();
@@ -151,6 +151,7 @@ pub async fn inject_faults(world: &World, window: Duration) {
         let duration = random.generate_delay(MAX_FAULT_DURATION / 20) * 20;
         let method = message.as_ref().map(|message| message.get_envelope().method);
         tracing::info!(set = set_index, member, node = node.0, method, ?duration, "{}", fault.name);
+        world.has_had_faults.set(true);
         (fault.inject)(&Incident { world, set, member, node, message, duration }).await;
         tracing::info!(set = set_index, member, node = node.0, "{} has ended", fault.name);
     };

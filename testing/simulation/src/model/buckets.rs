@@ -1,6 +1,7 @@
 //! What clients have done to one bucket, and what they have read of it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_linearizability::Tick;
@@ -13,7 +14,9 @@ use super::timeline::{Interval, Timeline, to_ticks};
 use crate::world::{INITIAL_UNIX_TIME_MS, World};
 
 /// A set's clock may lag by the time of its messages.
-const CLOCK_TOLERANCE: std::time::Duration = std::time::Duration::from_millis(1100);
+const CLOCK_TOLERANCE: Duration = Duration::from_millis(1100);
+/// If most clocks are wrong, the start and the end of an age may each be off by 5 minutes.
+const WRONG_CLOCK_TOLERANCE: Duration = Duration::from_mins(11);
 
 #[derive(Debug, Default)]
 pub struct BucketLog {
@@ -30,23 +33,32 @@ pub struct BucketLog {
 #[derive(Clone, Copy)]
 pub struct Calendar {
     day: Tick,
-    pub has_wrong_clocks: bool,
+    /// By how much a time may pass early. `None` if the promises do not limit that.
+    pub tolerance: Option<Duration>,
 }
 
 impl Calendar {
     pub fn new(world: &World) -> Self {
-        let day = to_ticks(world.parameters.config.garbage.lifecycle_day);
-        Self { day, has_wrong_clocks: world.may_have_wrong_set_clock() }
+        // A set counts time from its first use under cluster version 3, when clocks may be wrong.
+        let starts_counting_late =
+            world.parameters.has_old_programs || world.parameters.map.epoch > 1;
+        let tolerance = match world.may_have_wrong_set_clock() {
+            true => Some(WRONG_CLOCK_TOLERANCE).filter(|_| !starts_counting_late),
+            false => Some(CLOCK_TOLERANCE),
+        };
+        Self { day: to_ticks(world.parameters.config.garbage.lifecycle_day), tolerance }
     }
 
     fn add_days(self, start: Tick, days: u32) -> Tick {
-        let day = if self.has_wrong_clocks { 0 } else { self.day };
-        start + day * Tick::from(days) - to_ticks(CLOCK_TOLERANCE)
+        self.subtract_tolerance(start + self.day * Tick::from(days))
     }
 
     pub fn to_tick(self, time: Timestamp) -> Tick {
-        let elapsed = time.duration_since(Timestamp(INITIAL_UNIX_TIME_MS));
-        if self.has_wrong_clocks { 0 } else { to_ticks(elapsed.saturating_sub(CLOCK_TOLERANCE)) }
+        self.subtract_tolerance(to_ticks(time.duration_since(Timestamp(INITIAL_UNIX_TIME_MS))))
+    }
+
+    fn subtract_tolerance(self, tick: Tick) -> Tick {
+        self.tolerance.map_or(0, |tolerance| tick - to_ticks(tolerance))
     }
 }
 

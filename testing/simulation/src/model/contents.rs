@@ -10,6 +10,9 @@ use tokio::time::Instant;
 
 use crate::client::Payload;
 
+/// No larger object is stored in its register.
+const MAX_INLINE_SIZE: usize = 12 << 10;
+
 /// An object that a client has tried to publish.
 #[derive(Clone)]
 pub struct Content {
@@ -21,6 +24,10 @@ pub struct Content {
 }
 
 impl Content {
+    pub fn is_inline(&self) -> bool {
+        self.etag.part_count.is_none() && self.parts[0].bytes.len() <= MAX_INLINE_SIZE
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         self.parts.iter().map(|part| &part.bytes[..]).collect::<Vec<_>>().concat()
     }
@@ -33,6 +40,7 @@ pub struct StoredBody {
     pub md5: Md5Digest,
     /// `None` if the publication of its object was acknowledged.
     pub part: Option<(UploadId, PartNumber)>,
+    pub is_inline: bool,
     pub acknowledgement_time: Instant,
 }
 
@@ -66,14 +74,19 @@ impl Contents {
         content.with_context(|| format!("no client tried to publish ETag {etag}"))
     }
 
+    pub fn forget_part(&self, id: UploadId, number: PartNumber) {
+        self.stored_bodies.borrow_mut().retain(|body| body.part != Some((id, number)));
+    }
+
     pub fn record_acknowledgement(
         &self,
         key: &ObjectKey,
         payload: &Payload,
         part: Option<(UploadId, PartNumber)>,
+        is_inline: bool,
     ) {
         let (key, acknowledgement_time) = (key.clone(), Instant::now());
-        let body = StoredBody { key, md5: payload.md5, part, acknowledgement_time };
+        let body = StoredBody { key, md5: payload.md5, part, is_inline, acknowledgement_time };
         self.stored_bodies.borrow_mut().push(body);
     }
 }

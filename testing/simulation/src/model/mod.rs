@@ -14,7 +14,7 @@ use barrow_types::ObjectKey;
 
 use self::buckets::BucketLog;
 pub use self::buckets::Calendar;
-pub use self::timeline::{Interval, to_ticks};
+pub use self::timeline::{Interval, Timeline, to_ticks};
 use self::versions::{Coverage, Observation, SeenVersion, VersionLog};
 use crate::client::Invocations;
 

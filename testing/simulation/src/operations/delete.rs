@@ -16,7 +16,13 @@ pub async fn delete_object(workload: &Workload<'_>, key: &Key) -> Result<Option<
     let reply = send_deletion(workload, key, DeleteRequest::default()).await?;
     if let Some(interval) = reply.find_effect_interval() {
         let id = reply.result.as_ref().ok().map(|it| it.version.unwrap_or(VersionId::Null));
-        let write = VersionWrite { interval, content: None, id, lock: ObjectLock::default() };
+        let write = VersionWrite {
+            interval,
+            content: None,
+            id,
+            lock: ObjectLock::default(),
+            may_remove_objects: true,
+        };
         key.versions.borrow_mut().record_write(write);
     }
     workload.accept_reply(&key.bucket, reply)

@@ -15,8 +15,11 @@ use crate::model::Key;
 use crate::model::versions::{Coverage, SeenVersion};
 use crate::workload::Workload;
 
-/// Longer than the grace period and a lease.
-const MAX_READER_PAUSE: Duration = Duration::from_secs(50);
+/// Longer than the grace period.
+const MAX_READER_PAUSE: Duration = Duration::from_secs(20);
+
+const MAX_DATE_LAG: Duration = Duration::from_millis(1100);
+const MAX_DATE_LEAD: Duration = Duration::from_secs(6);
 
 pub enum ReadOutcome {
     Unavailable,
@@ -30,6 +33,24 @@ pub async fn get_object(workload: &Workload<'_>, key: &Key) -> Result<ReadOutcom
 
 pub async fn get_any_version(workload: &Workload<'_>, key: &Key) -> Result<ReadOutcome> {
     read_version(workload, key, Some(choose_version(workload, key)), true).await
+}
+
+/// Waits between the lookup and the read, as a queued copy does. The files must stay meanwhile.
+pub async fn get_slowly(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let (name, pause) = (key.name.clone(), workload.world.random.generate_offset(MAX_READER_PAUSE));
+    let reply = workload.send_once(async move |connection| {
+        let Ok(object) = connection.node.gateway.open_object(&name).await else { return Ok(None) };
+        tokio::time::sleep(pause).await;
+        let chunks: Vec<_> = object.read_range(0..object.info.size).await?.try_collect().await?;
+        Ok(Some((object.info.etag, chunks.concat())))
+    });
+    let result = match reply.await.result {
+        Err(StoreError::ObjectLost { .. }) if workload.world.has_had_faults.get() => return Ok(()),
+        result => workload.accept_result(result)?,
+    };
+    let Some((etag, bytes)) = result.flatten() else { return Ok(()) };
+    ensure!(bytes == workload.contents.find_content(etag)?.to_bytes(), "{etag} has wrong bytes");
+    Ok(())
 }
 
 /// Returns a version that may have been deleted. It prefers the newest, which races with the most.
@@ -65,8 +86,23 @@ pub async fn head_version(
         attributes: Some(object.attributes.clone()),
     };
     key.record_observation(interval, get_coverage(id), [seen]);
+    check_date(workload, &object)?;
     check_holders(workload.world.find_set(&key.name, object.upload_id), &key.name, &object)?;
     Ok(ReadOutcome::Found(Box::new(object)))
+}
+
+/// Unless most clocks have been wrong, a date is close to the time of its object's upload.
+fn check_date(workload: &Workload<'_>, object: &ObjectInfo) -> Result<()> {
+    let (now, age) = (
+        workload.world.get_timestamp(),
+        workload.contents.find_content(object.etag)?.start.elapsed(),
+    );
+    // A gateway subtracts the time since the start from a reading that may be as old.
+    let is_close = now.duration_since(object.modified) <= 2 * age + MAX_DATE_LAG
+        && object.modified.duration_since(now) <= MAX_DATE_LEAD;
+    let is_valid = is_close || workload.world.may_have_wrong_set_clock();
+    ensure!(is_valid, "at {now:?}, an object of age {age:?} has the date {:?}", object.modified);
+    Ok(())
 }
 
 fn get_coverage(id: Option<VersionId>) -> Coverage {
@@ -95,7 +131,7 @@ pub(super) fn record_absence<T>(
     true
 }
 
-/// Reads the whole version, or a random range with a pause, and compares every byte.
+/// Reads the whole version, or a random range, and compares every byte.
 pub async fn read_version(
     workload: &Workload<'_>,
     key: &Key,
@@ -110,8 +146,6 @@ pub async fn read_version(
     let start = if is_whole { 0 } else { random.generate_in(..expected.len()) };
     let end =
         if is_whole { expected.len() } else { random.generate_in(start + 1..=expected.len()) };
-    let pause = random.generate_offset(MAX_READER_PAUSE)
-        * u32::from(!is_whole && random.generate_bool(0.05));
     let copies =
         FileCopies::from_drives(world.find_set(&key.name, object.upload_id), &key.name, object)?;
     let (name, info) = (key.name.clone(), object.clone());
@@ -121,7 +155,6 @@ pub async fn read_version(
             .set
             .read_object(key.register, &info, start as u64..end as u64, PartCheck::All)
             .await?;
-        tokio::time::sleep(pause).await;
         stream.try_collect::<Vec<_>>().await
     });
     let reply = reply.await;

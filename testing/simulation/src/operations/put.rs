@@ -30,18 +30,33 @@ pub async fn put_conditionally(
     workload: &Workload<'_>,
     key: &Key,
 ) -> Result<Option<PublishedObject>> {
-    let mut conditions = WriteConditions::default();
-    let required = match head_version(workload, key, None).await? {
+    let (mut conditions, start) = (WriteConditions::default(), workload.world.get_timestamp());
+    let previous = head_version(workload, key, None).await?;
+    let required = match &previous {
         ReadOutcome::Found(object) => {
             conditions.if_match = Some(ETagPattern::OneOf(vec![object.etag.to_string()]));
             KeyState::Object(workload.contents.find_content(object.etag)?.id)
         }
         _ => {
             conditions.if_none_match = Some(ETagPattern::Any);
+            // As for an access key without the right to overwrite.
+            conditions.protects_null_version = true;
             KeyState::NoObject
         }
     };
-    send_object(workload, key, ObjectLock::default(), Some((conditions, required))).await
+    let published =
+        send_object(workload, key, ObjectLock::default(), Some((conditions, required))).await?;
+    if let (ReadOutcome::Found(previous), Some(published)) = (previous, &published)
+        && let ReadOutcome::Found(current) = head_version(workload, key, None).await?
+        && current.etag == published.etag
+        && !workload.world.may_have_wrong_set_clock()
+    {
+        // A hot key's date stops advancing by seconds once it is 4 s ahead.
+        let unit_ms = if previous.modified.0 < start.0 + 2500 { 1000 } else { 1 };
+        let (previous, current) = (previous.modified, current.modified);
+        ensure!(current.0 / unit_ms > previous.0 / unit_ms, "{current:?} replaces {previous:?}");
+    }
+    Ok(published)
 }
 
 /// `condition` has the request's conditions, and the state that they require.
@@ -61,7 +76,9 @@ pub async fn send_object(
         accepts_identical_object: false,
     };
     let send = move |connection: Connection, invocation| async move {
-        connection.put_object(PutRequest { invocation, ..request }, payload).await
+        let object = connection.put_object(PutRequest { invocation, ..request }, payload).await?;
+        // The visible date of a hot key advances with the clock, also between repeated answers.
+        Ok(PublishedObject { modified: Default::default(), ..object })
     };
     let reply = workload.run_call(&key.invocations, send).await?;
     record_publication(workload, key, &content, lock, required, &reply)?;
@@ -71,6 +88,7 @@ pub async fn send_object(
             key.record_effect(Effect::Exclude(state), reply.interval);
             Ok(None)
         }
+        (Err(StoreError::NullVersionProtected), Some(KeyState::NoObject)) => Ok(None),
         (Err(StoreError::ObjectLockDisabled), _) => {
             key.bucket.log.borrow_mut().object_lock.record_read(reply.interval, None);
             Ok(None)
@@ -102,11 +120,12 @@ pub(super) fn record_publication(
         content: Some(content.id),
         id,
         lock,
+        may_remove_objects: required != Some(KeyState::NoObject),
     });
     if let Ok(PublishedObject { etag, .. }) = reply.result {
         ensure!(etag == content.etag, "the reply has ETag {etag}, expected {}", content.etag);
         for part in &content.parts {
-            workload.contents.record_acknowledgement(&key.name, part, None);
+            workload.contents.record_acknowledgement(&key.name, part, None, content.is_inline());
         }
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! `status` and `can-stop`, whose verdicts are compared with the drives.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use barrow_protocol::reports::{ClusterStatus, Health};
 use barrow_types::{
     NodeId, ObjectData, READ_QUORUM, SET_SIZE, UploadRef, WRITE_QUORUM, mark_rare_branch,
@@ -19,6 +19,7 @@ pub async fn get_status(workload: &Workload<'_>) -> Result<Option<ClusterStatus>
     let send = async |it: Connection| Ok(it.node.administration.get_cluster_status().await);
     let Ok(status) = workload.send_once(send).await.result else { return Ok(None) };
     tracing::info!(health = ?status.health, "status");
+    check_health_without_faults(workload, &status)?;
     if status.health == Health::Healthy {
         check.require_holders(SET_SIZE, &[]).await.context("the status is healthy")?;
     }
@@ -26,7 +27,20 @@ pub async fn get_status(workload: &Workload<'_>) -> Result<Option<ClusterStatus>
 }
 
 pub async fn check_status(workload: &Workload<'_>, _: &Key) -> Result<Option<ClusterStatus>> {
+    if !workload.world.has_had_faults.get() {
+        let sample =
+            async |it: Connection| Ok(it.node.administration.sample_cluster_status().await);
+        let reply = workload.send_once(sample).await;
+        reply.result.iter().try_for_each(|status| check_health_without_faults(workload, status))?;
+    }
     get_status(workload).await
+}
+
+/// Neither load nor a client's crash may look like lost redundancy.
+fn check_health_without_faults(workload: &Workload<'_>, status: &ClusterStatus) -> Result<()> {
+    let is_valid = status.health == Health::Healthy || workload.world.has_had_faults.get();
+    ensure!(is_valid, "the status is not healthy without any fault: {status:?}");
+    Ok(())
 }
 
 /// Reads `key`. Returns whether a recorded holder lacks its files, and checks the status then.
@@ -58,10 +72,15 @@ pub async fn check_stop(workload: &Workload<'_>, _: &Key) -> Result<()> {
         // The command resolves the names with its node's map.
         let is_known =
             stopping.iter().all(|id| (id.0 as usize) < node.cluster.get_map().list_nodes().len());
-        Ok(is_known && node.administration.check_stop(&stopping, min_holders).await.can_stop)
+        if !is_known {
+            return Ok(None);
+        }
+        let verdict = node.administration.check_stop(&stopping, min_holders).await;
+        // A stop is allowed if something has fewer holders even now, and loses none.
+        Ok(verdict.can_stop.then(|| verdict.fewest_holders.unwrap_or(READ_QUORUM).min(min_holders)))
     });
-    if reply.await.result == Ok(true) {
-        let result = check.require_holders(min_holders, &nodes).await;
+    if let Ok(Some(holder_count)) = reply.await.result {
+        let result = check.require_holders(holder_count, &nodes).await;
         result.with_context(|| format!("can-stop allows {nodes:?} to stop"))?;
     }
     Ok(())

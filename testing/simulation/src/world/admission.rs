@@ -11,6 +11,7 @@ use barrow_gateway::{BodyRequest, BodySource, UploadChecksum, WriteError};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, VerifiedDigests};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::world::{Process, Random};
@@ -54,8 +55,8 @@ impl CheckedAdmission {
 
     /// Returns `body` as a source that checks the limits of the queue and of the bodies in flight.
     pub fn create_source<B: Body>(&self, body: B) -> CheckedSource<'_, B> {
-        let deadline = Instant::now() + self.limits.queue_timeout;
-        CheckedSource { checker: self, body, deadline, has_had_permit: false, guard: None }
+        let queue_time = Mutex::new(Instant::now());
+        CheckedSource { checker: self, body, queue_time, has_had_permit: false, guard: None }
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -74,7 +75,8 @@ impl CheckedAdmission {
 pub struct CheckedSource<'a, B> {
     checker: &'a CheckedAdmission,
     body: B,
-    deadline: Instant,
+    /// The gateway reads the declared length when it queues the request.
+    queue_time: Mutex<Instant>,
     has_had_permit: bool,
     /// Present from the first read.
     guard: Option<BodyGuard>,
@@ -105,7 +107,8 @@ impl<B: Body> CheckedSource<'_, B> {
 
     fn check_wait(&self) {
         let CheckedAdmission { process, limits: Limits { queue_limit, .. }, .. } = self.checker;
-        let delay = self.deadline.max(process.get_resume_time()).elapsed();
+        let deadline = *self.queue_time.lock() + self.checker.limits.queue_timeout;
+        let delay = deadline.max(process.get_resume_time()).elapsed();
         assert!(delay <= TIMER_RESOLUTION, "P8: a request waited {delay:?} past its timeout");
         let depth = self.checker.get_status().queue_depth_peak;
         assert!(
@@ -118,6 +121,7 @@ impl<B: Body> CheckedSource<'_, B> {
 #[async_trait]
 impl<B: Body> BodySource for CheckedSource<'_, B> {
     fn get_declared_length(&self) -> u64 {
+        *self.queue_time.lock() = Instant::now();
         self.get_length()
     }
 

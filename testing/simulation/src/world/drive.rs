@@ -11,6 +11,8 @@ use super::Random;
 use super::file_tree::{DamageKind, FileState, Inode};
 
 pub const CAPACITY_BYTES: u64 = 1 << 40;
+/// A disk refuses more kinds of write at each of these, within its reserve of 1 GiB.
+pub const FULL_DRIVE_FREE_BYTES: [u64; 4] = [900 << 20, 500 << 20, 100 << 20, 0];
 
 /// The default value is a healthy drive.
 #[derive(Clone, Debug, Default)]
@@ -41,6 +43,7 @@ pub(super) struct DriveState {
     /// Increases when the tree is replaced, which invalidates open files.
     pub generation: u64,
     pub faults: DriveFaults,
+    has_been_full: bool,
     /// Since the latest state loss.
     synced_paths: BTreeSet<String>,
     /// What `synced_paths` was at each state loss, and the time of that.
@@ -74,6 +77,14 @@ impl Snapshot {
         files
     }
 
+    /// Returns whether `bytes` occur in the register database or its log.
+    pub fn has_in_registers(&self, bytes: &[u8]) -> bool {
+        ["registers.redb.log", "registers.redb"].into_iter().any(|path| {
+            let file = self.0.resolve_path(path).and_then(Inode::into_file);
+            file.is_ok_and(|file| file.lock().current.contains_bytes(bytes))
+        })
+    }
+
     pub fn read_file(&self, path: &str) -> Option<Vec<u8>> {
         let file = self.0.resolve_path(path).ok()?.into_file().ok()?;
         let content = &file.lock().current;
@@ -89,6 +100,7 @@ impl Drive {
             other_root: None,
             generation: 0,
             faults: DriveFaults::default(),
+            has_been_full: false,
             synced_paths: BTreeSet::new(),
             lost_states: Vec::new(),
         };
@@ -96,7 +108,13 @@ impl Drive {
     }
 
     pub fn change_faults(&self, change: impl FnOnce(&mut DriveFaults)) {
-        change(&mut self.state.lock().faults);
+        let mut state = self.state.lock();
+        change(&mut state.faults);
+        state.has_been_full |= state.faults.used_bytes > 0;
+    }
+
+    pub fn has_been_full(&self) -> bool {
+        self.state.lock().has_been_full
     }
 
     /// Unmounts the drive lazily and shows `files` at its path, or mounts it again for `None`.
@@ -132,7 +150,7 @@ impl Drive {
     }
 
     /// Shares the files as a running process sees them, without faults or random numbers.
-    fn view_files(&self) -> Snapshot {
+    pub fn view_files(&self) -> Snapshot {
         Snapshot(self.state.lock().root.clone())
     }
 
@@ -158,13 +176,13 @@ impl Drive {
     }
 
     /// Damages a random byte of the file at `path`, if that has synced data and is intact.
-    pub fn damage_file(&self, path: &str, kind: DamageKind) {
+    pub fn damage_file(&self, path: &str, kind: DamageKind, max_offset: usize) {
         let file = self.state.lock().root.resolve_path(path).and_then(Inode::into_file);
         let file = file.expect("path is a file");
         let mut file = file.lock();
         let size = file.current.size.min(file.durable.size);
         if size > 0 && file.current.damage.is_none() {
-            let offset = self.random.generate_in(..size);
+            let offset = self.random.generate_in(..=max_offset.min(size - 1));
             file.current.add_damage(kind, offset);
             file.durable.add_damage(kind, offset);
         }

@@ -8,6 +8,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 const PAGE_SIZE: usize = 4096;
+/// An XOR with these bytes changes no CRC-64/NVME.
+pub const CRC_POLYNOMIAL: &[u8] =
+    ((0x9a6c_9329_ac4b_c9b5_u128 << 1) | 1).to_le_bytes().split_at(9).0;
 
 /// What a running process sees, and what is certain to survive power loss.
 #[derive(Default)]
@@ -36,6 +39,8 @@ pub enum DamageKind {
     /// A read that includes the damaged byte fails.
     BadSector,
     Truncation,
+    /// A change that keeps the CRC of its block.
+    WrongBlock,
     /// A failed fsync has dropped the data.
     LostWrite,
 }
@@ -85,19 +90,32 @@ impl Content {
         }
     }
 
+    pub fn contains_bytes(&self, bytes: &[u8]) -> bool {
+        let pages: Vec<_> = self.pages.values().map(|page| &page[..]).collect();
+        memchr::memmem::find(&pages.concat(), bytes).is_some()
+    }
+
+    pub fn is_allocated(&self, offset: usize) -> bool {
+        self.pages.contains_key(&(offset / PAGE_SIZE))
+    }
+
     /// `offset` is below the size.
     pub fn add_damage(&mut self, kind: DamageKind, offset: usize) {
         match kind {
-            DamageKind::FlippedBit => {
-                let mut byte = [0];
-                self.read_bytes(&mut byte, offset).expect("offset is below the size");
-                self.write_bytes(&[byte[0] ^ 1], offset);
-            }
+            DamageKind::FlippedBit => self.flip_bits(&[1], offset),
+            DamageKind::WrongBlock => self.flip_bits(CRC_POLYNOMIAL, offset),
             DamageKind::BadSector => {}
             DamageKind::Truncation => self.set_size(offset),
             DamageKind::LostWrite => _ = self.pages.split_off(&(offset / PAGE_SIZE)),
         }
         self.damage = Some(Damage { kind, offset, detection_time: None });
+    }
+
+    fn flip_bits(&mut self, mask: &[u8], offset: usize) {
+        let mut bytes = vec![0; mask.len()];
+        self.read_bytes(&mut bytes, offset).expect("the mask ends within the file");
+        bytes.iter_mut().zip(mask).for_each(|(byte, bits)| *byte ^= bits);
+        self.write_bytes(&bytes, offset);
     }
 
     pub fn set_size(&mut self, size: usize) {

@@ -25,14 +25,15 @@ use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
 use barrow_types::version::{NEWEST_VERSION, NodeVersions, OLDEST_VERSION};
 use barrow_types::{
-    DiskId, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId, WRITE_QUORUM,
+    DiskId, MemberIndex, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId, WRITE_QUORUM,
 };
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::world::admission::CheckedAdmission;
-pub use drive::{CAPACITY_BYTES, Drive, DriveFaults, Snapshot};
+pub use drive::{CAPACITY_BYTES, Drive, DriveFaults, FULL_DRIVE_FREE_BYTES, Snapshot};
 pub use drive_set::{DriveSet, StateLoss};
-pub use file_tree::{DamageKind, FileState};
+pub use file_tree::{CRC_POLYNOMIAL, DamageKind, FileState};
 pub use message_rules::{Disruption, Disruptions, Message};
 pub use network::{Endpoint, Network, NetworkFaults};
 #[cfg(test)]
@@ -54,9 +55,10 @@ pub struct World {
     pub old_programs: RefCell<BTreeSet<NodeId>>,
     /// Whether a fault, an upgrade or an expansion has ever begun.
     pub has_had_faults: Cell<bool>,
-    pub has_had_full_drives: Cell<bool>,
     /// Whether some clients stop waiting early, and some attempts arrive twice.
     pub has_unreliable_clients: Cell<bool>,
+    /// Is cancelled when a task of a node panics.
+    pub task_panic: CancellationToken,
     /// In milliseconds, for each node whose clock has ever been wrong.
     clock_offsets: RefCell<BTreeMap<NodeId, i64>>,
 }
@@ -80,8 +82,8 @@ impl World {
             start: Instant::now(),
             old_programs: RefCell::new(old_programs.collect()),
             has_had_faults: Cell::default(),
-            has_had_full_drives: Cell::default(),
             has_unreliable_clients: Cell::default(),
+            task_panic: CancellationToken::new(),
             clock_offsets: RefCell::default(),
             parameters,
             random,
@@ -154,7 +156,18 @@ impl World {
         (self.is_alive(disk.node) && status.state == DiskState::Serving).then_some(status)
     }
 
+    /// Makes every operation fail on the drives that `is_failing` selects, and none on the others.
+    pub fn fail_drives(&self, is_failing: impl Fn(&DriveSet, MemberIndex) -> bool) {
+        self.has_had_faults.set(true);
+        for set in &self.sets {
+            for (member, drive) in set.drives.iter().enumerate() {
+                drive.change_faults(|faults| faults.error_rate = is_failing(set, member).into());
+            }
+        }
+    }
+
     pub fn set_wrong_clock(&self, node: NodeId, offset_ms: i64) {
+        tracing::info!(node = node.0, offset_ms, "a clock is set");
         self.clock_offsets.borrow_mut().insert(node, offset_ms);
         self.get_endpoint(node).process.set_clock_offset(offset_ms);
     }
@@ -175,7 +188,7 @@ impl World {
         if self.is_alive(node) {
             return;
         }
-        let process = Process::new(node, self.random.clone(), self.start);
+        let process = Process::new(node, self.random.clone(), self.start, self.task_panic.clone());
         process.set_clock_offset(self.clock_offsets.borrow().get(&node).copied().unwrap_or(0));
         let is_old = self.old_programs.borrow().contains(&node);
         let versions =

@@ -127,7 +127,7 @@ impl Mount {
     }
 }
 
-/// redb holds mutexes during its I/O, and its files have preallocated blocks.
+/// redb holds mutexes during its I/O.
 fn is_register_file(path: &str) -> bool {
     path.starts_with("registers")
 }
@@ -157,7 +157,13 @@ impl FileSystem for Mount {
         }
         let (generation, is_register) =
             (self.drive.state.lock().generation, is_register_file(path));
-        Ok(Box::new(OpenFile { mount: self.clone(), generation, is_register, inode }))
+        Ok(Box::new(OpenFile {
+            mount: self.clone(),
+            generation,
+            is_register,
+            is_log: path.ends_with(".log"),
+            inode,
+        }))
     }
 
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
@@ -249,6 +255,8 @@ struct OpenFile {
     mount: Mount,
     generation: u64,
     is_register: bool,
+    /// The log of the registers never outgrows its preallocated blocks.
+    is_log: bool,
     inode: FileInode,
 }
 
@@ -278,7 +286,9 @@ impl File for OpenFile {
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         let inode = self.begin_operation()?;
-        if !self.is_register {
+        let is_growth =
+            !inode.lock().current.is_allocated(offset as usize + data.len().saturating_sub(1));
+        if is_growth && !self.is_log {
             self.mount.check_free_space()?;
         }
         inode.lock().current.write_bytes(data, offset as usize);

@@ -1,6 +1,7 @@
 //! One run of a node's process: its tasks, which pause and die together, and its wall clock.
 
 use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
@@ -35,14 +36,16 @@ pub struct Process {
     random: Random,
     run_start: Instant,
     death: CancellationToken,
+    panic: CancellationToken,
     state: Arc<Mutex<ProcessState>>,
 }
 
 impl Process {
-    pub fn new(node: NodeId, random: Random, run_start: Instant) -> Self {
+    /// A task that panics cancels `panic`, which all processes of the run share.
+    pub fn new(node: NodeId, random: Random, run_start: Instant, panic: CancellationToken) -> Self {
         let span = tracing::error_span!(parent: None, "node", id = node.0);
         let (start, death) = (Instant::now(), CancellationToken::new());
-        Self { start, span, random, run_start, death, state: Arc::default() }
+        Self { start, span, random, run_start, death, panic, state: Arc::default() }
     }
 
     pub fn is_alive(&self) -> bool {
@@ -114,12 +117,14 @@ impl Host for Process {
             task.poll_unpin(context)
         })
         .instrument(self.span.clone());
-        let death = self.death.clone();
+        let (death, panic) = (self.death.clone(), self.panic.clone());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 () = death.cancelled() => {}
-                () = pausable_task => {}
+                result = AssertUnwindSafe(pausable_task).catch_unwind() => {
+                    result.unwrap_or_else(|_| panic.cancel());
+                }
             }
         });
     }

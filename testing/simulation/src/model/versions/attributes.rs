@@ -13,8 +13,7 @@ use crate::model::buckets::Calendar;
 use crate::model::timeline::{Interval, Timeline};
 use crate::world::INITIAL_UNIX_TIME_MS;
 
-/// A default retention lasts at least a day from a reading of the clock that may lag.
-const MIN_DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 3600 - 2);
+const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
 
 pub(super) struct Attributes {
     calendar: Calendar,
@@ -27,15 +26,15 @@ impl Attributes {
     pub fn new(check: &KeyCheck<'_>, write: &VersionWrite) -> Self {
         let KeyCheck { log, bucket, calendar } = *check;
         // The exact end of a default retention is unknown, so all are compared by the earliest.
-        let elapsed = Duration::from_nanos(write.interval.start as u64) + MIN_DEFAULT_RETENTION;
+        let elapsed = Duration::from_nanos(write.interval.start as u64) + DEFAULT_RETENTION;
         let until = Timestamp(INITIAL_UNIX_TIME_MS + elapsed.as_millis() as u64);
         let normalize = |retention: Retention| {
             let is_requested = write.lock.retention == Some(retention)
                 || log.changes.iter().any(|(_, _, change)| {
                     matches!(change, AttributeChange::Retention { retention: it, .. } if *it == Some(retention))
                 });
-            let is_default =
-                !is_requested && (retention.until >= until || calendar.has_wrong_clocks);
+            let is_default = !is_requested
+                && calendar.tolerance.is_none_or(|it| until.duration_since(retention.until) <= it);
             if is_default { Retention { until, ..retention } } else { retention }
         };
         let retentions =

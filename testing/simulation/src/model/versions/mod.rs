@@ -25,6 +25,8 @@ pub struct VersionWrite {
     /// `None` until a reply has shown it.
     pub id: Option<VersionId>,
     pub lock: ObjectLock,
+    /// False if the client lacks the right to overwrite.
+    pub may_remove_objects: bool,
 }
 
 /// A DeleteObject with a version id.

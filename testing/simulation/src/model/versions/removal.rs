@@ -18,7 +18,9 @@ impl KeyCheck<'_> {
             request.intersect(Interval { start, end }).is_some()
         };
         let mut deletions = self.log.deletions.iter().filter(|it| self.may_have_id(write, it.id));
-        let mut others = self.log.writes.iter().filter(|it| it.interval != write.interval);
+        let mut others = self.log.writes.iter().filter(|it| {
+            it.interval != write.interval && (it.may_remove_objects || write.content.is_none())
+        });
         deletions.any(|it| may_remove(it.interval, it.bypasses_governance))
             || self.may_have_id(write, VersionId::Null)
                 && others.any(|it| {

@@ -1,5 +1,6 @@
 //! The steps of a multipart upload, with the checks of P1, P2 and P3.
 
+pub mod overlaps;
 pub mod races;
 pub mod replacements;
 pub mod resumption;
@@ -43,6 +44,19 @@ pub async fn upload_master(workload: &Workload<'_>, key: &Key) -> Result<bool> {
         Some((upload, parts)) => upload.complete(&parts, false).await,
         None => Ok(false),
     }
+}
+
+/// The model knows no such content, so a read that finds it fails.
+pub async fn complete_with_revoked_key(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let signer @ Some(_) = workload.revoked_keys.borrow().last().cloned() else { return Ok(()) };
+    let Some((upload, parts)) = Upload::create_with_parts(workload, key).await? else {
+        return Ok(());
+    };
+    let request = CompleteRequest::new(key.name.clone(), upload.id, build_part_list(&parts));
+    let request = CompleteRequest { signer, ..request };
+    let reply = workload.send_once(async move |it| it.node.gateway.complete_upload(request).await);
+    ensure!(reply.await.result.is_err(), "a revoked key has completed upload {}", upload.id);
+    Ok(())
 }
 
 pub async fn abort_upload(workload: &Workload<'_>, key: &Key, id: UploadId) -> Reply<()> {
@@ -132,7 +146,7 @@ impl<'a> Upload<'a> {
     async fn send_part(&self, part: PartAttempt) -> Result<(), StoreError> {
         let PartAttempt { number, payload, is_valid, attempt, signed_at } = part;
         let (contents, name, id) = (&self.workload.contents, self.key.name.clone(), self.id);
-        contents.stored_bodies.borrow_mut().retain(|body| body.part != Some((id, number)));
+        contents.forget_part(id, number);
         let body = payload.clone();
         let reply = self.workload.send_once(async move |mut connection| {
             connection.signed_at = signed_at;
@@ -145,7 +159,7 @@ impl<'a> Upload<'a> {
         let reply = reply.await;
         tracing::info!(%id, number, md5 = ?payload.md5[..2], is_valid, ?reply, "part");
         reply.result?;
-        contents.record_acknowledgement(&self.key.name, &payload, Some((id, number)));
+        contents.record_acknowledgement(&self.key.name, &payload, Some((id, number)), false);
         Ok(())
     }
 
@@ -162,32 +176,35 @@ impl<'a> Upload<'a> {
     /// Lets faults hit the upload, and requires that it still lists its acknowledged `parts`.
     async fn pause_and_check_parts(&self, parts: &[Payload]) -> Result<()> {
         sleep(self.workload.world.random.generate_delay(MAX_IDLE_TIME)).await;
-        let reply = list_parts(self.workload, self.key, self.id).await;
-        let Some(mut actual) = self.accept_result(reply.result)? else { return Ok(()) };
-        let mut expected = build_part_list(parts);
-        expected.retain(|part| actual.contains(part) || !self.is_lost_beyond_tolerance(part));
-        actual.retain(|part| {
-            part.number as usize > parts.len() || expected.iter().any(|it| it.number == part.number)
-        });
-        ensure!(
-            actual == expected,
-            "P2: upload {} lists {actual:?}, expected {expected:?}",
-            self.id
-        );
+        let (start, reply) = (Instant::now(), list_parts(self.workload, self.key, self.id).await);
+        let Some(listed) = self.accept_result(reply.result)? else { return Ok(()) };
+        ensure!(listed.iter().all(|it| it.number as usize <= parts.len()), "a part was never sent");
+        for expected in build_part_list(parts).into_iter().filter(|part| !listed.contains(part)) {
+            let shard_count =
+                count_shards(self.set, UploadRef::new(&self.key.name, self.id), &expected)
+                    .saturating_sub(self.set.find_state_losses(start).len());
+            let actual = listed.iter().find(|part| part.number == expected.number);
+            let is_excused = match actual {
+                None => self.may_have_lost_parts() && shard_count < READ_QUORUM,
+                // Outside the fault model, its files can equal those of an attempt that failed.
+                Some(_) => {
+                    *self.set.last_excess_loss.lock() >= Some(self.start)
+                        && shard_count <= SET_SIZE - READ_QUORUM
+                }
+            };
+            ensure!(is_excused, "P2: upload {} lists {actual:?}, expected {expected:?}", self.id);
+        }
         Ok(())
     }
 
-    /// Returns whether faults outside the fault model have left `part` with so few shards that its
-    /// files equal those of an attempt that was never acknowledged.
-    fn is_lost_beyond_tolerance(&self, part: &ListedPart) -> bool {
-        *self.set.last_excess_loss.lock() >= Some(self.start)
-            && count_shards(self.set, UploadRef::new(&self.key.name, self.id), part)
-                <= SET_SIZE - READ_QUORUM
+    /// A part that was acknowledged at the write quorum survives the loss of only one member.
+    fn may_have_lost_parts(&self) -> bool {
+        self.set.find_losses(self.start).len() > WRITE_QUORUM - READ_QUORUM
     }
 
     /// Returns whether the upload was published. Only if it `has_rival` may it fail definitely.
     async fn complete(&self, parts: &[Payload], has_rival: bool) -> Result<bool> {
-        let Self { workload, key, set, id, start, .. } = *self;
+        let Self { workload, key, id, start, .. } = *self;
         // An identical rival, whose result this request may report, begins now too.
         let race_start = Instant::now();
         workload.wait_for_race().await;
@@ -199,11 +216,11 @@ impl<'a> Upload<'a> {
         let reply = workload.send_with_retries(send).await;
         record_publication(workload, key, &content, ObjectLock::default(), None, &reply)?;
 
-        // A part that was acknowledged at the write quorum cannot survive more losses than this.
-        let may_be_lost = set.find_losses(start).len() > WRITE_QUORUM - READ_QUORUM;
         match reply.result {
             Err(StoreError::NoSuchUpload) if has_rival => Ok(false),
-            Err(StoreError::InvalidPart { .. }) if has_rival || may_be_lost => Ok(false),
+            Err(StoreError::InvalidPart { .. }) if has_rival || self.may_have_lost_parts() => {
+                Ok(false)
+            }
             Ok(_) => self.check_durability("P3", &listed, race_start).map(|()| true),
             result => self.accept_result(result).map(|_| false),
         }

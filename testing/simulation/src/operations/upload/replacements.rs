@@ -31,8 +31,11 @@ pub async fn send_delayed_part(workload: &Workload<'_>, key: &Key) -> Result<boo
     if !upload.store_part(1, &parts[0]).await? {
         return Ok(false);
     }
-    let result = upload.send_part(delayed).await;
-    ensure!(result.is_err(), "a delayed body of upload {} was acknowledged", upload.id);
+    upload.accept_result(upload.send_part(delayed).await)?;
+    // By wrong clocks, the later signature is in the future.
+    if workload.world.may_have_wrong_set_clock() {
+        return Ok(false);
+    }
     upload.pause_and_check_parts(&parts).await?;
     upload.complete(&parts, false).await
 }

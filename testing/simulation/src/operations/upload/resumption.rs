@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_types::mark_rare_branch;
+use barrow_types::{UploadId, mark_rare_branch};
 use tokio::time::{sleep, timeout};
 
 use super::{MAX_IDLE_TIME, Upload, build_part_list, list_parts};
@@ -14,8 +14,8 @@ use crate::workload::Workload;
 const MAX_CRASH_DELAY: Duration = Duration::from_millis(200);
 
 /// Leaves an upload open, so that its parts must get 12 shards without a Complete.
-pub async fn abandon_upload(workload: &Workload<'_>, key: &Key) -> Result<()> {
-    Upload::create_with_parts(workload, key).await.map(drop)
+pub async fn abandon_upload(workload: &Workload<'_>, key: &Key) -> Result<Option<UploadId>> {
+    Ok(Upload::create_with_parts(workload, key).await?.map(|(upload, _)| upload.id))
 }
 
 /// The client crashes with parts in flight. Its successor sends only those that ListParts omits.
@@ -38,5 +38,5 @@ pub async fn resume_after_crash(workload: &Workload<'_>, key: &Key) -> Result<bo
     );
     let missing =
         (1..).zip(&parts).filter(|(number, _)| listed.iter().all(|it| it.number != *number));
-    Ok(upload.store_parts(missing).await? && upload.complete(&parts, true).await?)
+    Ok(upload.store_parts(missing).await? && upload.complete(&parts, false).await?)
 }
