@@ -5,6 +5,7 @@ use std::sync::Arc;
 use barrow_disk::ServiceRate;
 use barrow_protocol::reports::{DiskStatus, ScrubStatus};
 use barrow_replica::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening, Replica};
+use futures::FutureExt;
 use futures::future::RemoteHandle;
 
 use crate::backfill::run_backfill;
@@ -59,7 +60,8 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
             .or_else(|| replica.workers.get_current_error(CATCH_UP_WORKER)),
         lagging_registers: replica.get_lagging_register_count(),
         is_behind: replica.confirmation.is_overdue() || replica.lacks_markers(),
-        is_unchecked: !replica.repair_queue.has_finished_pass(),
+        is_unchecked: !replica.repair_queue.has_finished_pass()
+            || replica.disk.wait_until_failed_reads_checked().now_or_never().is_none(),
         workers: replica.workers.list_statuses(),
         is_slow: report.is_slow,
         slow_seconds: replica.activity.slow_since.lock().map(|time| time.elapsed().as_secs()),

@@ -16,7 +16,7 @@ impl SetClient {
     /// Returns whether `member` must run `worker` for the set: it is live, and no member before it
     /// does that work successfully. A member that fails keeps trying beside its successor, so the
     /// work must be safe to repeat.
-    pub async fn is_coordinator_for(&self, member: MemberIndex, worker: &Worker) -> bool {
+    pub async fn is_coordinator(&self, member: MemberIndex, worker: &Worker) -> bool {
         let call = ReadCoordinatorState { worker: worker.get_name().to_owned() };
         let mut failing_count = 0;
         for candidate in 0..member {

@@ -94,7 +94,7 @@ async fn small_disk_limits_the_free_space_and_a_full_set_is_not_healthy() -> Res
     let disk = &cluster.get_status().await?["nodes"][0]["disks"][0];
     let used_bytes = 400_000_000 - disk["available_bytes"].as_u64().unwrap();
     // Each disk keeps its reserve of 2 MiB and a little more, so none has refused a shard.
-    cluster.set_fault("all", &format!("--capacity {}B", used_bytes + 5 * MIB / 2)).await?;
+    cluster.set_fault("all", &format!("--capacity {}B", used_bytes + 17 * MIB / 8)).await?;
     wait_for_output(&cluster, "admin status", 1, "set 0: refusing writes").await
 }
 

@@ -82,7 +82,7 @@ impl Gateway {
         let worker = self.cluster.workers.register_worker(REPLICATION_WORKER);
         for member in MemberSet::ALL.iter() {
             if set.disks[member].node == self.cluster.node
-                && set.is_coordinator_for(member, &worker).await
+                && set.is_coordinator(member, &worker).await
             {
                 return true;
             }

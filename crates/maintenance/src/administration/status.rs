@@ -59,7 +59,9 @@ impl Administration {
                 sets.iter().map(|set| update_summary(set, &nodes, barrier, previous.next()));
             summaries = join_all(updates).await;
 
-            let is_impaired = |it: &DiskStatus| !it.is_working() || it.is_behind || it.is_full;
+            // A check that has ended since may have discarded a shard that a summary counts.
+            let is_impaired =
+                |it: &DiskStatus| !it.is_working() || it.is_behind || it.is_unchecked || it.is_full;
             let is_degraded = nodes.iter().flat_map(|node| &node.disks).any(is_impaired)
                 || summaries.iter().any(|summary| summary.status.load.is_full)
                 || !configuration.differences.is_empty();

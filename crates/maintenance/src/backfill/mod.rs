@@ -42,8 +42,7 @@ async fn run_polls(replica: &MaintainedReplica) {
     let backfill = replica.workers.register_worker(BACKFILL_WORKER);
     loop {
         sleep(POLL_INTERVAL).await;
-        if !replica.is_serving() || !replica.set.is_coordinator_for(replica.member, &backfill).await
-        {
+        if !replica.is_serving() || !replica.set.is_coordinator(replica.member, &backfill).await {
             // Earlier failures no longer matter, because the work is another member's.
             worker.record_success();
             backfill.record_success();

@@ -77,7 +77,7 @@ impl MaintainedReplica {
     /// A bucket that fails does not stop the others.
     async fn apply_lifecycle_rules(&self, worker: &Worker) -> Result<(), SweepError> {
         let buckets = self.list_local_buckets().await?;
-        if buckets.is_empty() || !self.set.is_coordinator_for(self.member, worker).await {
+        if buckets.is_empty() || !self.set.is_coordinator(self.member, worker).await {
             return Ok(());
         }
         let mut result = Ok(());

@@ -7,9 +7,9 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskResult, IoClass};
 use barrow_protocol::records::HeldObject;
-use barrow_types::{MemberSet, ObjectData, RegisterId};
+use barrow_types::{MemberSet, ObjectData, PartInfo, RegisterId, UploadRef};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
@@ -192,4 +192,16 @@ async fn check_object(
         is_damaged: is_recorded && !is_holder,
     };
     Ok((!lacking.is_empty()).then_some(result))
+}
+
+/// Discards those shards of `parts` that have the wrong size or footer, or cannot be read.
+pub(super) async fn discard_damaged_shards(
+    replica: &MaintainedReplica,
+    upload: UploadRef,
+    parts: Vec<PartInfo>,
+) -> DiskResult<()> {
+    for unreadable in replica.disk.audit_shards(upload, parts).await? {
+        replica.scrub_shard(upload, &unreadable, IoClass::Repair).await?;
+    }
+    Ok(())
 }

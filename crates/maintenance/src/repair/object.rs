@@ -12,6 +12,7 @@ use barrow_types::{
 };
 use futures::{StreamExt, stream};
 
+use super::inventory::discard_damaged_shards;
 use super::rounds::Round;
 
 /// Enough to keep the disk writing while the next shards are read behind client traffic.
@@ -118,9 +119,7 @@ impl<'a> ObjectRepair<'a> {
         if existing.is_empty() {
             return Ok(inventory);
         }
-        for unreadable in replica.disk.audit_shards(upload, existing).await? {
-            replica.scrub_shard(upload, &unreadable, IoClass::Repair).await?;
-        }
+        discard_damaged_shards(replica, upload, existing).await?;
         replica.disk.get_inventory(upload).await
     }
 

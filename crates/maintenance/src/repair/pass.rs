@@ -8,17 +8,17 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use barrow_disk::DiskResult;
 use barrow_disk::registers::IndexRow;
+use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::records::ALL_OBJECTS_SCOPE;
-use barrow_replica::RepairListener;
+use barrow_replica::{RepairListener, list_open_uploads};
 use barrow_set_client::Worker;
 use barrow_types::{Limit, RegisterId, mark_rare_branch};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::inventory::{BATCH_DELAY, CHECK_CONCURRENCY, check_register};
+use super::inventory::{BATCH_DELAY, CHECK_CONCURRENCY, check_register, discard_damaged_shards};
 use crate::maintained::MaintainedReplica;
 use crate::repair_queue::Check;
 use crate::set_scan::is_serving_clients;
@@ -37,6 +37,7 @@ const PAUSE_FACTOR: u32 = 200;
 /// A seek. A pass that took longer for each object and shard has waited for other work.
 const MAX_CHECK_COST: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_hours(24);
+const LISTING_ATTEMPT_COUNT: usize = 5;
 
 pub(super) async fn run_passes(replica: &MaintainedReplica) {
     let (queue, interval) = (&replica.repair_queue, replica.config.repair.inventory_interval);
@@ -108,11 +109,35 @@ impl Pass<'_> {
             queue.add_check(register, Check::Record);
         }
         self.worker.track_step(queue.flush_checks()).await;
+        let check_all_files = async {
+            self.visit_objects(|register| self.check_files(register)).await?;
+            if self.is_requested { self.check_open_uploads().await } else { Ok(()) }
+        };
         tokio::select! {
             biased;
-            result = self.visit_objects(|register| self.check_files(register)) => result,
+            result = check_all_files => result,
             Err(error) = self.count_disk_early() => Err(error),
         }
+    }
+
+    /// Backfill compares only the names of these shards, and rebuilds those that this discards.
+    async fn check_open_uploads(&self) -> DiskResult<()> {
+        let uploads = list_open_uploads(self.replica.disk.get_registers()).await?;
+        let check_upload = |upload| self.worker.track_step(self.check_open_upload(upload));
+        stream::iter(uploads).map(Ok).try_for_each_concurrent(CHECK_CONCURRENCY, check_upload).await
+    }
+
+    async fn check_open_upload(&self, upload: UploadRef) -> DiskResult<()> {
+        for _ in 0..LISTING_ATTEMPT_COUNT {
+            match self.replica.disk.get_unsynced_inventory(upload).await {
+                Err(DiskError::Io(_)) => self.replica.disk.check_device().await?,
+                inventory => {
+                    return discard_damaged_shards(self.replica, upload, inventory?.committed).await;
+                }
+            }
+        }
+        // The shards in an unreadable directory count nowhere, and must not keep the pass from ending.
+        Ok(())
     }
 
     async fn check_files(&self, register: RegisterId) {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_set_client::Worker;
 use barrow_types::{MemberIndex, RegisterId, WRITE_QUORUM};
 use futures::{StreamExt, stream};
@@ -21,6 +20,9 @@ const ROUND_DURATION: Duration = Duration::from_secs(20);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// A scan, which grows with the backlog, is followed by a pause of this multiple of its duration.
 const SCAN_PAUSE_FACTOR: u32 = 50;
+/// A good disk can seem slow for seconds. One that is slow only because of its repair must have
+/// time to recover before status names it.
+const DEFERRAL_DELAY: Duration = Duration::from_secs(10);
 const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
 /// An object takes one permit for each `BYTES_PER_PERMIT` of shards, and at most half of them. So
 /// many small objects share their register commits, and large ones are finished two at a time.
@@ -100,7 +102,7 @@ impl Round<'_> {
     /// stays slow is worth that only for an object that is down to a write quorum of holders.
     pub(crate) fn may_continue(&self, register: RegisterId) -> bool {
         let (slow_since, scan) = (*self.replica.activity.slow_since.lock(), self.scan.lock());
-        let is_deferred = slow_since.is_some_and(|time| time.elapsed() >= LATE_THRESHOLD)
+        let is_deferred = slow_since.is_some_and(|time| time.elapsed() >= DEFERRAL_DELAY)
             && scan.is_serving_clients
             && scan.get_sources(register).len() > WRITE_QUORUM;
         Instant::now() < self.deadline && !is_deferred && self.replica.disk.check_serving().is_ok()

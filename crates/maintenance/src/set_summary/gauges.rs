@@ -43,7 +43,7 @@ async fn summarize_if_coordinator(
     replica: &MaintainedReplica,
     worker: &Worker,
 ) -> Result<Option<SetStatus>, String> {
-    if !replica.is_serving() || !replica.set.is_coordinator_for(replica.member, worker).await {
+    if !replica.is_serving() || !replica.set.is_coordinator(replica.member, worker).await {
         return Ok(None);
     }
     let summary = replica.summarize_set(SummarizeSet { members: MemberSet::ALL, barrier: None });

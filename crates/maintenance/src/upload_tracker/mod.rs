@@ -68,7 +68,7 @@ struct Part {
     pending: MemberSet,
     /// Until then, its missing shards are work in progress.
     overdue_at: Instant,
-    /// Whether only one examination has found it, which may have preceded its acknowledgement.
+    /// Whether it was so new at the latest examination that it may have been unacknowledged.
     is_committing: bool,
 }
 
@@ -81,6 +81,8 @@ struct Entry {
     /// The last poll before the examination that produced `parts`.
     examined_poll: u64,
     examined_at: Option<Instant>,
+    /// When that examination ended.
+    recorded_at: Option<Instant>,
     changed_poll: u64,
     /// The earliest time at which a change that `parts` lacks can have happened.
     changed_since: Option<Instant>,
@@ -304,17 +306,20 @@ impl Tracker {
         // A member that has restarted may have changed unnoticed.
         let absent_at = (entry.changed_since.or(self.polled_at).max(entry.examined_at))
             .filter(|_| (respondents - continuous).is_empty());
+        // Of two overlapping examinations, the later one may have the older inventory of a member.
+        let is_overlapping = entry.recorded_at.replace(Instant::now()) > Some(started_at);
         let track_part = |&ResolvedPart { ref info, holders, pending, .. }| {
             let attempt = (info.number, info.version);
             let index = entry.parts.binary_search_by_key(&attempt, |part| part.attempt);
             if let Ok(index) = index {
                 let known = &entry.parts[index];
-                let has_lost_shard = !((known.holders & respondents) - holders).is_empty();
+                let has_lost_shard =
+                    !is_overlapping && !((known.holders & respondents) - holders).is_empty();
                 return Part {
                     holders: holders | (known.holders & retained),
                     pending: pending | (known.pending & retained),
                     overdue_at: if has_lost_shard { started_at } else { known.overdue_at },
-                    is_committing: false,
+                    is_committing: started_at < known.arrival.present_at + MIN_RETRY_DELAY,
                     ..*known
                 };
             }

@@ -190,3 +190,19 @@ async fn shard_that_a_new_part_loses_counts_at_once() {
     examine_upload(&mut tracker, &[11]);
     assert_eq!(get_counts(&tracker), (11, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_examinations_of_a_committing_part_show_no_loss() {
+    let mut tracker = create_tracker();
+    poll_members(&mut tracker, &[], &[UPLOAD]);
+    let examinations = [7, 6].map(|count| (tracker.start_examination(UPLOAD), count));
+    advance(SECOND).await;
+    for (examination, holder_count) in examinations {
+        finish_examination(&mut tracker, examination, &[12, holder_count], MemberSet::EMPTY);
+        assert_eq!(get_counts(&tracker), (12, 0));
+    }
+    advance(3 * SECOND).await;
+    assert_eq!(tracker.list_due_uploads(Instant::now()), [UPLOAD]);
+    examine_upload(&mut tracker, &[12, 7]);
+    assert_eq!(get_counts(&tracker), (7, 0));
+}

@@ -145,7 +145,8 @@ pub struct DiskStatus {
     /// Whether the disk may lack records or checks that are overdue.
     #[serde(default)]
     pub is_behind: bool,
-    /// Whether the disk has yet to compare all of its files with its records.
+    /// Whether the disk has yet to compare all of its files with its records, or to check a file
+    /// whose read has failed.
     #[serde(default)]
     pub is_unchecked: bool,
     /// Whether the disk is refused because it is from before a reset of its set.

@@ -156,7 +156,7 @@ fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Prob
             (Notice, "behind", cause.into(), "None, unless its node cannot connect to its peers.")
         }
         DiskState::Serving if disk.is_unchecked => {
-            let cause = "it is comparing its files with its records, as after every start";
+            let cause = "it is checking its files, after a start or a failed read";
             (
                 Notice,
                 "checking",
