@@ -13,7 +13,7 @@ use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::records::ALL_OBJECTS_SCOPE;
 use barrow_replica::{RepairListener, list_open_uploads};
 use barrow_set_client::Worker;
-use barrow_types::{Limit, RegisterId, mark_rare_branch};
+use barrow_types::{Limit, RegisterId, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
