@@ -130,8 +130,12 @@ impl Service {
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
         exchange.audit.lock_fields().set_query(&query);
+        let cluster = &self.gateway.cluster;
+        if !cluster.peer_clocks.has_readings() {
+            cluster.peer_clocks.survey_set(&cluster.get_local_set()).await;
+        }
         let authentication =
-            authenticate_by_clocks(&self.gateway.cluster.peer_clocks, &mut head, |head, now| {
+            authenticate_by_clocks(&cluster.peer_clocks, &mut head, |head, now| {
                 authenticate_request(head, &query, &target, &self.access_keys.borrow(), now)
             });
         if !is_admin_call && let Ok(operation) = identify_operation(&head, &query, &target) {

@@ -80,6 +80,10 @@ impl PeerClocks {
         has_answer
     }
 
+    pub fn has_readings(&self) -> bool {
+        !self.state.lock().readings.is_empty()
+    }
+
     pub fn compare_clocks(&self) -> ClockComparison {
         let (local, state) = (self.environment.get_timestamp(), self.state.lock());
         let peers = state.readings.values().map(|(time, at)| time.add_duration(at.elapsed()));
