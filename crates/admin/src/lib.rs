@@ -210,7 +210,7 @@ impl AdminApi {
         Layout {
             active_set_count: cluster.count_active_sets(),
             map: cluster.get_map().as_ref().clone(),
-            join_error: self.node.join_error.lock().clone(),
+            join_error: self.node.get_join_error(),
         }
     }
 

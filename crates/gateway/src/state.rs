@@ -46,6 +46,8 @@ pub struct Gateway {
     pub cluster: Arc<Cluster>,
     pub environment: Environment,
     pub known_buckets: KnownBuckets,
+    /// The sets that are known to have committed their own activation.
+    pub(crate) confirmed_sets: Mutex<BTreeSet<SetId>>,
     pub(crate) owners: OwnerCache,
     /// Kept current by the S3 server.
     pub load: Mutex<GatewayLoad>,
@@ -59,6 +61,7 @@ impl Gateway {
             environment: cluster.environment.clone(),
             cluster,
             known_buckets: KnownBuckets::default(),
+            confirmed_sets: Mutex::default(),
             owners: OwnerCache::default(),
             load: Mutex::default(),
             running_puts: RunningPuts::default(),

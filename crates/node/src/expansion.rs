@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use crate::node::Node;
 
+const JOIN_WORKER: &str = "join";
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The first added node tries at this interval, and the others ever more rarely.
 const JOIN_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,18 +39,23 @@ impl Node {
     pub async fn join_cluster(self: Arc<Self>, expansion: Expansion) {
         let number = (self.cluster.map.epoch - 1) as ExpansionNumber;
         let rank = self.cluster.node.0 - self.get_first_node(&expansion).0;
-        let worker = self.cluster.workers.register_worker("join");
+        let worker = self.cluster.workers.register_worker(JOIN_WORKER);
         loop {
             sleep(MAX_JOIN_INTERVAL.min(JOIN_INTERVAL * (1 + rank * rank))).await;
-            let result = worker.track_step(self.attempt_join(number, &expansion)).await;
-            worker.record_run(result.as_ref());
-            let Err(error) = result else { break };
-            let reason = error.to_string();
-            if self.join_error.lock().replace(reason.clone()).as_ref() != Some(&reason) {
+            let previous_reason = self.get_join_error();
+            if worker.track_run(self.attempt_join(number, &expansion)).await.is_some() {
+                return;
+            }
+            let reason = self.get_join_error();
+            if reason != previous_reason {
                 tracing::info!(expansion = number, reason, "waiting to join the cluster");
             }
         }
-        *self.join_error.lock() = None;
+    }
+
+    /// Returns why the last attempt to add this node to the cluster failed, until one succeeds.
+    pub fn get_join_error(&self) -> Option<String> {
+        self.cluster.workers.get_current_error(JOIN_WORKER)
     }
 
     fn get_first_node(&self, expansion: &Expansion) -> NodeId {
@@ -83,12 +89,12 @@ impl Node {
         let listed = cluster.get_set(DECIDING_SET).change_register(id, propose).await?;
         cluster.adopt_expansion(number, &listed)?;
 
-        try_join_all(sets.iter().map(|set| cluster.store_expansions(set))).await?;
+        self.gateway.store_expansions(&sets).await?;
         self.gateway.copy_records(added_sets, &sets, &[]).await?;
 
         let active = ExpansionRecord { phase: ExpansionPhase::Active, ..listed };
         cluster.adopt_expansion(number, &active)?;
-        try_join_all(sets.iter().map(|set| cluster.store_expansions(set))).await?;
+        self.gateway.store_expansions(&sets).await?;
         tracing::info!(expansion = number, set_count = added_sets.len(), "added sets take keys");
         Ok(())
     }

@@ -22,8 +22,6 @@ pub struct Node {
     pub config_summary: Mutex<ConfigSummary>,
     /// The sections that differed at the last reload, and that only a restart applies.
     pub pending_restart_sections: Mutex<Vec<String>>,
-    /// Why the last attempt to add this node to the cluster failed, until one succeeds.
-    pub join_error: Mutex<Option<String>>,
     pub old_disks: OldDisks,
     /// In the order of `DiskId::index`.
     pub slots: Vec<Arc<DiskSlot<MaintainedReplica>>>,
@@ -45,7 +43,6 @@ impl Node {
             administration: Arc::new(administration),
             config_summary: Mutex::default(),
             pending_restart_sections: Mutex::default(),
-            join_error: Mutex::default(),
             old_disks: OldDisks::default(),
             slots,
         })

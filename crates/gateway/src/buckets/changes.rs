@@ -50,9 +50,10 @@ impl LocatedBucket<'_> {
     {
         self.wait_for_cluster_version().await?;
         let environment = &self.gateway.environment;
+        let is_repeatable = invocation.is_some();
         // Another node may finish the change, so even a request without an invocation needs one.
-        let (is_repeatable, create_id) = (invocation.is_some(), || environment.generate_u64());
-        let invocation = invocation.unwrap_or_else(|| Invocation::from_identity(&create_id()));
+        let invocation =
+            invocation.unwrap_or_else(|| Invocation::from_identity(&environment.generate_u64()));
         let mut retry = Retry::new(environment, "changing the bucket", CHANGE_TIMEOUT);
         loop {
             let mut record = self.read_home().await?;
@@ -142,8 +143,9 @@ impl LocatedBucket<'_> {
                 BucketChange::Frozen(_) => record.clone(),
                 _ => self.gateway.commit_record(&self.name, &record).await?,
             };
-            let is_refused =
-                *change == BucketChange::ProposedDeletion && !self.fence_writers().await?;
+            let is_refused = *change == BucketChange::ProposedDeletion
+                && latest == record
+                && !self.fence_writers().await?;
             let revision = record.get_revision();
             let take_step = |record: &mut BucketRecord| {
                 // A writer may have cancelled the deletion on its own set.

@@ -5,10 +5,31 @@ use std::collections::BTreeSet;
 use barrow_placement::ExpansionNumber;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ExpansionRecord, RETIREMENTS_REGISTER};
+use barrow_set_client::SetClient;
 use barrow_types::{RegisterId, Retirements};
 
 use super::ClusterRecord;
 use crate::state::Gateway;
+
+impl Gateway {
+    /// Returns once `sets` have every expansion that this node knows of.
+    pub async fn store_expansions(&self, sets: &[SetClient]) -> Result<(), StoreError> {
+        for (number, record) in (1..).zip(self.cluster.list_expansions()) {
+            self.store_on_sets(sets, &number, &record).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once the active `set` has committed that it is active, which must precede its first
+    /// key. Otherwise 8 of its disks alone could not check a request against the revoked keys.
+    pub(crate) async fn confirm_activation(&self, set: &SetClient) -> Result<(), StoreError> {
+        if !self.confirmed_sets.lock().contains(&set.id) {
+            self.store_expansions(std::slice::from_ref(set)).await?;
+            self.confirmed_sets.lock().insert(set.id);
+        }
+        Ok(())
+    }
+}
 
 impl ClusterRecord for ExpansionRecord {
     type Name = ExpansionNumber;

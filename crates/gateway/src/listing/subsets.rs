@@ -49,18 +49,14 @@ impl Gateway {
         &self,
         skipped_sets: &mut BTreeSet<SetId>,
     ) -> Result<BTreeSet<String>, StoreError> {
-        let list_sets = async |sets: Vec<_>| self.list_bucket_names(&sets, &sets).await;
+        let list_sets = async |sets: Vec<_>| self.list_bucket_names(&sets).await;
         self.scan_available_sets(skipped_sets, list_sets).await
     }
 
-    /// Returns the buckets that have their register on `homes` or a copy on `copy_sets`.
-    pub async fn list_bucket_names(
-        &self,
-        homes: &[SetId],
-        copy_sets: &[SetId],
-    ) -> Result<BTreeSet<String>, StoreError> {
-        let mut names = self.list_names::<BucketRecord>(BUCKET_SCOPE, homes).await?;
-        names.extend(self.list_names::<BucketCopy>(BUCKET_COPY_SCOPE, copy_sets).await?);
+    /// Returns the buckets that have their register or a copy on one of `sets`.
+    async fn list_bucket_names(&self, sets: &[SetId]) -> Result<BTreeSet<String>, StoreError> {
+        let mut names = self.list_names::<BucketRecord>(BUCKET_SCOPE, sets).await?;
+        names.extend(self.list_names::<BucketCopy>(BUCKET_COPY_SCOPE, sets).await?);
         Ok(names)
     }
 

@@ -138,7 +138,7 @@ impl Gateway {
         };
         let mut forward = None;
         if target.id != home.set.id {
-            self.cluster.confirm_activation(&target).await?;
+            self.confirm_activation(&target).await?;
             let generation = Generation(self.environment.generate_u64());
             let invite =
                 |record: &mut KeyRecord| record.invite_key(&home.name, home.home, generation);

@@ -3,7 +3,7 @@
 //! A new set takes keys only after every set has committed its expansion. A read of any one set
 //! therefore finds every set that had a key when the read started.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,8 +32,6 @@ pub(super) struct View {
     pub active_set_count: usize,
     /// In the order of their numbers. All are active, except that the last may be only listed.
     pub expansions: Vec<ExpansionRecord>,
-    /// The sets that are known to need no other set to tell that they are active.
-    pub confirmed_sets: BTreeSet<SetId>,
 }
 
 impl Cluster {
@@ -89,31 +87,6 @@ impl Cluster {
             Box::pin(self.refresh_map()).await?;
         }
         Ok(self.find_set(id))
-    }
-
-    /// Returns once 9 disks of `set` have every expansion that this node knows of.
-    pub async fn store_expansions(&self, set: &SetClient) -> Result<(), StoreError> {
-        for (number, record) in (1..).zip(self.list_expansions()) {
-            let id = ExpansionRecord::get_register_id(number);
-            let merge_record = |stored: &mut ExpansionRecord| {
-                stored.merge_record(&record);
-                Ok(())
-            };
-            if set.read_durable_register::<ExpansionRecord>(id).await?.phase < record.phase {
-                set.change_register(id, merge_record).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns once the active `set` has committed that it is active, which must precede its first
-    /// key. Otherwise 8 of its disks alone could not check a request against the revoked keys.
-    pub async fn confirm_activation(&self, set: &SetClient) -> Result<(), StoreError> {
-        if !self.view.read().confirmed_sets.contains(&set.id) {
-            self.store_expansions(set).await?;
-            self.view.write().confirmed_sets.insert(set.id);
-        }
-        Ok(())
     }
 
     /// Returns the records of the expansions from number 1 on.

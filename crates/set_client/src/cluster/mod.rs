@@ -83,15 +83,13 @@ impl Cluster {
         let initial_map = Arc::new(map.get_initial_map());
         let active_set_count = initial_map.list_sets().len();
         let sets = configured_sets[..active_set_count].to_vec();
-        let (expansions, confirmed_sets) = (Vec::new(), initial_map.list_sets().collect());
         let view = View {
             map: initial_map,
             sets,
             configured_sets,
             successors: Default::default(),
             active_set_count,
-            expansions,
-            confirmed_sets,
+            expansions: Vec::new(),
         };
         Self {
             node,
