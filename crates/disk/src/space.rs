@@ -6,6 +6,7 @@
 //! | 3/4 | Gateways refuse inline objects of running requests, and registers of absent keys |
 //! | 1/4 | Manifests, and the growth of this disk's registers |
 
+use barrow_types::Limit;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{DiskError, DiskReport, DiskResult, Space};
@@ -18,7 +19,7 @@ const RESERVE_DIVISOR: u64 = 16;
 const AMPLE_BYTES: u64 = 1 << 30;
 /// What the registers may still grow by in the last quarter of the reserve. It fits into their
 /// preallocated blocks, so disks that another program has filled still catch up and settle reads.
-const FINAL_GROWTH_BYTES: u64 = 256 << 10;
+const FINAL_GROWTH_BYTES: Limit<u64> = Limit::new(256 << 10, 512);
 
 fn get_reserve(space: Space) -> u64 {
     let reserve = (space.total_bytes / RESERVE_DIVISOR).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
@@ -132,7 +133,7 @@ impl SpaceAccount {
     pub fn charge_register_growth(&self, size: u64) -> DiskResult<()> {
         let mut state = self.0.lock();
         state.charge_reserve(size).or_else(|error| {
-            if state.final_growth_bytes + size > FINAL_GROWTH_BYTES {
+            if state.final_growth_bytes + size > FINAL_GROWTH_BYTES.get() {
                 return Err(error);
             }
             state.final_growth_bytes += size;

@@ -21,7 +21,7 @@ use std::time::Duration;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Forward, Handover, KeyRecord, Ownership, Transfer};
 use barrow_set_client::{Cluster, Retry, SetClient};
-use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
+use barrow_types::{ObjectKey, RegisterId, SetId, UploadId, mark_rare_branch};
 use tokio::time::timeout;
 
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey, repeat_until_outcome_known};
@@ -69,6 +69,9 @@ impl Gateway {
             .cluster
             .search_sets(&home.set, Cluster::list_sets, SILENCE_TIMEOUT, read_claim)
             .await?;
+        if !key.is_home() {
+            mark_rare_branch!("a reader finds an owner without its home");
+        }
         if let Ownership::Forwarded(forward) = record.get_ownership() {
             key = self.follow_forward(&home, forward).await?;
             record = key.read_record().await?;
@@ -167,6 +170,7 @@ impl Gateway {
                     if let Ok(Some(result)) = outcome {
                         return Ok((key, result));
                     }
+                    mark_rare_branch!("a change finds its cached owner outdated or failed");
                     self.forget_owner(home);
                     if let Err(error @ StoreError::OutcomeUnknown) = outcome
                         && has_run_change.into_inner()
@@ -191,6 +195,7 @@ impl Gateway {
                             return Ok((key, result));
                         }
                         Err(release) => {
+                            mark_rare_branch!("a writer takes a released key back to its home");
                             let release = release.expect("only an owner refuses a release");
                             transfer_key(home, &Transfer::FromOtherSet(release), None).await?
                         }

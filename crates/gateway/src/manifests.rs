@@ -9,7 +9,7 @@ use barrow_protocol::messages::StoreManifest;
 use barrow_protocol::records::ManifestReceipts;
 use barrow_set_client::{CallError, MemberReplies, SetClient};
 use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ManifestHash, MemberSet, UploadRef, WRITE_QUORUM};
+use barrow_types::{Manifest, ManifestHash, MemberSet, UploadRef, WRITE_QUORUM, mark_rare_branch};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -97,6 +97,7 @@ impl StoredManifest {
         if (self.get_members() - recorded).is_empty() {
             return Ok(());
         }
+        mark_rare_branch!("a late holder is recorded");
         Ok(self.set.record_holders(self.upload, &self.receipts).await??)
     }
 

@@ -9,7 +9,7 @@ use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Up
 use barrow_set_client::{Body, PartRequest};
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, Timestamp,
-    UploadId,
+    UploadId, mark_rare_branch,
 };
 use tokio::time::{Instant, sleep};
 
@@ -173,6 +173,7 @@ impl Gateway {
                 return Ok(());
             }
         }
+        mark_rare_branch!("a request ends the completion epoch of another");
         key.change_record(|record| record.reopen_upload(id, epoch)).await
     }
 

@@ -50,6 +50,7 @@ impl SetClient {
             if is_final {
                 break;
             }
+            mark_rare_branch!("a null version is replaced between the two reads of a lookup");
             *record = self.read_register(register).await?;
         }
         Ok(ArchiveView { eviction_count: record.get_eviction_count(), target, newest: None })

@@ -19,6 +19,7 @@ use crate::model::Key;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
 use crate::operations::membership::{expand_cluster, upgrade_nodes};
+use crate::operations::put::put_object;
 use crate::operations::settings::{Setting, change_object_lock, change_rules, change_setting};
 use crate::operations::upload::upload_master;
 use crate::wait::{wait_for_answer, wait_until};
@@ -137,6 +138,10 @@ async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
     if !key.bucket.is_configurable || workload.world.parameters.has_old_programs {
         return Ok(());
     }
+    if random.generate_bool(0.4) {
+        // This object is a `null` version.
+        put_object(workload, key).await?;
+    }
     if random.generate_bool(0.8) {
         change_setting(workload, &key.bucket, Setting::IsVersioningEnabled(true)).await?;
         if random.generate_bool(0.6) {
@@ -149,14 +154,18 @@ async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
 /// Clients and the operator race with faults.
 async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     let world = workload.world;
-    let (window, has_faults) =
-        (world.random.choose_item(&ROUND_WINDOWS), world.random.generate_bool(0.95));
+    let (window, fault_level) =
+        (world.random.choose_item(&ROUND_WINDOWS), world.random.generate_in(..16));
     let faults = async {
-        if has_faults {
+        if fault_level >= 4 {
             let faults = timeout(FAULT_PHASE_TIMEOUT, inject_faults(world, window));
             faults.await.context("a member that lost state never served again")?;
         }
         Ok(())
+    };
+    // Some rounds have no fault at all, and some only these pauses.
+    let preemptions = async {
+        if fault_level > 0 { mix.run_preemptions(workload, window).await } else { Ok(()) }
     };
     let membership_changes = async {
         expand_cluster(world, window).await;
@@ -164,7 +173,7 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     };
     tracing::info!(?window, "a round begins");
     world.has_unreliable_clients.set(true);
-    futures::try_join!(mix.run_clients(workload, window), faults, membership_changes)?;
+    futures::try_join!(mix.run_clients(workload, window), faults, preemptions, membership_changes)?;
     world.has_unreliable_clients.set(false);
     tracing::info!("the faults have ended");
     Ok(())

@@ -6,7 +6,7 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketChange, BucketError, IndexedUpload, Invocation, KeyRecord};
-use barrow_types::ObjectKey;
+use barrow_types::{ObjectKey, mark_rare_branch};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::LocatedBucket;
@@ -47,6 +47,7 @@ impl LocatedBucket<'_> {
         uploads.retain(|(_, upload)| upload.running_epoch.is_some());
         let reopen = |record: &mut KeyRecord, upload: &IndexedUpload| {
             if let Some(epoch) = upload.running_epoch {
+                mark_rare_branch!("DeleteBucket ends the epoch of a writer");
                 record.reopen_upload(upload.summary.id, epoch);
             }
         };

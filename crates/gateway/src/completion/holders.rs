@@ -9,7 +9,7 @@ use barrow_disk::IoClass;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Rebuild, Retry};
-use barrow_types::{Manifest, MemberSet, UploadRef, WRITE_QUORUM};
+use barrow_types::{Manifest, MemberSet, UploadRef, WRITE_QUORUM, mark_rare_branch};
 use futures::{StreamExt, stream};
 
 use crate::located_key::LocatedKey;
@@ -50,6 +50,7 @@ impl<'a> HolderSearch<'a> {
         match self.store_on_holders(manifest, parts, respondents).await {
             Ok(stored) => Ok(stored),
             Err(RoundFailure(members, error)) => {
+                mark_rare_branch!("Complete replaces a member that has failed");
                 self.failed_members = self.failed_members | members;
                 self.retry.wait_for_next_attempt(error).await.map(|()| None)
             }
@@ -104,6 +105,9 @@ impl<'a> HolderSearch<'a> {
             .rebuild_missing_shards(rebuild)
             .await
             .map_err(|error| RoundFailure(targets, error))?;
+        if !outcome.rebuilt.is_empty() {
+            mark_rare_branch!("Complete rebuilds a shard");
+        }
         metrics::counter!("barrow_complete_rebuilt_shards_total")
             .increment(outcome.rebuilt.len() as u64);
         if outcome.failed.is_empty() {

@@ -6,7 +6,7 @@ use barrow_disk::registers::IndexRow;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::RegisterRecord;
 use barrow_protocol::selection::{Position, Selection};
-use barrow_types::SetId;
+use barrow_types::{Limit, SetId, mark_rare_branch};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -18,7 +18,7 @@ use crate::state::Gateway;
 /// Registers that one listing reads at a time.
 const RESOLVE_CONCURRENCY: usize = 32;
 /// The most names that one scan of a set returns.
-const MAX_SCAN_LIMIT: usize = 1024;
+const MAX_SCAN_LIMIT: Limit<usize> = Limit::new(1024, 2);
 
 /// Decides from an index key and its summary whether a listing shows it.
 pub type Filter<'a> = &'a (dyn Fn(&[u8], &[u8]) -> bool + Sync);
@@ -84,9 +84,9 @@ impl<'a> Merge<'a> {
     async fn scan_further(&mut self, count: usize) -> Result<bool, StoreError> {
         // Keys are spread, so each set has about an equal share of a page. Common prefixes occur
         // in many sets at once, which the growth from round to round covers.
-        let share = count.min(MAX_SCAN_LIMIT).div_ceil(self.positions.len().max(1));
+        let share = count.min(MAX_SCAN_LIMIT.get()).div_ceil(self.positions.len().max(1));
         let limit =
-            ((2 * share + 4) << (2 * self.round_count.min(5))).min(count).min(MAX_SCAN_LIMIT);
+            ((2 * share + 4) << (2 * self.round_count.min(5))).min(count).min(MAX_SCAN_LIMIT.get());
         self.round_count += 1;
 
         let last_needed = self.candidates.keys().nth(count - 1);
@@ -143,6 +143,7 @@ impl<'a> Merge<'a> {
         set: SetId,
         row: &IndexRow,
     ) -> Result<Option<Bytes>, StoreError> {
+        mark_rare_branch!("a listing reads a register on which the members disagree");
         metrics::counter!("barrow_listing_register_reads_total").increment(1);
         // Boxed, to keep the future small for the usual name, which needs no read.
         let set = self.gateway.cluster.get_set(set);

@@ -9,7 +9,7 @@ use barrow_protocol::messages::{IsPutRunning, IsUploadIdle};
 use barrow_protocol::records::{BucketGeneration, Upload, UploadKind};
 use barrow_replica::{DiskHandler, list_open_uploads};
 use barrow_set_client::Worker;
-use barrow_types::{MemberSet, NodeId, ObjectKey, READ_QUORUM, UploadRef};
+use barrow_types::{MemberSet, NodeId, ObjectKey, READ_QUORUM, UploadRef, mark_rare_branch};
 use futures::StreamExt;
 
 use super::SweepError;
@@ -41,6 +41,7 @@ impl MaintainedReplica {
             && let Some(reason) = self.find_expiry_reason(key, upload).await?
             && self.set.change_key_record(register, |record| record.abort_upload(id)).await?.is_ok()
         {
+            mark_rare_branch!("garbage collection aborts an upload");
             metrics::counter!("barrow_expired_uploads_total", "reason" => reason).increment(1);
             tracing::info!(key = ?key.to_string(), upload_id = %id, reason, "aborted an upload");
         }

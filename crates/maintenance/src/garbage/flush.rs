@@ -9,7 +9,7 @@ use barrow_protocol::records::UNFLUSHED_SCOPE;
 use barrow_protocol::selection::Selection;
 use barrow_replica::scan_names;
 use barrow_set_client::Worker;
-use barrow_types::{Limit, RegisterId};
+use barrow_types::{Limit, RegisterId, mark_rare_branch};
 use bytes::Bytes;
 use tokio::time::sleep;
 
@@ -57,6 +57,7 @@ impl MaintainedReplica {
         registers.rotate_left(start_index.unwrap_or(0));
         let mut errors = Vec::new();
         for register in registers {
+            mark_rare_branch!("a disk flushes an update that its gateway has abandoned");
             errors.extend(worker.track_step(self.set.flush_key_record(register)).await.err());
             if errors.len() >= MAX_FAILURE_COUNT.get() {
                 break;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::FileRetention;
 use barrow_set_client::Worker;
-use barrow_types::UploadRef;
+use barrow_types::{Limit, UploadRef};
 use tokio::time::{Instant, sleep};
 
 use super::SweepError;
 use crate::maintained::MaintainedReplica;
 
-const PAGE_LENGTH: usize = 256;
+const PAGE_LENGTH: Limit<usize> = Limit::new(256, 2);
 /// After each page the sweep rests this many times as long as the page took.
 const REST_FACTOR: u32 = 19;
 
@@ -39,7 +39,8 @@ impl MaintainedReplica {
         let (mut after, mut result) = (None, Ok(()));
         loop {
             let started = Instant::now();
-            let uploads = worker.track_step(self.disk.list_uploads(after, PAGE_LENGTH)).await?;
+            let uploads =
+                worker.track_step(self.disk.list_uploads(after, PAGE_LENGTH.get())).await?;
             for &upload in &uploads {
                 match worker.track_step(self.sweep_upload(upload)).await {
                     Err(error @ SweepError::Store(StoreError::NoQuorum { .. })) => {
@@ -48,7 +49,7 @@ impl MaintainedReplica {
                     upload_result => result = result.and(upload_result),
                 }
             }
-            if uploads.len() < PAGE_LENGTH {
+            if uploads.len() < PAGE_LENGTH.get() {
                 return result;
             }
             after = uploads.last().copied();

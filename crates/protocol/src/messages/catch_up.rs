@@ -3,13 +3,13 @@
 use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::Inventory;
 use barrow_disk::registers::{DigestGroup, Digests, RegisterVersion};
-use barrow_types::{RegisterId, UploadRef};
+use barrow_types::{Limit, RegisterId, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::DiskCall;
 
 /// A full page of [`ListVersions`] means that more may follow.
-pub const VERSION_PAGE_SIZE: usize = 1024;
+pub const VERSION_PAGE_SIZE: Limit<usize> = Limit::new(1024, 1);
 
 /// Stores these start numbers on the peer, and then summarizes its registers.
 #[derive(Serialize, Deserialize)]

@@ -9,14 +9,14 @@ use barrow_protocol::messages::{
     ExchangeStarts, ListOpenUploads, ListVersions, PeerSummary, ReadCopies,
     ReadInventoryForCatchUp, VERSION_PAGE_SIZE,
 };
-use barrow_types::{RegisterId, UploadRef};
+use barrow_types::{Limit, RegisterId, UploadRef};
 
 use crate::handler::DiskHandler;
 use crate::index_scan::list_open_uploads;
 use crate::replica::Replica;
 
 /// Bytes of register bodies per reply, small enough not to delay other calls on the connection.
-const COPY_PAGE_SIZE: usize = 256 << 10;
+const COPY_PAGE_SIZE: Limit<usize> = Limit::new(256 << 10, 256);
 
 /// Runs `read` unless the disk is blank. It checks before and after, because a disk can finish its
 /// catch-up, or lose a corrupt database, in between.
@@ -51,7 +51,7 @@ impl DiskHandler<ListVersions> for Replica {
         let read = async {
             let ListVersions { group, range_digests, after } = call;
             let registers = self.disk.get_registers();
-            registers.list_versions(group, &range_digests, after, VERSION_PAGE_SIZE).await
+            registers.list_versions(group, &range_digests, after, VERSION_PAGE_SIZE.get()).await
         };
         read_unless_blank(self, read).await
     }
@@ -62,7 +62,8 @@ impl DiskHandler<ReadCopies> for Replica {
         self: &Arc<Self>,
         call: ReadCopies,
     ) -> DiskResult<Vec<(RegisterId, AcceptorState)>> {
-        let read = async { self.disk.get_registers().read_copies(call.0, COPY_PAGE_SIZE).await };
+        let read =
+            async { self.disk.get_registers().read_copies(call.0, COPY_PAGE_SIZE.get()).await };
         read_unless_blank(self, read).await
     }
 }

@@ -14,7 +14,7 @@ use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_protocol::messages::{ListOpenUploads, ReadInventoryForCatchUp};
 use barrow_protocol::versions::select_markers;
-use barrow_types::{MemberSet, UploadRef};
+use barrow_types::{Limit, MemberSet, UploadRef, mark_rare_branch};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -24,9 +24,9 @@ use crate::replica::Replica;
 
 const UPLOAD_CONCURRENCY: usize = 8;
 /// The uploads that are copied before the disk serves.
-const IMMEDIATE_UPLOAD_COUNT: usize = 64;
+const IMMEDIATE_UPLOAD_COUNT: Limit<usize> = Limit::new(64, 1);
 /// The deferred uploads that one run of anti-entropy copies.
-const DEFERRED_BATCH_SIZE: usize = 2048;
+const DEFERRED_BATCH_SIZE: Limit<usize> = Limit::new(2048, 2);
 /// An I/O error repeats one upload, because its failure ends the copy of the others.
 const ATTEMPTS_PER_UPLOAD: usize = 5;
 
@@ -47,8 +47,9 @@ impl Replica {
                 .deferred_uploads
                 .extend(uploads.iter().map(|&upload| (upload, peers.required_count)));
         });
-        uploads.truncate(IMMEDIATE_UPLOAD_COUNT);
+        uploads.truncate(IMMEDIATE_UPLOAD_COUNT.get());
         if let Err(error) = self.copy_markers_of(peers, uploads).await {
+            mark_rare_branch!("a disk serves although it could not copy all markers");
             // One unreadable directory, here or on a peer, must not keep every object offline.
             tracing::debug!(%error, "the markers of some uploads stay deferred");
         }
@@ -70,7 +71,7 @@ impl Replica {
         self.update_backlog(|backlog| {
             uploads.extend(&backlog.undecided_uploads);
             for (&upload, &required_count) in
-                backlog.deferred_uploads.iter().take(DEFERRED_BATCH_SIZE)
+                backlog.deferred_uploads.iter().take(DEFERRED_BATCH_SIZE.get())
             {
                 uploads.push(upload);
                 peers.required_count = peers.required_count.max(required_count);
@@ -116,6 +117,7 @@ impl Replica {
 
         let (markers, is_decided) = select_markers(&inventories, &own);
         if !markers.is_empty() {
+            mark_rare_branch!("catch-up copies the markers of a part");
             self.disk.store_markers(upload, markers).await?;
         }
         self.update_backlog(|backlog| {

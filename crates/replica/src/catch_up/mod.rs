@@ -22,7 +22,7 @@ use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ExchangeStarts, QUORUMS};
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, WRITE_QUORUM};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, WRITE_QUORUM, mark_rare_branch};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
@@ -104,6 +104,7 @@ impl Replica {
             if quorum_size <= READ_QUORUM || (is_confirmed && number == chosen_number) {
                 return Ok(starts);
             }
+            mark_rare_branch!("a disk extends its catch-up before it votes in a write quorum");
             // A peer can reveal a higher number from before a rollback, which few others know.
             let starts = match number > chosen_number {
                 true => self.choose_start(starts),

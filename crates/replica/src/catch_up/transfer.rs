@@ -33,7 +33,7 @@ impl Replica {
         let mut listing = ListVersions { group, range_digests, after: None };
         loop {
             let versions = self.set.call_member(peer, &listing).await?.value;
-            listing.after = versions.get(VERSION_PAGE_SIZE - 1).map(|&(id, _)| id);
+            listing.after = versions.get(VERSION_PAGE_SIZE.get() - 1).map(|&(id, _)| id);
             let outdated = registers.select_outdated(versions).await?;
             self.update_backlog(|backlog| backlog.lagging_counts.insert(group, outdated.len()));
             self.copy_registers(peer, outdated).await?;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{RegisterRecord, decode_record};
-use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM, mark_rare_branch};
 use tokio::time::{Instant, sleep};
 
 use self::contention::Contention;
@@ -116,6 +116,7 @@ impl SetClient {
         if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
             return Ok(payload);
         }
+        mark_rare_branch!("a read settles an undecided register");
         metrics::counter!("barrow_register_write_backs_total").increment(1);
         let commit =
             self.run_proposer(id, quorum, None, None, retry, &mut |_, _| (None, 0)).await?;
@@ -154,6 +155,9 @@ impl SetClient {
                 Err(PhaseError::Failed(error)) => break error,
                 Err(PhaseError::Preempted(promised)) => {
                     metrics::counter!("barrow_register_preemptions_total").increment(1);
+                    if proposer.may_take_effect() {
+                        mark_rare_branch!("a round is preempted after it has sent its value");
+                    }
                     let backoff = contention.record_preemption(
                         promised,
                         round_start.elapsed(),

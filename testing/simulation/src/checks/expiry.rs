@@ -3,15 +3,18 @@
 use anyhow::{Context, Result, anyhow};
 use barrow_protocol::records::{AttributeChange, Expiration, LifecycleRule};
 use barrow_types::{ObjectLock, WRITE_QUORUM, mark_rare_branch};
+use tokio::time::sleep;
 
 use super::convergence::{StoredObject, check_convergence, list_stored_objects};
+use super::full_sets::{SPACE_CHECK_DELAY, fill_set};
 use crate::model::Bucket;
 use crate::operations::attributes::change_attributes;
 use crate::operations::buckets::{create_bucket, delete_bucket};
+use crate::operations::delete::delete_object;
 use crate::operations::settings::{Setting, change_setting};
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
-use crate::world::{Disruption, Disruptions, World};
+use crate::world::{CAPACITY_BYTES, Disruption, Disruptions, FULL_DRIVE_FREE_BYTES, World};
 
 /// Expires everything after `days`.
 pub fn create_rule(days: u32) -> LifecycleRule {
@@ -28,6 +31,15 @@ pub async fn check_expiry(workload: &Workload<'_>, bucket: &Bucket) -> Result<()
     let set_rule =
         async || change_setting(workload, bucket, Setting::Rules(vec![create_rule(1)])).await;
     wait_for_answer("the rule is stored", set_rule).await?;
+    if workload.world.random.generate_bool(0.3) {
+        // The versions that these markers replace may find no space for their own registers.
+        workload.world.has_had_faults.set(true);
+        workload.world.sets.iter().for_each(|set| fill_set(set, FULL_DRIVE_FREE_BYTES[2]));
+        sleep(SPACE_CHECK_DELAY).await;
+        for key in workload.list_keys(bucket) {
+            delete_object(workload, key).await?;
+        }
+    }
     let rule = block_first_member(workload.world);
     let locked = wait_until("only locked versions remain", async || {
         let Some(mut objects) = list_stored_objects(workload).await? else {
@@ -42,6 +54,7 @@ pub async fn check_expiry(workload: &Workload<'_>, bucket: &Bucket) -> Result<()
     })
     .await?;
     rule.into_iter().for_each(|id| workload.world.network.rules.remove_rule(id));
+    workload.world.sets.iter().for_each(|set| fill_set(set, CAPACITY_BYTES));
     workload.check_replies()?;
     for StoredObject { key, id, info } in locked {
         mark_rare_branch!("a locked version outlives a rule");

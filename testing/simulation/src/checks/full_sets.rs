@@ -14,9 +14,11 @@ use crate::wait::wait_for_answer;
 use crate::workload::Workload;
 use crate::world::{CAPACITY_BYTES, DriveSet, FULL_DRIVE_FREE_BYTES};
 
+/// A disk has measured its free space again after this time.
+pub const SPACE_CHECK_DELAY: Duration = Duration::from_secs(3);
 const MAX_OUTAGE: Duration = Duration::from_secs(4);
 
-fn fill_set(set: &DriveSet, free_bytes: u64) {
+pub fn fill_set(set: &DriveSet, free_bytes: u64) {
     for drive in &set.drives {
         drive.change_faults(|faults| faults.used_bytes = CAPACITY_BYTES - free_bytes);
     }
@@ -53,7 +55,7 @@ pub async fn check_full_home(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let home = &world.sets[world.get_home(&name).0 as usize];
     mark_rare_branch!("a new key has a full home");
     fill_set(home, FULL_DRIVE_FREE_BYTES[0]);
-    sleep(MAX_OUTAGE).await;
+    sleep(SPACE_CHECK_DELAY).await;
     world.fail_drives(|set, _| set.id != home.id);
     if world.random.generate_bool(0.5) {
         world.list_installed_nodes().iter().for_each(|&node| world.restart_node(node));

@@ -48,7 +48,7 @@ impl<'a> RedundancyCheck<'a> {
     }
 
     /// Requires `min_count` holders outside `stopping_nodes` for each body that still exists. If
-    /// there are such nodes, only the bodies on them are checked. Must directly follow the command.
+    /// there are such nodes, only the readable bodies on them are checked. Must directly follow the command.
     pub async fn require_holders(self, min_count: usize, stopping_nodes: &[NodeId]) -> Result<()> {
         let (world, index) = (self.workload.world, self.index_attempts());
         let mut deficits = Vec::new();
@@ -73,7 +73,9 @@ impl<'a> RedundancyCheck<'a> {
                     holders = MemberSet::ALL;
                 } else if !stopping_nodes.is_empty() {
                     // `can-stop` counts a disk before it has checked all its files.
-                    holders = if (files.shards & stopping).is_empty() {
+                    holders = if (files.shards & stopping).is_empty()
+                        || files.shards.len() < READ_QUORUM
+                    {
                         MemberSet::ALL
                     } else {
                         holders | damaged

@@ -86,13 +86,16 @@ pub fn is_retryable(error: &StoreError) -> bool {
         || matches!(error, OutcomeUnknown | StalePart { .. } | UpgradeUnfinished { .. })
 }
 
-/// Runs `request` on a random running node, as a load balancer does.
+/// Runs `request` on a random running node, and seldom on a paused one, as a load balancer does.
 pub async fn send_request<T, F>(world: &World, request: impl FnOnce(Connection) -> F) -> F::Output
 where
     T: Send,
     F: Future<Output = Result<T, StoreError>> + Send + 'static,
 {
-    let nodes = world.list_installed_nodes().iter().map(|&it| (it, world.is_alive(it).into()));
+    let nodes = world.list_installed_nodes().iter().map(|&node| {
+        let process = &world.network.endpoints.lock()[&node].process;
+        (node, usize::from(process.is_alive()) * if process.is_paused() { 1 } else { 8 })
+    });
     let node = world.random.choose_weighted(nodes).unwrap_or(world.nodes[0]);
     tracing::debug!(node = node.0, "a request is sent");
     send_request_to(world, node, request).await

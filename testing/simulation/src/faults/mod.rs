@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use barrow_types::{MemberIndex, NodeId, SET_SIZE};
 use futures::future::{LocalBoxFuture, join, join_all};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::world::{Drive, DriveSet, Message, World};
 
@@ -137,7 +137,7 @@ pub async fn inject_faults(world: &World, window: Duration) {
     let run_fault = async |fault: &Fault, set_index: Option<usize>| {
         sleep(random.generate_offset(window)).await;
         let message = match random.generate_bool(trigger_probability) {
-            true => wait_for_message(world, deadline).await,
+            true => world.network.rules.wait_for_message(deadline).await,
             false => None,
         };
         let sets = world.list_installed_sets();
@@ -166,9 +166,4 @@ pub async fn inject_faults(world: &World, window: Duration) {
     let rolling_sets = world.list_installed_sets().iter().filter(|_| is_rolling);
     let rolling_losses = rolling_sets.map(|set| state_loss::lose_state_in_turn(world, set, window));
     join(join_all(faults), join_all(rolling_losses)).await;
-}
-
-async fn wait_for_message(world: &World, deadline: Instant) -> Option<Message> {
-    let rate = world.random.choose_item(&[0.1, 0.5, 2.0]);
-    timeout_at(deadline, world.network.rules.wait_for_message(rate)).await.ok()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use barrow_types::{NodeId, SET_SIZE};
 use tokio::time::{Instant, sleep};
 
-use super::{Incident, MAX_FAULT_DURATION, wait_for_message};
+use super::{Incident, MAX_FAULT_DURATION};
 use crate::world::{Disruption, Disruptions, Message, NetworkFaults, World};
 
 /// All messages of a broadcast have arrived after this time on a healthy network.
@@ -104,7 +104,14 @@ pub async fn crash_during_broadcast(incident: &Incident<'_>) {
 async fn get_message(incident: &Incident<'_>) -> Option<Message> {
     match &incident.message {
         Some(message) => Some(message.clone()),
-        None => wait_for_message(incident.world, Instant::now() + MAX_FAULT_DURATION / 4).await,
+        None => {
+            incident
+                .world
+                .network
+                .rules
+                .wait_for_message(Instant::now() + MAX_FAULT_DURATION / 4)
+                .await
+        }
     }
 }
 

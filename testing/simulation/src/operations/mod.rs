@@ -10,6 +10,7 @@ pub mod get;
 pub mod list;
 pub mod maintenance;
 pub mod membership;
+mod preemption;
 pub mod put;
 mod revocation;
 pub mod risks;
@@ -74,6 +75,7 @@ const OPERATIONS: &[Operation] = list_operations![
     4 CONFIGURABLE settings::change_versioning,
     1 CONFIGURABLE settings::change_object_lock,
     4 CONFIGURABLE settings::change_rules,
+    4 CONFIGURABLE settings::stop_expiry,
     2 ANY settings::change_bucket_tags,
     2 ANY settings::read_settings,
     8 DELETABLE buckets::recreate_bucket,
@@ -127,6 +129,22 @@ impl OperationMix {
             try_join_all(observers)
         )
         .map(drop)
+    }
+
+    /// Pauses some nodes within `window`, each for a few operations.
+    pub async fn run_preemptions(&self, workload: &Workload<'_>, window: Duration) -> Result<()> {
+        let (random, deadline) = (&workload.world.random, Instant::now() + window);
+        let preemptions = (0..random.choose_item(&[0, 2, 6])).map(async |_| {
+            sleep(random.generate_offset(window)).await;
+            let operations = async {
+                for _ in 0..random.generate_in(1..=3) {
+                    self.run_operation(workload).await?;
+                }
+                Ok(())
+            };
+            preemption::preempt_node(workload.world, deadline, operations).await
+        });
+        try_join_all(preemptions).await.map(drop)
     }
 
     async fn run_operation(&self, workload: &Workload<'_>) -> Result<()> {

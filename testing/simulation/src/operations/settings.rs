@@ -5,18 +5,21 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BucketSettings, DefaultRetention, Expiration, LifecycleRule, ObjectLockSettings,
-    RetentionPeriod, VersioningStatus,
+    AttributeChange, BucketSettings, DefaultRetention, Expiration, LifecycleRule,
+    ObjectLockSettings, RetentionPeriod, VersioningStatus,
 };
 use barrow_types::RetentionMode;
+use futures::future::try_join_all;
 
-use super::attributes::generate_tags;
+use super::attributes::{change_attributes, generate_tags, has_object_lock};
+use super::list::list_key_versions;
 use crate::client::Connection;
 use crate::model::{Bucket, Key};
 use crate::workload::Workload;
 
 /// No run lasts this many days of a rule, except by a wrong clock.
 const UNREACHED_DAYS: u32 = 10_000;
+const MAX_HOLD_COUNT: usize = 4;
 
 #[derive(Clone, Debug)]
 pub enum Setting {
@@ -54,6 +57,27 @@ pub async fn change_rules(workload: &Workload<'_>, key: &Key) -> Result<Option<(
         ..LifecycleRule::default()
     });
     change_setting(workload, &key.bucket, Setting::Rules(Vec::from_iter(rule))).await
+}
+
+/// An owner removes the rules, and then whatever has kept them from deleting versions for good.
+pub async fn stop_expiry(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let has_lock = has_object_lock(workload, key);
+    let versions = if has_lock { list_key_versions(workload, key).await? } else { None };
+    let set_holds = async |is_held| {
+        let objects =
+            versions.iter().flatten().rev().filter(|it| it.object.is_some()).take(MAX_HOLD_COUNT);
+        let changes = objects
+            .map(|it| change_attributes(workload, key, it.id, AttributeChange::LegalHold(is_held)));
+        try_join_all(changes).await
+    };
+    if workload.world.random.generate_bool(0.5) {
+        set_holds(true).await?;
+    }
+    change_setting(workload, &key.bucket, Setting::Rules(Vec::new())).await?;
+    if !has_lock {
+        change_setting(workload, &key.bucket, Setting::IsVersioningEnabled(false)).await?;
+    }
+    set_holds(false).await.map(drop)
 }
 
 pub async fn change_bucket_tags(workload: &Workload<'_>, key: &Key) -> Result<()> {

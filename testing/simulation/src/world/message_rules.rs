@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use barrow_consensus::Request;
 use barrow_protocol::envelope::{DiskCall, Envelope};
-use barrow_protocol::messages::Propose;
+use barrow_protocol::messages::{Propose, ReadVote};
 use barrow_rpc::RpcError;
-use barrow_types::{NodeId, SET_SIZE};
+use barrow_types::{NodeId, RegisterId, SET_SIZE};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 
 use super::Random;
 
@@ -24,23 +25,33 @@ pub struct Message {
     pub method_id: u64,
     /// Identifies the kind of request or worker that sends the message.
     pub task_type: usize,
+    register: Option<RegisterId>,
     request: Bytes,
 }
 
 impl Message {
     pub fn new(sender: NodeId, receiver: NodeId, request: Bytes, task_type: usize) -> Self {
-        let mut message = Self { sender, receiver, method_id: 0, task_type, request };
-        let envelope = message.get_envelope();
-        let is_accept = envelope.method == Propose::METHOD
-            && matches!(envelope.decode_message(), Ok(Propose { request: Request::Accept(_), .. }));
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        message.method_id = hasher.hash_one((envelope.method, is_accept));
-        message
+        let envelope = parse_envelope(&request);
+        let (register, is_accept) = match envelope.method {
+            ReadVote::METHOD => (envelope.decode_message().ok().map(|it: ReadVote| it.id), None),
+            Propose::METHOD => {
+                let proposal = envelope.decode_message::<Propose>().ok();
+                proposal.map(|it| (it.id, matches!(it.request, Request::Accept(_)))).unzip()
+            }
+            _ => (None, None),
+        };
+        let method_id =
+            BuildHasherDefault::<DefaultHasher>::default().hash_one((envelope.method, is_accept));
+        Self { sender, receiver, method_id, task_type, register, request }
     }
 
     pub fn get_envelope(&self) -> Envelope<'_> {
-        Envelope::from_bytes(&self.request).expect("a request starts with its method")
+        parse_envelope(&self.request)
     }
+}
+
+fn parse_envelope(request: &[u8]) -> Envelope<'_> {
+    Envelope::from_bytes(request).expect("a request starts with its method")
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,9 +90,17 @@ pub struct MessageRules {
 struct State {
     rules: BTreeMap<usize, Rule>,
     last_rule_id: usize,
-    /// By method id and task type.
-    message_counts: BTreeMap<(u64, usize), usize>,
-    triggers: Vec<(f64, oneshot::Sender<Message>)>,
+    message_counts: BTreeMap<MessageType, usize>,
+    triggers: Vec<Trigger>,
+}
+
+/// The method id, the task type and, in the finer of the two counts, the register.
+type MessageType = (u64, usize, Option<Option<RegisterId>>);
+
+struct Trigger {
+    rate: f64,
+    is_per_register: bool,
+    sender: oneshot::Sender<Message>,
 }
 
 impl MessageRules {
@@ -109,23 +128,31 @@ impl MessageRules {
         self.state.lock().rules.clear();
     }
 
-    /// Returns a random message while it is in flight. Its probability is `rate` divided by the
-    /// number of earlier messages of its type, so periodic messages do not hide the rare ones.
-    pub async fn wait_for_message(&self, rate: f64) -> Message {
+    /// Returns a random message while it is in flight. Its probability falls with the number of
+    /// earlier messages of its type, so periodic messages do not hide the rare ones.
+    pub async fn wait_for_message(&self, deadline: Instant) -> Option<Message> {
         let (sender, receiver) = oneshot::channel();
-        self.state.lock().triggers.push((rate, sender));
-        receiver.await.expect("the network outlives the faults")
+        let (rate, is_per_register) =
+            (self.random.choose_item(&[0.1, 0.5, 2.0]), self.random.generate_bool(0.5));
+        self.state.lock().triggers.push(Trigger { rate, is_per_register, sender });
+        timeout_at(deadline, receiver).await.ok()?.ok()
     }
 
     pub(super) fn observe_message(&self, message: &Message) {
         let State { message_counts, triggers, .. } = &mut *self.state.lock();
-        let count =
-            message_counts.entry((message.method_id, message.task_type)).or_insert(SET_SIZE);
-        *count += 1;
-        let is_selected =
-            |(rate, _): &mut (f64, _)| self.random.generate_bool(*rate / *count as f64);
-        for (_, sender) in triggers.extract_if(.., is_selected) {
-            _ = sender.send(message.clone());
+        let counts = [false, true].map(|is_per_register| {
+            let register = is_per_register.then_some(message.register);
+            let count = message_counts
+                .entry((message.method_id, message.task_type, register))
+                .or_insert(SET_SIZE);
+            *count += 1;
+            *count as f64
+        });
+        let is_selected = |it: &mut Trigger| {
+            self.random.generate_bool(it.rate / counts[usize::from(it.is_per_register)])
+        };
+        for trigger in triggers.extract_if(.., is_selected) {
+            _ = trigger.sender.send(message.clone());
         }
     }
 

@@ -61,6 +61,10 @@ impl Process {
         self.state.lock().paused_tasks.get_or_insert_default();
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.state.lock().paused_tasks.is_some()
+    }
+
     pub fn resume(&self) {
         let paused_tasks = self.state.lock().paused_tasks.take();
         if let Some(paused_tasks) = paused_tasks {

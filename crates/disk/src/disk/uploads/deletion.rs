@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ManifestHash, UploadRef};
+use barrow_types::{Limit, Manifest, ManifestHash, UploadRef};
 use tokio::time::Instant;
 
 use crate::format::UploadFile;
 use crate::{Disk, DiskError, DiskResult, IoClass};
 
 /// Files that one job removes, so that deleting a large upload does not hold a thread for long.
-const REMOVAL_BATCH_SIZE: usize = 64;
+const REMOVAL_BATCH_SIZE: Limit<usize> = Limit::new(64, 1);
 /// A deletion that is not requested again this long after it became due starts over.
 const REQUEST_LIFETIME: Duration = Duration::from_hours(24);
 
@@ -101,7 +101,7 @@ impl Disk {
     }
 
     async fn remove_files(&self, upload: UploadRef, files: Vec<UploadFile>) -> DiskResult<()> {
-        for batch in files.chunks(REMOVAL_BATCH_SIZE) {
+        for batch in files.chunks(REMOVAL_BATCH_SIZE.get()) {
             let batch = batch.to_vec();
             self.access_directory(upload, move |access| {
                 batch.iter().try_for_each(|file| access.remove_file(file))

@@ -14,6 +14,7 @@ mod tests;
 use std::io;
 use std::time::Duration;
 
+use barrow_types::mark_rare_branch;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -243,6 +244,9 @@ async fn commit_group(disk: Disk, members: Vec<Member>) {
     let uses_cache = write_time <= sync_time && disk.0.uploads.group_commit.has_slow_syncs();
     // The writes that were running when a group became due join it too.
     disk.0.write_meter.lock().set_group_bytes(if uses_cache { MAX_GROUP_BYTES / 2 * 3 } else { 0 });
+    if senders.len() > 1 {
+        mark_rare_branch!("several shards share a group commit");
+    }
     metrics::counter!("barrow_disk_fsync_groups_total").increment(1);
     metrics::counter!("barrow_disk_fsync_group_shards_total").increment(senders.len() as u64);
 

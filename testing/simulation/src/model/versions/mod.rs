@@ -240,8 +240,9 @@ impl KeyCheck<'_> {
 
     /// Returns a tick before which the version of `write` was not removed.
     fn find_last_presence(&self, write: &VersionWrite) -> Tick {
-        let changes =
-            self.log.changes.iter().filter(|it| it.1 != VersionId::Null && Some(it.1) == write.id);
+        let changes = self.log.changes.iter().filter(|&&(interval, id, _)| {
+            !interval.is_open() && id != VersionId::Null && Some(id) == write.id
+        });
         let intervals =
             self.list_reads(write).map(|(it, _)| it.interval).chain(changes.map(|it| it.0));
         intervals.map(|interval| interval.start).fold(write.interval.start, Tick::max)
