@@ -26,6 +26,7 @@ scripts/build-deb() {
 mkfs.xfs() { mkdir "$3" && ln -sfn "${3##*/}" "dev/$2"; }
 
 mount() {
+    if [ "$1" = -o ]; then rmdir "$4" && ln -s "../$3" "$4"; return; fi
     local label
     label=$(sed -n "s|^LABEL=\([^ ]*\) $1 .*|\1|p" etc/fstab)
     [ -n "$label" ] && { [ -L "$1" ] || rmdir "$1"; } && ln -sfn "../dev/$label" "$1"

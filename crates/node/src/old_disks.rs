@@ -29,10 +29,16 @@ type Opening = Arc<OnceCell<ReadOnlyDisk>>;
 
 #[derive(Default)]
 pub struct OldDisks {
-    /// The volumes of paths that are not in the host's file system.
-    pub mounted_volumes: Mutex<BTreeMap<String, Volume>>,
+    mounted_volumes: Mutex<BTreeMap<String, Volume>>,
     /// Each has a flag that says whether it was used recently.
     openings: Mutex<BTreeMap<OldDisk, (Opening, bool)>>,
+}
+
+impl OldDisks {
+    /// Makes `path` lead to `volume`. A simulated node has no other paths.
+    pub fn mount_volume(&self, path: &str, volume: Volume) {
+        self.mounted_volumes.lock().insert(path.to_owned(), volume);
+    }
 }
 
 impl Node {
@@ -43,7 +49,9 @@ impl Node {
             }
             OldVolume::Path(path) => {
                 let volume = self.old_disks.mounted_volumes.lock().get(path).cloned();
-                DiskIo::new(volume.unwrap_or_else(|| Volume::from_directory(path)))
+                let is_real = !self.cluster.environment.is_deterministic();
+                let volume = volume.or_else(|| is_real.then(|| Volume::from_directory(path)));
+                DiskIo::new(volume.ok_or(DiskError::NotFound)?)
             }
         })
     }

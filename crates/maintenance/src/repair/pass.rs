@@ -132,7 +132,8 @@ impl Pass<'_> {
             match self.replica.disk.get_unsynced_inventory(upload).await {
                 Err(DiskError::Io(_)) => self.replica.disk.check_device().await?,
                 inventory => {
-                    return discard_damaged_shards(self.replica, upload, inventory?.committed).await;
+                    return discard_damaged_shards(self.replica, upload, inventory?.committed)
+                        .await;
                 }
             }
         }

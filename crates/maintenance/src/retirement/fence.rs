@@ -11,7 +11,7 @@ use barrow_protocol::messages::{
     EraseRetiredData, LockDiskForReset, ResetAttempt, ResetPlan, RetireDisk,
 };
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{DiskId, Retirements, SetId};
+use barrow_types::{DiskId, MemberSet, Retirements, SetId};
 use futures::future::join_all;
 
 use super::RetirementError;
@@ -31,7 +31,15 @@ impl Administration {
         lock_disks().await?;
         let states = lock_disks().await?;
         states.iter().for_each(|state| self.cluster.adopt_retirements(&state.retirements));
-        Ok(ResetPlan::from_states(set.id, attempt, &states))
+        let plan = ResetPlan::from_states(set.id, attempt, &states);
+        let returned: MemberSet =
+            MemberSet::ALL.iter().filter(|&it| states[it].is_retired).collect();
+        let is_active = !self.cluster.get_retirements().is_pending(set.id);
+        if matches!(plan, ResetPlan::Retire { .. }) && is_active && !returned.is_empty() {
+            let disks = set.describe_members(returned);
+            return Err(RetirementError::OldDisksReturned { set: set.id.0, disks });
+        }
+        Ok(plan)
     }
 
     /// Makes all disks of `set` members of a pending successor. `attempt` must have their locks.

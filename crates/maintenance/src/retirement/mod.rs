@@ -33,6 +33,12 @@ pub enum RetirementError {
         failures.join("; ")
     )]
     DisksUnavailable { set: u32, failures: Vec<String> },
+    #[error(
+        "these disks are from before the last reset of set {set}, and may have displaced disks with \
+         later data; mount those again, or else empty ones: {}",
+        disks.join(", ")
+    )]
+    OldDisksReturned { set: u32, disks: Vec<String> },
     #[error("another reset of set {set} is running, or a node has restarted; repeat the command")]
     LockLost { set: u32 },
     #[error(

@@ -36,6 +36,7 @@ pub struct ResetDiskState {
     pub previous_attempt: Option<ResetAttempt>,
     /// The generation whose state the disk has. `None` if it is blank or retired.
     pub member_generation: Option<SetGeneration>,
+    pub is_retired: bool,
     pub retirements: Retirements,
 }
 

@@ -110,6 +110,7 @@ impl Scenario {
                 replies[index] = Some(ResetDiskState {
                     previous_attempt: if is_locked_once { Some(attempt) } else { previous_attempt },
                     member_generation: disk.get_member_generation(),
+                    is_retired: disk.generation != disk.get_member_generation(),
                     retirements: disk.retirements.clone(),
                 });
                 self.plan_round(attempt, &Vec::from_iter(replies.iter().flatten().cloned()))

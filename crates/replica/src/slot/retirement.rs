@@ -19,18 +19,21 @@ impl<O: Opening> DiskSlot<O> {
     /// Gives the lock to `attempt`. Fails unless the disk is open, or is refused only as retired.
     pub async fn lock_for_reset(&self, attempt: ResetAttempt) -> DiskResult<ResetDiskState> {
         let mut transition = self.transition.lock().await;
-        let member_generation = match self.get_contents() {
+        let contents = self.get_contents();
+        let is_retired = contents.as_ref().is_err_and(|closed| closed.is_retired);
+        let member_generation = match contents {
             Ok(opening) => {
                 let replica = opening.get_replica();
                 replica.disk.check_open()?;
                 (!replica.disk.is_blank()).then_some(replica.set.generation)
             }
-            Err(closed) if closed.is_retired => None,
+            Err(_) if is_retired => None,
             Err(closed) => return Err(closed.into()),
         };
         Ok(ResetDiskState {
             previous_attempt: transition.reset_attempt.replace(attempt),
             member_generation,
+            is_retired,
             retirements: self.cluster.get_retirements(),
         })
     }

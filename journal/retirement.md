@@ -1,0 +1,63 @@
+# Retiring a lost set instead of reviving it
+
+## Problem
+
+Until 0.2.0, `reset-set` merged the survivors' registers onto the blank disks and corrected them with a hand-written
+round of Paxos, whose ballot came from the wall clock. Nothing told the two histories of the set apart. 17 entries of
+the review journals needed a reset, and a further review reproduced 7 more cases. In the worst, the runbook's own
+recovery deleted every master written after the reset. Each fix had closed one path for old state.
+
+## The successor's identity
+
+| Option | Verdict |
+|---|---|
+| A lower bound on the set's ballots | 12 old disks agree with each other, so they would undo the reset |
+| A new set id | Needs no change of the envelope, but the id indexes the map, homes, forwards, status and metrics, and retired ids leave holes in all of them |
+| **The same id and a generation** | Chosen. It fits above the member index in the address, so a set that was never reset keeps its bytes on the wire |
+
+A counter alone is not enough. If all 12 disks of a one-set cluster are replaced twice, both resets would choose 1, and
+a disk of the first successor would join the second. A generation therefore has 24 random bits, and starts at the
+current second. The clock orders only generations that no disk of the cluster remembers; equality fences either way.
+
+## Concurrent resets
+
+With all sets lost there is no quorum to decide between two resets, and "the higher generation wins" lets a paused
+reset retire a successor that has served since. The 12 disks are therefore a lock that any reset may take away. One
+round of locking looked sufficient and is not: B locks disk 0, A locks all and formats disk 1, B locks disk 1, sees one
+formatted disk, and later retires A's finished successor. A second round proves that a reset held all locks at once.
+
+If several sets are lost, resetting one from the survivors of the others made the result depend on the order. The
+last reset now fills all successors. That delays the first set's return until the operator has decided about the others.
+
+## Salvage
+
+| Option | Verdict |
+|---|---|
+| Upload conditionally, as a client does | Changes version ids and dates, and `If-None-Match` cannot see a deletion |
+| Copy each old shard to the same member, then repair | Built first, and failed its test: with exactly 8 old disks, one successor disk that is down or full leaves 7. Survivors also needed twice their space |
+| **Decode from the old disks; survivors link** | Chosen. All bytes pass through one node |
+
+A deletion of a key that the successor does not know must still win. A time of deletion in the record would depend on
+clocks, and a tombstone register stays behind when the empty key moves to another set. The key's record instead has a
+small log, in generations, that moves with the key.
+
+## Ballots
+
+Ordinary proposers took their first ballot from the wall clock only to avoid a rejection. They now use one logical
+clock per node, which follows monotonic time and jumps to every ballot that a rejection reports.
+
+## Disks from before a reset by 0.2.0
+
+Their labels look like those of disks that were merely away during the upgrade, which must rejoin without an operator.
+Comparing start numbers would also refuse a disk that crashed while it started. So they stay a limit, and the rules for
+orphaned versions stay for sets that 0.2.0 has reset.
+
+## Model checks
+
+| Check | States | Safeguards whose removal it catches |
+|---|---|---|
+| Two resets | 6,501 | The second round of locks; the lock itself; resuming a formatted successor |
+| Two resets, and two further losses | 176,876 | A new generation for a successor with under 8 disks |
+| Two resets of a home, with 3 writes | 209,673 | Restoring forwards, and only to unchanged records; cancelling and requiring invitations |
+| The same of an owner | 115,204 | Asking the home; renewing its forward |
+| Late resets and salvage, with writes and deletions | 11,517 to 65,094 | The log of changes |
