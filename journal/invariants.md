@@ -16,3 +16,6 @@ before they have a visible effect, and production stored them unchecked.
 A record does not show whether a request bypassed governance, so only legal holds and compliance are checked. The key's
 record does not hold a flushed version's lock. The version's register checks its retention, but only after the key's
 record has decided the deletion.
+
+"A deleted version stays deleted" was first checked on version registers too, and failed 3 tests of sets that an earlier
+release had reset: there an upload can be published twice. Only the key's record checks it now.

@@ -230,7 +230,10 @@ impl SetClient {
         if !data_crc.matches_body(crc64) {
             return Err(report_memory_error());
         }
-        let modified = signed_at.unwrap_or_else(|| self.environment.get_timestamp());
+        let modified = match signed_at {
+            Some(time) => time,
+            None => fanout.run_alongside(self.read_clock()).await??,
+        };
         Ok((PartInfo { number, version, size, md5, checksum, modified }, segments))
     }
 }
