@@ -11,7 +11,7 @@ use barrow_protocol::reports::{LATE_THRESHOLD, v2};
 use barrow_replica::DiskHandler;
 use barrow_set_client::CallError;
 use barrow_types::{
-    Limit, MemberIndex, MemberSet, RegisterId, SET_SIZE, UploadId, UploadRef, WRITE_QUORUM,
+    Holders, Limit, MemberIndex, MemberSet, RegisterId, SET_SIZE, UploadId, UploadRef, WRITE_QUORUM,
 };
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -45,6 +45,8 @@ pub struct SetScan {
     pub unconfirmed: MemberSet,
     /// Those whose confirmation is overdue.
     pub behind: MemberSet,
+    /// The incarnation of each live member.
+    pub incarnations: Holders,
     pub is_serving_clients: bool,
     /// The space for shards on the live member that has the least available.
     pub least_space: Option<Space>,
@@ -58,9 +60,11 @@ impl SetScan {
     }
 
     /// Returns whether the scan has every object that was published before it began. 9 members have
-    /// an object's record, and each of them reports all holders that it lacks.
-    pub(crate) fn has_recent_objects(&self) -> bool {
+    /// an object's record, and each of them reports all holders that it lacks. An upload that has
+    /// left the index of `reporter` may be published nowhere else yet.
+    pub(crate) fn has_recent_objects(&self, reporter: MemberIndex) -> bool {
         (self.audited - self.checking).len() + WRITE_QUORUM > SET_SIZE
+            && (self.live - self.checking).contains(reporter)
     }
 
     /// Returns the live members that are known to have the objects that `missing` describes.
@@ -74,9 +78,14 @@ impl SetScan {
         !missing.is_overdue && holders != self.audited && holders.len() >= WRITE_QUORUM
     }
 
-    pub(crate) fn list_uploads_in_progress(&self) -> BTreeSet<UploadId> {
+    /// Returns the uploads of the objects in progress, or only those among `selected`.
+    pub(crate) fn list_uploads_in_progress(
+        &self,
+        selected: Option<&BTreeSet<UploadId>>,
+    ) -> BTreeSet<UploadId> {
         let in_progress = self.missing_holders.values().filter(|it| self.is_in_progress(it));
-        in_progress.flat_map(|missing| &missing.recent_uploads).copied().collect()
+        let uploads = in_progress.flat_map(|missing| &missing.recent_uploads);
+        uploads.filter(|id| selected.is_none_or(|ids| ids.contains(id))).copied().collect()
     }
 }
 
@@ -91,9 +100,14 @@ impl MaintainedReplica {
     ) -> DiskResult<(T, SetScan)> {
         let polled = self.refresh_uploads(members, barrier).await?;
         let uploads = describe_uploads(polled);
+        let cursors = self.backfill.tracker.lock().get_cursors();
         let scan = self.scan_set(polled, barrier).await;
-        // A member answers a poll from memory, but a scan only if its device works.
-        Ok((if scan.live == polled { uploads } else { describe_uploads(scan.live) }, scan))
+        // A member answers a poll from memory, also if its device has just failed or been replaced.
+        let is_same_disk = |&member: &MemberIndex| {
+            scan.incarnations.0[member] == cursors[member].map(|cursor| cursor.start.0)
+        };
+        let live: MemberSet = scan.live.iter().filter(is_same_disk).collect();
+        Ok((if live == polled { uploads } else { describe_uploads(live) }, scan))
     }
 
     /// Asks `members` to confirm everything that was acknowledged before `barrier`.
@@ -115,6 +129,7 @@ impl MaintainedReplica {
                     members.insert(member);
                 }
             }
+            scan.incarnations.0[member] = Some(report.incarnation);
             scan.is_serving_clients |= is_serving_clients(&report);
             let spaces = scan.least_space.into_iter().chain([report.get_usable_space()]);
             scan.least_space = spaces.min_by_key(|space| space.available_bytes);

@@ -198,7 +198,7 @@ async fn fetch_summary(
     let decode_summary = |reply: JsonReport<SetSummary>| {
         let summary = reply.decode_report().ok()?;
         let member_count =
-            if summary.is_index_current { summary.status.live_disk_count } else { 0 };
+            if summary.is_view_complete { summary.status.live_disk_count } else { 0 };
         Some((summary, member_count))
     };
     if let Some((summary, _)) = reporters.request_report(create_call, decode_summary).await {
@@ -212,5 +212,5 @@ async fn fetch_summary(
     let report = reporters.request_report(|members| v2::SummarizeSet { members }, decode_status);
     let status = report.await.map_or_else(|| create_set_status(reporters.set), |report| report.0);
     let expected_health = status.health;
-    SetSummary { status, expected_health, awaited_uploads: None, is_index_current: false }
+    SetSummary { status, expected_health, awaited_uploads: None, is_view_complete: false }
 }

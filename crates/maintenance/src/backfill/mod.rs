@@ -123,7 +123,13 @@ impl MaintainedReplica {
         };
         let mut tracker = self.backfill.tracker.lock();
         if let Ok((respondents, parts)) = &result {
-            tracker.record_inventories(&examination, record.get_key(), *respondents, parts);
+            tracker.record_inventories(
+                &examination,
+                record.get_key(),
+                *respondents,
+                parts,
+                self.environment.get_timestamp(),
+            );
         }
         tracker.end_examination(examination);
         result

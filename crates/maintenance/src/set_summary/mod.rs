@@ -51,16 +51,12 @@ impl MaintainedReplica {
             self.set.measure_load(),
         );
         let (([uploads, overdue_uploads], is_index_current), scan) = scan?;
-        let has_all_keys = is_index_current && scan.has_recent_objects();
-        // An upload that has left this disk's index is in its repair queue only after a check.
-        let is_complete = has_all_keys
-            && scan.unconfirmed.is_empty()
-            && (scan.live - scan.checking).contains(self.member);
+        let has_all_keys = is_index_current && scan.has_recent_objects(self.member);
+        let is_complete = has_all_keys && scan.unconfirmed.is_empty();
 
         let previous = call.barrier.and_then(|barrier| barrier.awaited_uploads);
-        let mut awaited = scan.list_uploads_in_progress();
-        awaited
-            .retain(|id| barrier.is_some() && previous.as_ref().is_none_or(|ids| ids.contains(id)));
+        let in_progress = barrier.map(|_| scan.list_uploads_in_progress(previous.as_ref()));
+        let mut awaited = in_progress.unwrap_or_default();
         // Such an upload may be published before its shards are durable.
         let unfinished = uploads.iter().filter(|upload| upload.live_holders < scan.live.len());
         awaited.extend(unfinished.map(|upload| upload.upload.id));
@@ -85,7 +81,7 @@ impl MaintainedReplica {
             status,
             expected_health: add_upload_health(expected_health, &overdue_uploads),
             awaited_uploads: if is_listed && barrier.is_some() { Some(awaited) } else { previous },
-            is_index_current,
+            is_view_complete: if barrier.is_some() { has_all_keys } else { is_index_current },
         })
     }
 }

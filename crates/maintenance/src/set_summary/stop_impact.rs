@@ -1,5 +1,6 @@
 //! Counts the objects and open uploads of one set that depend on some of its members.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,16 +8,17 @@ use barrow_disk::DiskResult;
 use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
 use barrow_protocol::reports::{convert_report, v2};
 use barrow_replica::DiskHandler;
-use barrow_types::{MemberSet, READ_QUORUM};
+use barrow_types::{MemberSet, READ_QUORUM, UploadId};
 use tokio::time::{Instant, sleep};
 
 use super::PROGRESS_POLL_INTERVAL;
 use crate::maintained::MaintainedReplica;
 use crate::set_scan::SetScan;
+use crate::upload_tracker::Copies;
 
-/// A busy set always has new objects with 9 holders, so the check waits this long for those that
-/// it finds first, and ignores later ones.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A busy set always has new parts with 9 shards, so the check waits this long for those that
+/// precede it, and ignores later ones.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Returns whether the stop leaves too few of `holders`. One that takes none of them lowers nothing.
 fn is_affected(call: &AssessStop, holders: MemberSet) -> bool {
@@ -29,55 +31,54 @@ fn is_unreadable(scan: &SetScan, missing: &MissingHolders) -> bool {
     (scan.live - missing.lacking).len() < READ_QUORUM && missing.repair_error.is_some()
 }
 
-impl MaintainedReplica {
-    /// Returns the last scan, and the holders of the objects in `scan` that still lack some.
-    async fn wait_for_new_objects(
-        &self,
-        call: &AssessStop,
-        mut scan: SetScan,
-    ) -> (SetScan, Vec<MemberSet>) {
-        let (awaited, started_at) = (scan.list_uploads_in_progress(), Instant::now());
-        loop {
-            let (mut in_progress, mut settled) = (Vec::new(), Vec::new());
-            for missing in scan.missing_holders.values().filter(|it| !is_unreadable(&scan, it)) {
-                if !scan.is_in_progress(missing) {
-                    settled.push(scan.select_holders(missing));
-                } else if !missing.recent_uploads.is_disjoint(&awaited) {
-                    in_progress.push(scan.select_holders(missing));
-                }
-            }
-            let [is_waiting, is_refused] =
-                [&in_progress, &settled].map(|list| list.iter().any(|&it| is_affected(call, it)));
-            if !is_waiting || is_refused || started_at.elapsed() >= PROGRESS_TIMEOUT {
-                return (scan, [in_progress, settled].concat());
-            }
-            sleep(PROGRESS_POLL_INTERVAL).await;
-            scan = self.scan_set(scan.live, None).await;
+/// Returns the objects that lack holders. Of those in progress, it includes only `awaited`.
+fn list_object_copies(scan: &SetScan, awaited: &BTreeSet<UploadId>) -> Vec<Copies> {
+    let find_copies = |missing: &MissingHolders| {
+        let durable = scan.select_holders(missing);
+        if scan.is_in_progress(missing) {
+            let is_awaited = !missing.recent_uploads.is_disjoint(awaited);
+            return is_awaited.then_some(Copies { durable, expected: scan.audited });
         }
-    }
+        (!is_unreadable(scan, missing)).then_some(Copies { durable, expected: durable })
+    };
+    scan.missing_holders.values().filter_map(find_copies).collect()
 }
 
 /// It reads only the repair queues and the open uploads, so it is fast for any number of objects.
 impl DiskHandler<AssessStop> for MaintainedReplica {
     async fn handle_call(self: &Arc<Self>, call: AssessStop) -> DiskResult<StopImpact> {
-        let barrier = Instant::now();
+        let (barrier, mut previous) = (Instant::now(), None);
         let describe_uploads = |live| {
             let tracker = self.backfill.tracker.lock();
             (tracker.list_part_copies(live, barrier), tracker.has_uploads_before(barrier))
         };
-        let ((uploads, has_all_uploads), scan) =
-            self.scan_uploads_and_objects(call.members, Some(barrier), describe_uploads).await?;
-        let (has_recent_objects, live) = (scan.has_recent_objects(), scan.live);
-        let (scan, objects) = self.wait_for_new_objects(&call, scan).await;
-        let is_affected = |holders: &MemberSet| is_affected(&call, *holders);
-        let all_holders = uploads.iter().flatten().chain(&objects).chain([&scan.audited]);
-        Ok(StopImpact {
-            audited_count: (scan.audited - call.stopping).len(),
-            has_pending_checks: !has_all_uploads || !has_recent_objects || scan.live != live,
-            object_count: objects.iter().filter(|holders| is_affected(holders)).count(),
-            upload_count: uploads.iter().filter(|parts| parts.iter().any(is_affected)).count(),
-            fewest_holders: all_holders.map(|&holders| (holders - call.stopping).len()).min(),
-        })
+        let has_too_few = |copies: &Copies| is_affected(&call, copies.durable);
+        loop {
+            let scan = self.scan_uploads_and_objects(call.members, Some(barrier), describe_uploads);
+            let ((uploads, has_all_uploads), scan) = scan.await?;
+            let has_all_keys = has_all_uploads && scan.has_recent_objects(self.member);
+            let mut awaited = scan.list_uploads_in_progress(previous.as_ref());
+            let objects = list_object_copies(&scan, &awaited);
+            let parts = uploads.iter().flat_map(|(_, parts)| parts);
+            let copies: Vec<_> = parts.chain(&objects).copied().collect();
+            let is_decided = !copies.iter().any(has_too_few)
+                || copies.iter().any(|it| is_affected(&call, it.expected));
+            if is_decided || !has_all_keys || barrier.elapsed() >= PROGRESS_TIMEOUT {
+                let holders = copies.iter().map(|it| it.durable).chain([scan.audited]);
+                return Ok(StopImpact {
+                    audited_count: (scan.audited - call.stopping).len(),
+                    has_pending_checks: !has_all_keys,
+                    object_count: objects.into_iter().filter(has_too_few).count(),
+                    upload_count: uploads.iter().filter(|it| it.1.iter().any(has_too_few)).count(),
+                    fewest_holders: holders.map(|it| (it - call.stopping).len()).min(),
+                });
+            }
+            // An upload may be published before its shards are durable.
+            let is_unfinished = |parts: &[Copies]| parts.iter().any(|it| it.durable != scan.live);
+            awaited.extend(uploads.iter().filter(|it| is_unfinished(&it.1)).map(|it| it.0));
+            previous = Some(awaited);
+            sleep(PROGRESS_POLL_INTERVAL).await;
+        }
     }
 }
 

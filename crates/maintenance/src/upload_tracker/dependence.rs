@@ -1,32 +1,39 @@
 //! Finds the members on which open uploads depend.
 
-use barrow_types::{MemberSet, READ_QUORUM};
+use barrow_types::{MemberSet, READ_QUORUM, UploadId};
 use tokio::time::Instant;
 
 use super::{Entry, Part, Tracker};
 
+/// The live members that have the shards of one part or object.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Copies {
+    pub durable: MemberSet,
+    /// Those that will once the work in progress has finished.
+    pub expected: MemberSet,
+}
+
 impl Tracker {
-    /// Returns, for each upload, the members of `live` that are known to have or to be writing each
-    /// part that may be readable. The examined members stand for any part from before `barrier` that
-    /// the tracker lacks.
+    /// Returns the copies of each upload's parts that may precede `barrier` and may be readable. The
+    /// examined members stand for any such part that the tracker lacks.
     pub(crate) fn list_part_copies(
         &self,
         live: MemberSet,
         barrier: Instant,
-    ) -> Vec<Vec<MemberSet>> {
-        let now = Instant::now();
+    ) -> Vec<(UploadId, Vec<Copies>)> {
         let list_copies = |entry: &Entry| {
             let examined = entry.select_examined(&self.members, barrier) & live;
-            let select_copies = |part: &Part| {
-                let writers = if now < part.overdue_at { part.pending } else { MemberSet::EMPTY };
-                (part.holders | writers) & examined
+            let get_copies = |part: &Part| Copies {
+                durable: part.holders & examined,
+                expected: (part.holders | part.pending | !examined) & live,
             };
-            let may_be_readable = |&it: &MemberSet| (it | (live - examined)).len() >= READ_QUORUM;
-            let copies = entry.parts.iter().map(select_copies).filter(may_be_readable);
-            let mut copies: Vec<_> = copies.chain([examined]).collect();
+            let parts = entry.parts.iter().filter(|part| part.may_precede(barrier));
+            let copies = parts.map(get_copies).filter(|it| it.expected.len() >= READ_QUORUM);
+            let mut copies: Vec<_> =
+                copies.chain([Copies { durable: examined, expected: live }]).collect();
             copies.dedup();
             copies
         };
-        self.entries.values().map(list_copies).collect()
+        self.entries.iter().map(|(upload, entry)| (upload.id, list_copies(entry))).collect()
     }
 }

@@ -1,7 +1,7 @@
 //! What one member knows about the shards of its set's open uploads, without any I/O.
 //!
 //! An examination stays valid for a member until that member restarts, and is repeated when a
-//! member reports a change. All times are monotonic, so a wrong clock hides no part.
+//! member reports a change. Barriers use monotonic time, so a wrong clock hides no part from them.
 
 mod dependence;
 mod progress;
@@ -18,13 +18,14 @@ use barrow_protocol::messages::{ChangeCursor, ChangedUploads};
 use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{
-    MemberIndex, MemberSet, ObjectKey, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, UploadRef,
-    WRITE_QUORUM,
+    MemberIndex, MemberSet, ObjectKey, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp,
+    UploadRef, WRITE_QUORUM,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+pub use self::dependence::Copies;
 use self::progress::Arrival;
 pub use self::redundancy::UploadRedundancy;
 
@@ -292,6 +293,7 @@ impl Tracker {
         key: &ObjectKey,
         respondents: MemberSet,
         parts: &[ResolvedPart],
+        timestamp: Timestamp,
     ) {
         let Some(entry) = self.entries.get_mut(&upload) else { return };
         if entry.examined_at > Some(started_at) {
@@ -323,11 +325,14 @@ impl Tracker {
                     ..*known
                 };
             }
-            // A part of unknown age is new only if all of its missing shards are being written.
-            let stored_at = match (respondents - holders - pending).is_empty() {
-                true => Some(started_at),
-                false => absent_at.map(|time| started_at.min(time + MAX_OBSERVATION_GAP)),
-            };
+            // Any evidence that the part is new suffices. A wrong clock thus delays only the
+            // moment at which it is overdue, by at most `LATE_THRESHOLD`.
+            let stored_at = [
+                (respondents - holders - pending).is_empty().then_some(started_at),
+                absent_at.map(|time| started_at.min(time + MAX_OBSERVATION_GAP)),
+                started_at.checked_sub(timestamp.duration_since(info.modified).min(LATE_THRESHOLD)),
+            ];
+            let stored_at = stored_at.into_iter().flatten().max();
             Part {
                 attempt,
                 size: info.size,

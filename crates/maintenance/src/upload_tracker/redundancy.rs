@@ -28,7 +28,7 @@ pub struct UploadRedundancy {
 }
 
 impl Part {
-    fn may_precede(&self, barrier: Instant) -> bool {
+    pub(super) fn may_precede(&self, barrier: Instant) -> bool {
         self.arrival.absent_at.is_none_or(|time| time < barrier)
     }
 }

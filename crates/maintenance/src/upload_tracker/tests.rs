@@ -57,7 +57,13 @@ fn finish_examination(
         pending: writers - (0..holder_count).collect(),
     };
     let parts: Vec<_> = (1..).zip(holder_counts).map(create_part).collect();
-    tracker.record_inventories(&examination, &ObjectKey::default(), MemberSet::ALL, &parts);
+    tracker.record_inventories(
+        &examination,
+        &ObjectKey::default(),
+        MemberSet::ALL,
+        &parts,
+        Timestamp(600_000),
+    );
     tracker.end_examination(examination);
 }
 

@@ -166,8 +166,8 @@ pub struct SetSummary {
     /// The only uploads from before the barrier, open or published, that may have work in progress.
     /// `None` if any may.
     pub awaited_uploads: Option<BTreeSet<UploadId>>,
-    /// Whether the reporting disk could bring its index up to date.
-    pub is_index_current: bool,
+    /// Whether the reporting disk could learn of all uploads and objects that count.
+    pub is_view_complete: bool,
 }
 
 impl DiskCall for SummarizeSet {
