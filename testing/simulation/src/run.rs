@@ -163,7 +163,7 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
         }
         Ok(())
     };
-    // Some rounds have no fault at all, and some only these pauses.
+    // Some rounds have no fault at all, and some only pauses and stalls.
     let preemptions = async {
         if fault_level > 0 { mix.run_preemptions(workload, window).await } else { Ok(()) }
     };
@@ -173,8 +173,13 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     };
     tracing::info!(?window, "a round begins");
     world.has_unreliable_clients.set(true);
+    if fault_level > 0 {
+        world.stall_rate.set(world.random.choose_item(&[0.0, 0.05, 0.3]));
+        world.has_had_faults.update(|it| it || world.stall_rate.get() > 0.0);
+    }
     futures::try_join!(mix.run_clients(workload, window), faults, preemptions, membership_changes)?;
     world.has_unreliable_clients.set(false);
+    world.stall_rate.set(0.0);
     tracing::info!("the faults have ended");
     Ok(())
 }

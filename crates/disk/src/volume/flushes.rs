@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
+use barrow_types::mark_rare_branch;
 use parking_lot::Mutex;
 
 use crate::error::is_out_of_space;
@@ -45,6 +46,7 @@ impl UnsyncedWrites {
         let expected_count = self.count_at_first_write.lock().take();
         self.failures.record_result(sync())?;
         if expected_count.is_some_and(|count| count != self.failures.0.load(SeqCst)) {
+            mark_rare_branch!("an fsync fails because another has failed since the write");
             return Err(io::Error::other("another fsync failed after this file was written"));
         }
         Ok(())

@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use barrow_protocol::StoreError;
-use barrow_types::{MemberSet, READ_QUORUM};
+use barrow_types::{MemberSet, READ_QUORUM, mark_rare_branch};
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 
@@ -38,6 +38,7 @@ impl SetClient {
         if shards.is_none()
             && let Some(wrong) = self.find_wrong_members(&request).await?
         {
+            mark_rare_branch!("a read avoids a wrong shard");
             request.sources = request.sources - wrong;
             shards = self.fetch_checked_shards(&request).await?;
         }
@@ -79,6 +80,7 @@ impl SetClient {
         self,
         mut request: FetchRequest,
     ) -> Result<Option<StripeCrcs>, StoreError> {
+        mark_rare_branch!("a read without a ninth shard checks the whole part");
         metrics::counter!("barrow_read_whole_part_checks_total").increment(1);
         let Window { upload, part, .. } = request.window.clone();
         let _lease = self.hold_lease(upload);

@@ -138,6 +138,7 @@ async fn delete_if_reported_lost(
         return Ok(Err(anyhow!("the lost version {id} of {} is not reported", key.name)));
     }
     mark_rare_branch!("an object has lost more than 4 shards");
+    read_version(workload, key, Some(id), true).await?;
     match delete_lost_object(workload, key, id, info).await? {
         Some(LostObjectDeletion::Deleted | LostObjectDeletion::Changed) | None => {}
         // The bytes of a tiny part fit in fewer than 8 shards, so it can outlive its redundancy.

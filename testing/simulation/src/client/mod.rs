@@ -27,6 +27,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a Create waits for a set, as in the S3 API.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(25);
 const EARLY_DISCONNECT_RATE: f64 = 0.05;
+const MAX_STALL: Duration = Duration::from_secs(15);
 const MAX_ATTEMPT_COUNT: u32 = 8;
 
 /// The gateway's side of one request.
@@ -129,6 +130,11 @@ where
         };
     // A gateway that notices the disconnection cancels the request; otherwise it carries on.
     let cancellation_delay = REQUEST_TIMEOUT * random.choose_item(&[0, 1]);
+    let (is_stalled, max_count) =
+        (random.generate_bool(world.stall_rate.get()), random.choose_item(&[4, 16, 64]));
+    let wakeup_count = if is_stalled { random.generate_in(..max_count) } else { usize::MAX };
+    let stall_duration = random.generate_delay(MAX_STALL / 30) * 30;
+    let handling = process.clone().stall_task(handling, wakeup_count, stall_duration);
     let handling = process.run_task(async move {
         tokio::select! {
             biased;

@@ -10,6 +10,7 @@ pub mod get;
 pub mod list;
 pub mod maintenance;
 pub mod membership;
+mod null_versions;
 mod preemption;
 pub mod put;
 mod revocation;
@@ -70,6 +71,7 @@ const OPERATIONS: &[Operation] = list_operations![
     4 CONFIGURABLE get::get_any_version,
     2 ANY list::list_objects,
     3 ANY list::list_key_versions,
+    2 CONFIGURABLE null_versions::replace_noncurrent_null,
     6 CONFIGURABLE attributes::change_lock,
     2 CONFIGURABLE attributes::change_tags,
     4 CONFIGURABLE settings::change_versioning,

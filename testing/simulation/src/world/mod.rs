@@ -57,6 +57,8 @@ pub struct World {
     pub has_had_faults: Cell<bool>,
     /// Whether some clients stop waiting early, and some attempts arrive twice.
     pub has_unreliable_clients: Cell<bool>,
+    /// The probability that a request stalls between two of its steps, while its node runs.
+    pub stall_rate: Cell<f64>,
     /// Is cancelled when a task of a node panics.
     pub task_panic: CancellationToken,
     /// In milliseconds, for each node whose clock has ever been wrong.
@@ -83,6 +85,7 @@ impl World {
             old_programs: RefCell::new(old_programs.collect()),
             has_had_faults: Cell::default(),
             has_unreliable_clients: Cell::default(),
+            stall_rate: Cell::default(),
             task_panic: CancellationToken::new(),
             clock_offsets: RefCell::default(),
             parameters,

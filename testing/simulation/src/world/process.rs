@@ -2,8 +2,10 @@
 
 use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use barrow_runtime::Host;
 use barrow_types::NodeId;
@@ -85,6 +87,29 @@ impl Process {
     /// Returns the size of the running task's future. It tells requests and workers apart.
     pub fn get_task_type(&self) -> usize {
         self.state.lock().task_type
+    }
+
+    /// Runs `task`, but stops scheduling it for `duration` after it has woken `wakeup_count` times.
+    pub async fn stall_task<F: Future>(
+        self,
+        task: F,
+        mut wakeup_count: usize,
+        duration: Duration,
+    ) -> F::Output {
+        let mut task = pin!(task);
+        let first_polls = poll_fn(|context| match task.as_mut().poll(context) {
+            Poll::Pending if wakeup_count == 0 => Poll::Ready(None),
+            poll => {
+                wakeup_count = wakeup_count.saturating_sub(1);
+                poll.map(Some)
+            }
+        });
+        if let Some(output) = first_polls.await {
+            return output;
+        }
+        tokio::time::sleep(duration).await;
+        self.state.lock().resume_time = Some(Instant::now());
+        task.await
     }
 
     /// Starts `task` in this process. The result is `None` if the process dies first.

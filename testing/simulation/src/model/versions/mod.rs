@@ -194,7 +194,7 @@ impl KeyCheck<'_> {
 
     fn check_observation(
         &self,
-        Observation { interval, versions, .. }: &Observation,
+        Observation { interval, coverage, versions }: &Observation,
     ) -> Result<()> {
         let writes: Vec<_> = versions.iter().filter_map(|seen| self.find_write(seen)).collect();
         for (index, newer) in writes.iter().enumerate() {
@@ -203,6 +203,11 @@ impl KeyCheck<'_> {
             };
             ensure!(!writes[index + 1..].iter().any(is_misordered), "{newer:?} is out of order");
         }
+        let is_null_absent = *coverage == Coverage::Version(VersionId::Null) && versions.is_empty();
+        ensure!(
+            !is_null_absent || self.may_lack_null_version(*interval),
+            "a null version existed throughout"
+        );
         let past = Interval { start: 0, end: interval.end };
         for marker in versions.iter().filter(|seen| self.find_write(seen).is_none()) {
             let may_be_source =

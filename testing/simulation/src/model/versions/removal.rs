@@ -11,22 +11,41 @@ use crate::model::timeline::Interval;
 impl KeyCheck<'_> {
     /// Returns whether anything was allowed to remove the version of `write` by `end`.
     pub(super) fn may_be_removed(&self, write: &VersionWrite, end: Tick) -> bool {
+        let start = Attributes::new(self, write)
+            .find_unlock_time(false)
+            .max(self.find_last_presence(write));
+        let may_replace = |other: &VersionWrite| {
+            other.interval != write.interval
+                && (other.may_remove_objects || write.content.is_none())
+                && self.may_have_id(other, VersionId::Null)
+                && other.interval.intersect(Interval { start, end }).is_some()
+        };
+        self.may_have_id(write, VersionId::Null) && self.log.writes.iter().any(may_replace)
+            || self.may_be_deleted(write, end)
+    }
+
+    /// Like [`Self::may_be_removed`], but only by a deletion of its id or by a rule.
+    fn may_be_deleted(&self, write: &VersionWrite, end: Tick) -> bool {
         let (attributes, last_seen) =
             (Attributes::new(self, write), self.find_last_presence(write));
-        let may_remove = |request: Interval, bypasses_governance| {
-            let start = attributes.find_unlock_time(bypasses_governance).max(last_seen);
-            request.intersect(Interval { start, end }).is_some()
-        };
         let mut deletions = self.log.deletions.iter().filter(|it| self.may_have_id(write, it.id));
-        let mut others = self.log.writes.iter().filter(|it| {
-            it.interval != write.interval && (it.may_remove_objects || write.content.is_none())
+        deletions.any(|deletion| {
+            let start = attributes.find_unlock_time(deletion.bypasses_governance).max(last_seen);
+            deletion.interval.intersect(Interval { start, end }).is_some()
+        }) || self.may_expire(write, Interval { start: attributes.find_unlock_time(false), end })
+    }
+
+    /// A write replaces a `null` version atomically, so only a deletion or a rule can leave none.
+    pub(super) fn may_lack_null_version(&self, read: Interval) -> bool {
+        let writes = self.log.writes.iter().filter(|it| self.may_have_id(it, VersionId::Null));
+        let earlier: Vec<_> =
+            writes.clone().filter(|it| it.id.is_some() && it.interval.precedes(read)).collect();
+        let mut candidates = writes.filter(|write| {
+            !read.precedes(write.interval)
+                && !earlier.iter().any(|it| write.interval.precedes(it.interval))
         });
-        deletions.any(|it| may_remove(it.interval, it.bypasses_governance))
-            || self.may_have_id(write, VersionId::Null)
-                && others.any(|it| {
-                    self.may_have_id(it, VersionId::Null) && may_remove(it.interval, false)
-                })
-            || self.may_expire(write, Interval { start: attributes.find_unlock_time(false), end })
+        earlier.is_empty()
+            || candidates.any(|it| it.content.is_none() || self.may_be_deleted(it, read.end))
     }
 
     /// Returns whether a delete marker may have followed the object of `write` by `end`.
