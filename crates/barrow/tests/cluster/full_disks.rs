@@ -17,7 +17,7 @@ fn get_error_status<T>(result: barrow_client::Result<T>) -> Option<u16> {
     result.err()?.get_status().map(u16::from)
 }
 
-async fn limit_capacity(cluster: &Cluster, disk_count: usize, capacity: u64) -> Result<()> {
+pub async fn limit_capacity(cluster: &Cluster, disk_count: usize, capacity: u64) -> Result<()> {
     for disk in &cluster.list_disks()[..disk_count] {
         cluster.set_fault(&disk.id, &format!("--capacity {capacity}")).await?;
     }

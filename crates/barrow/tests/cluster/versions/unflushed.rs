@@ -2,45 +2,27 @@
 
 use anyhow::Result;
 use barrow_client::Content;
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::wait_until;
 
 use super::{KEY, put_versions, start_versioned_cluster, verify_versions};
+use crate::full_disks::limit_capacity;
 use crate::garbage::wait_for_file_count;
 use crate::repair::wait_for_status;
-use crate::{BUCKET, KIB, MIB};
+use crate::{BUCKET, KIB};
 
 /// The versions of these inline objects use up the growth that a full disk still permits.
-const FILLER_COUNT: u64 = 90;
-
-/// Leaves the first 4 disks only the last quarter of their reserves.
-async fn exhaust_reserves(cluster: &Cluster) -> Result<()> {
-    const CAPACITY: u64 = 32 * MIB;
-    for (index, disk) in cluster.list_disks()[..4].iter().enumerate() {
-        let set_capacity = async |capacity: u64| {
-            cluster.set_fault(&disk.id, &format!("--capacity {capacity}")).await?;
-            wait_for_status(cluster, "the capacity applies", |status| {
-                status["nodes"][index]["disks"][0]["total_bytes"] == capacity
-            })
-            .await
-        };
-        set_capacity(CAPACITY).await?;
-        let status = cluster.get_status().await?;
-        let available_bytes = status["nodes"][index]["disks"][0]["available_bytes"].as_u64();
-        set_capacity(CAPACITY - available_bytes.unwrap() + 128 * KIB).await?;
-    }
-    Ok(())
-}
+const FILLER_COUNT: u64 = 70;
 
 #[tokio::test]
 async fn version_whose_flush_fails_is_counted_listed_repaired_and_expired() -> Result<()> {
     let (cluster, client) = start_versioned_cluster().await?;
     let ids = put_versions(&client, 1).await?;
     for index in 0..FILLER_COUNT {
-        let size = if index < 34 { 12_000 } else { 500 };
+        let size = if index < 22 { 12_000 } else { 500 };
         client.put_object(BUCKET, &format!("filler{index}"), Content::new(index, size)).await?;
     }
     cluster.wait_until_healthy().await?;
-    exhaust_reserves(&cluster).await?;
+    limit_capacity(&cluster, 4, KIB).await?;
     for index in 0..FILLER_COUNT {
         client.add_delete_marker(BUCKET, &format!("filler{index}")).await?;
     }
