@@ -47,3 +47,10 @@ Block checksums now follow the parity, so the comparison covers the parity's inp
 
 CRCs are linear only over GF(2), so the code does not relate them. A plain XOR of words would miss two
 flips of the same bit of a word, which is what a bad data line causes. Each step therefore multiplies and rotates.
+
+## Discarding
+
+A wrong shard is truncated, because readers would accept its blocks. At first any pass with a matching MD5 allowed that.
+With one wrong block in a parity shard and 4 corrupt blocks in another stripe, that pass had used the wrong shard's
+correct block, and the truncation lost a readable object. The other shards must now give the MD5 by themselves. If they
+cannot, the rebuild reads the wrong shard as a last resort and discards it afterwards.

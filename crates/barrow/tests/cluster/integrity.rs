@@ -116,6 +116,20 @@ async fn verify_finds_wrong_data_and_parity_shards_and_has_them_repaired() -> Re
 }
 
 #[tokio::test]
+async fn wrong_shard_is_kept_until_no_stripe_depends_on_its_correct_blocks() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    fixture.falsify_block(8, 0)?;
+    // Stripe 20 keeps 8 intact blocks, including that of the wrong shard.
+    for (path, original) in &fixture.shards[..4] {
+        let mut bytes = original.clone();
+        bytes[20 * STORED_BLOCK_SIZE] ^= 1;
+        fs::write(path, bytes)?;
+    }
+    fixture.verify_object().await?;
+    fixture.wait_until_restored().await
+}
+
+#[tokio::test]
 async fn get_reads_around_a_wrong_shard_and_has_it_repaired() -> Result<()> {
     let fixture = Fixture::new().await?;
     fixture.falsify_block(1, 20)?;

@@ -10,7 +10,7 @@ use barrow_disk::IoClass;
 use barrow_erasure::{STORED_BLOCK_SIZE, ShardSegment};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiscardWrongShard, ExpectedBlock};
-use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef, mark_rare_branch};
 use futures::future::join_all;
 use sha2::{Digest, Sha256};
 
@@ -31,11 +31,14 @@ struct Comparison {
     suspects: MemberSet,
     /// The members that returned blocks.
     respondents: MemberSet,
+    /// The members that did not return every block.
+    incomplete: MemberSet,
 }
 
 impl SetClient {
     /// Checks all shards of `part` against its MD5. Returns the members whose shards are wrong,
-    /// after telling them to discard and repair those, or `None` if no shards give that MD5.
+    /// or `None` if no shards give that MD5. Those members discard and repair their shards, unless
+    /// the part cannot be decoded without their correct blocks.
     pub async fn discard_wrong_shards(
         &self,
         upload: UploadRef,
@@ -46,9 +49,16 @@ impl SetClient {
             self.report_undecodable_part(upload, part);
             return Ok(None);
         };
+        let wrong: MemberSet = comparison.differences.keys().copied().collect();
+        if !wrong.is_empty() && (!comparison.incomplete - wrong).len() < READ_QUORUM {
+            let remainder = self.compare_shards(upload, part, wrong, class).await;
+            if !remainder.is_ok_and(|comparison| comparison.has_matching_md5) {
+                return Ok(Some(wrong));
+            }
+        }
         let discards = comparison.differences.iter().map(|(&member, expected)| {
             let expected = expected.clone();
-
+            mark_rare_branch!("a wrong shard is discarded");
             metrics::counter!("barrow_wrong_shards_total").increment(1);
             tracing::warn!(
                 disk = self.get_member_name(member),
@@ -61,11 +71,12 @@ impl SetClient {
         });
         // A shard whose disk does not answer is found again by the next read or scrub.
         join_all(discards).await;
-        Ok(Some(comparison.differences.into_keys().collect()))
+        Ok(Some(wrong))
     }
 
     /// Logs and counts that no shards of `part` give its digest, and returns the error for that.
     pub(crate) fn report_undecodable_part(&self, upload: UploadRef, part: &PartInfo) -> StoreError {
+        mark_rare_branch!("no shards of a part give its digest");
         metrics::counter!("barrow_undecodable_parts_total").increment(1);
         tracing::error!(
             set = self.id.0,
@@ -117,6 +128,7 @@ impl SetClient {
             let stored = self.fetch_all_shards(&window, &mut reachable, class).await;
             let present = list_present(&stored);
             comparison.respondents = comparison.respondents | present;
+            comparison.incomplete = comparison.incomplete | !present;
 
             let mut decoded = select_shards(&stored, !excluded);
             if (present - excluded).len() >= READ_QUORUM {

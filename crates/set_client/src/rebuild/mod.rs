@@ -52,13 +52,24 @@ impl SetClient {
         targets: MemberSet,
         class: IoClass,
     ) -> Result<MemberSet, StoreError> {
+        let write_shards = |sources, preferred| {
+            self.write_shards(upload, part, sources, preferred, targets, class)
+        };
+        let discard_wrong_shards = || Box::pin(self.discard_wrong_shards(upload, part, class));
         // A target with a corrupt block still has intact ones, which may be indispensable.
-        let mut committed =
-            self.write_shards(upload, part, sources | targets, targets, class).await?;
+        let mut committed = write_shards(sources | targets, sources - targets).await?;
         if committed.is_none()
-            && let Some(wrong) = Box::pin(self.discard_wrong_shards(upload, part, class)).await?
+            && let Some(wrong) = discard_wrong_shards().await?
         {
-            committed = self.write_shards(upload, part, !wrong, targets, class).await?;
+            committed = match write_shards(!wrong, !wrong - targets).await {
+                // So may those of a wrong shard. It is then kept until the new shards replace them.
+                Err(StoreError::NoQuorum { .. }) => {
+                    let committed = write_shards(MemberSet::ALL, !wrong).await?;
+                    _ = discard_wrong_shards().await;
+                    committed
+                }
+                result => result?,
+            };
         }
         committed.ok_or_else(|| diagnosis::create_undecodable_error(part))
     }
@@ -69,6 +80,7 @@ impl SetClient {
         upload: UploadRef,
         part: &PartInfo,
         sources: MemberSet,
+        preferred_sources: MemberSet,
         targets: MemberSet,
         class: IoClass,
     ) -> Result<Option<MemberSet>, StoreError> {
@@ -86,7 +98,7 @@ impl SetClient {
             let request = FetchRequest {
                 window,
                 sources,
-                holders: sources - targets,
+                holders: preferred_sources,
                 class,
                 retry_timeout: RETRY_TIMEOUT,
             };
