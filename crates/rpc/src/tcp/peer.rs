@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::unconstrained;
@@ -42,6 +42,8 @@ pub(super) struct Peer {
 struct PeerState {
     /// The peer's process at the latest handshake in either direction.
     instance_id: Option<u64>,
+    /// The newest cluster version of that process.
+    newest_version: Option<u16>,
     control: Option<ControlConnection>,
     /// Control connections with an outdated secret, which take no further calls.
     draining_queues: Vec<CallQueue>,
@@ -80,6 +82,12 @@ struct Outage {
 }
 
 impl PeerState {
+    fn close_connections(&mut self) {
+        self.idle_connections.clear();
+        self.control.take_if(|control| control.authentication.is_some());
+        self.draining_queues.clear();
+    }
+
     fn check_outage(&mut self) -> Result<(), RpcError> {
         let Some(outage) = &mut self.outage else { return Ok(()) };
         outage.has_refused_caller = true;
@@ -98,7 +106,7 @@ impl Peer {
 
     pub(super) fn start_call(self: &Arc<Self>, request: Bytes) -> Result<PendingReply, RpcError> {
         let used_at = Instant::now();
-        let mut state = self.state.lock();
+        let mut state = self.lock_usable_state();
         if let Some(control) = state.control.as_mut().filter(|control| !control.queue.is_closed()) {
             control.used_at = used_at;
             return control.queue.start_call(request);
@@ -121,7 +129,7 @@ impl Peer {
     }
 
     /// Records a successful handshake with the peer's process `instance_id`.
-    pub(super) fn record_handshake(&self, instance_id: u64) {
+    pub(super) fn record_handshake(&self, instance_id: u64, newest_version: u16) {
         let mut state = self.state.lock();
         state.outage = None;
         if state.logged_failure.take().is_some() {
@@ -129,10 +137,18 @@ impl Peer {
         }
         // A machine that lost power closed nothing, so its old connections still appear open.
         if state.instance_id.replace(instance_id) != Some(instance_id) {
-            state.idle_connections.clear();
-            state.control.take_if(|control| control.authentication.is_some());
-            state.draining_queues.clear();
+            state.close_connections();
         }
+        state.newest_version = Some(newest_version);
+    }
+
+    /// Closes the connections first if the cluster now requires a version that the peer lacks.
+    fn lock_usable_state(&self) -> MutexGuard<'_, PeerState> {
+        let (mut state, versions) = (self.state.lock(), &self.authenticator.options.versions);
+        if state.newest_version.take_if(|version| !versions.accepts_peer(*version)).is_some() {
+            state.close_connections();
+        }
+        state
     }
 
     pub(super) fn close_idle_connections(&self, now: Instant) {
@@ -199,7 +215,7 @@ impl Peer {
     /// Takes the newest usable connection, so that surplus connections expire.
     fn take_idle_connection(&self) -> Option<Connection> {
         let (credentials, now) = (&self.authenticator.credentials, Instant::now());
-        let mut state = self.state.lock();
+        let mut state = self.lock_usable_state();
         std::iter::from_fn(|| state.idle_connections.pop())
             .filter(|idle| !credentials.is_outdated(&idle.connection.authentication, now))
             .find_map(|mut idle| idle.is_open().then_some(idle.connection))
@@ -219,7 +235,7 @@ impl Peer {
     ) -> Result<Connection, RpcError> {
         let result = self.authenticator.open_connection(&self.endpoint, kind).await;
         let (connection, hello) = result.map_err(|error| self.record_failure(&error))?;
-        self.record_handshake(hello.instance_id);
+        self.record_handshake(hello.instance_id, hello.newest_version);
         Ok(connection)
     }
 

@@ -54,7 +54,7 @@ pub(super) async fn accept_connections(
             drop(permit);
             // A node connects before it is in the map, in order to join the cluster.
             if let Ok(peer) = transport.directory.find_peer(hello.node) {
-                peer.record_handshake(hello.instance_id);
+                peer.record_handshake(hello.instance_id, hello.newest_version);
             }
             let closing = connection.authentication.secret.revocation.child_token();
             let service = Arc::new(VersionGuard {

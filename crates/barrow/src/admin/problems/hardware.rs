@@ -67,7 +67,8 @@ fn find_node_problem(
         };
         let next_step = if is_running {
             "It runs, but its peers cannot call it. Check its address in their files, its \
-             firewall, its cluster secret and its certificate, and reload them."
+             firewall, its cluster secret and its certificate, and reload them. If it has missed \
+             an upgrade, install that."
         } else {
             "Check the node's power and network, and `systemctl status barrow` on it. Its disks \
              catch up by themselves."

@@ -49,6 +49,21 @@ async fn peers_connect_only_if_their_version_ranges_overlap() {
 }
 
 #[tokio::test]
+async fn an_older_peer_is_no_longer_called_when_the_required_version_rises() {
+    let server = TestServer::start(TcpOptions {
+        versions: NodeVersions::with_newest(2),
+        ..create_options()
+    });
+    let versions = NodeVersions::with_newest(3);
+    let client =
+        TcpTransport::new(TcpOptions { versions: versions.clone(), ..server.get_options(CLIENT) });
+    client.call(SERVER, "request".into()).await.unwrap();
+    versions.merge_version(ClusterVersion { required: 3, write: 2 }).unwrap();
+    let error = client.call(SERVER, "request".into()).await.unwrap_err();
+    assert!(error.to_string().contains("this node accepts 3..=3"), "{error}");
+}
+
+#[tokio::test]
 async fn an_older_peer_loses_its_connection_when_the_required_version_rises() {
     let versions = NodeVersions::with_newest(3);
     let server = TestServer::start(TcpOptions { versions: versions.clone(), ..create_options() });

@@ -139,7 +139,7 @@ async fn a_handshake_with_a_new_process_discards_the_old_connections() {
     open_stream(&server, &client).await;
     wait_for_pool_size(&client, 2).await;
 
-    client.get_peer(SERVER).record_handshake(0);
+    client.get_peer(SERVER).record_handshake(0, client.get_versions().get_newest_version());
     assert_eq!(client.get_peer(SERVER).count_connections(), 0);
     assert_eq!(stalled.await, Err(RpcError::Disconnected));
 }
