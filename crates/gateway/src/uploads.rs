@@ -8,8 +8,8 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
 use barrow_set_client::{Body, PartRequest};
 use barrow_types::{
-    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, Timestamp,
-    UploadId, mark_rare_branch,
+    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, TimeBounds,
+    Timestamp, UploadId, mark_rare_branch,
 };
 use tokio::time::{Instant, sleep};
 
@@ -84,23 +84,21 @@ impl Gateway {
     ) -> Result<UploadId, StoreError> {
         let read_settings = || async {
             let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
-            let created = self.locate_home(key).set.read_clock().await?;
+            let TimeBounds { wall_time: created, latest, .. } =
+                self.locate_home(key).set.read_time_bounds().await?;
             let (attributes, creator) = (attributes.clone(), Some(creator.into()));
-            Ok(MultipartSettings { bucket_generation, attributes, checksum, creator, created })
+            let settings =
+                MultipartSettings { bucket_generation, attributes, checksum, creator, created };
+            Ok((settings, latest))
         };
-        let settings =
+        let (settings, initiated) =
             self.retry_during_outage("reading the bucket", deadline, read_settings).await?;
         let nonce = UploadId::build_nonce(settings.created, self.environment.generate_u64());
         let add_upload = |record: &mut KeyRecord| {
             if let Some(upload) = record.find_upload_by_nonce(nonce) {
                 return Ok(upload.id);
             }
-            record.create_upload(
-                key,
-                nonce,
-                settings.created,
-                UploadKind::Multipart(settings.clone()),
-            )
+            record.create_upload(key, nonce, initiated, UploadKind::Multipart(settings.clone()))
         };
         let create = || async {
             let space = SpaceRequirement { bytes: 0, waits_for_space: Instant::now() < deadline };

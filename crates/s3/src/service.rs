@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use barrow_admission::Requester;
 use barrow_config::AccessKey;
-use http::header::{CONNECTION, SERVER};
+use http::header::{CONNECTION, DATE, SERVER};
 use http::request::Parts;
 use http::{Method, StatusCode};
 use hyper::body::Incoming;
@@ -25,6 +25,7 @@ use crate::operations::run_operation;
 use crate::payload::Payload;
 use crate::protocol::query::Query;
 use crate::protocol::target::parse_target;
+use crate::protocol::time::format_http_date;
 use crate::request::Request;
 use crate::request_count::count_request;
 use crate::request_id::RequestId;
@@ -74,6 +75,11 @@ impl Service {
         response.headers_mut().extend(cors_headers);
         response.set_header("x-amz-request-id", id);
         response.set_header(SERVER, "Barrow");
+        // Some SDKs correct their signing time by this header, and would then fail on other nodes.
+        let peer_clocks = &self.gateway.cluster.peer_clocks;
+        if peer_clocks.is_local_clock_wrong() {
+            response.set_header(DATE, format_http_date(peer_clocks.compare_clocks().median));
+        }
         if self.should_close_connection(&exchange.connection) {
             response.set_header(CONNECTION, "close");
         }
@@ -135,7 +141,7 @@ impl Service {
             cluster.peer_clocks.survey_set(&cluster.get_local_set()).await;
         }
         let authentication =
-            authenticate_by_clocks(&cluster.peer_clocks, &mut head, |head, now| {
+            authenticate_by_clocks(&cluster.peer_clocks, &mut head, &query, |head, now| {
                 authenticate_request(head, &query, &target, &self.access_keys.borrow(), now)
             });
         if !is_admin_call && let Ok(operation) = identify_operation(&head, &query, &target) {

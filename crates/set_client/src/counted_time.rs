@@ -40,7 +40,10 @@ impl SetClient {
     /// Returns the time of the wall clocks, widened to the counted time if they contradict it.
     pub async fn read_time_bounds(&self) -> Result<TimeBounds, StoreError> {
         let wall_time = self.read_clock().await?;
-        let is_close = |record: &ClockRecord| record.time.get_distance(wall_time) <= TOLERANCE;
+        // The time of generation 0 is the epoch, to which a wall clock can be reset.
+        let is_close = |record: &ClockRecord| {
+            record.generation > 0 && record.time.get_distance(wall_time) <= TOLERANCE
+        };
         if is_close(&self.get_counted_time()) {
             return Ok(wall_time.into());
         }

@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use barrow_client::{Client, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::{BUCKET, configure_cluster, start_cluster_with};
 
@@ -48,6 +50,10 @@ async fn wait_for_status_text(cluster: &Cluster, text: &str) -> Result<()> {
     .await
 }
 
+fn assert_current_time(time: jiff::Timestamp) {
+    assert!(time.duration_until(jiff::Timestamp::now()).as_mins().abs() < 15, "{time}");
+}
+
 #[tokio::test]
 async fn node_with_a_wrong_clock_serves_valid_requests_and_leaves_the_rotation() -> Result<()> {
     let (cluster, _) = start_cluster_with_clocks().await?;
@@ -59,11 +65,33 @@ async fn node_with_a_wrong_clock_serves_valid_requests_and_leaves_the_rotation()
         wait_for_status_text(&cluster, &format!("{direction} those of its peers")).await?;
         wait_for_status_text(&cluster, "node1: clock differs").await?;
         client.put_object(BUCKET, "master", offset).await?;
-        assert_eq!(client.get_object(BUCKET, "master").await?, offset);
+        let response = client.send(&Request::for_object(Method::GET, BUCKET, "master")).await?;
+        assert_eq!(response.body, offset);
+        assert_current_time(
+            jiff::fmt::rfc2822::parse(response.get_header("date").unwrap())?.timestamp(),
+        );
         assert!(!is_in_rotation().await?);
         set_clock_offset(&cluster, 1, "+0")?;
         wait_until("the node returns to the rotation", is_in_rotation).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_without_peers_does_not_call_a_presigned_url_expired() -> Result<()> {
+    let (cluster, _) = start_cluster_with_clocks().await?;
+    cluster.kill_nodes(0..NODE_COUNT).await?;
+    set_clock_offset(&cluster, 0, "+2h")?;
+    cluster.start_nodes(0..1).await?;
+    let port = cluster.nodes[0].get_endpoint().get_address().1;
+    let address = format!("127.0.0.1:{port}");
+    let (uri, lifetime) =
+        (format!("http://{address}/{BUCKET}/master").parse()?, Duration::from_hours(1));
+    let uri = cluster.credentials.presign_uri(&Method::GET, &uri, SystemTime::now(), lifetime)?;
+    let (mut socket, mut response) = (TcpStream::connect(&address).await?, String::new());
+    socket.write_all(format!("GET {uri} HTTP/1.0\r\nhost: {address}\r\n\r\n").as_bytes()).await?;
+    socket.read_to_string(&mut response).await?;
+    assert!(response.contains(" 503 ") && response.contains("its clock"), "{response}");
     Ok(())
 }
 
@@ -85,6 +113,14 @@ async fn jump_of_most_clocks_ends_no_retention_even_across_a_restart() -> Result
         cluster.wait_until_healthy().await?;
         wait_for_status_text(&cluster, &format!("{direction} those of its peers")).await?;
         versions.push(client.put_version(BUCKET, "master", offset).await?);
+        if offset == "-1y" {
+            // A lifecycle rule counts an upload's age from this date.
+            client.create_upload(BUCKET, "open").await?;
+            let listing = Request::new(Method::GET, format!("/{BUCKET}")).with_query("uploads", "");
+            let text = client.send(&listing).await?.get_text();
+            let mut fields = text.split(['<', '>']).skip_while(|&field| field != "Initiated");
+            assert_current_time(fields.nth(1).unwrap().parse()?);
+        }
         for version in &versions {
             let error = client.delete_version(BUCKET, "master", version).await.unwrap_err();
             assert!(error.to_string().contains("lock protects"), "{error}");

@@ -192,7 +192,9 @@ impl MaintainedReplica {
             Scope::Uploads => {
                 let record = self.read_local_record(row.register).await?;
                 candidates.extend(record.get_uploads().iter().filter_map(|upload| {
-                    let item = Expirable::IncompleteUpload(upload.get_settings()?.created);
+                    // `initiated` is later if the wall clocks were behind the counted time.
+                    let start = upload.get_settings()?.created.max(upload.initiated);
+                    let item = Expirable::IncompleteUpload(start);
                     Some((item, Expiry::Upload(row.register, upload.id)))
                 }));
             }

@@ -8,15 +8,21 @@ use http::request::Parts;
 
 use super::{Authentication, find_signing_time};
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::protocol::query::Query;
 
 /// Runs `authenticate` with the median of the nodes' clocks, so that this node's own may be wrong.
 /// If most of them are wrong instead, it is 503, not 403, unless this node's clock accepts the client.
 pub(crate) fn authenticate_by_clocks(
     peer_clocks: &PeerClocks,
     head: &mut Parts,
+    query: &Query,
     authenticate: impl Fn(&mut Parts, SystemTime) -> Result<Authentication>,
 ) -> Result<Authentication> {
     let clocks = peer_clocks.compare_clocks();
+    let is_presigned = query.contains("X-Amz-Algorithm") || query.contains("AWSAccessKeyId");
+    if is_presigned && clocks.outliers.is_none() {
+        return Err(create_disagreement_error());
+    }
     let is_valid_at =
         |time: Timestamp| authenticate(&mut head.clone(), time.to_system_time()).is_ok();
     let signing_time = find_signing_time(&head.headers).map(Timestamp::from_system_time);

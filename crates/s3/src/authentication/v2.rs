@@ -32,6 +32,11 @@ pub(super) fn verify_presigned_url(
     if target.key.is_empty() {
         return Err(create_algorithm_error());
     }
+    // The time of that unverified signature would count as the client's.
+    if super::find_signing_time(&head.headers).is_some() {
+        let message = "A request cannot have both Authorization and AWSAccessKeyId.";
+        return Err(ErrorCode::InvalidArgument.with_message(message));
+    }
     let get_field = |name| query.get_value(name).unwrap_or_default();
     let access_key = find_access_key(access_keys, get_field("AWSAccessKeyId"))?;
     let now_seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -98,6 +103,17 @@ fn canonicalize_resource(target: &ObjectKey, query: &Query) -> Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_url_cannot_borrow_a_signing_time_from_headers() {
+        let request = http::Request::builder()
+            .header("authorization", "AWS4-HMAC-SHA256 unverified")
+            .header("x-amz-date", "20300101T000000Z");
+        let (head, ()) = request.body(()).unwrap().into_parts();
+        let (query, target) = (Query::parse("AWSAccessKeyId=a").unwrap(), ObjectKey::new("b", "k"));
+        let result = verify_presigned_url(&head, &query, &target, &[], SystemTime::now());
+        assert!(result.is_err_and(|error| error.code == ErrorCode::InvalidArgument));
+    }
 
     #[test]
     fn a_parameter_cannot_contain_another_signed_parameter() {
