@@ -23,7 +23,8 @@ pub use disk::Disk;
 pub use disk::activity::{ActivityRecord, UploadActivity};
 pub use disk::opening::VolumeContents;
 pub use disk::uploads::{
-    DamageRecord, Deletion, FailedRead, ObjectFingerprints, ShardWriter, StagedShard,
+    DamageRecord, Deletion, FailedRead, FailedReadRecord, ObjectFingerprints, ShardWriter,
+    StagedShard,
 };
 pub use disk::write_meter::MeteredShard;
 pub use error::{DiskError, DiskResult};

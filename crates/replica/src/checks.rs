@@ -10,7 +10,7 @@ use barrow_protocol::messages::{
     DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock, ReadFingerprints,
     ReadFormatState, ReportCorruptShard, VerifyManifest, VerifyRegister, VerifyShard,
 };
-use barrow_types::{PartInfo, Timestamp, UploadRef};
+use barrow_types::{PartInfo, Timestamp, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use tokio::time::sleep;
 
@@ -45,6 +45,10 @@ const CHECK_RETRY_DELAY: Duration = Duration::from_secs(1);
 impl Replica {
     /// Checks each file whose read has failed. It runs while the disk is open.
     pub(crate) async fn run_read_checks(self: Arc<Self>) {
+        futures::join!(self.store_failed_reads(), self.check_failed_reads());
+    }
+
+    async fn check_failed_reads(&self) {
         let worker = self.workers.register_worker("read-checks");
         loop {
             let mut result = Ok(());
@@ -57,9 +61,21 @@ impl Replica {
         }
     }
 
+    /// Lets the next opening continue the checks. Its failure, as on a full disk, delays none of them.
+    async fn store_failed_reads(&self) {
+        loop {
+            if self.disk.update_failed_read_record().await.is_err() {
+                sleep(CHECK_RETRY_DELAY).await;
+            }
+        }
+    }
+
     async fn check_failed_read(&self, read: &FailedRead) -> DiskResult<()> {
         match &read.shard {
-            Some(part) => _ = self.scrub_shard(read.upload, part, IoClass::Repair).await?,
+            Some(part) => {
+                mark_rare_branch!("a shard is checked after a failed read");
+                self.scrub_shard(read.upload, part, IoClass::Repair).await?;
+            }
             None => self.report_damage(read.upload),
         }
         self.disk.remove_failed_read(read);

@@ -25,7 +25,7 @@ use crate::disk::temporary::TemporaryFiles;
 use crate::disk::uploads::{DamageRecord, Uploads};
 use crate::disk::write_meter::WriteMeter;
 use crate::files::ignore_error;
-use crate::format::DATABASE_PATH;
+use crate::format::{DATABASE_PATH, FAILED_READS_FILE};
 use crate::format::{
     LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
     UPLOADS_DIRECTORY, encode_sealed,
@@ -93,9 +93,10 @@ impl Disk {
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
             probe_reads(file_system)?;
             prepare_volume(file_system, &token, is_labelled.then_some(&current_label))?;
-            Ok((token, DamageRecord::load(file_system)?, file_system.get_space()?))
+            let failed_reads = read_optional_record(file_system, FAILED_READS_FILE)?;
+            Ok((token, DamageRecord::load(file_system)?, failed_reads, file_system.get_space()?))
         });
-        let (token, initial_damage, space) = preparation.await?;
+        let (token, initial_damage, failed_reads, space) = preparation.await?;
         let space = Arc::new(SpaceAccount::new(space));
         Ok(Self(Arc::new(OpenDisk {
             registers: Registers::open(io.clone(), environment.clone(), space.clone()).await?,
@@ -105,7 +106,7 @@ impl Disk {
             label,
             probes: Probes::default(),
             space,
-            uploads: Uploads::new(),
+            uploads: Uploads::new(failed_reads.unwrap_or_default()),
             initial_damage,
             temporary_files: TemporaryFiles::new(opening_id),
             token,

@@ -18,6 +18,7 @@ pub const ACTIVITY_FILE: &str = "activity";
 /// An empty file. It exists while [`DAMAGE_FILE`] covers every state loss before the last start.
 pub const CHECKED_FILE: &str = "checked";
 pub const DAMAGE_FILE: &str = "damage";
+pub const FAILED_READS_FILE: &str = "failed-reads";
 pub const RETIRED_DIRECTORY: &str = "retired";
 pub const SCRUB_FILE: &str = "scrub";
 pub const TEMPORARY_DIRECTORY: &str = "tmp";
@@ -38,6 +39,7 @@ pub fn is_root_name(name: &str) -> bool {
         ACTIVITY_FILE,
         CHECKED_FILE,
         DAMAGE_FILE,
+        FAILED_READS_FILE,
         RETIRED_DIRECTORY,
         SCRUB_FILE,
         TEMPORARY_DIRECTORY,

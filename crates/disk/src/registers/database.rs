@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use barrow_consensus::{AcceptorState, StartVector};
 use barrow_types::encoding::Versioned;
-use barrow_types::{Limit, RegisterId};
+use barrow_types::{Limit, RegisterId, mark_rare_branch};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table};
@@ -93,6 +93,7 @@ impl Database {
         check_register_formats(file_system)?;
         let database = match Self::open_files(file_system, is_frozen) {
             Err(error @ DiskError::Corrupt(_)) => {
+                mark_rare_branch!("a corrupt register database is replaced");
                 metrics::counter!("barrow_register_database_corruptions_total").increment(1);
                 tracing::error!(%error, "renaming the database to {CORRUPT_DATABASE_PATH}");
                 file_system.rename_file(DATABASE_PATH, CORRUPT_DATABASE_PATH)?;
@@ -122,6 +123,7 @@ impl Database {
         let database = Self::recover_state(file, frames, &starts)?;
         database.log_offset.store(log.len() as u64, Ordering::Release);
         if database.file.is_frozen() {
+            mark_rare_branch!("a register database is frozen");
             tracing::warn!("the register database has no room to grow, and is frozen");
             database.zero_log(frames_end)?;
         } else {

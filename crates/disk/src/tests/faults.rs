@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use barrow_consensus::{Ballot, Proposal, Request, StartVector, Vote};
 use barrow_types::RegisterId;
+use barrow_types::version::{ClusterVersion, NEWEST_VERSION};
 use futures::FutureExt;
 
 use super::fixture::*;
@@ -183,4 +184,23 @@ async fn read_that_fails_after_its_caller_has_left_is_recorded() {
     assert!((&mut checked).now_or_never().is_none());
     fixture.disk.remove_failed_read(&read);
     checked.await;
+}
+
+#[tokio::test]
+async fn shard_whose_audit_failed_awaits_its_check_across_openings() {
+    let mut fixture = Fixture::new().await;
+    let version = ClusterVersion { required: NEWEST_VERSION, write: NEWEST_VERSION };
+    let part = fixture.commit_part(1, 0, 800).await.unwrap();
+    let path = fixture.root.path().join(UploadFile::Shard(part.clone()).get_path(UPLOAD));
+    fs::remove_file(&path).and_then(|()| symlink(&path, &path)).unwrap();
+    assert_eq!(fixture.disk.audit_shards(UPLOAD, vec![part.clone()]).await, Ok(vec![part.clone()]));
+
+    let read = FailedRead { upload: UPLOAD, shard: Some(part) };
+    for expected in [Some([read.clone()].into()), None] {
+        fixture.disk.update_label(version, Default::default()).await.unwrap();
+        fixture.disk.update_failed_read_record().await.unwrap();
+        fixture.reopen_disk().await;
+        assert_eq!(fixture.disk.wait_for_failed_reads().now_or_never(), expected);
+        fixture.disk.remove_failed_read(&read);
+    }
 }

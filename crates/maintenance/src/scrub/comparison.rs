@@ -11,7 +11,9 @@ use barrow_disk::{DiskResult, IoClass, ObjectFingerprints};
 use barrow_erasure::Fingerprint;
 use barrow_protocol::messages::ReadFingerprints;
 use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ManifestHash, MemberSet, PartInfo, SET_SIZE, UploadRef};
+use barrow_types::{
+    Manifest, ManifestHash, MemberSet, PartInfo, SET_SIZE, UploadRef, mark_rare_branch,
+};
 use futures::StreamExt;
 
 use crate::maintained::MaintainedReplica;
@@ -47,10 +49,11 @@ impl MaintainedReplica {
         let mut conflicts = [None; SET_SIZE];
         for part in &parts {
             let conflict = &mut conflicts[part.version.get_shard_index(self.member)];
-            if *conflict.get_or_insert_with(|| has_conflict(&members, part))
-                && let Err(error) =
-                    self.set.discard_wrong_shards(upload, part, IoClass::Repair).await
-            {
+            if !*conflict.get_or_insert_with(|| has_conflict(&members, part)) {
+                continue;
+            }
+            mark_rare_branch!("scrub finds fingerprints that disagree");
+            if let Err(error) = self.set.discard_wrong_shards(upload, part, IoClass::Repair).await {
                 tracing::warn!(disk = self.get_name(), %error, "scrub cannot compare shards that disagree");
             }
         }

@@ -7,7 +7,9 @@ mod sampler;
 
 use std::collections::BTreeMap;
 
-use barrow_disk::{ActivityRecord, DamageRecord, Label, LabelV2, ScrubProgress, ShardFooter};
+use barrow_disk::{
+    ActivityRecord, DamageRecord, FailedReadRecord, Label, LabelV2, ScrubProgress, ShardFooter,
+};
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
     DiskCall, DiskOutcome, MemberAddress, Message, NodeCall, Response, StreamCall, encode_request,
@@ -112,6 +114,7 @@ fn formats_match_the_golden_file() {
     digests.add_file::<ActivityRecord>();
     digests.add_file::<ClusterMap>();
     digests.add_file::<DamageRecord>();
+    digests.add_file::<FailedReadRecord>();
     digests.add_file::<Label>();
     digests.add_file::<LabelV2>();
     digests.add_file::<Manifest>();

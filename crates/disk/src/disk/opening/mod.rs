@@ -11,12 +11,12 @@ use std::io::ErrorKind;
 use barrow_types::encoding::{DecodeError, Versioned};
 
 use self::label::update_label_at_opening;
-use crate::disk::uploads::DamageRecord;
+use crate::disk::uploads::{DamageRecord, FailedReadRecord};
 use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
 use crate::format::DATABASE_PATH;
 use crate::format::{
-    ACTIVITY_FILE, DAMAGE_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY,
-    TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
+    ACTIVITY_FILE, DAMAGE_FILE, FAILED_READS_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress,
+    TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
 };
 use crate::registers::check_register_formats;
 use crate::{
@@ -65,6 +65,7 @@ fn read_label_and_check_formats(file_system: &dyn FileSystem) -> DiskResult<Opti
     read_optional_record::<ScrubProgress>(file_system, SCRUB_FILE)?;
     read_optional_record::<ActivityRecord>(file_system, ACTIVITY_FILE)?;
     read_optional_record::<DamageRecord>(file_system, DAMAGE_FILE)?;
+    read_optional_record::<FailedReadRecord>(file_system, FAILED_READS_FILE)?;
     check_register_formats(file_system)?;
     Ok(label)
 }

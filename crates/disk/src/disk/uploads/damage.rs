@@ -43,9 +43,17 @@ impl Disk {
     }
 
     pub async fn store_damaged_objects(&self, registers: BTreeSet<RegisterId>) -> DiskResult<()> {
+        self.store_root_file(DAMAGE_FILE, encode_sealed(&DamageRecord(registers))).await
+    }
+
+    pub(super) async fn store_root_file(
+        &self,
+        name: &'static str,
+        contents: Vec<u8>,
+    ) -> DiskResult<()> {
         self.run_job(IoClass::Metadata, move |disk, file_system| {
             disk.check_token(file_system)?;
-            disk.replace_file(file_system, DAMAGE_FILE, &encode_sealed(&DamageRecord(registers)))?;
+            disk.replace_file(file_system, name, &contents)?;
             Ok(file_system.sync_directory("")?)
         })
         .await

@@ -2,17 +2,23 @@
 //!
 //! The job that reads a file records the failure. Its caller may be gone by then: a bad sector takes
 //! seconds to fail, and a reader turns to another disk within milliseconds.
+//!
+//! The shards among them are also stored, because the first inventory pass after a start reads no blocks.
 
 use std::collections::BTreeSet;
 
+use barrow_types::encoding::Versioned;
 use barrow_types::{PartInfo, UploadRef};
+use serde::{Deserialize, Serialize};
 
-use crate::{Disk, DiskError};
+use crate::format::{FAILED_READS_FILE, encode_sealed};
+use crate::{Disk, DiskError, DiskResult};
 
+const FIRST_CLUSTER_VERSION: u16 = 3;
 /// About 10 MB. A disk with that many fails its probes, or scrub finds the others.
 const MAX_FAILED_READS: usize = 65_536;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FailedRead {
     pub upload: UploadRef,
     /// The shard whose blocks must be verified. It is `None` for a manifest or a missing file, which
@@ -20,7 +26,41 @@ pub struct FailedRead {
     pub shard: Option<PartInfo>,
 }
 
+/// Has every shard that awaits its check, and may have some that were checked since.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct FailedReadRecord(pub(super) BTreeSet<FailedRead>);
+
+impl Versioned for FailedReadRecord {
+    const FORMAT_NAME: &str = "failed read record";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+fn select_shard_reads(reads: &BTreeSet<FailedRead>) -> impl Iterator<Item = &FailedRead> {
+    reads.iter().filter(|read| read.shard.is_some())
+}
+
 impl Disk {
+    /// Waits until the stored record lacks a shard or every check has finished, and then replaces it.
+    /// Calls must not overlap.
+    pub async fn update_failed_read_record(&self) -> DiskResult<()> {
+        let uploads = &self.0.uploads;
+        let FailedReadRecord(stored) = uploads.failed_read_record.lock().clone();
+        let is_outdated = |reads: &BTreeSet<_>| {
+            select_shard_reads(reads).any(|read| !stored.contains(read))
+                || (reads.is_empty() && !stored.is_empty())
+        };
+        let mut receiver = uploads.failed_reads.subscribe();
+        let record = {
+            let reads = receiver.wait_for(is_outdated).await.expect("the disk has the sender");
+            FailedReadRecord(select_shard_reads(&reads).cloned().collect())
+        };
+        if self.get_cluster_version().is_some_and(|it| it.write >= FIRST_CLUSTER_VERSION) {
+            self.store_root_file(FAILED_READS_FILE, encode_sealed(&record)).await?;
+        }
+        *uploads.failed_read_record.lock() = record;
+        Ok(())
+    }
+
     pub fn add_failed_read(&self, read: FailedRead) {
         let add = |reads: &mut BTreeSet<_>| reads.len() < MAX_FAILED_READS && reads.insert(read);
         self.0.uploads.failed_reads.send_if_modified(add);

@@ -30,7 +30,7 @@ use tokio::time::Instant;
 pub use commit::StagedShard;
 pub use damage::DamageRecord;
 pub use deletion::Deletion;
-pub use failed_reads::FailedRead;
+pub use failed_reads::{FailedRead, FailedReadRecord};
 pub use fingerprints::ObjectFingerprints;
 pub use writer::ShardWriter;
 
@@ -47,6 +47,7 @@ pub(crate) struct Uploads {
     retentions: Mutex<BTreeMap<UploadRef, DeletionDelays>>,
     changes: Mutex<ChangeLog>,
     failed_reads: watch::Sender<BTreeSet<FailedRead>>,
+    failed_read_record: Mutex<FailedReadRecord>,
     /// Which prefix directories are known to be durable.
     durable_prefixes: [AtomicBool; 256],
     pub group_commit: GroupCommit,
@@ -56,12 +57,13 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub fn new() -> Self {
+    pub fn new(failed_read_record: FailedReadRecord) -> Self {
         Self {
             directories: Mutex::default(),
             retentions: Mutex::default(),
             changes: Mutex::default(),
-            failed_reads: watch::Sender::default(),
+            failed_reads: watch::Sender::new(failed_read_record.0.clone()),
+            failed_read_record: Mutex::new(failed_read_record),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             group_commit: GroupCommit::default(),
             writer_count: AtomicUsize::new(0),

@@ -104,7 +104,10 @@ impl Disk {
         };
         match check_file() {
             Err(DiskError::NotFound) => Ok(ShardCondition::Missing),
-            Err(DiskError::Io(_)) => Ok(ShardCondition::Unreadable),
+            Err(error @ DiskError::Io(_)) => {
+                self.record_read_error(upload, Some(part), &error);
+                Ok(ShardCondition::Unreadable)
+            }
             result => result,
         }
     }
