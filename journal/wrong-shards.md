@@ -54,3 +54,8 @@ A wrong shard is truncated, because readers would accept its blocks. At first an
 With one wrong block in a parity shard and 4 corrupt blocks in another stripe, that pass had used the wrong shard's
 correct block, and the truncation lost a readable object. The other shards must now give the MD5 by themselves. If they
 cannot, the rebuild reads the wrong shard as a last resort and discards it afterwards.
+
+## The pass without a ninth shard
+
+It delays the first byte by one disk latency per window. With 8 disks and an injected latency of 1 s, the first range of a
+256 MiB part took 36 s with windows of 8 MiB, and 12 s with 32 MiB (one run each, unoptimized build).

@@ -23,6 +23,9 @@ use crate::client::SetClient;
 use crate::rebuild::diagnosis::create_undecodable_error;
 use crate::rebuild::locator::list_present;
 
+/// Reads 4 MiB from each disk, which a slow one still finishes before the read times out.
+const MAX_PASS_WINDOW_BYTES: usize = 32 << 20;
+
 /// The CRC of each stripe of a part that has matched its digest.
 pub type StripeCrcs = Arc<[u32]>;
 
@@ -88,7 +91,10 @@ impl SetClient {
         let mut remainder = Some(Window { upload, part: part.clone(), range: 0..part.size });
         while let Some(mut window) = remainder.take() {
             let _reservation = self.resources.read_budget.reserve_bytes(self.id, |headroom| {
-                remainder = window.split_off(STANDARD_WINDOW_BYTES.min(headroom.demand_bytes));
+                // A client waits for the whole pass, and each window costs a busy disk's latency.
+                let size =
+                    headroom.large_window_bytes.clamp(STANDARD_WINDOW_BYTES, MAX_PASS_WINDOW_BYTES);
+                remainder = window.split_off(size.min(headroom.demand_bytes));
                 Some(window.get_memory_size())
             });
             request.window = window;
