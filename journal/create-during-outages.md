@@ -12,7 +12,7 @@ home. After an expansion that is full, and no client retries its 507. Overwrites
 |---|---|---|
 | Which set to wait for | Guess better: home, owner and target are known only by trying | Repeat the operation with one nonce, and between attempts ping the set that the error names. Repeating without that would reserve and invite another set each time |
 | When a write is 507 | Whenever a full disk is among the failed ones | Only if two disks lack room, which is also when a set stops taking data |
-| Headroom | An absolute rule: after a small expansion, 400 clients would share one set and time out | 5%, while a set with 10% has under 32 uploads, four times a set's share of the peak |
+| Headroom | An absolute rule: after a small expansion, 400 clients would share one set and time out | 5%, while a set with twice the free fraction has under 32 uploads, four times a set's share of the peak. The last 2.5% is kept while any set has 5%: 400 clients on 12 new sets exceed 32 uploads, so every peak would use up the headroom, and then reach the same overload |
 | Empty keys of a failed set | Let the home overrule the owner, which breaks P4 | Return them beforehand |
 | Finding empty keys | A periodic scan of every set's claims, which survives a crash but is slow to react | A queue in the node that emptied the key. Losing it only leaves the previous behaviour |
 | Loops that had a count | Only a timeout: one epoch of Complete can rebuild for longer than any | A timeout, and the old count as a minimum |

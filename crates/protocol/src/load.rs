@@ -9,8 +9,12 @@ use crate::messages::UploadCounts;
 /// New keys leave this fraction of a set free while another set has space. A key that has an object
 /// cannot move, so its next version needs that *headroom*.
 pub const HEADROOM_FRACTION: f64 = 0.05;
-/// A set with this fraction free has space for the keys that would use another set's headroom.
-pub const SURPLUS_FRACTION: f64 = 2.0 * HEADROOM_FRACTION;
+
+/// Returns the free fraction with which a set takes the new keys of one that has `free_fraction`.
+/// Without the factor, the last of evenly filling sets to reach its headroom would get all uploads.
+pub fn compute_surplus_fraction(free_fraction: f64) -> f64 {
+    HEADROOM_FRACTION.max(2.0 * free_fraction)
+}
 
 /// Sizes and rates count the bytes of objects, of which each disk stores an eighth.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

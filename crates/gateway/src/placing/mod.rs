@@ -5,7 +5,7 @@ mod returns;
 mod sample;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::load::{HEADROOM_FRACTION, SURPLUS_FRACTION, SetLoad};
+use barrow_protocol::load::{HEADROOM_FRACTION, SetLoad, compute_surplus_fraction};
 use barrow_protocol::records::{Forward, Generation, KeyRecord, Ownership, Transfer};
 use barrow_set_client::SetClient;
 use barrow_types::ObjectKey;
@@ -170,10 +170,11 @@ impl Gateway {
             sample.sets.extend(drawn);
             let needs_more_samples = match sample.find_best_free_fraction() {
                 None if sample.loads.iter().any(SetLoad::is_full) => true,
-                Some(..HEADROOM_FRACTION)
+                Some(fraction @ ..HEADROOM_FRACTION)
                     if round_count >= MAX_SAMPLE_ROUNDS || sample_count == 1 =>
                 {
-                    candidates.retain(|set| !set.is_free_fraction_below(SURPLUS_FRACTION));
+                    let surplus_fraction = compute_surplus_fraction(fraction);
+                    candidates.retain(|set| !set.is_free_fraction_below(surplus_fraction));
                     true
                 }
                 _ if round_count >= MAX_SAMPLE_ROUNDS || sample_count == 1 => false,

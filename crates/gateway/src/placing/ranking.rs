@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_protocol::load::{HEADROOM_FRACTION, SURPLUS_FRACTION, SetLoad};
+use barrow_protocol::load::{HEADROOM_FRACTION, SetLoad, compute_surplus_fraction};
 use barrow_types::SET_SIZE;
 
 /// Below this fraction of free space, a set's share of the uploads falls with its square, unless no
@@ -21,8 +21,8 @@ const MAX_SPARE_SLOWDOWN: f64 = 4.0;
 const MIN_EQUAL_RATE_FRACTION: f64 = 0.7;
 /// A reservation is refused if this many others have come first, even without a better set.
 const MAX_ADDED_UPLOADS: u32 = 64;
-/// A set with this many active uploads spares no other set's headroom. If it took those of a whole
-/// cluster, their parts would time out.
+/// A set with this many active uploads spares only the last half of another set's headroom. The
+/// first half absorbs a peak, whose parts would time out if one set took them all.
 const MAX_SURPLUS_UPLOADS: u32 = 32;
 
 /// A later variant outranks every value of an earlier one.
@@ -78,13 +78,15 @@ impl<'a> Ranking<'a> {
 
     /// Returns whether the set of `load` has only its headroom left, and another set has space.
     fn keeps_headroom(&self, load: &SetLoad) -> bool {
+        let free_fraction = load.get_free_fraction();
         let has_surplus = |other: &SetLoad| {
             other.has_write_quorum()
-                && other.get_free_fraction() >= SURPLUS_FRACTION
+                && other.get_free_fraction() >= compute_surplus_fraction(free_fraction)
                 && other.free_bytes > load.free_bytes
-                && other.uploads.active_count < MAX_SURPLUS_UPLOADS
+                && (other.uploads.active_count < MAX_SURPLUS_UPLOADS
+                    || free_fraction < HEADROOM_FRACTION / 2.0)
         };
-        load.get_free_fraction() < HEADROOM_FRACTION && self.loads.iter().any(has_surplus)
+        free_fraction < HEADROOM_FRACTION && self.loads.iter().any(has_surplus)
     }
 
     fn compute_rank(&self, load: &SetLoad) -> Rank {
@@ -194,6 +196,18 @@ mod tests {
         assert_preferred(create_busy_set(MAX_SURPLUS_UPLOADS - 1, 100), in_headroom);
         assert_preferred(in_headroom, create_busy_set(MAX_SURPLUS_UPLOADS, 1000));
         assert_preferred(SetLoad { free_bytes: 50, ..IDLE }, create_busy_set(16, 1000));
+    }
+
+    #[test]
+    fn half_of_the_headroom_is_kept_while_any_set_has_more_than_its_own() {
+        let create_set = |free_bytes| SetLoad { free_bytes, ..IDLE };
+        for free_bytes in [50, 99, 1000] {
+            assert_preferred(SetLoad { free_bytes, ..create_busy_set(400, 100) }, create_set(24));
+        }
+        let busy = create_busy_set(16, 100);
+        assert_preferred(SetLoad { free_bytes: 80, ..busy }, create_set(39));
+        assert_preferred(create_set(49), SetLoad { free_bytes: 51, ..busy });
+        assert_preferred(create_set(24), SetLoad { free_bytes: 49, ..busy });
     }
 
     #[test]

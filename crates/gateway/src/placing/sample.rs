@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::load::{HEADROOM_FRACTION, SURPLUS_FRACTION, SetLoad};
+use barrow_protocol::load::{HEADROOM_FRACTION, SetLoad, compute_surplus_fraction};
 use barrow_set_client::{Retry, SetClient};
 use barrow_types::RegisterId;
 
@@ -32,8 +32,9 @@ impl Sample {
         for (set, load) in self.sets.iter().zip(&self.loads) {
             let is_needed = match best_fraction {
                 None => !load.is_full(),
-                Some(..HEADROOM_FRACTION) => {
-                    keeps_headroom && !set.is_free_fraction_below(SURPLUS_FRACTION)
+                Some(fraction @ ..HEADROOM_FRACTION) => {
+                    keeps_headroom
+                        && !set.is_free_fraction_below(compute_surplus_fraction(fraction))
                 }
                 Some(_) => false,
             };
