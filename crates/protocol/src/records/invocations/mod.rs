@@ -80,8 +80,10 @@ impl Attempt {
             _ if logged.is_expired(self) => false,
             (0, _) => true,
             (number, 0) => number > 1 || has_random_id,
-            // A retry is not signed before its predecessor.
-            (number, other) if number > other => self.signed_second >= logged.signed_second,
+            // A retry is not signed before its predecessor, unless its client's clock was corrected.
+            (number, other) if number > other => {
+                has_random_id || self.signed_second >= logged.signed_second
+            }
             // A delayed attempt, unless a new call can have begun in the second of the retry.
             (number, other) if number < other => {
                 self.signed_second < logged.signed_second + u64::from(has_random_id)

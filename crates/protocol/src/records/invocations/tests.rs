@@ -19,6 +19,7 @@ fn equal_id_is_a_repeat_only_if_attempt_number_and_signing_time_fit() {
     for (logged, request, has_random_id, is_repeat) in [
         ((1, 5), (2, 5), false, true),
         ((1, 5), (3, 60), false, true),
+        ((1, 600), (2, 5), true, true),
         ((2, 5), (1, 4), false, true),
         ((2, 5), (1, 5), true, true),
         ((0, 5), (0, 9), false, true),
