@@ -81,8 +81,8 @@ pub enum StoreError {
     #[error("data changed in the memory of this node before it was stored")]
     DamagedInMemory,
     #[error(
-        "versioning is suspended, so the write would remove the key's noncurrent null version, and \
-         the access key lacks the overwrite right"
+        "versioning is suspended, so the key's noncurrent null version would be removed; that needs \
+         the overwrite right for a write, and delete_version for a deletion"
     )]
     NullVersionProtected,
     #[error("a defect in Barrow would have violated an invariant of the {format}: {invariant}")]

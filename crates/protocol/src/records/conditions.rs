@@ -27,8 +27,8 @@ impl ETagPattern {
 pub struct WriteConditions {
     pub if_match: Option<ETagPattern>,
     pub if_none_match: Option<ETagPattern>,
-    /// Refuses a write that would remove a noncurrent `null` version, for a caller that may not
-    /// overwrite. `if_none_match` protects the current object, and a write removes nothing else.
+    /// Refuses an object or delete marker that would remove a noncurrent `null` version, for a caller
+    /// without that right. They remove nothing else but the current version.
     pub protects_null_version: bool,
 }
 

@@ -145,11 +145,12 @@ async fn delete_key(
     request: &Request,
     key: &ObjectKey,
     version: Option<VersionId>,
-    conditions: WriteConditions,
+    mut conditions: WriteConditions,
 ) -> Result<Deletion> {
     let invocation = compute_invocation(request, version);
     let version = authorize_deletion(request, key, version).await?;
     authorize_conditions(request, key, &conditions)?;
+    conditions.protects_null_version = request.require_right(key, Right::DeleteVersion).is_err();
     let bypasses_governance = parse_bypass(request, key)?;
     let deletion = DeleteRequest { version, conditions, bypasses_governance, expected: None };
     Ok(request.get_gateway().delete_object(key, &deletion, invocation).await?)

@@ -106,9 +106,10 @@ async fn repeated_invocation_gets_its_version_id_and_adds_no_version() -> Result
 }
 
 #[tokio::test]
-async fn write_right_does_not_remove_a_null_version_behind_a_delete_marker() -> Result<()> {
+async fn write_and_delete_rights_do_not_remove_a_null_version_behind_a_delete_marker() -> Result<()>
+{
     let (cluster, admin) = start_small_cluster(&[]).await?;
-    let writer = add_key_with_rights(&cluster, &["write"]).await?;
+    let writer = add_key_with_rights(&cluster, &["write", "delete"]).await?;
     admin.put_object(BUCKET, "master", "original").await?;
     admin.set_versioning(BUCKET, "Enabled").await?;
     admin.add_delete_marker(BUCKET, "master").await?;
@@ -116,7 +117,8 @@ async fn write_right_does_not_remove_a_null_version_behind_a_delete_marker() -> 
     let versions = admin.list_versions(BUCKET, 1000).await?;
 
     let build_put = || build_request(Method::PUT, "master").with_body("later");
-    for request in [build_put(), build_put().with_header("if-none-match", "*")] {
+    let deletion = build_request(Method::DELETE, "master");
+    for request in [build_put(), build_put().with_header("if-none-match", "*"), deletion] {
         assert_eq!(get_code(writer.send(&request).await), "AccessDenied");
     }
     let upload = writer.create_upload(BUCKET, "master").await?;

@@ -68,6 +68,7 @@ impl KeyRecord {
         let keeps_versions = status != VersioningStatus::Unversioned
             || self.history.as_ref().is_some_and(|history| history.may_have_noncurrent());
         if request.version.is_none() && keeps_versions {
+            self.check_null_version(&request.conditions, policy)?;
             return self.add_delete_marker(policy, confirmed);
         }
         let Some(Version { label, replaced, object }) = target else {

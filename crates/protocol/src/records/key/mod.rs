@@ -299,9 +299,7 @@ impl KeyRecord {
             return Err(KeyError::EpochEnded);
         }
         self.check_conditions(conditions)?;
-        if conditions.protects_null_version && self.would_remove_noncurrent_null(policy) {
-            return Err(KeyError::NullVersionProtected);
-        }
+        self.check_null_version(conditions, policy)?;
         let initiated = self.uploads[index].get_settings().map_or(object.modified, |it| it.created);
         self.add_object(object, initiated, policy)?;
         let published = self.describe_object().expect("the object has just been added");

@@ -9,6 +9,7 @@ use super::dates::compute_date;
 use super::history::{ArchiveView, History};
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
+use crate::records::conditions::WriteConditions;
 use crate::records::version::{
     HistorySummary, Version, VersionLabel, VersionSummary, VersionUpdate, WritePolicy,
 };
@@ -215,9 +216,16 @@ impl KeyRecord {
         Some(Version { label: self.current.take()?, replaced: None, object: self.object.take() })
     }
 
-    pub(super) fn would_remove_noncurrent_null(&self, policy: &WritePolicy) -> bool {
-        self.get_versioning_status(policy) != VersioningStatus::Enabled
-            && self.history.as_ref().is_some_and(|history| history.null_label.is_some())
+    /// Fails if a new version would remove a noncurrent null version that `conditions` protect.
+    pub(super) fn check_null_version(
+        &self,
+        conditions: &WriteConditions,
+        policy: &WritePolicy,
+    ) -> Result<(), KeyError> {
+        let is_protected = conditions.protects_null_version
+            && self.get_versioning_status(policy) != VersioningStatus::Enabled
+            && self.history.as_ref().is_some_and(|history| history.null_label.is_some());
+        if is_protected { Err(KeyError::NullVersionProtected) } else { Ok(()) }
     }
 
     /// Records the versioning state of `policy`, and returns [`Self::get_versioning_status`].
