@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_client::{BodyFault, Client, Content, Method, Request};
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde_json::Value;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster_with};
@@ -246,4 +249,24 @@ async fn slow_get_survives_an_overwrite_and_a_delete() -> Result<()> {
 
     response.verify_body(content).await?;
     wait_for_file_count(&cluster, 0).await
+}
+
+#[tokio::test]
+async fn queued_get_survives_an_overwrite() -> Result<()> {
+    let (cluster, _) = start_cluster_with(configure_garbage("500ms")).await?;
+    let (client, content) = (cluster.create_node_client(0), Content::new(1, MIB));
+    client.put_object(BUCKET, "other", Content::new(2, 8 * MIB)).await?;
+    client.put_object(BUCKET, "master", content).await?;
+    // Each of the other downloads takes the set 1 s, and only 4 can start at once.
+    cluster.set_fault("all", "--bandwidth 1MB").await?;
+    let other_downloads = try_join_all((0..16).map(|_| client.get_object(BUCKET, "other")));
+    let download = async {
+        sleep(Duration::from_millis(500)).await;
+        client.verify_object(BUCKET, "master", content).await
+    };
+    let overwrite = async {
+        sleep(Duration::from_millis(1500)).await;
+        client.put_object(BUCKET, "master", content).await
+    };
+    Ok(tokio::try_join!(other_downloads, download, overwrite).map(drop)?)
 }
