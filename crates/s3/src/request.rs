@@ -70,7 +70,10 @@ impl Request {
 
     /// Returns what clients see as the `LastModified` of an object that is dated `modified`.
     pub fn get_visible_date(&self, modified: Timestamp) -> Timestamp {
-        compute_visible_date(modified, self.get_gateway().environment.get_timestamp())
+        compute_visible_date(
+            modified,
+            self.get_gateway().cluster.peer_clocks.compare_clocks().median,
+        )
     }
 
     pub fn get_version_id(&self) -> Result<Option<VersionId>> {

@@ -70,6 +70,10 @@ async fn node_with_a_wrong_clock_serves_valid_requests_and_leaves_the_rotation()
         assert_current_time(
             jiff::fmt::rfc2822::parse(response.get_header("date").unwrap())?.timestamp(),
         );
+        let head = || Request::for_object(Method::HEAD, BUCKET, "master");
+        let response = client.send(&head()).await?;
+        let date = response.get_header("last-modified").unwrap();
+        client.send(&head().with_header("if-unmodified-since", date)).await?;
         assert!(!is_in_rotation().await?);
         set_clock_offset(&cluster, 1, "+0")?;
         wait_until("the node returns to the rotation", is_in_rotation).await?;
