@@ -28,3 +28,6 @@ version, and a standby stream could follow a failed one to the same disk. Either
 4 refusals. The repetition now has a new attempt id, and a disk accepts one stream per first attempt.
 
 The model `part_versions/crashes.rs` has 848 states, and catches each of its 5 removed safeguards.
+
+After a power failure, a disk could turn the temporary files of first attempts into refusals. That is unsound: a disk that
+is rolled back has such files of parts that were acknowledged later, and 4 of those would hide a real loss.

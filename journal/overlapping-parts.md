@@ -20,9 +20,17 @@ was signed later and has won, instead of itself. If only earlier signatures have
 under a higher version. Readers already use any readable attempt with the winner's content, so no format changes.
 
 "Overlapping" must mean above every version that may have won at the opening. Otherwise an acknowledged body loses to its
-predecessor, which the model `part_versions/overlaps.rs` (3 attempts, 77,759 states) shows.
+predecessor, which the model `part_versions/overlaps.rs` (3 attempts) shows.
+
+## Requests that wait in the queue
+
+At first, a request that opened after a later signature had won got 503, even if it had been queued all that time. At peak,
+a request spends most of its life there. The monotonic ages of commits could prove that overlap, but a paused machine would
+then drop an acknowledged body. A queued request therefore reads the part after 0.1 s, which costs 12 small calls that the
+disks answer from their cache. Their effect on goodput was not measured by itself.
+
+That read only replaces a refusal: such a request is acknowledged if it can mark the later one, and never wins itself.
 
 ## What remains
 
-- A request that opens after a later signature has won gets one 503, even if it had waited in the queue. Only a clock could prove that overlap.
 - A first attempt is visible from 8 commits on. So ListParts can show B, then A, then B while both run.

@@ -1,17 +1,20 @@
 //! The life of a multipart upload, except for its completion.
 
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
-use barrow_set_client::{Body, PartRequest};
+use barrow_protocol::versions::OpeningStates;
+use barrow_set_client::{Body, PartRequest, Retry};
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, TimeBounds,
     Timestamp, UploadId, mark_rare_branch,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::located_key::LocatedKey;
 use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
@@ -37,6 +40,7 @@ struct PartWrite<'a> {
     key: LocatedKey,
     id: UploadId,
     request: PartRequest,
+    earliest_states: &'a OnceLock<OpeningStates>,
 }
 
 impl BodyWrite for PartWrite<'_> {
@@ -54,9 +58,12 @@ impl BodyWrite for PartWrite<'_> {
         permit: &Arc<Permit>,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
-        let Self { gateway, ref key, id, request } = *self;
+        let Self { gateway, ref key, id, request, earliest_states } = *self;
         let write = async {
-            let part = key.set.write_part(key.get_upload_ref(id), request, permit, body).await?;
+            let part = key
+                .set
+                .write_part(key.get_upload_ref(id), request, earliest_states, permit, body)
+                .await?;
             // An epoch that begins after this read takes its inventory after the part has won.
             gateway.wait_until_open(key, id).await?;
             Ok(part)
@@ -118,10 +125,26 @@ impl Gateway {
         signed_at: Option<Timestamp>,
         body: BodyRequest<'_>,
     ) -> Result<PartInfo, WriteError> {
+        let earliest_states = &OnceLock::new();
+        let read_while_queued = async {
+            if signed_at.is_some()
+                && let Ok(owner) = self.locate_upload(key, id).await
+            {
+                owner
+                    .set
+                    .read_earliest_states(owner.get_upload_ref(id), number, earliest_states)
+                    .await;
+            }
+            pending::<Infallible>().await
+        };
         let key = self.guess_owner(key, Some(id));
         let (set, request) = (key.set.clone(), PartRequest { number, signed_at });
-        let write = PartWrite { gateway: self, key, id, request };
-        self.write_with_permit(set, Some((id, number)), body, write).await
+        let write = PartWrite { gateway: self, key, id, request, earliest_states };
+        tokio::select! {
+            biased;
+            result = self.write_with_permit(set, Some((id, number)), body, write) => result,
+            never = read_while_queued => match never {},
+        }
     }
 
     /// Returns the upload once it is open.
@@ -163,9 +186,9 @@ impl Gateway {
         id: UploadId,
         epoch: CompletionEpoch,
     ) -> Result<(), StoreError> {
-        let deadline = Instant::now() + COMPLETION_TAKEOVER_TIMEOUT;
-        while Instant::now() < deadline {
-            sleep(COMPLETION_POLL_INTERVAL).await;
+        let mut retry =
+            Retry::new(&self.environment, "awaiting another Complete", COMPLETION_TAKEOVER_TIMEOUT);
+        while retry.wait_for_delay(COMPLETION_POLL_INTERVAL, StoreError::Contended).await.is_ok() {
             let record = key.read_record().await?;
             if record.find_upload(id).and_then(Upload::get_running_epoch) != Some(epoch) {
                 return Ok(());

@@ -97,4 +97,5 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_stream_call::<Replica, WriteShard>();
     router.add_disk_call::<Replica, StoreRecord>();
     router.add_disk_call::<Replica, ReadInventory>();
+    router.add_disk_call::<Replica, ReadPartInventory>();
 }

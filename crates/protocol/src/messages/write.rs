@@ -129,3 +129,15 @@ impl DiskCall for ReadInventory {
     const METHOD: &str = "write.inventory";
     type Reply = Inventory;
 }
+
+/// Like [`ReadInventory`], for one part. The disk answers from its cache if it can.
+#[derive(Serialize, Deserialize)]
+pub struct ReadPartInventory {
+    pub upload: UploadRef,
+    pub number: PartNumber,
+}
+
+impl DiskCall for ReadPartInventory {
+    const METHOD: &str = "write.part_inventory";
+    type Reply = Inventory;
+}

@@ -24,8 +24,9 @@ pub struct PartState {
     pub signing_times: Vec<(PartVersion, Timestamp)>,
 }
 
-/// The states of a part on the 9 or more members that answered an attempt's first opening.
-#[derive(Default)]
+/// The states of a part on the 9 or more members that answered an attempt's first opening, or
+/// the read that its request made in the queue.
+#[derive(Clone, Default)]
 pub struct OpeningStates(pub Vec<(MemberIndex, PartState)>);
 
 impl OpeningStates {

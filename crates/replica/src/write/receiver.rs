@@ -7,8 +7,8 @@ use std::time::Duration;
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, Inventory, MeteredShard};
 use barrow_protocol::messages::{
-    CancelShard, Command, Progress, ReadInventory, Record, ShardReply, ShardTarget, StoreRecord,
-    WriteShard,
+    CancelShard, Command, Progress, ReadInventory, ReadPartInventory, Record, ShardReply,
+    ShardTarget, StoreRecord, WriteShard,
 };
 use barrow_protocol::versions::{
     PUT_OBJECT_COUNTER, PartState, describe_abandonment, find_highest_other, is_first, may_commit,
@@ -251,5 +251,12 @@ impl DiskHandler<ReadInventory> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReadInventory) -> DiskResult<Inventory> {
         self.copy_deferred_markers(call.0).await?;
         self.disk.get_inventory(call.0).await
+    }
+}
+
+impl DiskHandler<ReadPartInventory> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: ReadPartInventory) -> DiskResult<Inventory> {
+        self.copy_deferred_markers(call.upload).await?;
+        self.disk.get_part_inventory(call.upload, call.number).await
     }
 }

@@ -16,7 +16,7 @@ use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{RegisterRecord, decode_record};
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM, mark_rare_branch};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use self::contention::Contention;
 use self::phases::PhaseError;
@@ -100,12 +100,15 @@ impl SetClient {
     }
 
     async fn read_payload(&self, id: RegisterId, quorum: usize) -> Result<Payload, StoreError> {
-        let retry = Retry::new(&self.environment, "reading a register", OPERATION_TIMEOUT);
+        let mut retry = Retry::new(&self.environment, "reading a register", OPERATION_TIMEOUT);
         for delay_ms in READ_RETRY_DELAYS_MS {
             if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
                 return Ok(payload);
             }
-            sleep(Duration::from_millis(delay_ms)).await;
+            let delay = Duration::from_millis(delay_ms);
+            if retry.wait_for_delay(delay, StoreError::Contended).await.is_err() {
+                break;
+            }
         }
         let _lock = self
             .resources

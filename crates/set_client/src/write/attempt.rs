@@ -1,7 +1,7 @@
 //! The gateway's steps for one attempt to write a part.
 
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use barrow_admission::Permit;
@@ -41,22 +41,28 @@ const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 impl SetClient {
     /// Stores `body` as a new attempt, and returns once 9 members have it, and it or an attempt that
     /// overlaps it has won. The caller checks the upload's state before and after.
+    /// `earliest_states` holds the first states of the part that were read since `request` arrived.
     pub async fn write_part(
         &self,
         upload: UploadRef,
         request: PartRequest,
+        earliest_states: &OnceLock<OpeningStates>,
         permit: &Arc<Permit>,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
         let (mut fanout, opening) =
             self.open_attempt(self.create_target(upload, request, body)).await?;
+        let earliest = earliest_states.get_or_init(|| opening.clone());
         fanout.confirm_permit(permit)?;
         let (info, segments) = self.send_body(&mut fanout, body).await?;
+        // A stale attempt never wins. It is refused unless it became stale in the queue.
+        let is_stale =
+            request.signed_at.is_some() && self.is_stale(&info, &opening, permit).await?;
         let commit = if !needs_markers(info.version) {
             permit.record_commit();
             fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
             self.finish_first_commit(fanout, permit.clone()).await?
-        } else if request.signed_at.is_some() && self.is_stale(&info, &opening, permit).await? {
+        } else if is_stale && earliest.is_stale(&info, Timestamp(u64::MAX)) {
             drop((fanout, segments));
             sleep(REFUSAL_DELAY).await;
             self.store_record(upload, Record::Refusal(info), WRITE_QUORUM, None).await?;
@@ -72,11 +78,14 @@ impl SetClient {
         let has_overlap = request.signed_at.is_some()
             && (commit.is_overtaken || opening.has_later_overlap(&info));
         let marker = match has_overlap {
+            _ if is_stale => self.order_overlapping_attempts(upload, &info, earliest).await?,
             true => self.order_overlapping_attempts(upload, &info, &opening).await?,
             false => info.clone(),
         };
         if marker.version < info.version {
             mark_rare_branch!("a part is ordered before an overlapping one that was signed later");
+        } else if is_stale {
+            return Err(StoreError::StalePart { number: request.number });
         } else if marker.version > info.version {
             mark_rare_branch!("a part outranks an overlapping one that was signed earlier");
         }

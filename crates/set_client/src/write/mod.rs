@@ -30,7 +30,8 @@
 //!
 //! - **The first attempt of a part** has no earlier body to hide. It stages and commits in one
 //!   step, which finishes even if its client leaves, and usually has no Mark step.
-//! - **PutObject** has no Open step either, because no other request knows its upload id.
+//! - **PutObject** does the same. Up to 2 MiB it has no Open step either, because no other request
+//!   knows its upload id. A larger one opens only to learn the disks' delay.
 //!
 //! A stream that opens after the version was chosen, and finds a version that the first 9 did not
 //! report, is dropped. It could otherwise help a paused attempt to outrank its own retry.
@@ -46,6 +47,7 @@ pub(crate) mod attempt;
 pub(crate) mod body;
 pub(crate) mod commit;
 pub(crate) mod fanout;
+pub(crate) mod queued;
 pub(crate) mod records;
 pub(crate) mod request;
 pub(crate) mod resolve;

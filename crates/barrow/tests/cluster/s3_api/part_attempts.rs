@@ -6,18 +6,23 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use barrow_client::{Content, Part, Upload};
 use barrow_testkit::{Cluster, wait_until};
+use tokio::time::sleep;
 
 use super::wire::{CONTINUE, RawConnection, sign_head_at};
 use super::{get_code, start_small_cluster};
 use crate::{BUCKET, KIB, start_cluster};
 
-/// Returns once part 1, of one byte and signed `age_seconds` ago, has opened its streams.
-async fn start_part(cluster: &Cluster, upload: &Upload, age_seconds: u64) -> Result<RawConnection> {
+/// Sends the headers of part 1, of one byte and signed `age_seconds` ago.
+async fn send_head(cluster: &Cluster, upload: &Upload, age_seconds: u64) -> Result<RawConnection> {
     let line = format!("PUT /masters/master?partNumber=1&uploadId={}", upload.id);
     let headers = [("content-length", "1"), ("expect", "100-continue")];
     let signed_at = SystemTime::now() - Duration::from_secs(age_seconds);
-    let mut connection =
-        RawConnection::open(cluster, &sign_head_at(cluster, &line, &headers, signed_at)?).await?;
+    RawConnection::open(cluster, &sign_head_at(cluster, &line, &headers, signed_at)?).await
+}
+
+/// Like [`send_head`], and returns once the part has opened its streams.
+async fn start_part(cluster: &Cluster, upload: &Upload, age_seconds: u64) -> Result<RawConnection> {
+    let mut connection = send_head(cluster, upload, age_seconds).await?;
     connection.expect_response(CONTINUE).await?;
     Ok(connection)
 }
@@ -102,6 +107,31 @@ async fn overlapping_attempts_succeed_and_the_later_signature_wins() -> Result<(
             let winner_age = complete_listed_parts(&cluster, &upload).await?;
             assert_eq!(winner_age, [0], "ages {ages:?}, finishing order {finishing_order:?}");
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn queued_part_is_refused_only_if_the_later_signature_won_before_it_arrived() -> Result<()> {
+    let (cluster, _) =
+        start_small_cluster(&[("admission.permits", "1"), ("s3.max_body_lag", "1h")]).await?;
+    let client = cluster.create_node_client(1);
+    for (is_overlapping, expected_status) in [(true, "HTTP/1.1 200"), (false, "HTTP/1.1 503")] {
+        let holder =
+            start_part(&cluster, &client.create_upload(BUCKET, "master").await?, 0).await?;
+        let upload = client.create_upload(BUCKET, "master").await?;
+        if !is_overlapping {
+            client.upload_part(&upload, 1, "b").await?;
+        }
+        let mut queued = send_head(&cluster, &upload, 60).await?;
+        // Nothing shows when the queued request has read the part.
+        sleep(Duration::from_secs(2)).await;
+        client.upload_part(&upload, 1, "b").await?;
+        drop(holder);
+        queued.expect_response(CONTINUE).await?;
+        queued.send_bytes(b"a").await?;
+        queued.expect_response(expected_status).await?;
+        assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"b");
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Three connected clients send one part, with different bodies and every order of signing times.
 //!
 //! Each step reaches 9 disks at once; the parent module checks partial steps. An attempt that takes
-//! no further step is one whose gateway has died.
+//! no further step is one whose gateway has died. The first client's request waits in the queue.
 
 use std::array;
 
@@ -18,6 +18,7 @@ fn overlapping_attempts_are_acknowledged_and_others_keep_their_order() {
     assert_safe(run_checker(Safeguards::All));
     assert_caught(run_checker(Safeguards::PredecessorsCountAsOverlapping));
     assert_caught(run_checker(Safeguards::SigningTimesAreIgnored));
+    assert_caught(run_checker(Safeguards::QueuedRequestAssumesNoPredecessor));
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,12 +26,14 @@ enum Safeguards {
     All,
     PredecessorsCountAsOverlapping,
     SigningTimesAreIgnored,
+    QueuedRequestAssumesNoPredecessor,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Phase {
     #[default]
     Unsent,
+    Queued,
     Opening,
     Opened,
     Committed,
@@ -48,6 +51,8 @@ struct Request {
     follows: [bool; ATTEMPT_COUNT],
     last_predecessor: Option<PartVersion>,
     has_overlap: bool,
+    /// Whether the request was not stale in the queue, and has not opened without being stale.
+    is_fresh_in_queue: bool,
     /// A stale request continues here, as its retry would.
     is_stale: bool,
     /// Whether it was stale although no attempt had a vote.
@@ -87,15 +92,32 @@ impl Requests {
     fn advance_request(&self, safeguards: Safeguards, index: usize) -> Option<Request> {
         let (mut request, state) = (self.0[index], self.read_state());
         let own = self.describe_part(self.get_version(index));
+        let read_states =
+            || OpeningStates((0..WRITE_QUORUM).map(|it| (it, state.clone())).collect());
+        if request.phase == Phase::Unsent {
+            request.follows = self.0.map(|other| other.phase == Phase::Acknowledged);
+        }
         request.phase = match request.phase {
-            Phase::Unsent | Phase::Opening => {
-                if request.phase == Phase::Unsent {
-                    let opening =
-                        OpeningStates((0..WRITE_QUORUM).map(|it| (it, state.clone())).collect());
-                    request.follows = self.0.map(|other| other.phase == Phase::Acknowledged);
-                    request.last_predecessor = opening.find_last_predecessor();
-                    request.has_overlap = opening.has_later_overlap(&own);
-                    request.is_stale = opening.is_stale(&own, Timestamp(u64::MAX));
+            Phase::Unsent if index == 0 => {
+                let earliest = match safeguards {
+                    Safeguards::QueuedRequestAssumesNoPredecessor => OpeningStates::default(),
+                    _ => read_states(),
+                };
+                request.last_predecessor = earliest.find_last_predecessor();
+                request.is_fresh_in_queue = !earliest.is_stale(&own, Timestamp(u64::MAX));
+                Phase::Queued
+            }
+            Phase::Unsent | Phase::Queued | Phase::Opening => {
+                if request.phase != Phase::Opening {
+                    let opening = read_states();
+                    let is_stale = opening.is_stale(&own, Timestamp(u64::MAX));
+                    request.is_fresh_in_queue &= is_stale;
+                    if !request.is_fresh_in_queue {
+                        request.last_predecessor = opening.find_last_predecessor();
+                        request.is_stale = is_stale;
+                    }
+                    request.has_overlap =
+                        request.is_fresh_in_queue || opening.has_later_overlap(&own);
                     request.is_refused_needlessly =
                         request.is_stale && self.find_winner().is_none();
                 }
@@ -122,6 +144,7 @@ impl Requests {
                     }
                     _ => own.clone(),
                 };
+                request.is_stale |= request.is_fresh_in_queue && marker.version >= own.version;
                 request.marker =
                     (needs_markers(own.version) || marker != own).then_some(marker.version);
                 Phase::Ordered
@@ -183,6 +206,10 @@ impl Model for Safeguards {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFETY, |_, requests: &Requests| requests.is_safe()),
+            Property::sometimes("a queued request is overtaken", |_, requests: &Requests| {
+                let Request { phase, is_fresh_in_queue, is_stale, .. } = requests.0[0];
+                phase == Phase::Acknowledged && is_fresh_in_queue && !is_stale
+            }),
             Property::sometimes("all overlap and are acknowledged", |_, requests: &Requests| {
                 requests.0.iter().all(|it| {
                     it.phase == Phase::Acknowledged && !it.is_stale && !it.follows.contains(&true)
