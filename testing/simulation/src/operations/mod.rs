@@ -62,6 +62,7 @@ const OPERATIONS: &[Operation] = list_operations![
     2 ANY upload::replacements::send_delayed_part,
     2 ANY upload::overlaps::send_overlapping_parts,
     1 ANY upload::complete_with_revoked_key,
+    2 ANY upload::races::move_empty_key,
     2 ANY upload::resumption::abandon_upload,
     2 ANY upload::resumption::resume_after_crash,
     4 ANY delete::delete_object,

@@ -1,14 +1,18 @@
-//! Complete races with Abort (P6), another Complete or a new part (P2).
+//! Complete races with Abort (P6), another Complete or a new part (P2), and Create with Abort.
 
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
 use barrow_types::mark_rare_branch;
 use futures::FutureExt;
+use futures::future::try_join_all;
 
 use super::{Upload, abort_upload};
 use crate::model::Key;
+use crate::operations::delete::delete_object;
 use crate::operations::get::read_version;
 use crate::workload::Workload;
+
+const MOVING_CLIENT_COUNT: usize = 3;
 
 pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let Some((upload, parts)) = &Upload::create_with_parts(workload, key).await? else {
@@ -33,6 +37,21 @@ pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<
         futures::try_join!(upload.complete(parts, false), upload.complete(parts, false))?;
     }
     read_version(workload, key, None, true).await.map(drop)
+}
+
+/// Clients create and abort uploads, so that the empty key changes its set while others write it.
+pub async fn move_empty_key(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    delete_object(workload, key).await?;
+    let clients = (0..MOVING_CLIENT_COUNT).map(async |_| {
+        for _ in 0..2 {
+            workload.wait_for_race().await;
+            if let Some(upload) = Upload::create(workload, key).await? {
+                abort_upload(workload, key, upload.id).await;
+            }
+        }
+        delete_object(workload, key).await
+    });
+    try_join_all(clients).await.map(drop)
 }
 
 impl Upload<'_> {
