@@ -16,7 +16,8 @@ fn seeds_keep_every_promise_and_reach_every_rare_branch() {
         let batch = Batch { seeds, thread_count: None, time_limit: None, stops_at_failure: true };
         let result = batch.run_seeds(|seed, error| eprintln!("seed {seed} failed: {error:#}"));
         assert!(result.failed_seeds.is_empty(), "the seeds {:?} have failed", result.failed_seeds);
-        let unreached = list_branches_by_hit_count().into_iter().filter(|it| it.get_hit_count() == 0);
+        let unreached =
+            list_branches_by_hit_count().into_iter().filter(|it| it.get_hit_count() == 0);
         let unreached: Vec<_> = unreached.map(|it| (it.location, it.description)).collect();
         if unreached.is_empty() {
             return;

@@ -72,10 +72,7 @@ pub async fn check_convergence<'a>(workload: &'a Workload<'_>) -> Result<Vec<Sto
         wait_until_readable(workload, key, Some(*id)).await?;
     }
     try_join_all(workload.keys.iter().map(|key| read_settings(workload, key))).await?;
-    for set in &world.sets {
-        set.state_losses.lock().clear();
-        set.damages.lock().clear();
-    }
+    world.sets.iter().for_each(|set| set.clear_losses());
     Ok(objects)
 }
 
@@ -145,7 +142,8 @@ async fn delete_if_reported_lost(
         Some(_) => {
             if info.attributes.lock != Default::default() {
                 workload.world.correct_clocks();
-                change_attributes(workload, key, id, AttributeChange::LegalHold(false)).await?;
+                change_attributes(workload, key, Some(id), AttributeChange::LegalHold(false))
+                    .await?;
             }
             delete_version(workload, key, id, true).await?;
         }

@@ -63,7 +63,7 @@ pub async fn check_expiry(workload: &Workload<'_>, bucket: &Bucket) -> Result<()
         let bypass = retention
             .map(|_| AttributeChange::Retention { retention: None, bypasses_governance: true });
         for change in release.into_iter().chain(bypass) {
-            change_attributes(workload, key, id, change).await?;
+            change_attributes(workload, key, Some(id), change).await?;
         }
     }
     let deletion =

@@ -47,48 +47,22 @@ impl<'a> RedundancyCheck<'a> {
         Self { workload, start: Instant::now(), bodies, unaware_members }
     }
 
-    /// Requires `min_count` holders outside `stopping_nodes` for each body that still exists. If
-    /// there are such nodes, only the readable bodies on them are checked. Must directly follow the command.
+    /// Requires `min_count` holders outside `stopping_nodes` for each body that still exists. Must
+    /// directly follow the command.
     pub async fn require_holders(self, min_count: usize, stopping_nodes: &[NodeId]) -> Result<()> {
-        let (world, index) = (self.workload.world, self.index_attempts());
-        let mut deficits = Vec::new();
+        let (index, mut deficits) = (self.index_attempts(), Vec::new());
         for body in &self.bodies {
-            let attempts = index.get(&body.md5).into_iter().flatten().map(|((id, path), files)| {
-                let set = &world.sets[id.0 as usize];
-                let stopping: MemberSet = (0..SET_SIZE)
-                    .filter(|&it| stopping_nodes.contains(&set.get_node(it)))
-                    .collect();
-                let damaged = set.find_damages(world.start);
-                let mut holders = match body.part {
-                    Some(_) => files.shards,
-                    None => files.shards & (files.manifests | damaged),
-                };
-                holders =
-                    holders | set.find_losses(self.start) | self.unaware_members[id.0 as usize];
-                // Over 4 losses at a time can make a part look as if it was never acknowledged.
-                let is_forgotten = body.part.is_some()
-                    && files.shards.len() <= SET_SIZE - READ_QUORUM
-                    && set.last_excess_loss.lock().is_some();
-                if is_forgotten {
-                    holders = MemberSet::ALL;
-                } else if !stopping_nodes.is_empty() {
-                    // `can-stop` counts a disk before it has checked all its files.
-                    holders = if (files.shards & stopping).is_empty()
-                        || files.shards.len() < READ_QUORUM
-                    {
-                        MemberSet::ALL
-                    } else {
-                        holders | damaged
-                    };
-                }
-                (holders - stopping, path.as_str())
-            });
+            let attempts =
+                index.get(&body.md5).into_iter().flatten().map(|((set, path), files)| {
+                    (self.find_countable_members(body, *set, *files, stopping_nodes), path.as_str())
+                });
             let best = attempts.max_by_key(|(holders, _)| holders.len());
             deficits
                 .extend(best.filter(|(holders, _)| holders.len() < min_count).map(|it| (body, it)));
         }
         // Searching the registers is slow, and the latest write is the most likely to be missing.
-        if let Some(body) = self.bodies.iter().rfind(|it| it.is_inline && min_count == SET_SIZE) {
+        if let Some(body) = self.bodies.iter().rfind(|it| it.is_inline && stopping_nodes.is_empty())
+        {
             let holders = self.find_register_holders(body);
             deficits
                 .extend((holders != MemberSet::ALL).then_some((body, (holders, "the register"))));
@@ -101,6 +75,37 @@ impl<'a> RedundancyCheck<'a> {
             ensure!(!is_current, "only the members {holders:?} hold {path} of {}", body.key);
         }
         Ok(())
+    }
+
+    /// Returns all members if the command promises nothing about `body`.
+    fn find_countable_members(
+        &self,
+        body: &StoredBody,
+        id: SetId,
+        files: AttemptFiles,
+        stopping_nodes: &[NodeId],
+    ) -> MemberSet {
+        let (world, set) = (self.workload.world, &self.workload.world.sets[id.0 as usize]);
+        let holders = match body.part {
+            Some(_) => files.shards,
+            // A disk removes a damaged manifest when it notices it.
+            None => files.shards & (files.manifests | set.find_damages(world.start)),
+        };
+        let excused = set.find_losses(self.start) | self.unaware_members[id.0 as usize];
+        if stopping_nodes.is_empty() {
+            // Over 4 losses at a time can make a part look as if it was never acknowledged.
+            let is_forgotten = body.part.is_some()
+                && holders.len() <= SET_SIZE - READ_QUORUM
+                && set.last_excess_loss.lock().is_some();
+            return if is_forgotten { MemberSet::ALL } else { holders | excused };
+        }
+        let stopping =
+            (0..SET_SIZE).filter(|&it| stopping_nodes.contains(&set.get_node(it))).collect();
+        if (holders & stopping).is_empty() || holders.len() < READ_QUORUM {
+            return MemberSet::ALL;
+        }
+        // `can-stop` counts a disk before it has checked all its files.
+        (holders | excused | *set.members_with_lost_files.lock()) - stopping
     }
 
     fn find_register_holders(&self, body: &StoredBody) -> MemberSet {

@@ -80,7 +80,7 @@ pub async fn disrupt_message_type(incident: &Incident<'_>) {
     let rule = move |message: &Message| {
         let is_match = message.method_id == first.method_id
             && (is_any_sender || message.sender == first.sender)
-            && (is_any_task || message.task_type == first.task_type)
+            && (is_any_task || message.task == first.task)
             && members.contains(get_receiver_index(message));
         is_match.then_some(disruptions)
     };

@@ -7,6 +7,8 @@ use anyhow::Result;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::AttributeChange;
 use barrow_types::{Retention, RetentionMode, Timestamp, VersionId};
+use futures::future::try_join_all;
+use tokio::time::sleep;
 
 use super::get::{choose_version, head_version, record_absence};
 use crate::client::Connection;
@@ -15,6 +17,9 @@ use crate::workload::Workload;
 use crate::world::World;
 
 const MAX_RETENTION: Duration = Duration::from_secs(60);
+/// A delayed attempt must be recognized after this many other calls.
+const BURST_LENGTH: usize = 60;
+const BURST_INTERVAL: Duration = Duration::from_millis(40);
 
 /// Returns whether the bucket of `key` may have object lock now.
 pub fn has_object_lock(workload: &Workload<'_>, key: &Key) -> bool {
@@ -33,8 +38,13 @@ pub fn generate_tags(workload: &Workload<'_>) -> BTreeMap<String, String> {
     [("tick".to_owned(), workload.advance_tick().to_string())].into()
 }
 
+/// Returns `None` for the current version.
+fn choose_target(workload: &Workload<'_>, key: &Key) -> Option<VersionId> {
+    workload.world.random.generate_bool(0.7).then(|| choose_version(workload, key))
+}
+
 pub async fn change_lock(workload: &Workload<'_>, key: &Key) -> Result<()> {
-    let (random, id) = (&workload.world.random, choose_version(workload, key));
+    let (random, id) = (&workload.world.random, choose_target(workload, key));
     let change = match random.generate_bool(0.7) {
         true => AttributeChange::LegalHold(random.generate_bool(0.5)),
         false => AttributeChange::Retention {
@@ -43,38 +53,44 @@ pub async fn change_lock(workload: &Workload<'_>, key: &Key) -> Result<()> {
         },
     };
     change_attributes(workload, key, id, change).await?;
-    head_version(workload, key, Some(id)).await.map(drop)
+    head_version(workload, key, id).await.map(drop)
 }
 
 pub async fn change_tags(workload: &Workload<'_>, key: &Key) -> Result<()> {
-    let id = choose_version(workload, key);
-    change_attributes(workload, key, id, AttributeChange::Tags(generate_tags(workload))).await?;
-    head_version(workload, key, Some(id)).await.map(drop)
+    let id = choose_target(workload, key);
+    let count = if workload.world.random.generate_bool(0.04) { BURST_LENGTH } else { 1 };
+    let changes = (0..count).map(async |index| {
+        sleep(BURST_INTERVAL * index as u32).await;
+        change_attributes(workload, key, id, AttributeChange::Tags(generate_tags(workload))).await
+    });
+    try_join_all(changes).await?;
+    head_version(workload, key, id).await.map(drop)
 }
 
 pub async fn change_attributes(
     workload: &Workload<'_>,
     key: &Key,
-    id: VersionId,
+    id: Option<VersionId>,
     change: AttributeChange,
 ) -> Result<()> {
     let (name, sent_change) = (key.name.clone(), change.clone());
     let send = move |connection: Connection, invocation| async move {
-        connection.node.gateway.change_attributes(&name, Some(id), &sent_change, invocation).await
+        connection.node.gateway.change_attributes(&name, id, &sent_change, invocation).await
     };
     let reply = workload.run_call(&key.invocations, send).await?;
     tracing::info!(key = %key.name, ?id, ?change, ?reply, "attribute change");
+    let target = reply.result.as_ref().map_or(id, |it| Some(it.unwrap_or(VersionId::Null)));
     let is_retention = matches!(change, AttributeChange::Retention { .. });
     key.versions
         .borrow_mut()
         .changes
-        .extend(reply.find_effect_interval().map(|it| (it, id, change)));
+        .extend(reply.find_effect_interval().map(|it| (it, target, change)));
     match reply.result {
         Err(StoreError::Locked) if is_retention => {}
         Err(StoreError::ObjectLockDisabled) => {
             key.bucket.log.borrow_mut().object_lock.record_read(reply.interval, None);
         }
-        _ if record_absence(workload, key, Some(id), &reply) => {}
+        _ if record_absence(workload, key, id, &reply) => {}
         result => _ = workload.accept_result(result)?,
     }
     Ok(())

@@ -78,3 +78,12 @@ pub async fn recreate_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
     futures::try_join!(deletion, write)?;
     create_bucket(workload, &key.bucket).await.map(drop)
 }
+
+/// A refusal must also hold for a delayed attempt that finds the bucket empty.
+pub async fn delete_bucket_in_use(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    put_object(workload, key).await?;
+    if delete_bucket(workload, &key.bucket).await?.is_some() {
+        create_bucket(workload, &key.bucket).await?;
+    }
+    Ok(())
+}

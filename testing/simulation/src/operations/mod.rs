@@ -53,56 +53,84 @@ const ANY: fn(&Key) -> bool = |_| true;
 const CONFIGURABLE: fn(&Key) -> bool = |key| key.bucket.is_configurable;
 const DELETABLE: fn(&Key) -> bool = |key| key.bucket.is_deletable;
 
-const OPERATIONS: &[Operation] = list_operations![
-    12 ANY put::put_object,
-    4 ANY put::put_conditionally,
-    4 ANY upload::upload_master,
-    4 ANY upload::races::race_with_completion,
-    4 ANY upload::replacements::replace_parts,
-    2 ANY upload::replacements::send_delayed_part,
-    2 ANY upload::overlaps::send_overlapping_parts,
-    1 ANY upload::complete_with_revoked_key,
-    2 ANY upload::races::move_empty_key,
-    2 ANY upload::resumption::abandon_upload,
-    2 ANY upload::resumption::resume_after_crash,
-    4 ANY delete::delete_object,
-    6 CONFIGURABLE delete::delete_any_version,
-    6 ANY get::get_object,
-    1 ANY get::get_slowly,
-    4 CONFIGURABLE get::get_any_version,
-    2 ANY list::list_objects,
-    3 ANY list::list_key_versions,
-    2 CONFIGURABLE null_versions::replace_noncurrent_null,
-    6 CONFIGURABLE attributes::change_lock,
-    2 CONFIGURABLE attributes::change_tags,
-    4 CONFIGURABLE settings::change_versioning,
-    1 CONFIGURABLE settings::change_object_lock,
-    4 CONFIGURABLE settings::change_rules,
-    4 CONFIGURABLE settings::stop_expiry,
-    2 ANY settings::change_bucket_tags,
-    2 ANY settings::read_settings,
-    8 DELETABLE buckets::recreate_bucket,
-    3 ANY status::check_status,
-    2 ANY status::check_stop,
-    1 ANY risks::delete_if_lost,
-    1 ANY maintenance::start_maintenance,
-    1 ANY maintenance::verify_object,
-    1 ANY revocation::revoke_key,
-    2 ANY revocation::authenticate_request,
+/// The operations of one group interact. Half of the seeds use only one group.
+const OPERATIONS: &[&[Operation]] = &[
+    list_operations![
+        8 ANY put::put_object,
+        4 ANY put::put_conditionally,
+        2 ANY upload::upload_master,
+        3 ANY upload::races::move_empty_key,
+        4 ANY delete::delete_object,
+        5 ANY get::get_object,
+        1 ANY get::get_slowly,
+        2 ANY list::list_objects,
+    ],
+    list_operations![
+        4 ANY upload::races::race_with_completion,
+        4 ANY upload::replacements::replace_parts,
+        1 ANY upload::replacements::send_delayed_part,
+        4 ANY upload::overlaps::send_overlapping_parts,
+        2 ANY upload::resumption::resume_after_crash,
+    ],
+    list_operations![
+        6 CONFIGURABLE delete::delete_any_version,
+        5 CONFIGURABLE put::put_object,
+        2 CONFIGURABLE delete::delete_object,
+        3 CONFIGURABLE get::get_any_version,
+        2 CONFIGURABLE list::list_key_versions,
+        2 CONFIGURABLE null_versions::replace_noncurrent_null,
+        4 CONFIGURABLE attributes::change_lock,
+        2 CONFIGURABLE attributes::change_tags,
+        2 CONFIGURABLE settings::change_versioning,
+        1 CONFIGURABLE settings::change_object_lock,
+    ],
+    list_operations![
+        4 CONFIGURABLE settings::change_rules,
+        3 CONFIGURABLE settings::stop_expiry,
+        4 CONFIGURABLE put::put_object,
+        1 CONFIGURABLE delete::delete_object,
+        2 CONFIGURABLE list::list_key_versions,
+    ],
+    list_operations![
+        2 ANY settings::change_bucket_tags,
+        1 ANY settings::read_settings,
+        8 DELETABLE buckets::recreate_bucket,
+        2 DELETABLE buckets::delete_bucket_in_use,
+        1 ANY revocation::revoke_key,
+        2 ANY revocation::authenticate_request,
+        1 ANY upload::complete_with_revoked_key,
+    ],
+    list_operations![
+        3 ANY status::check_status,
+        3 ANY status::check_stop,
+        2 ANY upload::upload_master,
+        2 ANY upload::resumption::abandon_upload,
+        1 ANY risks::delete_if_lost,
+        1 ANY maintenance::start_maintenance,
+        1 ANY maintenance::verify_object,
+    ],
 ];
 
 /// The weights of one seed. Omitting operations lets the others reach states that a full mix would
 /// keep resetting.
-pub struct OperationMix(Vec<usize>);
+pub struct OperationMix(Vec<(&'static Operation, usize)>);
 
 impl OperationMix {
     pub fn generate(workload: &Workload<'_>) -> Self {
         let random = &workload.world.random;
-        let weights = OPERATIONS.iter().map(|it| it.weight * random.choose_item(&[0, 0, 1, 1, 4]));
-        let mut weights: Vec<_> = weights.collect();
-        // Nearly all operations need an object.
-        weights[0] = weights[0].max(4);
-        Self(weights)
+        let groups = OPERATIONS
+            .iter()
+            .map(|group| (group, (group[0].is_applicable)(&workload.keys[0]).into()));
+        let (groups, factors): (_, &[usize]) = match random.choose_weighted(groups) {
+            Some(group) if random.generate_bool(0.5) => {
+                (std::slice::from_ref(group), &[0, 1, 1, 1, 4])
+            }
+            _ => (OPERATIONS, &[0, 0, 1, 1, 4]),
+        };
+        let operations = groups.iter().copied().flatten();
+        let weights = operations.map(|it| (it, it.weight * random.choose_item(factors)));
+        // PutObject applies to every key.
+        Self(weights.chain([(&OPERATIONS[0][0], 2)]).collect())
     }
 
     /// Starts operations within `window`, and returns once all have ended.
@@ -112,7 +140,7 @@ impl OperationMix {
             for _ in 0..MAX_OPERATIONS_PER_CLIENT {
                 let pause = sleep(random.generate_delay(window / 2));
                 if timeout_at(deadline, pause).await.is_ok() && Instant::now() < deadline {
-                    self.run_operation(workload).await?;
+                    self.run_operation(workload, choose_key(workload)).await?;
                 }
             }
             Ok(())
@@ -120,7 +148,7 @@ impl OperationMix {
         // The clients above wait while a fault lasts. These do not, and so see its middle.
         let independent_clients = (0..random.choose_item(&[0, 10, 30])).map(async |_| {
             sleep(random.generate_offset(window)).await;
-            self.run_operation(workload).await
+            self.run_operation(workload, choose_key(workload)).await
         });
         let observers = (0..random.choose_item(&[20, 100])).map(async |_| {
             sleep(random.generate_offset(window)).await;
@@ -137,23 +165,23 @@ impl OperationMix {
     /// Pauses some nodes within `window`, each for a few operations.
     pub async fn run_preemptions(&self, workload: &Workload<'_>, window: Duration) -> Result<()> {
         let (random, deadline) = (&workload.world.random, Instant::now() + window);
-        let preemptions = (0..random.choose_item(&[0, 2, 6])).map(async |_| {
+        let preemptions = (0..random.choose_item(&[0, 2, 8])).map(async |_| {
             sleep(random.generate_offset(window)).await;
+            let key = choose_key(workload);
             let operations = async {
                 for _ in 0..random.generate_in(1..=3) {
-                    self.run_operation(workload).await?;
+                    self.run_operation(workload, key).await?;
                 }
                 Ok(())
             };
-            preemption::preempt_node(workload.world, deadline, operations).await
+            preemption::preempt_node(workload, key, deadline, operations).await
         });
         try_join_all(preemptions).await.map(drop)
     }
 
-    async fn run_operation(&self, workload: &Workload<'_>) -> Result<()> {
-        let key = choose_key(workload);
-        let choices = OPERATIONS.iter().zip(self.0.iter().copied());
-        let choices = choices.filter(|(operation, _)| (operation.is_applicable)(key));
+    async fn run_operation(&self, workload: &Workload<'_>, key: &Key) -> Result<()> {
+        let choices =
+            self.0.iter().copied().filter(|(operation, _)| (operation.is_applicable)(key));
         let Operation { name, run, .. } =
             workload.world.random.choose_weighted(choices).expect("PutObject has a weight");
         tracing::info!(key = %key.name, "{name}");

@@ -3,21 +3,32 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_types::mark_rare_branch;
-use tokio::time::{Instant, timeout};
+use barrow_types::{RegisterId, mark_rare_branch};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::world::World;
+use super::list::list_key_versions;
+use crate::model::Key;
+use crate::workload::Workload;
 
 /// Operations may need the paused node.
 const MAX_PAUSE: Duration = Duration::from_secs(12);
+/// The interrupted work has usually ended this long after the pause.
+const RESUMPTION_DURATION: Duration = Duration::from_millis(150);
 
-/// Pauses the sender of a random message that is sent before `deadline`, while `operations` run.
+/// Pauses a node while `operations` on `key` run: one whose background work has just accessed that
+/// key, or the sender of any message. Does nothing if there is none before `deadline`.
 pub async fn preempt_node(
-    world: &World,
+    workload: &Workload<'_>,
+    key: &Key,
     deadline: Instant,
     operations: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let Some(message) = world.network.rules.wait_for_message(deadline).await else { return Ok(()) };
+    let (world, rules) = (workload.world, &workload.world.network.rules);
+    let message = match world.random.generate_bool(0.6) {
+        true => rules.wait_for_background_access(RegisterId::for_key(&key.name), deadline).await,
+        false => rules.wait_for_message(deadline).await,
+    };
+    let Some(message) = message else { return Ok(()) };
     let (node, method) = (message.sender, message.get_envelope().method);
     tracing::info!(node = node.0, method, "a node is preempted");
     mark_rare_branch!("operations preempt a node");
@@ -27,7 +38,9 @@ pub async fn preempt_node(
     let result = timeout(MAX_PAUSE, &mut operations).await;
     process.resume();
     match result {
-        Ok(result) => result,
-        Err(_) => operations.await,
+        Ok(result) => result?,
+        Err(_) => operations.await?,
     }
+    sleep(RESUMPTION_DURATION).await;
+    list_key_versions(workload, key).await.map(drop)
 }

@@ -38,7 +38,7 @@ pub async fn change_versioning(workload: &Workload<'_>, key: &Key) -> Result<Opt
 pub async fn change_object_lock(workload: &Workload<'_>, key: &Key) -> Result<Option<()>> {
     let default =
         DefaultRetention { mode: RetentionMode::Governance, period: RetentionPeriod::Days(1) };
-    let default_retention = workload.world.random.generate_bool(0.3).then_some(default);
+    let default_retention = workload.world.random.generate_bool(0.4).then_some(default);
     let setting = Setting::ObjectLock(ObjectLockSettings { default_retention });
     change_setting(workload, &key.bucket, setting).await
 }
@@ -66,8 +66,9 @@ pub async fn stop_expiry(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let set_holds = async |is_held| {
         let objects =
             versions.iter().flatten().rev().filter(|it| it.object.is_some()).take(MAX_HOLD_COUNT);
-        let changes = objects
-            .map(|it| change_attributes(workload, key, it.id, AttributeChange::LegalHold(is_held)));
+        let changes = objects.map(|it| {
+            change_attributes(workload, key, Some(it.id), AttributeChange::LegalHold(is_held))
+        });
         try_join_all(changes).await
     };
     if workload.world.random.generate_bool(0.5) {

@@ -76,12 +76,13 @@ pub async fn check_stop(workload: &Workload<'_>, _: &Key) -> Result<()> {
             return Ok(None);
         }
         let verdict = node.administration.check_stop(&stopping, min_holders).await;
-        // A stop is allowed if something has fewer holders even now, and loses none.
-        Ok(verdict.can_stop.then(|| verdict.fewest_holders.unwrap_or(READ_QUORUM).min(min_holders)))
+        Ok(verdict.can_stop.then(|| verdict.fewest_holders.unwrap_or(READ_QUORUM)))
     });
     if let Ok(Some(holder_count)) = reply.await.result {
         let result = check.require_holders(holder_count, &nodes).await;
-        result.with_context(|| format!("can-stop allows {nodes:?} to stop"))?;
+        result.with_context(|| {
+            format!("can-stop allows {nodes:?} to stop, and counts {holder_count} holders")
+        })?;
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::Random;
+use super::process::TaskType;
 
 /// A call, or the first frame of a stream.
 #[derive(Clone)]
@@ -23,14 +24,13 @@ pub struct Message {
     pub receiver: NodeId,
     /// Identifies the method, and the phase of a proposal.
     pub method_id: u64,
-    /// Identifies the kind of request or worker that sends the message.
-    pub task_type: usize,
+    pub task: TaskType,
     register: Option<RegisterId>,
     request: Bytes,
 }
 
 impl Message {
-    pub fn new(sender: NodeId, receiver: NodeId, request: Bytes, task_type: usize) -> Self {
+    pub fn new(sender: NodeId, receiver: NodeId, request: Bytes, task: TaskType) -> Self {
         let envelope = parse_envelope(&request);
         let (register, is_accept) = match envelope.method {
             ReadVote::METHOD => (envelope.decode_message().ok().map(|it: ReadVote| it.id), None),
@@ -42,7 +42,7 @@ impl Message {
         };
         let method_id =
             BuildHasherDefault::<DefaultHasher>::default().hash_one((envelope.method, is_accept));
-        Self { sender, receiver, method_id, task_type, register, request }
+        Self { sender, receiver, method_id, task, register, request }
     }
 
     pub fn get_envelope(&self) -> Envelope<'_> {
@@ -95,13 +95,15 @@ struct State {
 }
 
 /// The method id, the task type and, in the finer of the two counts, the register.
-type MessageType = (u64, usize, Option<Option<RegisterId>>);
+type MessageType = (u64, TaskType, Option<Option<RegisterId>>);
 
 struct Trigger {
-    rate: f64,
-    is_per_register: bool,
+    /// Gets the message, and how often its type has occurred without and with its register.
+    get_probability: Box<GetProbability>,
     sender: oneshot::Sender<Message>,
 }
+
+type GetProbability = dyn Fn(&Message, [f64; 2]) -> f64 + Send;
 
 impl MessageRules {
     pub fn new(random: Random) -> Self {
@@ -131,10 +133,31 @@ impl MessageRules {
     /// Returns a random message while it is in flight. Its probability falls with the number of
     /// earlier messages of its type, so periodic messages do not hide the rare ones.
     pub async fn wait_for_message(&self, deadline: Instant) -> Option<Message> {
+        let (rate, index) =
+            (self.random.choose_item(&[0.1, 0.5, 2.0]), self.random.generate_in(..2));
+        self.wait_for_trigger(Box::new(move |_, counts| rate / counts[index]), deadline).await
+    }
+
+    /// Returns one of the next few broadcasts about `register` from a task that outlives requests.
+    pub async fn wait_for_background_access(
+        &self,
+        register: RegisterId,
+        deadline: Instant,
+    ) -> Option<Message> {
+        let get_probability = move |message: &Message, _| {
+            let is_match = message.register == Some(register) && message.task.is_worker;
+            if is_match { 0.5 / SET_SIZE as f64 } else { 0.0 }
+        };
+        self.wait_for_trigger(Box::new(get_probability), deadline).await
+    }
+
+    async fn wait_for_trigger(
+        &self,
+        get_probability: Box<GetProbability>,
+        deadline: Instant,
+    ) -> Option<Message> {
         let (sender, receiver) = oneshot::channel();
-        let (rate, is_per_register) =
-            (self.random.choose_item(&[0.1, 0.5, 2.0]), self.random.generate_bool(0.5));
-        self.state.lock().triggers.push(Trigger { rate, is_per_register, sender });
+        self.state.lock().triggers.push(Trigger { get_probability, sender });
         timeout_at(deadline, receiver).await.ok()?.ok()
     }
 
@@ -143,14 +166,13 @@ impl MessageRules {
         let counts = [false, true].map(|is_per_register| {
             let register = is_per_register.then_some(message.register);
             let count = message_counts
-                .entry((message.method_id, message.task_type, register))
+                .entry((message.method_id, message.task, register))
                 .or_insert(SET_SIZE);
             *count += 1;
             *count as f64
         });
-        let is_selected = |it: &mut Trigger| {
-            self.random.generate_bool(it.rate / counts[usize::from(it.is_per_register)])
-        };
+        let is_selected =
+            |it: &mut Trigger| self.random.generate_bool((it.get_probability)(message, counts));
         for trigger in triggers.extract_if(.., is_selected) {
             _ = trigger.sender.send(message.clone());
         }

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::message_rules::{Message, MessageRules};
+use super::process::TaskType;
 use super::publications::Publications;
 use super::{Process, Random};
 use crate::world::admission::CheckedAdmission;
@@ -109,7 +110,7 @@ impl Link {
         result
     }
 
-    fn observe_message(&self, request: &Bytes, task_type: usize) -> Message {
+    fn observe_message(&self, request: &Bytes, task_type: TaskType) -> Message {
         let message = Message::new(self.source, self.destination, request.clone(), task_type);
         self.network.rules.observe_message(&message);
         message
@@ -120,7 +121,7 @@ impl Link {
     fn open_channel(
         self,
         source_process: Process,
-        mut task_type: Option<usize>,
+        mut task_type: Option<TaskType>,
     ) -> (Box<ChannelSender>, Box<ChannelReceiver>) {
         let (sender, mut sent_frames) = mpsc::channel::<Frame>(STREAM_WINDOW_FRAMES);
         let (delivery, receiver) = mpsc::channel(STREAM_WINDOW_FRAMES);

@@ -41,7 +41,7 @@ impl Parameters {
         // Safety must not depend on these timers, so they are short enough to race with requests.
         config.garbage.grace_period = choose_seconds(&[1, 15]);
         config.garbage.sweep_interval = choose_seconds(&[3, 10, 30]);
-        config.garbage.lifecycle_day = choose_seconds(&[5, 10, 120]);
+        config.garbage.lifecycle_day = choose_seconds(&[2, 4, 10, 120]);
         config.repair.inventory_interval = choose_seconds(&[5, 30, 30, 300]);
         config.scrub.interval = random.generate_bool(0.2).then(|| choose_seconds(&[10, 60]));
         if random.generate_bool(0.1) {

@@ -21,6 +21,15 @@ use super::Random;
 
 /// What a correct clock shows at the start of a run.
 pub const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
+const MIN_WORKER_AGE: Duration = Duration::from_secs(1);
+
+/// Tells the kinds of request and worker apart.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TaskType {
+    future_size: usize,
+    /// Whether the task is older than most requests become.
+    pub is_worker: bool,
+}
 
 #[derive(Default)]
 struct ProcessState {
@@ -28,7 +37,8 @@ struct ProcessState {
     paused_tasks: Option<Vec<Waker>>,
     resume_time: Option<Instant>,
     clock_offset_ms: i64,
-    task_type: usize,
+    /// The size of its future, and its start.
+    running_task: Option<(usize, Instant)>,
 }
 
 #[derive(Clone)]
@@ -84,9 +94,10 @@ impl Process {
         self.state.lock().clock_offset_ms = offset_ms;
     }
 
-    /// Returns the size of the running task's future. It tells requests and workers apart.
-    pub fn get_task_type(&self) -> usize {
-        self.state.lock().task_type
+    /// Describes the running task.
+    pub fn get_task_type(&self) -> TaskType {
+        let (future_size, start) = self.state.lock().running_task.unwrap_or((0, self.start));
+        TaskType { future_size, is_worker: start.elapsed() > MIN_WORKER_AGE }
     }
 
     /// Runs `task`, but stops scheduling it for `duration` after it has woken `wakeup_count` times.
@@ -134,14 +145,14 @@ impl Host for Process {
     }
 
     fn spawn_task(&self, mut task: BoxFuture<'static, ()>) {
-        let (state, task_type) = (self.state.clone(), size_of_val(&*task));
+        let (state, future_size, start) = (self.state.clone(), size_of_val(&*task), Instant::now());
         let pausable_task = poll_fn(move |context| {
             let mut state = state.lock();
             if let Some(paused_tasks) = &mut state.paused_tasks {
                 paused_tasks.push(context.waker().clone());
                 return Poll::Pending;
             }
-            state.task_type = task_type;
+            state.running_task = Some((future_size, start));
             drop(state);
             task.poll_unpin(context)
         })

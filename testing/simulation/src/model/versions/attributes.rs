@@ -53,13 +53,18 @@ impl Attributes {
 
         let last_seen = check.find_last_presence(write);
         for &(interval, id, ref change) in &log.changes {
-            if !check.may_have_id(write, id) || interval.precedes(write.interval) {
+            if id.is_some_and(|id| !check.may_have_id(write, id))
+                || interval.precedes(write.interval)
+            {
                 continue;
             }
             let is_certain = match id {
-                VersionId::Null => write.interval.precedes(interval) && interval.end < last_seen,
-                VersionId::Unique { .. } => true,
-            } && write.id == Some(id);
+                None => false,
+                Some(VersionId::Null) => {
+                    write.interval.precedes(interval) && interval.end < last_seen
+                }
+                Some(VersionId::Unique { .. }) => true,
+            } && write.id == id;
             match change.clone() {
                 AttributeChange::Tags(value) => {
                     tags.record_possible_write(interval, value, is_certain)

@@ -72,7 +72,8 @@ pub struct VersionLog {
     pub deletions: Vec<VersionDeletion>,
     /// The deletions that got `Locked`.
     pub refused_deletions: Vec<VersionDeletion>,
-    pub changes: Vec<(Interval, VersionId, AttributeChange)>,
+    /// The id is `None` for a change of the current version whose outcome is unknown.
+    pub changes: Vec<(Interval, Option<VersionId>, AttributeChange)>,
     pub observations: Vec<Observation>,
 }
 
@@ -246,7 +247,7 @@ impl KeyCheck<'_> {
     /// Returns a tick before which the version of `write` was not removed.
     fn find_last_presence(&self, write: &VersionWrite) -> Tick {
         let changes = self.log.changes.iter().filter(|&&(interval, id, _)| {
-            !interval.is_open() && id != VersionId::Null && Some(id) == write.id
+            !interval.is_open() && id != Some(VersionId::Null) && id == write.id
         });
         let intervals =
             self.list_reads(write).map(|(it, _)| it.interval).chain(changes.map(|it| it.0));
