@@ -37,9 +37,10 @@ pub async fn check_full_cluster(
         world.list_installed_nodes().iter().for_each(|&node| world.restart_node(node));
     }
     let read_and_delete = async {
-        for &StoredObject { key, id, ref info } in objects {
+        for (index, &StoredObject { key, id, ref info }) in objects.iter().enumerate() {
             wait_until_readable(workload, key, Some(id)).await?;
-            if info.attributes.lock == Default::default() {
+            // Without a free block, only as many deletions succeed as fit into the log.
+            if info.attributes.lock == Default::default() && (free_bytes > 0 || index == 0) {
                 let delete = async || delete_version(workload, key, id, false).await;
                 wait_for_answer("a version is deleted", delete).await?;
             }

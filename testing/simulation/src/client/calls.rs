@@ -140,7 +140,9 @@ impl Workload<'_> {
         let send_attempt = async |mut invocation: Invocation| {
             let reply = self.send_once(|connection| {
                 let write_version = connection.node.cluster.versions.get_write_version();
-                invocation.attempt = invocation.attempt.filter(|_| write_version >= 3);
+                invocation.attempt = invocation
+                    .attempt
+                    .filter(|_| write_version >= 3 || !self.world.parameters.has_old_programs);
                 request.clone()(connection, Some(invocation))
             });
             let Reply { interval, result, has_unknown_outcome } = reply.await;

@@ -5,6 +5,8 @@ use tokio::time::Instant;
 use super::Incident;
 use crate::world::{DamageKind, World};
 
+/// Most of the register database beyond this size is unused.
+const DENSE_PREFIX_SIZE: usize = 32 << 10;
 const LATENT_DAMAGES: [DamageKind; 2] = [DamageKind::FlippedBit, DamageKind::BadSector];
 
 impl Incident<'_> {
@@ -50,7 +52,11 @@ pub async fn damage_root_file(incident: &Incident<'_>) {
     let is_essential = path == "label" || path.starts_with("registers");
     let kind =
         if is_essential { DamageKind::FlippedBit } else { random.choose_item(&LATENT_DAMAGES) };
-    incident.get_drive().damage_file(path, kind, usize::MAX);
+    incident.get_drive().damage_file(
+        path,
+        kind,
+        random.choose_item(&[DENSE_PREFIX_SIZE, usize::MAX]),
+    );
     incident.stop_nodes(&[incident.get_drive_node()], World::kill_node).await;
 }
 

@@ -9,7 +9,7 @@ use barrow_node::Node;
 use barrow_rpc::{Frame, FrameReceiver, FrameSender, RpcError, Service, Stream, Transport};
 use barrow_runtime::Host;
 use barrow_types::NodeId;
-use barrow_types::version::NodeVersions;
+use barrow_types::version::{ClusterVersion, NodeVersions};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -178,8 +178,24 @@ impl NodeTransport {
         let peer = peer
             .filter(|peer| peer.process.is_alive() && self.process.is_alive())
             .ok_or_else(|| RpcError::Unreachable { reason: "connection refused".to_owned() })?;
+        if !self.network.faults.lock().cut_links.contains(&(self.node, destination)) {
+            exchange_versions(&self.versions, &peer.node.cluster.versions)?;
+        }
         Ok((Link { network: self.network.clone(), source: self.node, destination }, peer))
     }
+}
+
+/// As in the TCP handshake, a node refuses a peer that is too old, and adopts its write version.
+fn exchange_versions(first: &NodeVersions, second: &NodeVersions) -> Result<(), RpcError> {
+    for (own, peer) in [(first, second), (second, first)] {
+        let write = peer.get_write_version();
+        if !own.accepts_peer(peer.get_newest_version())
+            || own.merge_version(ClusterVersion { required: write, write }).is_err()
+        {
+            return Err(RpcError::Unreachable { reason: "no common version".to_owned() });
+        }
+    }
+    Ok(())
 }
 
 #[async_trait]

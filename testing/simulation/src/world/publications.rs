@@ -49,11 +49,15 @@ impl Publications {
             }
         }
         let delay = state.delays.get(&round_id).copied().unwrap_or_default();
-        if let Ok(Some(held)) = HeldObject::from_payload(&proposal.value.payload)
-            && let ObjectData::Sharded { manifest, holders, .. } = held.object.data
+        let payload = &proposal.value.payload;
+        let unflushed = HeldObject::list_unflushed(payload).unwrap_or_default();
+        for held in
+            unflushed.into_iter().chain(HeldObject::from_payload(payload).unwrap_or_default())
         {
-            let rounds = state.proposed_holders.entry(manifest).or_default();
-            rounds.insert(round_id, holders.get_members());
+            if let ObjectData::Sharded { manifest, holders, .. } = held.object.data {
+                let rounds = state.proposed_holders.entry(manifest).or_default();
+                rounds.insert(round_id, holders.get_members());
+            }
         }
         Some(Publication { delay, round_id, fence })
     }
