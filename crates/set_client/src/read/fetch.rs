@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use barrow_disk::{DiskError, IoClass};
 use barrow_protocol::StoreError;
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, mark_rare_branch};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -85,7 +85,6 @@ impl SetClient {
         &self,
         request: &FetchRequest,
     ) -> Result<WindowShards, StoreError> {
-        mark_rare_branch!("a window is fetched stripe by stripe");
         let mut blocks: [Vec<Bytes>; SET_SIZE] = Default::default();
         let required = request.window.get_data_members();
         for window in request.window.split_stripes() {
