@@ -4,8 +4,8 @@ import json
 import os
 import random
 import shutil
-import signal
 import subprocess
+from functools import partial
 from pathlib import Path
 
 from adapters import TOOLS
@@ -23,13 +23,14 @@ def test_sync_restores_every_lost_object(sync_tool_name, tmp_path):
 
     with run_cluster("http") as cluster:
 
-        def run_admin(*arguments):
-            command = [os.environ.get("BARROW_BIN", DEFAULT_BINARY), "admin", *arguments]
+        def run_barrow(*arguments):
+            command = [os.environ.get("BARROW_BIN", DEFAULT_BINARY), *arguments]
             command += ["--config", cluster.description["config"]]
             return subprocess.run(
                 command, capture_output=True, timeout=TIMEOUT_SECONDS, check=False
             )
 
+        run_admin = partial(run_barrow, "admin")
         s3 = cluster.create_client()
         s3.create_bucket(Bucket="masters")
         tool = TOOLS[sync_tool_name](cluster, tmp_path)
@@ -38,13 +39,15 @@ def test_sync_restores_every_lost_object(sync_tool_name, tmp_path):
 
         disks = [disk for node in cluster.description["nodes"] for disk in node["disks"]]
         lost_disks = [Path(disk["path"]) for disk in disks[:5]]
-        # Running nodes would repair the first disks before the last is emptied.
-        for node in cluster.description["nodes"]:
-            os.kill(node["pid"], signal.SIGSTOP)
+        # An open disk would give its registers to another that was emptied first.
+        for disk in disks[:5]:
+            assert (
+                run_barrow("fault", "set", "--disk", disk["id"], "--error-rate=1").returncode == 0
+            )
+        wait_until(lambda: run_admin("status").stdout.count(b": failed") == 5)
         for path in [path for disk in lost_disks for path in disk.iterdir()]:
             shutil.rmtree(path) if path.is_dir() else path.unlink()
-        for node in cluster.description["nodes"]:
-            os.kill(node["pid"], signal.SIGCONT)
+        assert run_barrow("fault", "clear", "--disk=all").returncode == 0
         wait_until(lambda: run_admin("reset-set", "0", "--accept-data-loss").returncode == 0)
 
         assert run_admin("repair", "--wait").returncode == 2

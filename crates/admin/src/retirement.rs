@@ -18,6 +18,8 @@ const CALL_TIMEOUT: Duration = Duration::from_hours(12);
 
 #[derive(Serialize, Deserialize)]
 pub struct ResetSet {
+    /// Release 0.2.0 lacks this name, and so refuses the call instead of reviving the set.
+    #[serde(rename = "retired_set", alias = "set")]
     pub set: SetId,
 }
 

@@ -12,8 +12,9 @@ pub enum StoreError {
     #[error("set {} has {available_count} usable disks, but {required_count} are required", set.0)]
     NoQuorum { set: SetId, available_count: usize, required_count: usize },
     #[error(
-        "the object is lost: the disks of set {} have too few of its shards. Return the set's old \
-         disks or upload the object again; `barrow admin at-risk` lists all lost objects",
+        "the object is lost: the disks of set {} have too few of its shards. Run `barrow admin \
+         salvage` with old disks, or upload the object again; `barrow admin at-risk` \
+         lists all lost objects",
         set.0
     )]
     ObjectLost { set: SetId },

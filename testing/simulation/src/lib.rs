@@ -12,6 +12,7 @@
 //! | `client` | Connections, retries and late duplicates | |
 //! | `model` | Records all replies, and checks them after each round | |
 //! | `checks` | Compares answers with the drives, and waits for convergence | Call it from `run` |
+//! | `lost_sets` | A final phase that loses, resets and salvages whole sets | |
 //! | `run` | The phases of a seed | |
 //!
 //! Each seed draws its own cluster, small limits and subset of the operations, and each of its
@@ -22,6 +23,7 @@ mod batch;
 mod checks;
 mod client;
 mod faults;
+mod lost_sets;
 mod model;
 mod operations;
 mod run;

@@ -15,6 +15,7 @@ use crate::checks::isolated_set::check_isolated_set;
 use crate::checks::survivors::check_eight_survivors;
 use crate::checks::wrong_shards::check_wrong_shards;
 use crate::faults::inject_faults;
+use crate::lost_sets::check_lost_sets;
 use crate::model::Key;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
@@ -106,11 +107,12 @@ async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) 
         && world.parameters.config.garbage.lifecycle_day <= MAX_EXPIRY_DAY
         && !world.may_have_wrong_set_clock();
     tracing::info!("the final check begins");
-    match world.random.generate_in(..10) {
+    match world.random.generate_in(..12) {
         0 => check_full_cluster(workload, objects).await,
         1 => check_wrong_shards(workload, objects).await,
         2 if world.sets.len() > 1 => check_full_home(workload, &workload.keys[4]).await,
         3..8 if can_expire => check_expiry(workload, bucket).await,
+        10.. => Box::pin(check_lost_sets(workload)).await,
         _ => check_eight_survivors(workload, objects).await,
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -81,6 +82,10 @@ async fn one_old_disk_and_seven_survivors_restore_what_has_not_changed() -> Resu
     assert!(verify_master(client, 0).await.is_err());
     check_salvage(cluster, old_disks, "--yes", (0, "restored: 1, superseded: 2")).await?;
     assert!(read_files(old_disks) == old_files, "salvage has changed an old disk");
+
+    let is_linked = |path: &&PathBuf| fs::metadata(path).is_ok_and(|it| it.nlink() == 2);
+    let [rebuilt, surviving] = [0, 11].map(|index| cluster.list_disks()[index].find_files("shard"));
+    assert_eq!(surviving.iter().filter(is_linked).count(), 2 * rebuilt.len());
 
     cluster.wait_until_healthy().await?;
     let status = cluster.run_command(&["admin", "status"]).await?;

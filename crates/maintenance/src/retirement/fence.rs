@@ -11,7 +11,7 @@ use barrow_protocol::messages::{
     EraseRetiredData, LockDiskForReset, ResetAttempt, ResetPlan, RetireDisk,
 };
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{DiskId, MemberSet, Retirements, SetId};
+use barrow_types::{DiskId, MemberSet, Retirements, SetId, mark_rare_branch};
 use futures::future::join_all;
 
 use super::RetirementError;
@@ -55,7 +55,10 @@ impl Administration {
             ResetPlan::NotLost { formatted_count } => {
                 return Err(RetirementError::SetNotLost { set: set.id.0, formatted_count });
             }
-            ResetPlan::Resume(generation) => (generation, false),
+            ResetPlan::Resume(generation) => {
+                mark_rare_branch!("a reset continues an unfinished one");
+                (generation, false)
+            }
             ResetPlan::Retire { highest_generation } => {
                 let now = environment.get_timestamp();
                 (highest_generation.generate_successor(now, attempt.0), true)

@@ -45,7 +45,9 @@ impl Administration {
             self.cluster.raise_version(Duration::ZERO).await?;
         }
         self.announce_retirements(&Retirements::default()).await;
-        let is_map_current = self.cluster.refresh_map().await.is_ok();
+        // A set that was reset through an older node can have forgotten the expansion that added `id`.
+        let is_map_current =
+            self.cluster.refresh_map().await.is_ok() && self.cluster.find_set(id).is_some();
         let sets = self.list_relevant_sets(is_map_current);
         let set = sets.get(id.0 as usize).ok_or(RetirementError::UnknownSet { set: id.0 })?;
         let attempt = ResetAttempt(self.cluster.environment.generate_u64());

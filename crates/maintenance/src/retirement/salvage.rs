@@ -6,7 +6,9 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ReadFormatState};
 use barrow_protocol::records::VersionPresence;
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{MemberSet, NodeId, ObjectData, ObjectKey, SET_SIZE, SetId};
+use barrow_types::{
+    Limit, MemberSet, NodeId, ObjectData, ObjectKey, SET_SIZE, SetId, mark_rare_branch,
+};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,7 @@ use super::old_set::{OldSet, OldVersion, describe_location};
 use crate::administration::Administration;
 
 /// [`Administration::salvage_key`] starts no further part after this long.
-const STEP_DURATION: Duration = Duration::from_secs(10);
+const STEP_DURATION: Limit<Duration> = Limit::new(Duration::from_secs(10), Duration::ZERO);
 
 /// The old disks of one set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -211,7 +213,10 @@ impl Administration {
             (owner, presence) = self.gateway.restore_version(retired).await?;
         }
         let manifest = match (presence, object.map(|object| &object.data)) {
-            (VersionPresence::Superseded, _) => return create_entry(SalvageState::Superseded, 0),
+            (VersionPresence::Superseded, _) => {
+                mark_rare_branch!("salvage skips a version that a client has superseded");
+                return create_entry(SalvageState::Superseded, 0);
+            }
             (_, Some(&ObjectData::Sharded { manifest, .. })) => manifest,
             (VersionPresence::Missing, _) if step.is_none() => {
                 return create_entry(SalvageState::Restorable, size.unwrap_or(0));
@@ -226,7 +231,9 @@ impl Administration {
                 (FileSearch::Recoverable(_), None) => size,
                 (FileSearch::Recoverable(files), Some(step)) => {
                     files
-                        .copy_files(*step.deadline.get_or_insert(Instant::now() + STEP_DURATION))
+                        .copy_files(
+                            *step.deadline.get_or_insert(Instant::now() + STEP_DURATION.get()),
+                        )
                         .await?
                 }
             };

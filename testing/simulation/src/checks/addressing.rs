@@ -1,17 +1,20 @@
 //! Checks that a node executes only the messages that name one of its own disks.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
 use barrow_disk::IoClass;
 use barrow_protocol::envelope::{
     DiskCall, DiskOutcome, MemberAddress, Rejection, Response, StreamCall, encode_request,
 };
 use barrow_protocol::messages::{Ping, ReadShard};
+use barrow_rpc::Transport;
 use barrow_types::encoding::decode_value;
 use barrow_types::{
     NodeId, ObjectKey, PartInfo, PartVersion, SET_SIZE, SetId, Timestamp, UploadId, UploadRef,
 };
 
-use crate::world::World;
+use crate::world::{DriveSet, World};
 
 /// Sends `node` a call and a stream for every member of every set, and for a member and a set that
 /// do not exist. The cluster must be free of faults.
@@ -30,6 +33,27 @@ pub async fn check_addressing(world: &World, node: NodeId) -> Result<()> {
     Ok(())
 }
 
+/// Requires that `member` of a `set` that has been reset refuses a message of the first generation.
+pub async fn check_retired_address(world: &World, set: &DriveSet, member: usize) -> Result<()> {
+    let address = MemberAddress { set: set.id, generation: Default::default(), member };
+    let reply = send_ping(world, set.get_node(member), address).await?;
+    ensure!(reply.is_err(), "a successor has executed a message for {address:?}");
+    Ok(())
+}
+
+fn create_transport(world: &World, node: NodeId) -> Arc<dyn Transport> {
+    world.network.create_transport(node, world.get_endpoint(node).process, Default::default())
+}
+
+async fn send_ping(
+    world: &World,
+    node: NodeId,
+    address: MemberAddress,
+) -> Result<Response<DiskOutcome<()>>> {
+    let request = encode_request(Ping::METHOD, Some(address), &Ping);
+    Ok(decode_value("reply", &create_transport(world, node).call(node, request).await?)?)
+}
+
 /// `own_index` is the index of the addressed disk on `node`, if it is there.
 async fn check_address(
     world: &World,
@@ -37,19 +61,15 @@ async fn check_address(
     address: MemberAddress,
     own_index: Option<u16>,
 ) -> Result<()> {
-    let endpoint = world.get_endpoint(node);
-    let transport = world.network.create_transport(node, endpoint.process, Default::default());
-
-    let reply = transport.call(node, encode_request(Ping::METHOD, Some(address), &Ping)).await?;
-    let reply: Response<DiskOutcome<()>> = decode_value("reply", &reply)?;
+    let reply = send_ping(world, node, address).await?;
     let actual = reply.map(|(report, _)| Some(report.incarnation));
     let expected = own_index.ok_or(Rejection::WrongNode(address)).map(|index| {
-        let opening = endpoint.node.slots[usize::from(index)].get_opening();
+        let opening = world.get_endpoint(node).node.slots[usize::from(index)].get_opening();
         opening.map(|opening| opening.disk.get_report().incarnation)
     });
     ensure!(actual == expected, "the reply is from incarnation {actual:?}, expected {expected:?}");
 
-    let mut stream = transport.open_stream(node).await?;
+    let mut stream = create_transport(world, node).open_stream(node).await?;
     let header = encode_request(ReadShard::METHOD, Some(address), &build_shard_read());
     stream.sender.send_frame(header, &[]).await?;
     let is_served = stream.receiver.receive_frame().await?.is_some();

@@ -119,11 +119,21 @@ impl Incident<'_> {
 ///
 /// Each round uses only some kinds of fault, because a mix of all kinds seldom leaves a quorum.
 pub async fn inject_faults(world: &World, window: Duration) {
+    inject_selected_faults(world, window, true).await;
+}
+
+/// Like [`inject_faults`], but no drive loses what it has synced.
+pub async fn inject_transient_faults(world: &World, window: Duration) {
+    inject_selected_faults(world, window, false).await;
+}
+
+async fn inject_selected_faults(world: &World, window: Duration, may_lose_state: bool) {
     let (random, deadline) = (&world.random, Instant::now() + window);
     // Rolling state loss uses the whole allowance of lost members, so it excludes the other kinds.
-    let is_rolling = random.generate_bool(ROLLING_STATE_LOSS_RATE);
+    let is_rolling = may_lose_state && random.generate_bool(ROLLING_STATE_LOSS_RATE);
     world.has_had_faults.update(|it| it || is_rolling);
-    let choices = FAULTS.iter().filter(|fault| !is_rolling || fault.scope != Scope::Loss);
+    let choices =
+        FAULTS.iter().filter(|fault| (may_lose_state && !is_rolling) || fault.scope != Scope::Loss);
     let choose_kind = |_| random.choose_weighted(choices.clone().map(|it| (it, it.weight)));
     let kinds: Vec<_> = (0..random.generate_in(1..=7)).filter_map(choose_kind).collect();
     let trigger_probability = random.choose_item(&[0.0, 0.5, 1.0]);

@@ -13,7 +13,7 @@ pub mod membership;
 mod null_versions;
 mod preemption;
 pub mod put;
-mod revocation;
+pub mod revocation;
 pub mod risks;
 pub mod settings;
 pub mod status;

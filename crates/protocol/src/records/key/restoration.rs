@@ -4,6 +4,9 @@
 //! it. Every record that a successor changes therefore gets a [`ChangeLog`], which follows the key
 //! to its later owners. It orders changes by generation, so it depends on no clock.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 
 use barrow_types::{

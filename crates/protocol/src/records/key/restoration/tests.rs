@@ -1,0 +1,105 @@
+use barrow_types::{ETag, ManifestHash, NodeId, ObjectInfo, Retention};
+
+use super::VersionPresence::{Missing, Present, Superseded};
+use super::*;
+use crate::records::{
+    DeleteRequest, FileRetention, RegisterRecord, VersioningStatus, WriteConditions, WritePolicy,
+};
+
+fn create_policy(is_versioned: bool, now: u64) -> WritePolicy {
+    let mut policy = WritePolicy { now: Timestamp(now), ..WritePolicy::default() };
+    if is_versioned {
+        policy.state.versioning.status = VersioningStatus::Enabled;
+    }
+    policy
+}
+
+fn create_successor() -> KeyRecord {
+    let mut record = KeyRecord::default();
+    record.observe_generation(SetGeneration(1));
+    record
+}
+
+/// Returns the new version, as it would be found if the set were lost now.
+fn put_object(record: &mut KeyRecord, policy: WritePolicy) -> RetiredVersion {
+    let (key, conditions) = (&ObjectKey::new("bucket", "key"), &WriteConditions::default());
+    let (upload_id, epoch) =
+        record.begin_put(key, policy.now.0, policy.now, NodeId(0), conditions).unwrap();
+    let object = ObjectInfo {
+        upload_id,
+        size: 1,
+        etag: ETag { md5: [0; 16], part_count: None },
+        checksum: None,
+        modified: policy.now,
+        attributes: Default::default(),
+        data: ObjectData::Sharded {
+            set: SetId(0),
+            manifest: ManifestHash([0; 32]),
+            holders: Box::default(),
+        },
+    };
+    record.publish_version(epoch, Default::default(), object, conditions, &policy).unwrap();
+    let version = record.find_version(None, &ArchiveView::default()).unwrap().unwrap();
+    RetiredVersion::new(version, record, &[])
+}
+
+fn restore_version(record: &mut KeyRecord, retired: &RetiredVersion) -> VersionPresence {
+    let previous = record.clone();
+    let presence =
+        record.restore_version(retired, SetId(0), Timestamp(9000), &ArchiveView::default());
+    assert_eq!(record.check_transition(&previous), Ok(()));
+    presence.unwrap()
+}
+
+fn delete_version(record: &mut KeyRecord, retired: &RetiredVersion) {
+    let version = Some(retired.version.label.get_version_id());
+    let request = DeleteRequest { version, ..DeleteRequest::default() };
+    let policy = create_policy(retired.versioning.is_some(), 9000);
+    record.delete_version(&request, &policy, &ArchiveView::default(), None).unwrap();
+}
+
+#[test]
+fn final_version_replaces_that_of_an_outdated_survivor() {
+    for (is_versioned, expected) in [(false, Superseded), (true, Present)] {
+        let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+        let [first, last] =
+            [1000, 2000].map(|now| put_object(old, create_policy(is_versioned, now)));
+        let outcomes = [&first, &last, &first].map(|retired| restore_version(record, retired));
+        assert_eq!(outcomes, [Missing, Missing, expected]);
+        assert_eq!(record.current, Some(last.version.label));
+    }
+}
+
+#[test]
+fn later_write_stays_current_although_its_clock_is_behind() {
+    for is_versioned in [false, true] {
+        let retired = put_object(&mut KeyRecord::default(), create_policy(is_versioned, 5000));
+        let record = &mut create_successor();
+        put_object(record, create_policy(is_versioned, 1000));
+        assert_eq!(restore_version(record, &retired), Superseded);
+    }
+}
+
+#[test]
+fn deletions_of_unknown_versions_count_after_their_log_overflows_except_under_compliance() {
+    let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+    let retention = Retention { mode: RetentionMode::Compliance, until: Timestamp(10_000) };
+    let policy = create_policy(true, 1000);
+    let locked = put_object(old, WritePolicy { default_retention: Some(retention), ..policy });
+    let others = Vec::from_iter((0..DELETION_LOG_LENGTH + 2).map(|_| put_object(old, policy)));
+    others.iter().chain([&locked]).for_each(|retired| delete_version(record, retired));
+    assert!(others.iter().all(|retired| restore_version(record, retired) == Superseded));
+    assert_eq!(restore_version(record, &locked), Missing);
+}
+
+#[test]
+fn version_of_another_set_changes_no_upload_id_and_becomes_garbage() {
+    let last_upload_number = UploadId::get_base_number(SetId(3));
+    let old = &mut KeyRecord { last_upload_number, ..KeyRecord::default() };
+    let (retired, record) = (put_object(old, create_policy(false, 1000)), &mut create_successor());
+    let id = retired.version.label.upload;
+    restore_version(record, &retired);
+    assert_eq!(record.get_retention(id), FileRetention::Manifest(ManifestHash([0; 32])));
+    assert_eq!(put_object(record, create_policy(false, 9000)).version.label.upload.get_set(), None);
+    assert_eq!(record.get_retention(id), FileRetention::Nothing);
+}

@@ -1,0 +1,191 @@
+//! Loses whole sets, which is beyond the promises that `model` checks.
+//!
+//! The operator resets them under faults, returns old drives to their positions, and salvages from
+//! 8 of each set. Clients go on meanwhile. In the end every key must be as if nothing had been lost.
+
+mod keys;
+mod operator;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use barrow_types::{MemberSet, NodeId, READ_QUORUM, SET_SIZE, SetId};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use self::keys::{Expectation, TrackedKeys};
+use self::operator::{erase_retired_data, reset_sets, salvage_drives};
+use crate::checks::addressing::check_retired_address;
+use crate::faults::inject_transient_faults;
+use crate::operations::revocation::revoke_key;
+use crate::wait::wait_until;
+use crate::workload::Workload;
+use crate::world::{Drive, DriveSet, Snapshot, World};
+
+const FAULT_WINDOW: Duration = Duration::from_secs(6);
+/// Long enough for anti-entropy and backfill to reach all 12 drives.
+const SETTLING_TIME: Duration = Duration::from_secs(40);
+
+struct Loss<'a> {
+    set: &'a DriveSet,
+    /// The files of all members at the time of the loss.
+    old_files: [Snapshot; SET_SIZE],
+    /// The members that keep those files.
+    survivors: MemberSet,
+}
+
+pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
+    let (world, random) = (workload.world, &workload.world.random);
+    world.correct_clocks();
+    world.has_had_faults.set(true);
+    let keys = &TrackedKeys::create_buckets(workload).await?;
+    revoke_key(workload, &workload.keys[0]).await?;
+    for round in 0..random.choose_item(&[1, 1, 2]) {
+        let losses = &lose_sets(world, keys, round == 0).await?;
+        let sets = Vec::from_iter(losses.iter().map(|loss| loss.set.id));
+        reset_lost_sets(workload, losses, &sets).await?;
+        let has_survivors = losses.iter().all(|loss| !loss.survivors.is_empty());
+        let expectation = Expectation { lost_sets: &sets, has_survivors };
+        keys.check_keys(None, expectation).await.context("after the reset")?;
+        keys.change_keys(has_survivors).await;
+        if random.generate_bool(0.5) {
+            return_old_drives(world, &losses[0], keys, expectation).await?;
+        }
+
+        let mut drives = Vec::new();
+        for loss in losses {
+            for member in random.choose_members(READ_QUORUM).iter() {
+                let drive = Drive::new(random.clone(), Duration::ZERO);
+                drive.restore_snapshot(loss.old_files[member].clone());
+                drives.push((world.choose_node(), drive));
+            }
+        }
+        if random.generate_bool(0.5) {
+            run_under_faults(world, || salvage_drives(world, &drives)).await?;
+        } else {
+            futures::join!(salvage_drives(world, &drives), keys.change_keys(has_survivors)).0?;
+        }
+        keys.change_keys(true).await;
+        salvage_drives(world, &drives).await?;
+        erase_retired_data(world, &sets).await?;
+        keys.check_keys(None, Expectation::default()).await.context("after the salvage")?;
+    }
+    Ok(())
+}
+
+async fn reset_lost_sets(
+    workload: &Workload<'_>,
+    losses: &[Loss<'_>],
+    sets: &[SetId],
+) -> Result<()> {
+    let (world, generations) = (workload.world, &Default::default());
+    let mut revoked_keys = workload.revoked_keys.borrow().clone();
+    if losses.iter().filter(|loss| loss.survivors.is_empty()).count()
+        == world.list_installed_sets().len()
+    {
+        revoked_keys.clear();
+    }
+    run_under_faults(world, || reset_sets(world, sets, &revoked_keys, generations)).await?;
+    // This finds a late call that has retired a successor.
+    reset_sets(world, sets, &revoked_keys, generations).await?;
+    for Loss { set, .. } in losses {
+        check_retired_address(world, set, world.random.generate_in(..SET_SIZE)).await?;
+    }
+    Ok(())
+}
+
+/// Empties 5 or more members of some sets.
+async fn lose_sets<'a>(
+    world: &'a World,
+    keys: &TrackedKeys<'_>,
+    may_lose_all: bool,
+) -> Result<Vec<Loss<'a>>> {
+    let (random, sets) = (&world.random, world.list_installed_sets());
+    let copy_files = |set: &DriveSet| set.drives.each_ref().map(Drive::copy_files);
+    keys.change_keys(true).await;
+    keys.change_keys(true).await;
+    sleep(SETTLING_TIME).await;
+    keys.record_owners().await?;
+
+    let mut losses = Vec::new();
+    for index in random.choose_indexes(random.generate_in(1..=sets.len()), sets.len()) {
+        let counts = [7, 7, 3, 1, 0, 0];
+        let survivor_count = random.choose_item(if may_lose_all { &counts } else { &counts[..4] });
+        let (set, survivors) = (&sets[index], random.choose_members(survivor_count));
+        tracing::info!(set = index, ?survivors, "a set is lost");
+        losses.push(Loss { set, old_files: copy_files(set), survivors });
+    }
+    for Loss { set, survivors, .. } in &losses {
+        exchange_drives(world, set, !*survivors, |_| Snapshot::new_empty());
+    }
+    Ok(losses)
+}
+
+/// Restarts the nodes of `members` with other files, and returns those nodes.
+fn exchange_drives(
+    world: &World,
+    set: &DriveSet,
+    members: MemberSet,
+    get_files: impl Fn(usize) -> Snapshot,
+) -> BTreeSet<NodeId> {
+    let nodes: BTreeSet<_> = members.iter().map(|member| set.get_node(member)).collect();
+    members.iter().for_each(|member| set.drives[member].lose_state(get_files(member)));
+    nodes.iter().for_each(|&node| world.restart_node(node));
+    nodes
+}
+
+/// Runs `command` up to three times at once, usually under faults.
+async fn run_under_faults<F: Future<Output = Result<()>>>(
+    world: &World,
+    command: impl Fn() -> F,
+) -> Result<()> {
+    let random = &world.random;
+    let spread = random.generate_delay(FAULT_WINDOW);
+    let run_command = async |_| {
+        sleep(random.generate_offset(spread)).await;
+        command().await
+    };
+    let faults = async {
+        if random.generate_bool(0.8) {
+            inject_transient_faults(world, FAULT_WINDOW).await;
+        }
+    };
+    futures::join!(try_join_all((0..random.generate_in(1..=3)).map(run_command)), faults).0?;
+    world.correct_clocks();
+    wait_until_serving(world).await
+}
+
+async fn wait_until_serving(world: &World) -> Result<()> {
+    wait_until("all drives serve", async || {
+        let mut disks = world.list_installed_sets().iter().flat_map(|set| set.disks);
+        Ok(disks.all(|disk| world.is_serving(disk)).then_some(()).context("one does not"))
+    })
+    .await
+}
+
+/// Mounts old drives at their positions for a while. A node that knows of the reset must ignore them.
+async fn return_old_drives(
+    world: &World,
+    &Loss { set, ref old_files, .. }: &Loss<'_>,
+    keys: &TrackedKeys<'_>,
+    expectation: Expectation<'_>,
+) -> Result<()> {
+    sleep(SETTLING_TIME).await;
+    let witness = world.choose_node();
+    let members = world.random.choose_members(world.random.choose_item(&[1, 4, 9, 12]));
+    let members: MemberSet = members.iter().filter(|&it| set.get_node(it) != witness).collect();
+    tracing::info!(set = set.id.0, ?members, "old drives return");
+    let replacements = set.drives.each_ref().map(Drive::copy_files);
+    exchange_drives(world, set, members, |member| old_files[member].clone());
+    // Only its labels tell it of the reset now.
+    world.restart_node(witness);
+    sleep(Duration::from_secs(2)).await;
+    keys.check_keys(Some(witness), expectation).await.context("with old drives")?;
+    sleep(SETTLING_TIME).await;
+    for member in members.iter() {
+        ensure!(!world.is_serving(set.disks[member]), "the old member {member} serves again");
+    }
+    exchange_drives(world, set, members, |member| replacements[member].clone());
+    wait_until_serving(world).await
+}

@@ -1,0 +1,129 @@
+//! The operator's commands, each repeated on random nodes until it has finished.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use barrow_maintenance::{Administration, RetirementError, SalvageState};
+use barrow_protocol::records::{REVOCATIONS_REGISTER, RevocationRecord};
+use barrow_types::{NodeId, SET_SIZE, SetGeneration, SetId};
+
+use super::keys::BUCKET_PREFIX;
+use crate::wait::wait_until;
+use crate::world::{Drive, World};
+
+/// Runs `call` on `node`. It continues there even if the operator stops waiting.
+async fn call_node<T: Send + 'static, F>(
+    world: &World,
+    node: NodeId,
+    call: impl FnOnce(Arc<Administration>) -> F,
+) -> Result<T>
+where
+    F: Future<Output = Result<T, RetirementError>> + Send + 'static,
+{
+    let endpoint = world.get_endpoint(node);
+    let result = endpoint.process.run_task(call(endpoint.node.administration.clone())).await;
+    Ok(result.context("the node has stopped")??)
+}
+
+/// Each successor must have `revoked_keys` at once, and be the only one that its set activates.
+pub async fn reset_sets(
+    world: &World,
+    sets: &[SetId],
+    revoked_keys: &[String],
+    generations: &RefCell<BTreeMap<SetId, SetGeneration>>,
+) -> Result<()> {
+    wait_until("the lost sets are reset", async || {
+        let mut progress = Ok(());
+        for &set in sets {
+            // The command uses a node of the last expansion.
+            let newest_set = world.list_installed_sets().last().context("no set is installed")?;
+            let node = newest_set.get_node(world.random.generate_in(..SET_SIZE));
+            let result = call_node(world, node, |node| run_reset(node, set)).await;
+            tracing::info!(set = set.0, ?result, "reset-set");
+            match result {
+                Ok(None) => progress = Err(anyhow!("set {} waits for another", set.0)),
+                Ok(Some((generation, RevocationRecord { key_ids }))) => {
+                    let first = *generations.borrow_mut().entry(set).or_insert(generation);
+                    ensure!(
+                        generation == first,
+                        "the active successor of set {} was retired",
+                        set.0
+                    );
+                    let missing = revoked_keys.iter().find(|&id| !key_ids.contains(id));
+                    ensure!(missing.is_none(), "set {} lacks the revocation of {missing:?}", set.0);
+                }
+                Err(error) => progress = Err(error),
+            }
+        }
+        Ok(progress)
+    })
+    .await
+}
+
+/// Returns the generation and the revoked keys of the successor, if that is active.
+async fn run_reset(
+    node: Arc<Administration>,
+    id: SetId,
+) -> Result<Option<(SetGeneration, RevocationRecord)>, RetirementError> {
+    match node.reset_set(id).await {
+        Ok(report) if !report.activated_sets.contains(&id) => return Ok(None),
+        Ok(_) | Err(RetirementError::SetNotLost { .. }) => {}
+        Err(error) => return Err(error),
+    }
+    let set = node.cluster.get_set(id);
+    Ok(Some((set.generation, set.read_register(REVOCATIONS_REGISTER).await?)))
+}
+
+/// Each of `drives` is mounted on its node.
+pub async fn salvage_drives(world: &World, drives: &[(NodeId, Drive)]) -> Result<()> {
+    wait_until("the salvage has finished", async || {
+        let mut paths = Vec::new();
+        for (node, drive) in drives {
+            let (endpoint, path) = (world.get_endpoint(*node), format!("old{}", paths.len()));
+            let volume = drive.mount_volume(endpoint.process);
+            endpoint.node.old_disks.mount_volume(&path, volume);
+            paths.push(path);
+        }
+        Ok(call_node(world, world.choose_node(), |node| run_salvage(node, paths)).await)
+    })
+    .await
+}
+
+async fn run_salvage(node: Arc<Administration>, paths: Vec<String>) -> Result<(), RetirementError> {
+    let sources = node.find_salvage_sources(&paths).await?.sources;
+    for source in &sources {
+        node.salvage_records(source).await?;
+        let mut next_start = Some(BUCKET_PREFIX.to_owned());
+        while let Some(start) = next_start.filter(|start| start.starts_with(BUCKET_PREFIX)) {
+            let page = node.list_salvage_entries(source, &start).await?;
+            for entry in page.entries {
+                let mut entries = vec![entry.clone()];
+                while entries.iter().any(|it| it.state == SalvageState::Restorable) {
+                    entries = node.salvage_key(source, &entry.key).await?;
+                }
+                tracing::info!(?entries, "salvage");
+            }
+            next_start = page.next_start;
+        }
+    }
+    Ok(())
+}
+
+pub async fn erase_retired_data(world: &World, sets: &[SetId]) -> Result<()> {
+    for &set in sets {
+        let erase = async || {
+            Ok(call_node(world, world.choose_node(), async move |it| {
+                it.erase_retired_data(set).await
+            })
+            .await)
+        };
+        wait_until("the old data is erased", erase).await?;
+        let mut paths =
+            world.sets[set.0 as usize].drives.iter().flat_map(|it| it.list_files().into_keys());
+        let remainder = paths.find(|path| path.starts_with("retired/"));
+        ensure!(remainder.is_none(), "the erasure has left {remainder:?}");
+    }
+    Ok(())
+}
