@@ -3,11 +3,17 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use barrow_protocol::records::RevocationRecord;
 use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
 use barrow_types::{NodeId, mark_rare_branch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use crate::client::{send_request, send_request_to};
 use crate::world::World;
+
+const REVOKED_KEY_ID: &str = "revoked-before-expansion";
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(10);
+const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Starts the added nodes within `window`, unless an earlier round has.
 pub async fn expand_cluster(world: &World, window: Duration) {
@@ -17,7 +23,29 @@ pub async fn expand_cluster(world: &World, window: Duration) {
         mark_rare_branch!("an expansion begins");
         tracing::info!("an expansion begins");
         world.has_had_faults.set(true);
+        let revocation = send_request(world, async |connection| {
+            Ok(connection.node.gateway.revoke_key(REVOKED_KEY_ID, "admin").await.is_ok())
+        });
+        let is_revoked = revocation.await == Ok(true);
         added_nodes.iter().for_each(|&node| world.start_node(node));
+        if is_revoked {
+            _ = timeout(ACTIVATION_TIMEOUT, check_activated_set(world, added_nodes[0])).await;
+        }
+    }
+}
+
+/// Reads the last set as soon as `node` finds it active, before the replicator can repair it.
+async fn check_activated_set(world: &World, node: NodeId) {
+    while world.get_endpoint(node).node.cluster.count_active_sets() < world.sets.len() {
+        sleep(ACTIVATION_POLL_INTERVAL).await;
+    }
+    let id = world.sets[world.sets.len() - 1].id;
+    let read = send_request_to(world, node, async move |connection| {
+        let set = connection.node.cluster.get_set(id);
+        connection.node.gateway.read_record::<RevocationRecord>(&set, &()).await
+    });
+    if let Ok(record) = read.await {
+        assert!(record.key_ids.contains(REVOKED_KEY_ID), "set {} is active with {record:?}", id.0);
     }
 }
 

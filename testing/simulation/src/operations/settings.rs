@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    AttributeChange, BucketSettings, DefaultRetention, Expiration, LifecycleRule,
+    AttributeChange, BucketRecord, BucketSettings, DefaultRetention, Expiration, LifecycleRule,
     ObjectLockSettings, RetentionPeriod, VersioningStatus,
 };
-use barrow_types::RetentionMode;
+use barrow_types::{RegisterId, RetentionMode};
 use futures::future::try_join_all;
 
 use super::attributes::{change_attributes, generate_tags, has_object_lock};
@@ -20,6 +20,8 @@ use crate::workload::Workload;
 /// No run lasts this many days of a rule, except by a wrong clock.
 const UNREACHED_DAYS: u32 = 10_000;
 const MAX_HOLD_COUNT: usize = 4;
+/// This many consecutive reads last about as long as a change without faults.
+const CONCURRENT_READ_COUNT: usize = 8;
 
 #[derive(Clone, Debug)]
 pub enum Setting {
@@ -82,8 +84,36 @@ pub async fn stop_expiry(workload: &Workload<'_>, key: &Key) -> Result<()> {
 }
 
 pub async fn change_bucket_tags(workload: &Workload<'_>, key: &Key) -> Result<()> {
-    change_setting(workload, &key.bucket, Setting::Tags(generate_tags(workload))).await?;
+    let change = change_setting(workload, &key.bucket, Setting::Tags(generate_tags(workload)));
+    let reads = async {
+        for _ in 0..CONCURRENT_READ_COUNT {
+            futures::try_join!(read_settings(workload, key), check_bucket_copy(workload, key))?;
+        }
+        Ok(())
+    };
+    futures::try_join!(change, reads)?;
     read_settings(workload, key).await
+}
+
+/// A copy that readers trust must not be older than the home. Reads by clients rarely show that,
+/// because in most layouts every node asks the same set first.
+async fn check_bucket_copy(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let (name, index) = (key.bucket.name.clone(), workload.world.choose_set().id.0 as usize);
+    let reply = workload.send_once(async move |connection| {
+        let gateway = &connection.node.gateway;
+        let (home, set) = (
+            gateway.get_home_set(RegisterId::for_bucket(&name)),
+            gateway.cluster.select_active_set(index),
+        );
+        let decided: BucketRecord = gateway.read_record(&home, &name).await?;
+        Ok((decided, gateway.read_record::<BucketRecord>(&set, &name).await?))
+    });
+    if let Some((decided, copy)) = workload.accept_result(reply.await.result)? {
+        let is_outdated = copy.get_revision() < decided.get_revision()
+            && copy.get_bucket() != decided.get_bucket();
+        ensure!(!(is_outdated && copy.is_current_copy()), "{copy:?} is read after {decided:?}");
+    }
+    Ok(())
 }
 
 pub async fn read_settings(workload: &Workload<'_>, key: &Key) -> Result<()> {
