@@ -23,5 +23,7 @@ that the node now counts a PutObject until its announcement, as it counts a part
 | A PutObject that returns to the queue | A new upload each time, at two consensus rounds | It keeps its upload |
 | Who gets an early 200 for a copy | All but minio-go: an unknown client could lose data | A list of SDKs that parse the document. Others may time out, which loses nothing |
 
-Unknown clients still get the early 200 of a Complete. All nine measured clients read that document, and
-a timeout there would fail a master.
+At first, unknown clients still got the early 200 of a Complete, because all nine measured clients read that document.
+That guess was wrong: with a quorum lost during Complete, minio-py 7.2.20 reported success after 27 s, and GET answered 404.
+Now only the SDKs of AWS, rclone and clients without `User-Agent` get it. s3cmd is one of those. It checks the document,
+and cannot take the `100 Continue` that keeps the connections of the others open.

@@ -64,9 +64,10 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
         request.require_right(&request.target, Right::Delete)?;
     }
     let (objects, is_quiet) = parse_deletions(&payload.read_document(&request).await?)?;
+    // After an early 200 only single keys can fail, which every client notices.
+    request.get_bucket().await?;
     respond_with_keep_alive(request, None, move |request| async move {
         let (request, key_check) = (&request, request.record_key_check());
-        request.get_bucket().await?;
         // The versions of one key are deleted in turn, since they would invalidate each other's reads.
         let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
         for (index, object) in objects.into_iter().enumerate() {

@@ -2,7 +2,7 @@
 //!
 //! A prompt outcome gets its real status. Otherwise the response can be an *early 200*: whitespace
 //! until the result or an `<Error>` follows, as on S3. A client that overlooks that error would take
-//! the status for an acknowledgement, and delete the source of a copy that never happened.
+//! the status for an acknowledgement, and delete the source of a copy or upload that has failed.
 
 use std::future::pending;
 use std::pin::pin;
@@ -84,15 +84,8 @@ fn wait_for_early_status(
     request: &Request,
     copy_started: Option<Arc<SetOnce<()>>>,
 ) -> impl Future<Output = ()> + use<> {
-    let handles_late_error = match ClientKind::from_headers(&request.head.headers) {
-        ClientKind::Crt | ClientKind::JavaSdk | ClientKind::RustSdk | ClientKind::OtherAwsSdk => {
-            true
-        }
-        // It overlooks the late error of a copy, and does not retry that of a Complete.
-        ClientKind::MinioGo => false,
-        // Every client reads the document of a Complete or DeleteObjects.
-        ClientKind::Other => copy_started.is_none(),
-    };
+    let handles_late_error =
+        ClientKind::from_headers(&request.head.headers).handles_late_error(copy_started.is_some());
     let delay = sleep_until(request.arrival + KEEP_ALIVE_DELAY);
     async move {
         match copy_started {

@@ -16,22 +16,35 @@ pub enum ClientKind {
     RustSdk,
     /// Another SDK of AWS that finds an error in the body of any 200, or rclone, which uses one.
     OtherAwsSdk,
-    /// mc and other users of that library.
-    MinioGo,
+    /// Any further SDK of AWS, or a client without `User-Agent`, such as s3cmd. It finds an error in
+    /// the body of a Complete's 200.
+    ChecksComplete,
+    /// Includes minio-go, which overlooks that error in a copy, and minio-py, which does in a Complete.
     Other,
 }
 
 impl ClientKind {
     pub fn from_headers(headers: &HeaderMap) -> Self {
         match headers.get_text("user-agent") {
-            Ok(Some(agent)) if agent.contains("minio-go") => Self::MinioGo,
+            Ok(Some(agent)) if agent.contains("minio-go") => Self::Other,
             Ok(Some(agent)) if agent.contains("CRTS3NativeClient") => Self::Crt,
             Ok(Some(agent)) if agent.contains("aws-sdk-rust") => Self::RustSdk,
             Ok(Some(agent)) if agent.contains("aws-sdk-java") => Self::JavaSdk,
             Ok(Some(agent)) if OTHER_AWS_AGENTS.iter().any(|it| agent.contains(it)) => {
                 Self::OtherAwsSdk
             }
+            Ok(Some(agent)) if agent.contains("aws-sdk-") => Self::ChecksComplete,
+            Ok(None) => Self::ChecksComplete,
             _ => Self::Other,
+        }
+    }
+
+    /// Returns whether the client is known to notice an error that follows status 200.
+    pub fn handles_late_error(self, is_copy: bool) -> bool {
+        match self {
+            Self::Crt | Self::JavaSdk | Self::RustSdk | Self::OtherAwsSdk => true,
+            Self::ChecksComplete => !is_copy,
+            Self::Other => false,
         }
     }
 }
@@ -82,13 +95,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_known_clients_handle_a_late_error() {
+        for (agent, expected_for_complete, expected_for_copy) in [
+            (Some("rclone/v1.73.3"), true, true),
+            (Some("aws-sdk-cpp/1.11.920"), true, false),
+            (None, true, false),
+            (Some("MinIO (Linux; x86_64) minio-py/7.2.20"), false, false),
+            (Some("MinIO (linux; amd64) minio-go/v7.0.90"), false, false),
+            (Some("curl/8.5.0"), false, false),
+        ] {
+            let header = agent.map(|agent| (http::header::USER_AGENT, agent.parse().unwrap()));
+            let kind = ClientKind::from_headers(&HeaderMap::from_iter(header));
+            assert_eq!(kind.handles_late_error(false), expected_for_complete, "{agent:?}");
+            assert_eq!(kind.handles_late_error(true), expected_for_copy, "{agent:?}");
+        }
+    }
+
+    #[test]
     fn clients_are_recognized() {
         for (agent, expected) in [
             ("aws-sdk-java/2.31.0 md/io#sync md/http#Apache ua/2.1", ClientKind::JavaSdk),
             ("aws-sdk-java/2.31.0 md/http#s3crt CRTS3NativeClient/0.1.x", ClientKind::Crt),
             ("aws-sdk-rust/1.3.5 os/linux", ClientKind::RustSdk),
             ("Boto3/1.40.0 md/Botocore#1.40.0 Botocore/1.40.0", ClientKind::OtherAwsSdk),
-            ("MinIO (linux; amd64) minio-go/v7.0.90 aws-cli/1", ClientKind::MinioGo),
+            ("MinIO (linux; amd64) minio-go/v7.0.90 aws-cli/1", ClientKind::Other),
             ("curl/8.5.0", ClientKind::Other),
         ] {
             let headers =
