@@ -11,8 +11,8 @@ use crate::history::{
 };
 use crate::{READ_QUORUM, TOLERATED_LOSSES, WRITE_QUORUM};
 
-/// How long the status may ignore an acknowledged part.
-const PART_GRACE_PERIOD: Time = 30 * SECOND;
+/// How long the status may wait. It covers the parts that were acknowledged before it began.
+const MAX_STATUS_WAIT: Time = 30 * SECOND;
 
 pub fn check_files(events: &[Event], calls: &[&Call], report: &mut Report) {
     let mut calls_by_key = BTreeMap::<_, Vec<_>>::new();
@@ -123,9 +123,10 @@ pub fn check_upload_loss(
     };
     let is_part = |call: &&&Call| get_number(call).is_some();
     let explains_loss = |call: &&Call| {
-        let counted_period = call.end + PART_GRACE_PERIOD..time;
+        let counted_period = call.end + MAX_STATUS_WAIT..time;
         let was_repaired = events.iter().any(|event| {
-            matches!(event, Event::Recovery { period, .. } if counted_period.contains(&period.end))
+            let Event::Recovery { period, .. } = event else { return false };
+            counted_period.contains(&period.end) || (call.end <= period.start && period.end < time)
         });
         let lost_nodes = list_state_losses(events, &(call.start..time));
         let mut holders = call.files.iter().flat_map(|files| &files.part_holders);
