@@ -62,7 +62,7 @@ def insert_switches(mutations: list[Mutation]) -> dict[Path, str]:
             if end > next_start:
                 raise MutationError(f"{mutation.name} overlaps another mutation in {file}")
             text, next_start = text[:start] + mutation.format_switch() + text[end:], start
-        texts[Path(file)] = text
+        texts[Path(file)] = f"#![allow(warnings)] {text}"
     return texts
 
 
@@ -87,8 +87,6 @@ def build_program(texts: dict[Path, str], job_count: int) -> Path:
     command = ["cargo", "build", "--locked", "--quiet", f"--jobs={job_count}"]
     command += ["--profile=simulation", "--package=barrow-simulation"]
     command += [f"--manifest-path={source}/Cargo.toml", f"--target-dir={directory}/build"]
-    # The switches cause warnings, such as for redundant parentheses.
-    build = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False)
-    if build.returncode != 0:
-        raise MutationError(f"the build in {source} failed:\n{build.stderr}")
+    if subprocess.run(command, cwd=ROOT, check=False).returncode != 0:
+        raise MutationError(f"the build in {source} failed")
     return directory / "build/simulation/barrow-simulation"

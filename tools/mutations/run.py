@@ -6,6 +6,7 @@ Exits with 0 if they find 90% and no seed fails without a mutation, and otherwis
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 import time
@@ -33,6 +34,21 @@ class Search:
     def format_row(self) -> str:
         seed, violation = min(self.violations.items(), default=("-", ""))
         return f"{self.name:38} {seed:>7} {self.seed_count:6} {self.seconds:7.0f}  {violation:.240}"
+
+
+def extract_cause(violation: str) -> str:
+    """Returns the last clause of `violation` without its numbers and data."""
+    text = re.split(r"[\[{]", violation)[0]
+    return re.sub(r"\S*\d\S*", "", text.rstrip(": ").rpartition(": ")[2])
+
+
+def remove_unmutated_causes(searches: dict[str, Search]) -> None:
+    """A mutation changes the schedule of a seed, which can then meet another defect by chance."""
+    causes = set(map(extract_cause, searches[UNMUTATED].violations.values()))
+    for search in searches.values():
+        if search.name != UNMUTATED:
+            items = search.violations.items()
+            search.violations = {seed: it for seed, it in items if extract_cause(it) not in causes}
 
 
 @cache
@@ -71,8 +87,7 @@ def run_searches(
 ) -> dict[str, Search]:
     """Gives each free CPU to the surviving mutation that has had the fewest seeds.
 
-    The unmutated program runs as many seeds as a survivor. A mutation changes the schedule of a
-    seed, so any failures of that program could also appear under it by chance.
+    The unmutated program runs as many seeds as a survivor.
     """
     searches = {name: Search(name) for name in [UNMUTATED, *names]}
     running: dict[Future[tuple[dict[str, str], float]], tuple[Search, int]] = {}
@@ -92,6 +107,7 @@ def run_searches(
                 for name, violation in violations.items():
                     searches[name].violations[seed] = violation
                     print(f"{name}: seed {seed} failed: {violation:.240}", file=sys.stderr)
+                    remove_unmutated_causes(searches)
 
 
 def parse_arguments(known_names: list[str]) -> argparse.Namespace:

@@ -8,8 +8,11 @@ use tokio::time::timeout;
 
 use crate::checks::addressing::check_addressing;
 use crate::checks::convergence::{StoredObject, check_convergence};
+use crate::checks::damaged_stripes::check_damaged_stripes;
 use crate::checks::expiry::check_expiry;
-use crate::checks::full_sets::{check_full_cluster, check_full_home};
+use crate::checks::full_sets::{
+    check_full_cluster, check_last_free_set, check_one_full_drive, check_repair_beside_full_drives,
+};
 use crate::checks::holders::observe_recoveries;
 use crate::checks::isolated_set::check_isolated_set;
 use crate::checks::survivors::check_eight_survivors;
@@ -22,6 +25,7 @@ use crate::operations::buckets::create_bucket;
 use crate::operations::membership::{expand_cluster, upgrade_nodes};
 use crate::operations::put::put_object;
 use crate::operations::settings::{Setting, change_object_lock, change_rules, change_setting};
+use crate::operations::upload::interruptions::check_interrupted_parts;
 use crate::operations::upload::upload_master;
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
@@ -82,6 +86,7 @@ async fn run_phases(workload: &Workload<'_>) -> Result<()> {
         configure_bucket(workload, &keys[0]).await?;
     }
     let (mix, mut objects) = (OperationMix::generate(workload), Vec::new());
+    world.late_start_rate.set(random.choose_item(&[0.0, 0.0, 0.5]));
     let has_stable_bucket = !workload.keys[0].bucket.is_deletable;
     for round in 0..random.generate_in(1..=2) {
         run_round(workload, &mix).await?;
@@ -107,12 +112,16 @@ async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) 
         && world.parameters.config.garbage.lifecycle_day <= MAX_EXPIRY_DAY
         && !world.may_have_wrong_set_clock();
     tracing::info!("the final check begins");
-    match world.random.generate_in(..12) {
+    match world.random.generate_in(..19) {
         0 => check_full_cluster(workload, objects).await,
         1 => check_wrong_shards(workload, objects).await,
-        2 if world.sets.len() > 1 => check_full_home(workload, &workload.keys[4]).await,
+        2 if world.sets.len() > 1 => check_last_free_set(workload, bucket).await,
         3..8 if can_expire => check_expiry(workload, bucket).await,
-        10.. => Box::pin(check_lost_sets(workload)).await,
+        10 => check_one_full_drive(workload, &workload.keys[0]).await,
+        11 => check_repair_beside_full_drives(workload, objects).await,
+        12 => check_damaged_stripes(workload, objects).await,
+        13 | 14 => check_interrupted_parts(workload, &workload.keys[0]).await,
+        15.. => Box::pin(check_lost_sets(workload)).await,
         _ => check_eight_survivors(workload, objects).await,
     }
 }

@@ -48,7 +48,6 @@ impl<'a> Workload<'a> {
             (&masters, "reel/cold", random.choose_item(&[0, 2, 6])),
             (&masters, "reel/spare", random.choose_item(&[0, 0, 2])),
             (&masters, "unused/isolated", 0),
-            (&masters, "unused/placed", 0),
             (&scratch, "key", random.choose_item(&[0, 3, 12])),
         ];
         let keys = keys.map(|(bucket, name, weight)| Key {

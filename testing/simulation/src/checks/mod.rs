@@ -3,6 +3,7 @@
 pub mod addressing;
 pub mod cluster_records;
 pub mod convergence;
+pub mod damaged_stripes;
 pub mod expiry;
 pub mod files;
 pub mod full_sets;

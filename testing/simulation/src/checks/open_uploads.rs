@@ -1,6 +1,6 @@
 //! The parts of open uploads return to 12 disks by themselves.
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use barrow_gateway::{ListEntry, ListRequest};
 use barrow_types::{ObjectKey, READ_QUORUM, SET_SIZE, UploadId, UploadRef, mark_rare_branch};
 
@@ -38,6 +38,7 @@ async fn abort_if_repaired(workload: &Workload<'_>, key: &Key, id: UploadId) -> 
         // Nothing reads the blocks of an open upload, so its damage may stay unnoticed.
         let count = count_shards(set, UploadRef::new(&key.name, id), &part);
         let damaged_count = set.find_damages(workload.world.start).len();
+        ensure!(count + damaged_count >= READ_QUORUM, "ListParts shows a part with {count} shards");
         if (READ_QUORUM..SET_SIZE - damaged_count).contains(&count) {
             mark_rare_branch!("an open upload waits for backfill after the faults");
             return Err(anyhow!("part {} of upload {id} has {count} shards", part.number));

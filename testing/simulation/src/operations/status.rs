@@ -16,10 +16,15 @@ use crate::workload::Workload;
 /// Returns `None` if the node did not answer.
 pub async fn get_status(workload: &Workload<'_>) -> Result<Option<ClusterStatus>> {
     let check = RedundancyCheck::begin(workload);
+    let nodes = workload.world.list_installed_nodes().iter();
+    let set_count =
+        nodes.map(|&it| workload.world.get_endpoint(it).node.cluster.count_active_sets()).max();
     let send = async |it: Connection| Ok(it.node.administration.get_cluster_status().await);
     let Ok(status) = workload.send_once(send).await.result else { return Ok(None) };
     tracing::info!(health = ?status.health, "status");
     check_health_without_faults(workload, &status)?;
+    let is_complete = status.health >= Health::Unknown || Some(status.sets.len()) >= set_count;
+    ensure!(is_complete, "the status is {:?}, but omits an active set", status.health);
     if status.health == Health::Healthy {
         check.require_holders(SET_SIZE, &[]).await.context("the status is healthy")?;
     }

@@ -32,6 +32,8 @@ pub struct DriveFaults {
     pub hang: Option<(f64, Instant)>,
     /// What another program has taken of the capacity.
     pub used_bytes: u64,
+    /// Whether it has taken the preallocated blocks of the register log, and not those of the database.
+    pub has_lost_log_blocks: bool,
     /// Every operation on this directory or below it fails.
     pub unreadable_directory: Option<String>,
 }
@@ -177,12 +179,22 @@ impl Drive {
 
     /// Damages a random byte of the file at `path`, if that has synced data and is intact.
     pub fn damage_file(&self, path: &str, kind: DamageKind, max_offset: usize) {
+        self.damage_byte(path, kind, |size| self.random.generate_in(..=max_offset.min(size - 1)));
+    }
+
+    /// Like [`Self::damage_file`]. `choose_offset` gets the size of the file.
+    pub fn damage_byte(
+        &self,
+        path: &str,
+        kind: DamageKind,
+        choose_offset: impl Fn(usize) -> usize,
+    ) {
         let file = self.state.lock().root.resolve_path(path).and_then(Inode::into_file);
         let file = file.expect("path is a file");
         let mut file = file.lock();
         let size = file.current.size.min(file.durable.size);
         if size > 0 && file.current.damage.is_none() {
-            let offset = self.random.generate_in(..=max_offset.min(size - 1));
+            let offset = choose_offset(size);
             file.current.add_damage(kind, offset);
             file.durable.add_damage(kind, offset);
         }

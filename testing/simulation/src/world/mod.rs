@@ -59,6 +59,8 @@ pub struct World {
     pub has_unreliable_clients: Cell<bool>,
     /// The probability that a request stalls between two of its steps, while its node runs.
     pub stall_rate: Cell<f64>,
+    /// The [`Process::late_start_rate`] of the nodes that start from now on.
+    pub late_start_rate: Cell<f64>,
     /// Is cancelled when a task of a node panics.
     pub task_panic: CancellationToken,
     /// In milliseconds, for each node whose clock has ever been wrong.
@@ -86,6 +88,7 @@ impl World {
             has_had_faults: Cell::default(),
             has_unreliable_clients: Cell::default(),
             stall_rate: Cell::default(),
+            late_start_rate: Cell::default(),
             task_panic: CancellationToken::new(),
             clock_offsets: RefCell::default(),
             parameters,
@@ -191,7 +194,9 @@ impl World {
         if self.is_alive(node) {
             return;
         }
-        let process = Process::new(node, self.random.clone(), self.start, self.task_panic.clone());
+        let mut process =
+            Process::new(node, self.random.clone(), self.start, self.task_panic.clone());
+        process.late_start_rate = self.late_start_rate.get();
         process.set_clock_offset(self.clock_offsets.borrow().get(&node).copied().unwrap_or(0));
         let is_old = self.old_programs.borrow().contains(&node);
         let versions =

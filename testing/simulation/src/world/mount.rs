@@ -1,6 +1,8 @@
 //! A drive as one process sees it: the file system calls, with the drive's faults.
 
 use std::io::{self, ErrorKind};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -162,6 +164,7 @@ impl FileSystem for Mount {
             generation,
             is_register,
             is_log: path.ends_with(".log"),
+            has_released_blocks: AtomicBool::new(false),
             inode,
         }))
     }
@@ -257,6 +260,8 @@ struct OpenFile {
     is_register: bool,
     /// The log of the registers never outgrows its preallocated blocks.
     is_log: bool,
+    /// The holes of the register database fit into the blocks that it has released.
+    has_released_blocks: AtomicBool,
     inode: FileInode,
 }
 
@@ -288,7 +293,11 @@ impl File for OpenFile {
         let inode = self.begin_operation()?;
         let is_growth =
             !inode.lock().current.is_allocated(offset as usize + data.len().saturating_sub(1));
-        if is_growth && !self.is_log {
+        let has_blocks = match self.mount.drive.state.lock().faults.has_lost_log_blocks {
+            true => self.has_released_blocks.load(Relaxed),
+            false => self.is_log,
+        };
+        if is_growth && !has_blocks {
             self.mount.check_free_space()?;
         }
         inode.lock().current.write_bytes(data, offset as usize);
@@ -301,6 +310,11 @@ impl File for OpenFile {
 
     fn set_size(&self, size: u64) -> io::Result<()> {
         self.begin_operation().map(|inode| inode.lock().current.set_size(size as usize))
+    }
+
+    fn release_preallocation(&self) -> io::Result<()> {
+        self.has_released_blocks.store(true, Relaxed);
+        Ok(())
     }
 
     fn sync_data(&self) -> io::Result<()> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use barrow_runtime::Host;
 use barrow_types::NodeId;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -21,6 +21,7 @@ use super::Random;
 
 /// What a correct clock shows at the start of a run.
 pub const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
+const MAX_START_DELAY: Duration = Duration::from_secs(6);
 const MIN_WORKER_AGE: Duration = Duration::from_secs(1);
 
 /// Tells the kinds of request and worker apart.
@@ -44,6 +45,8 @@ struct ProcessState {
 #[derive(Clone)]
 pub struct Process {
     pub start: Instant,
+    /// The probability that a task which is spawned at `start` begins after the first requests.
+    pub late_start_rate: f64,
     span: Span,
     random: Random,
     run_start: Instant,
@@ -57,7 +60,16 @@ impl Process {
     pub fn new(node: NodeId, random: Random, run_start: Instant, panic: CancellationToken) -> Self {
         let span = tracing::error_span!(parent: None, "node", id = node.0);
         let (start, death) = (Instant::now(), CancellationToken::new());
-        Self { start, span, random, run_start, death, panic, state: Arc::default() }
+        Self {
+            start,
+            late_start_rate: 0.0,
+            span,
+            random,
+            run_start,
+            death,
+            panic,
+            state: Arc::default(),
+        }
     }
 
     pub fn is_alive(&self) -> bool {
@@ -157,6 +169,11 @@ impl Host for Process {
             task.poll_unpin(context)
         })
         .instrument(self.span.clone());
+        let is_late =
+            self.start == Instant::now() && self.random.generate_bool(self.late_start_rate);
+        let delay = is_late.then(|| self.random.generate_offset(MAX_START_DELAY));
+        let pausable_task =
+            OptionFuture::from(delay.map(tokio::time::sleep)).then(|_| pausable_task);
         let (death, panic) = (self.death.clone(), self.panic.clone());
         tokio::spawn(async move {
             tokio::select! {

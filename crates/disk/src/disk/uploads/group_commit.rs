@@ -14,7 +14,7 @@ mod tests;
 use std::io;
 use std::time::Duration;
 
-use barrow_types::mark_rare_branch;
+use barrow_types::{Limit, mark_rare_branch};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -33,7 +33,7 @@ const SLOW_SYNC_TIME: Duration = Duration::from_millis(15);
 /// The bound of [`State::quick_sync_balance`], in both directions.
 const MAX_SYNC_BALANCE: i32 = 4;
 /// Threads that share the fsyncs of a group.
-const SYNC_JOB_COUNT: usize = 4;
+const SYNC_JOB_COUNT: Limit<usize> = Limit::new(4, 1);
 /// Limits the collection of a group and the pause for its commit, in units of the last fsync time.
 const TIMEOUT_FACTOR: u32 = 4;
 /// What a small group takes on a hard disk.
@@ -278,7 +278,7 @@ async fn commit_group(disk: Disk, members: Vec<Member>) {
 /// Returns the time of one fsync. One failure fails all `files`: a device that has failed a flush may
 /// have dropped any of their data, and its next flush can still succeed.
 async fn sync_files(disk: &Disk, mut files: Vec<Box<dyn File>>) -> DiskResult<Duration> {
-    let batch_size = files.len().div_ceil(SYNC_JOB_COUNT);
+    let batch_size = files.len().div_ceil(SYNC_JOB_COUNT.get());
     let mut jobs = Vec::new();
     while !files.is_empty() {
         // The job also closes its files, which may block.

@@ -1,5 +1,6 @@
 //! The steps of a multipart upload, with the checks of P1, P2 and P3.
 
+pub mod interruptions;
 pub mod overlaps;
 pub mod races;
 pub mod replacements;
