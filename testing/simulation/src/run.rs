@@ -22,6 +22,7 @@ use crate::lost_sets::check_lost_sets;
 use crate::model::Key;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
+use crate::operations::cold_starts::read_added_sets;
 use crate::operations::membership::{expand_cluster, upgrade_nodes};
 use crate::operations::put::put_object;
 use crate::operations::settings::{Setting, change_object_lock, change_rules, change_setting};
@@ -180,6 +181,7 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     };
     let membership_changes = async {
         expand_cluster(world, window).await;
+        read_added_sets(workload, &workload.keys[0]).await?;
         upgrade_nodes(world, window).await
     };
     tracing::info!(?window, "a round begins");

@@ -95,7 +95,9 @@ where
 {
     let nodes = world.list_installed_nodes().iter().map(|&node| {
         let process = &world.network.endpoints.lock()[&node].process;
-        (node, usize::from(process.is_alive()) * if process.is_paused() { 1 } else { 8 })
+        // A node that has just started has the fewest connections.
+        let weight = if process.start.elapsed() < Duration::from_millis(100) { 100 } else { 8 };
+        (node, usize::from(process.is_alive()) * if process.is_paused() { 1 } else { weight })
     });
     let node = world.random.choose_weighted(nodes).unwrap_or(world.nodes[0]);
     tracing::debug!(node = node.0, "a request is sent");

@@ -5,6 +5,7 @@
 
 pub mod attributes;
 pub mod buckets;
+pub mod cold_starts;
 pub mod delete;
 pub mod get;
 pub mod list;
@@ -97,6 +98,7 @@ const OPERATIONS: &[&[Operation]] = &[
         8 DELETABLE buckets::recreate_bucket,
         2 DELETABLE buckets::delete_bucket_in_use,
         1 ANY revocation::revoke_key,
+        2 ANY cold_starts::restart_gateway,
         2 ANY revocation::authenticate_request,
         1 ANY upload::complete_with_revoked_key,
     ],

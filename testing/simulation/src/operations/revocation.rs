@@ -17,6 +17,10 @@ pub async fn revoke_key(workload: &Workload<'_>, key: &Key) -> Result<()> {
     });
     let revoked = reply.await.result.ok().flatten();
     workload.revoked_keys.borrow_mut().extend(revoked);
+    authenticate_requests(workload, key).await
+}
+
+pub async fn authenticate_requests(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let requests = (0..CONCURRENT_REQUEST_COUNT).map(|_| authenticate_request(workload, key));
     try_join_all(requests).await.map(drop)
 }
