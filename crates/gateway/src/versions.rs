@@ -3,7 +3,7 @@
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, Version, VersionRecord,
-    VersionSummary, WritePolicy,
+    WritePolicy,
 };
 use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, VersionId};
@@ -101,9 +101,9 @@ impl Gateway {
     ) -> Result<Option<Option<Version>>, StoreError> {
         let (updates, current) = (record.get_updates(), record.get_current_label());
         let end = current.map_or(0, |label| label.sequence);
-        let archived = self.scan_versions(&key.set, &key.name, end, updates.len() + 1).await?;
-        let is_held = |version: &VersionSummary| updates.iter().any(|it| it.label == version.label);
-        let Some(newest) = archived.into_iter().find(|version| !is_held(version)) else {
+        let held = updates.iter().map(|update| update.label.sequence).collect();
+        let Some(newest) = self.scan_versions(&key.set, &key.name, end, held, 1).await?.pop()
+        else {
             return Ok(Some(None));
         };
         let register = key.get_upload_ref(newest.label.upload).get_version_register();

@@ -1,6 +1,6 @@
 //! Merges the indexes of many sets into one ordered page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_disk::registers::IndexRow;
 use barrow_protocol::StoreError;
@@ -34,6 +34,8 @@ pub struct Merge<'a> {
     /// Names that were scanned but not returned yet.
     candidates: BTreeMap<Bytes, Vec<(SetId, Candidate)>>,
     round_count: u32,
+    /// Names with these prefixes, which have one length, are neither resolved nor returned.
+    pub skipped_prefixes: BTreeSet<Bytes>,
 }
 
 impl<'a> Merge<'a> {
@@ -46,7 +48,15 @@ impl<'a> Merge<'a> {
     ) -> Self {
         let start = if start < selection.get_end() { Position::At(start) } else { Position::End };
         let positions = sets.into_iter().map(|set| (set, start.clone())).collect();
-        Self { gateway, selection, filter, positions, candidates: BTreeMap::new(), round_count: 0 }
+        Self {
+            gateway,
+            selection,
+            filter,
+            positions,
+            candidates: BTreeMap::new(),
+            round_count: 0,
+            skipped_prefixes: BTreeSet::new(),
+        }
     }
 
     /// Returns the first `count` names, or all if there are fewer. `R` is the type of the records
@@ -101,10 +111,14 @@ impl<'a> Merge<'a> {
         if requests.is_empty() {
             return Ok(false);
         }
+        let is_skipped = |name: &Bytes| {
+            let prefix = self.skipped_prefixes.range::<Bytes, _>(..=name).next_back();
+            prefix.is_some_and(|prefix| name.starts_with(prefix))
+        };
         for (set, scans) in self.gateway.scan_sets(&self.selection, requests).await? {
             let (position, candidates) = tally_scans(&self.selection, scans)?;
             self.positions.insert(set, position);
-            for candidate in candidates {
+            for candidate in candidates.into_iter().filter(|it| !is_skipped(&it.name)) {
                 self.candidates.entry(candidate.name.clone()).or_default().push((set, candidate));
             }
         }

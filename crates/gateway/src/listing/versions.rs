@@ -82,18 +82,21 @@ impl Gateway {
         Ok(request.create_page(entries))
     }
 
-    /// Returns the first `count` version registers of `key` with a sequence below `end`.
+    /// Returns the first `count` version registers of `key` with a sequence below `end`, except
+    /// `held_sequences`. On a full set, a failed flush can leave those undecided and unreadable.
     pub(crate) async fn scan_versions(
         &self,
         set: &SetClient,
         key: &ObjectKey,
         end: u64,
+        held_sequences: Vec<u64>,
         count: usize,
     ) -> Result<Vec<VersionSummary>, StoreError> {
         let Some(first) = end.checked_sub(1) else { return Ok(Vec::new()) };
         let selection = Selection::new(format_version_key(key, ""), "");
-        let start = format_version_key(key, &format_version_position(first));
-        let merge = Merge::new(self, [set.id], selection, start, NO_FILTER);
+        let format_prefix = |sequence| format_version_key(key, &format_version_position(sequence));
+        let mut merge = Merge::new(self, [set.id], selection, format_prefix(first), NO_FILTER);
+        merge.skipped_prefixes = held_sequences.into_iter().map(format_prefix).collect();
         let rows = merge.collect_names::<VersionRecord>(count).await?.into_iter();
         rows.map(|(_, summary)| Ok(decode_summary(&summary.unwrap_or_default())?)).collect()
     }
@@ -181,8 +184,9 @@ impl Gateway {
         if has_archive {
             // The key cannot have left the set that issued the upload of its current version.
             let set = self.locate_upload(key, latest.upload).await?.set;
-            let limit = count.saturating_add(updates.len());
-            let archived = self.scan_versions(&set, key, end.min(latest.sequence), limit).await?;
+            let held = updates.iter().map(|&(sequence, _)| sequence).collect();
+            let archived =
+                self.scan_versions(&set, key, end.min(latest.sequence), held, count).await?;
             versions.extend(archived.into_iter().map(|it| (it.label.sequence, Some(it))));
         }
         versions.extend(updates);
