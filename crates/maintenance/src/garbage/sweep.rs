@@ -88,6 +88,7 @@ async fn may_have_garbage(
             inventory.manifests.contains(&hash)
                 && (inventory.committed.len() > usize::from(part_count)
                     || inventory.manifests.len() > 1
+                    || !inventory.corrupt.is_empty()
                     || !inventory.markers.is_empty()
                     || !inventory.refusals.is_empty())
         }
