@@ -61,3 +61,13 @@ orphaned versions stay for sets that 0.2.0 has reset.
 | Two resets of a home, with 3 writes | 209,673 | Restoring forwards, and only to unchanged records; cancelling and requiring invitations |
 | The same of an owner | 115,204 | Asking the home; renewing its forward |
 | Late resets and salvage, with writes and deletions | 11,517 to 65,094 | The log of changes |
+
+## What the simulation found
+
+Its last phase loses sets, resets and salvages them under faults, and expects every key as if nothing had been lost.
+
+| Failure | Fix |
+|---|---|
+| A listing omitted the noncurrent versions of a salvaged key, because it took the set from the upload id | After any reset it asks for the key's owner |
+| Two resets that were repeated in step took each other's locks for ever | Locking is retried with a random backoff |
+| An added set could not be reset after an older node had reset the first set without knowing of it | A configured set can always be reset |

@@ -5,17 +5,22 @@
 //! reset can change a disk after it has read that. It therefore never retires a successor that
 //! another reset can still complete, and only the reset that creates a generation formats its disks.
 
+use std::time::Duration;
+
 use barrow_disk::DiskResult;
+use barrow_protocol::StoreError;
 use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::{
     EraseRetiredData, LockDiskForReset, ResetAttempt, ResetPlan, RetireDisk,
 };
-use barrow_set_client::{CallError, SetClient};
+use barrow_set_client::{CallError, Retry, SetClient};
 use barrow_types::{DiskId, MemberSet, Retirements, SetId, mark_rare_branch};
 use futures::future::join_all;
 
 use super::RetirementError;
 use crate::administration::Administration;
+
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Administration {
     /// Locks the disks of `set` for `attempt`, and decides what a reset must do.
@@ -28,10 +33,19 @@ impl Administration {
         let create_call =
             |disk| LockDiskForReset { disk, attempt, retirements: retirements.clone() };
         let lock_disks = || self.call_all_disks(set, create_call);
-        lock_disks().await?;
-        let states = lock_disks().await?;
+        let mut retry = Retry::new(&set.environment, "locking the disks", LOCK_TIMEOUT);
+        let (states, plan) = loop {
+            lock_disks().await?;
+            let states = lock_disks().await?;
+            let plan = ResetPlan::from_states(set.id, attempt, &states);
+            // Two resets that start together take each other's locks.
+            if plan != ResetPlan::LockLost
+                || retry.wait_for_next_attempt(StoreError::Contended).await.is_err()
+            {
+                break (states, plan);
+            }
+        };
         states.iter().for_each(|state| self.cluster.adopt_retirements(&state.retirements));
-        let plan = ResetPlan::from_states(set.id, attempt, &states);
         let returned: MemberSet =
             MemberSet::ALL.iter().filter(|&it| states[it].is_retired).collect();
         let is_active = !self.cluster.get_retirements().is_pending(set.id);
