@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use barrow_admission::AdmissionStatus;
 use barrow_disk::FaultChange;
-use barrow_maintenance::FormatReport;
-use barrow_maintenance::LostObjectDeletion;
+use barrow_maintenance::{FormatReport, LostObjectDeletion, RiskListing};
 use barrow_placement::ClusterMap;
-use barrow_protocol::messages::{RiskCursor, RiskPage};
+use barrow_protocol::messages::RiskCursor;
 use barrow_protocol::reports::{ClusterStatus, DiskStatus, Inspection, UploadList, Verification};
 use barrow_types::{ObjectKey, SetId};
 use http::Method;
@@ -36,6 +35,12 @@ pub struct GetNodeReport;
 pub struct NodeReport {
     pub gateway: GatewayStatus,
     pub disks: Vec<DiskStatus>,
+    /// The newest cluster version of the node's program. It is 0 for release 0.2.0.
+    #[serde(default)]
+    pub newest_version: u16,
+    /// The disks of the cluster that the node takes for failed.
+    #[serde(default)]
+    pub failed_disk_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,7 +120,7 @@ impl AdminCall for ListKeysAtRisk {
     const NAME: &str = "at-risk";
     const METHOD: Method = Method::GET;
     const TIMEOUT: Duration = Duration::from_hours(24);
-    type Reply = RiskPage;
+    type Reply = RiskListing;
 }
 
 /// Deletes the object that `upload_id` published, if it is lost and still current.

@@ -19,6 +19,7 @@ use barrow_node::Node;
 use barrow_protocol::messages;
 use barrow_protocol::reports::Inspection;
 use barrow_set_client::CallError;
+use barrow_types::version::NEWEST_VERSION;
 use barrow_types::{DiskId, NodeId, UploadId};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
@@ -201,7 +202,13 @@ impl AdminApi {
             admission: self.admission.get_status(),
             traffic: self.traffic.measure_traffic(),
         };
-        NodeReport { gateway, disks: self.node.list_disk_statuses() }
+        let sets = self.node.cluster.list_sets();
+        NodeReport {
+            gateway,
+            disks: self.node.list_disk_statuses(),
+            newest_version: NEWEST_VERSION,
+            failed_disk_count: sets.iter().map(|set| set.get_health().failed.len()).sum(),
+        }
     }
 
     async fn get_layout(&self) -> Layout {

@@ -90,10 +90,11 @@ impl DiskHandler<ReadCoordinatorState> for MaintainedReplica {
         self: &Arc<Self>,
         call: ReadCoordinatorState,
     ) -> DiskResult<CoordinatorState> {
+        let reachable = self.set.find_reachable_members(call.probed).await;
         let registries = [&self.workers, &self.gateway.cluster.workers];
         let mut workers = registries.into_iter().flat_map(|workers| workers.list_statuses());
         Ok(CoordinatorState {
-            reachable: !self.set.get_health().failed,
+            reachable,
             is_behind: self.confirmation.is_overdue(),
             is_failing: workers.any(|it| it.name.starts_with(&call.worker) && it.has_problem()),
         })

@@ -23,7 +23,7 @@ mod upload_tracker;
 
 pub use administration::Administration;
 pub use administration::formatting::{FormatError, FormatReport};
-pub use administration::risks::LostObjectDeletion;
+pub use administration::risks::{LostObjectDeletion, RiskListing};
 pub use administration::stop_check::StopCheck;
 pub use gauges::export_gauges;
 pub use maintained::MaintainedReplica;

@@ -78,13 +78,13 @@ impl SetScan {
         !missing.is_overdue && holders != self.audited && holders.len() >= WRITE_QUORUM
     }
 
-    /// Returns the uploads of the objects in progress, or only those among `selected`.
-    pub(crate) fn list_uploads_in_progress(
+    /// Returns the uploads of the new objects that lack holders, or only those among `selected`. That
+    /// includes a holder that is not live, because its return makes the object work in progress.
+    pub(crate) fn list_recent_uploads(
         &self,
         selected: Option<&BTreeSet<UploadId>>,
     ) -> BTreeSet<UploadId> {
-        let in_progress = self.missing_holders.values().filter(|it| self.is_in_progress(it));
-        let uploads = in_progress.flat_map(|missing| &missing.recent_uploads);
+        let uploads = self.missing_holders.values().flat_map(|missing| &missing.recent_uploads);
         uploads.filter(|id| selected.is_none_or(|ids| ids.contains(id))).copied().collect()
     }
 }
@@ -112,8 +112,7 @@ impl MaintainedReplica {
 
     /// Asks `members` to confirm everything that was acknowledged before `barrier`.
     pub(crate) async fn scan_set(&self, members: MemberSet, barrier: Option<Instant>) -> SetScan {
-        let age = barrier.map_or(LATE_THRESHOLD, |time| time.elapsed());
-        let queues = join_all(members.iter().map(|member| self.fetch_queue(member, age))).await;
+        let queues = join_all(members.iter().map(|member| self.fetch_queue(member, barrier))).await;
         let mut scan = SetScan::default();
         for (member, queue) in members.iter().zip(queues) {
             let Ok((report, page)) = queue else { continue };
@@ -148,14 +147,24 @@ impl MaintainedReplica {
     async fn fetch_queue(
         &self,
         member: MemberIndex,
-        confirmation_age: Duration,
+        barrier: Option<Instant>,
     ) -> Result<(DiskReport, MissingHoldersPage), CallError> {
-        let fetch_page = async |after| {
+        let confirmation_age = barrier.map_or(LATE_THRESHOLD, |time| time.elapsed());
+        let fetch_page = async |after: Option<RegisterId>| {
             let call = ListMissingHolders { after, confirmation_age };
             match self.set.call_member(member, &call).await {
                 Err(error) if error.is_unsupported() => {
-                    let reply = self.set.call_member(member, &v2::ListMissingHolders { after });
-                    reply.await.map(|reply| (reply.report, reply.value.into()))
+                    // A disk of cluster version 2 cannot confirm its records, so this one does.
+                    let has_records = barrier.is_none()
+                        || after.is_some()
+                        || timeout(FLUSH_TIMEOUT, self.wait_until_peer_has_registers(member))
+                            .await
+                            .is_ok_and(|result| result.is_ok());
+                    let reply =
+                        self.set.call_member(member, &v2::ListMissingHolders { after }).await?;
+                    let mut page = MissingHoldersPage::from(reply.value);
+                    page.is_confirmed &= has_records;
+                    Ok((reply.report, page))
                 }
                 reply => reply.map(|reply| (reply.report, reply.value)),
             }

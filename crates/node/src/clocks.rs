@@ -16,7 +16,7 @@ const SURVEY_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Reads the clocks of each of this node's sets in turn.
 pub(crate) async fn survey_peer_clocks(node: Arc<Node>) {
     let (clocks, worker) =
-        (&node.cluster.peer_clocks, node.cluster.workers.register_worker("peer_clocks"));
+        (&node.cluster.peer_clocks, node.cluster.workers.register_worker("peer-clocks"));
     for slot in node.slots.iter().cycle() {
         let has_answer = worker.track_step(clocks.survey_set(&slot.get_set())).await;
         worker.record_run(if has_answer { Ok(()) } else { Err("no peer has reported its clock") });
@@ -28,7 +28,7 @@ pub(crate) async fn survey_peer_clocks(node: Arc<Node>) {
 
 /// Keeps the counted time of this node's sets stored.
 pub(crate) async fn store_counted_times(node: Arc<Node>) {
-    let worker = node.cluster.workers.register_worker("counted_time");
+    let worker = node.cluster.workers.register_worker("counted-time");
     sleep(node.cluster.environment.generate_jitter(CLOCK_STORE_INTERVAL)).await;
     loop {
         let replicas = node.list_openings().filter(|replica| replica.is_serving());

@@ -68,7 +68,7 @@ pub(crate) async fn store_cluster_version(
         let version = cluster.versions.get_cluster_version();
         metrics::gauge!("barrow_write_version").set(version.write);
         if let Some(replica) = slot.get_opening() {
-            let worker = replica.workers.register_worker("cluster_version");
+            let worker = replica.workers.register_worker("cluster-version");
             worker.track_run(slot.update_label()).await;
         }
         sleep(POLL_INTERVAL).await;

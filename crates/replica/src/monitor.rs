@@ -43,6 +43,7 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
                 own.delay < MIN_LAG || recent.is_some_and(|(median, _)| !is_slower(own, median));
             if is_plainly_normal && !classifier.is_slow {
                 classifier = Classifier::default();
+                worker.record_success();
             } else if let Some(median) = worker.track_run(read_peer_median(&replica)).await {
                 peers = Some((median, Instant::now()));
                 let own = replica.disk.get_report().writes;
@@ -51,6 +52,8 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
             }
         }
         publish_state(&replica, false);
+        // An idle disk needs no comparison, so earlier failures no longer matter.
+        worker.record_success();
     }
 }
 

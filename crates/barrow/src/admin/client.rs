@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use barrow_admin::calls::{AdminCall, GetNodeReport, PATH_PREFIX};
+use barrow_admin::calls::{AdminCall, GetNodeReport, NodeReport, PATH_PREFIX};
 use barrow_client::{Client, ClientOptions, Error, Request, Response};
 use barrow_config::{AccessKey, Config};
 use barrow_placement::ClusterMap;
 use barrow_types::NodeId;
+use barrow_types::version::NEWEST_VERSION;
 use bytes::Bytes;
-use futures::TryFutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use http::Method;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::probe::race_probes;
 
@@ -21,6 +23,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that reaches its peers passes its health check in one round trip.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPORT_RETRIES: usize = 2;
+const MAX_COMPARED_NODES: usize = 12;
+const COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct AdminClient {
     pub map: Arc<ClusterMap>,
@@ -65,19 +69,19 @@ impl AdminClient {
     pub async fn call_cluster<C: AdminCall>(&self, call: &C) -> Result<C::Reply> {
         let retry_count = if C::METHOD == Method::GET { MAX_REPORT_RETRIES } else { 0 };
         for _ in 0..retry_count {
-            let node = self.find_live_node(0).await?;
+            let node = self.find_reporting_node().await?;
             tokio::select! {
                 reply = self.send_call(node, call) => return reply,
                 () = self.wait_until_unresponsive(node) => {}
             }
         }
-        self.send_call(self.find_live_node(0).await?, call).await
+        self.send_call(self.find_live_node(0).await?.0, call).await
     }
 
     /// Like [`Self::call_cluster`], on a node of the last expansion. Only such a node is sure to
     /// know of every set while the first sets are lost.
     pub async fn call_newest_node<C: AdminCall>(&self, call: &C) -> Result<C::Reply> {
-        self.send_call(self.find_live_node(self.older_node_count).await?, call).await
+        self.send_call(self.find_live_node(self.older_node_count).await?.0, call).await
     }
 
     pub async fn call_node<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
@@ -85,20 +89,47 @@ impl AdminClient {
     }
 
     /// Prefers a node that passes its health check. One that is cut off takes all others for down.
-    async fn find_live_node(&self, first_index: usize) -> Result<NodeId> {
+    async fn find_live_node(&self, first_index: usize) -> Result<(NodeId, NodeReport)> {
         let nodes = self.map.list_nodes().skip(first_index);
-        let probe_node = |node| self.call_node(node, &GetNodeReport).map_ok(move |_| node);
-        let health_request = &Request::new(Method::GET, "/_barrow/health");
-        let probe_health = async |node| {
-            let health = self.send_request(node, health_request).map_err(anyhow::Error::msg);
-            tokio::try_join!(probe_node(node), health).map(|_| node)
-        };
-        if let Ok(Ok(node)) =
-            timeout(HEALTH_TIMEOUT, race_probes(nodes.clone().map(probe_health))).await
-        {
-            return Ok(node);
+        let probes = nodes.clone().map(|node| self.probe_health(node));
+        if let Ok(Ok(probe)) = timeout(HEALTH_TIMEOUT, race_probes(probes)).await {
+            return Ok(probe);
         }
-        race_probes(nodes.map(probe_node)).await.context("no node accepts admin calls")
+        let probes = nodes.map(|node| self.probe_node(node));
+        race_probes(probes).await.context("no node accepts admin calls")
+    }
+
+    /// A node that misses disks may itself have the broken links, and an older program proves less.
+    /// Either is compared with a sample of the other nodes.
+    async fn find_reporting_node(&self) -> Result<NodeId> {
+        let get_deficits = |report: &NodeReport| {
+            (report.newest_version < NEWEST_VERSION, report.failed_disk_count)
+        };
+        let (mut best_node, report) = self.find_live_node(0).await?;
+        let (mut deficits, nodes) = (get_deficits(&report), self.map.list_nodes());
+        let sample = nodes.clone().step_by(nodes.len().div_ceil(MAX_COMPARED_NODES));
+        let mut probes: FuturesUnordered<_> = sample.map(|node| self.probe_health(node)).collect();
+        let deadline = Instant::now() + COMPARISON_TIMEOUT;
+        while deficits != (false, 0)
+            && let Ok(Some(probe)) = timeout_at(deadline, probes.next()).await
+        {
+            if let Ok((node, report)) = probe
+                && get_deficits(&report) < deficits
+            {
+                (best_node, deficits) = (node, get_deficits(&report));
+            }
+        }
+        Ok(best_node)
+    }
+
+    async fn probe_node(&self, node: NodeId) -> Result<(NodeId, NodeReport)> {
+        Ok((node, self.call_node(node, &GetNodeReport).await?))
+    }
+
+    async fn probe_health(&self, node: NodeId) -> Result<(NodeId, NodeReport)> {
+        let request = Request::new(Method::GET, "/_barrow/health");
+        let health = self.send_request(node, &request).map_err(anyhow::Error::msg);
+        Ok(tokio::try_join!(self.probe_node(node), health)?.0)
     }
 
     async fn wait_until_unresponsive(&self, node: NodeId) {

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use barrow_admin::calls::{DeleteLostObject, ListKeysAtRisk, ListSets};
-use barrow_maintenance::LostObjectDeletion;
+use barrow_maintenance::{LostObjectDeletion, RiskListing};
 use barrow_protocol::messages::RiskCursor;
 use barrow_protocol::reports::Availability;
 use barrow_protocol::reports::{Health, KeyAtRisk};
@@ -49,7 +49,7 @@ struct RiskReport {
     upload_counts: Counts,
     objects: Vec<KeyAtRisk>,
     uploads: Vec<KeyAtRisk>,
-    /// One message for each set whose keys are missing from the lists.
+    /// One message for each set whose keys may be missing from the lists.
     errors: Vec<String>,
 }
 
@@ -100,15 +100,21 @@ pub async fn print_keys_at_risk(arguments: AtRiskArguments) -> Result<ExitCode> 
 
 async fn list_set(client: &AdminClient, set: SetId) -> RiskReport {
     let (mut report, mut next) = (RiskReport::default(), Some(RiskCursor::Object(String::new())));
+    let mut is_complete = true;
     while let Some(start) = next.take() {
         match client.call_cluster(&ListKeysAtRisk { set, start }).await {
-            Ok(page) => {
+            Ok(RiskListing { page, may_omit_keys }) => {
+                is_complete &= !may_omit_keys;
                 report.objects.extend(page.objects);
                 report.uploads.extend(page.uploads);
                 next = page.next;
             }
             Err(error) => report.errors.push(format!("set {} is not listed: {error:#}", set.0)),
         }
+    }
+    if !is_complete {
+        let cause = "fewer than 4 of its disks serve and can compare their records";
+        report.errors.push(format!("the list of set {} may be incomplete: {cause}", set.0));
     }
     report
 }

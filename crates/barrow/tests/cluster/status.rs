@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::Result;
 use barrow_client::Content;
 use barrow_testkit::{Network, Signal, wait_until};
+use serde_json::Value;
 
 use crate::operations::{run_command, wait_for_output};
 use crate::repair::wait_for_status;
@@ -74,6 +75,30 @@ async fn first_member_without_outbound_connections_stops_no_work_and_no_report()
             && status["uploads_by_live_holders"][12] == 1
     })
     .await
+}
+
+#[tokio::test]
+async fn first_node_that_cannot_reach_some_peers_falsifies_no_report() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    cluster.create_node_client(5).put_object(BUCKET, "object", Content::new(1, MIB)).await?;
+    cluster.wait_until_healthy().await?;
+    network.set_blocked_links((9..12).map(|target| (0, target)));
+    wait_until("the second member exports the gauges", || async {
+        Ok(cluster.get_node_metrics(1).await?.sum_values("barrow_objects") == 1.0)
+    })
+    .await?;
+    let count_runs = |status: &Value| {
+        let mut workers = status["nodes"][0]["disks"][0]["workers"].as_array()?.iter();
+        workers.find(|worker| worker["name"] == "set-gauges")?["run_count"].as_u64()
+    };
+    let run_count = count_runs(&cluster.get_status().await?);
+    wait_for_status(&cluster, "the first member has decided again", |status| {
+        count_runs(status) > run_count && status["health"] == "healthy"
+    })
+    .await?;
+    assert_eq!(cluster.get_node_metrics(0).await?.sum_values("barrow_objects"), 0.0);
+    wait_for_output(&cluster, "admin can-stop node0", 0, "at least 11 live holders").await
 }
 
 #[tokio::test]

@@ -24,7 +24,7 @@ const RETURN_CONCURRENCY: usize = 8;
 impl Gateway {
     /// Returns the keys that this node has emptied, until the node stops.
     pub async fn run_key_returns(self: Arc<Self>) {
-        let worker = self.cluster.workers.register_worker("key returns");
+        let worker = self.cluster.workers.register_worker("key-returns");
         loop {
             let mut keys = Vec::new();
             for set in self.cluster.list_sets() {

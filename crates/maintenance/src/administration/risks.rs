@@ -28,13 +28,23 @@ pub enum LostObjectDeletion {
     Locked,
 }
 
+/// One page of the keys at risk in a set.
+#[derive(Serialize, Deserialize)]
+pub struct RiskListing {
+    #[serde(flatten)]
+    pub page: RiskPage,
+    /// Whether too few members serve to know of every key.
+    #[serde(default)]
+    pub may_omit_keys: bool,
+}
+
 impl Administration {
     /// Fails if no member of `set` knows its objects.
     pub async fn list_keys_at_risk(
         &self,
         id: SetId,
         start: RiskCursor,
-    ) -> Result<RiskPage, StoreError> {
+    ) -> Result<RiskListing, StoreError> {
         let set = self.cluster.get_set(id);
         let reporters = Reporters::from_pings(&set).await;
         let page = reporters.request_report(|_| ListKeysAtRisk(start.clone()), |page| page).await;
@@ -45,7 +55,7 @@ impl Administration {
             let objects: Vec<_> = checks.buffered(CHECK_CONCURRENCY).collect().await;
             page.objects = objects.into_iter().flatten().collect();
         }
-        Ok(page)
+        Ok(RiskListing { page, may_omit_keys: live_count == 0 })
     }
 
     /// Deletes the object that the upload `id` published, if it is proven lost.

@@ -59,7 +59,6 @@ impl Administration {
                 sets.iter().map(|set| update_summary(set, &nodes, barrier, previous.next()));
             summaries = join_all(updates).await;
 
-            // A check that has ended since may have discarded a shard that a summary counts.
             let is_impaired =
                 |it: &DiskStatus| !it.is_working() || it.is_behind || it.is_unchecked || it.is_full;
             let is_degraded = nodes.iter().flat_map(|node| &node.disks).any(is_impaired)
@@ -106,7 +105,10 @@ impl Administration {
             Err(error) if error.is_unsupported() => {
                 let disks = self.cluster.call_node(node, &v2::ListDiskStatuses).await?;
                 let mut disks: Vec<DiskStatus> = convert_report(&disks);
-                disks.iter_mut().for_each(|disk| disk.is_behind = disk.lagging_registers > 0);
+                for disk in &mut disks {
+                    disk.is_behind = disk.lagging_registers > 0;
+                    disk.is_unchecked = disk.repair.is_auditing;
+                }
                 Ok(NodeStatus { disks, ..NodeStatus::default() })
             }
             reply => Ok(reply?.decode_report()?),
@@ -188,7 +190,13 @@ async fn update_summary(
         let barrier = barrier.map(|time| Barrier { age: time.elapsed(), awaited_uploads });
         SummarizeSet { members, barrier }
     };
-    fetch_summary(Reporters { expected_count, ..Reporters::new(set, states) }, create_call).await
+    let reporters = Reporters { expected_count, ..Reporters::new(set, states) };
+    let mut summary = fetch_summary(reporters, create_call).await;
+    if !is_intact {
+        // A check that has ended since may have discarded a shard that the summary counts.
+        summary.status.health = summary.status.health.max(Health::Degraded);
+    }
+    summary
 }
 
 async fn fetch_summary(

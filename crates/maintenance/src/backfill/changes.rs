@@ -50,9 +50,12 @@ impl MaintainedReplica {
     }
 
     /// Returns whether this disk's index has every change that was acknowledged before `time`, after
-    /// a short attempt to copy them. Otherwise a report from it has only this member's view.
+    /// a short attempt to copy them. A disk that cannot catch up proves nothing, but it too copies
+    /// what its peers have, so that the survivors of a lost set name every object that one of them knows.
     pub(crate) async fn update_index(&self, time: Instant) -> bool {
-        self.is_serving()
+        let is_serving = self.is_serving();
+        !self.disk.is_blank()
             && timeout(STALL_THRESHOLD, self.synchronize_registers(time)).await == Ok(true)
+            && is_serving
     }
 }

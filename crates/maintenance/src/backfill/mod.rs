@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use barrow_disk::DiskResult;
 use barrow_protocol::StoreError;
+use barrow_protocol::records::KeyRecord;
 use barrow_protocol::versions::ResolvedPart;
 use barrow_set_client::ResolvedParts;
 use barrow_types::{MemberSet, READ_QUORUM, UploadRef};
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::rounds::{BACKFILL_WORKER, run_backfill_rounds};
 use crate::maintained::MaintainedReplica;
 
+const INVENTORY_WORKER: &str = "backfill-inventory";
 pub const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const EXAMINATION_CONCURRENCY: usize = 16;
 /// How long a poll waits for the examinations that are due. They continue afterwards.
@@ -40,12 +42,14 @@ async fn run_polls(replica: &MaintainedReplica) {
     let state = &replica.backfill;
     let worker = replica.workers.register_worker("backfill-poll");
     let backfill = replica.workers.register_worker(BACKFILL_WORKER);
+    let inventory = replica.workers.register_worker(INVENTORY_WORKER);
     loop {
         sleep(POLL_INTERVAL).await;
         if !replica.is_serving() || !replica.set.is_coordinator(replica.member, &backfill).await {
             // Earlier failures no longer matter, because the work is another member's.
             worker.record_success();
             backfill.record_success();
+            inventory.record_success();
             continue;
         }
         let interval = replica.config.repair.inventory_interval;
@@ -58,7 +62,7 @@ async fn run_polls(replica: &MaintainedReplica) {
 
 async fn run_examinations(replica: &MaintainedReplica) {
     let state = &replica.backfill;
-    let worker = &replica.workers.register_worker("backfill-inventory");
+    let worker = &replica.workers.register_worker(INVENTORY_WORKER);
     loop {
         state.examination_requested.notified().await;
         while replica.is_serving()
@@ -117,22 +121,35 @@ impl MaintainedReplica {
         // The name is only a label. An unreadable record must not hide the upload.
         let record = self.read_local_record(upload.register).await.unwrap_or_default();
         // A PutObject has acknowledged nothing while its upload is open.
-        let result = match record.find_upload(upload.id) {
+        let mut result = match record.find_upload(upload.id) {
             Some(open) if open.get_settings().is_none() => Ok((MemberSet::ALL, Vec::new())),
             _ => self.read_parts(upload).await,
         };
+        let lacks_shard = result.as_ref().is_ok_and(|(respondents, parts)| {
+            parts.iter().any(|part| !part.select_missing(*respondents).is_empty())
+        });
+        let has_ended = lacks_shard && self.has_upload_ended(upload).await;
         let mut tracker = self.backfill.tracker.lock();
-        if let Ok((respondents, parts)) = &result {
-            tracker.record_inventories(
+        match &mut result {
+            // The members are deleting its garbage, which is no loss. The next poll removes it.
+            Ok((_, parts)) if has_ended => parts.clear(),
+            Ok((respondents, parts)) => tracker.record_inventories(
                 &examination,
                 record.get_key(),
                 *respondents,
                 parts,
                 self.environment.get_timestamp(),
-            );
+            ),
+            Err(_) => {}
         }
         tracker.end_examination(examination);
         result
+    }
+
+    /// Returns false if the set cannot tell.
+    async fn has_upload_ended(&self, upload: UploadRef) -> bool {
+        let record = self.set.read_register::<KeyRecord>(upload.register).await;
+        record.is_ok_and(|record| record.find_upload(upload.id).is_none())
     }
 
     async fn read_parts(

@@ -4,13 +4,15 @@
 //! checked when a record first names the disk as a holder. An [inventory pass](super::pass) checks
 //! all registers and files, after each start and then periodically.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_disk::{DiskResult, IoClass};
 use barrow_protocol::records::HeldObject;
+use barrow_set_client::Worker;
 use barrow_types::{MemberSet, ObjectData, PartInfo, RegisterId, UploadRef};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::maintained::MaintainedReplica;
@@ -50,10 +52,11 @@ fn is_known_healthy(replica: &MaintainedReplica, register: RegisterId) -> bool {
 }
 
 pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
+    let worker = replica.workers.register_worker("file-checks");
     let damaged_objects = loop {
-        match replica.disk.read_damaged_objects().await {
-            Ok(registers) => break registers,
-            Err(_) => sleep(BATCH_DELAY).await,
+        match worker.track_run(replica.disk.read_damaged_objects()).await {
+            Some(registers) => break registers,
+            None => sleep(BATCH_DELAY).await,
         }
     };
     replica.repair_queue.restore_damage(damaged_objects);
@@ -68,7 +71,7 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
             () = batch_is_due => {}
         }
         if replica.disk.check_serving().is_ok() {
-            run_pending_checks(replica).await;
+            worker.record_run(run_pending_checks(replica, &worker).await);
         }
     }
 }
@@ -94,21 +97,24 @@ pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
     }
 }
 
-async fn run_pending_checks(replica: &MaintainedReplica) {
+/// Fails if a check must be repeated.
+async fn run_pending_checks(replica: &MaintainedReplica, worker: &Worker) -> DiskResult<()> {
     let mut checks = replica.repair_queue.take_checks();
-    let has_failed = &AtomicBool::new(false);
+    let last_error = &Mutex::new(None);
     let run_check = |(register, check)| async move {
-        match check_register(replica, register, check, &AtomicU64::default()).await {
+        let shard_count = AtomicU64::default();
+        match worker.track_step(check_register(replica, register, check, &shard_count)).await {
             Ok(result) => replica.repair_queue.record_check_result(register, check, result),
-            Err(_) => {
-                has_failed.store(true, Relaxed);
+            Err(error) => {
+                *last_error.lock() = Some(error);
                 replica.repair_queue.add_check(register, check);
             }
         }
     };
     let registers = std::mem::take(&mut checks.registers);
     stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, run_check).await;
-    replica.repair_queue.finish_checks(has_failed.load(Relaxed));
+    let last_error = last_error.lock().take();
+    replica.repair_queue.finish_checks(last_error.is_some());
     if let Some(registers) = replica.repair_queue.get_unstored_damage() {
         if replica.disk.store_damaged_objects(registers).await.is_ok() {
             replica.repair_queue.confirm_stored_damage();
@@ -119,6 +125,7 @@ async fn run_pending_checks(replica: &MaintainedReplica) {
             replica.repair_queue.flag_cleared.notify_one();
         }
     }
+    last_error.map_or(Ok(()), Err)
 }
 
 /// Adds the object's parts to `shard_count`.

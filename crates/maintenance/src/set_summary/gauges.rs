@@ -48,6 +48,7 @@ async fn summarize_if_coordinator(
     }
     let summary = replica.summarize_set(SummarizeSet { members: MemberSet::ALL, barrier: None });
     match summary.await.map_err(|error| error.to_string())? {
+        _ if replica.set.has_better_connected_member(worker).await => Ok(None),
         summary if summary.is_view_complete => Ok(Some(summary.status)),
         _ => Err("the disk cannot bring its index up to date".to_owned()),
     }

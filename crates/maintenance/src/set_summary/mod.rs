@@ -19,7 +19,7 @@ use barrow_protocol::messages::{SetSummary, SummarizeSet};
 use barrow_protocol::reports::{Health, JsonReport, LoadStatus, SetStatus, convert_report, v2};
 use barrow_replica::DiskHandler;
 use barrow_set_client::SetClient;
-use barrow_types::{Limit, MemberSet, READ_QUORUM, mark_rare_branch};
+use barrow_types::{Limit, MemberSet, READ_QUORUM, SET_SIZE, mark_rare_branch};
 use tokio::time::Instant;
 
 use self::objects::{Tally, compute_health};
@@ -55,10 +55,10 @@ impl MaintainedReplica {
         let is_complete = has_all_keys && scan.unconfirmed.is_empty();
 
         let previous = call.barrier.and_then(|barrier| barrier.awaited_uploads);
-        let in_progress = barrier.map(|_| scan.list_uploads_in_progress(previous.as_ref()));
-        let mut awaited = in_progress.unwrap_or_default();
+        let recent = barrier.map(|_| scan.list_recent_uploads(previous.as_ref()));
+        let mut awaited = recent.unwrap_or_default();
         // Such an upload may be published before its shards are durable.
-        let unfinished = uploads.iter().filter(|upload| upload.live_holders < scan.live.len());
+        let unfinished = uploads.iter().filter(|upload| upload.live_holders < SET_SIZE);
         awaited.extend(unfinished.map(|upload| upload.upload.id));
 
         let expected_health = compute_health(&scan, |missing| !scan.is_in_progress(missing));

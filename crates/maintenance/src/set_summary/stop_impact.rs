@@ -57,7 +57,7 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
             let scan = self.scan_uploads_and_objects(call.members, Some(barrier), describe_uploads);
             let ((uploads, has_all_uploads), scan) = scan.await?;
             let has_all_keys = has_all_uploads && scan.has_recent_objects(self.member);
-            let mut awaited = scan.list_uploads_in_progress(previous.as_ref());
+            let mut awaited = scan.list_recent_uploads(previous.as_ref());
             let objects = list_object_copies(&scan, &awaited);
             let parts = uploads.iter().flat_map(|(_, parts)| parts);
             let copies: Vec<_> = parts.chain(&objects).copied().collect();
@@ -74,7 +74,8 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
                 });
             }
             // An upload may be published before its shards are durable.
-            let is_unfinished = |parts: &[Copies]| parts.iter().any(|it| it.durable != scan.live);
+            let is_unfinished =
+                |parts: &[Copies]| parts.iter().any(|it| it.durable != MemberSet::ALL);
             awaited.extend(uploads.iter().filter(|it| is_unfinished(&it.1)).map(|it| it.0));
             previous = Some(awaited);
             sleep(PROGRESS_POLL_INTERVAL).await;

@@ -18,8 +18,8 @@ use barrow_protocol::messages::{ChangeCursor, ChangedUploads};
 use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{
-    MemberIndex, MemberSet, ObjectKey, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp,
-    UploadRef, WRITE_QUORUM,
+    Md5Digest, MemberIndex, MemberSet, ObjectKey, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
+    Timestamp, UploadRef, WRITE_QUORUM,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -64,7 +64,11 @@ struct MemberState {
 struct Part {
     attempt: (PartNumber, PartVersion),
     size: u64,
+    md5: Md5Digest,
     arrival: Arrival,
+    /// Acknowledgements up to this time do not depend on the attempt. It precedes the attempt's
+    /// arrival if that repeats one without all shards, because only the winner gets backfill.
+    unneeded_at: Option<Instant>,
     holders: MemberSet,
     pending: MemberSet,
     /// Until then, its missing shards are work in progress.
@@ -333,9 +337,14 @@ impl Tracker {
                 started_at.checked_sub(timestamp.duration_since(info.modified).min(LATE_THRESHOLD)),
             ];
             let stored_at = stored_at.into_iter().flatten().max();
+            let replaced = entry.parts.binary_search_by_key(&info.number, |part| part.attempt.0);
+            let repeated = (replaced.ok().map(|index| &entry.parts[index]))
+                .filter(|part| part.md5 == info.md5 && part.holders & continuous != MemberSet::ALL);
             Part {
                 attempt,
                 size: info.size,
+                md5: info.md5,
+                unneeded_at: repeated.map_or(absent_at, |part| part.unneeded_at.min(absent_at)),
                 arrival: Arrival { signed_at: info.modified, absent_at, present_at: started_at },
                 holders,
                 pending,

@@ -29,7 +29,7 @@ pub struct UploadRedundancy {
 
 impl Part {
     pub(super) fn may_precede(&self, barrier: Instant) -> bool {
-        self.arrival.absent_at.is_none_or(|time| time < barrier)
+        self.unneeded_at.is_none_or(|time| time < barrier)
     }
 }
 

@@ -112,6 +112,8 @@ impl DiskCall for ListMissingHolders {
 pub struct ReadCoordinatorState {
     /// The start of the names of the disk's or node's workers that do the work.
     pub worker: String,
+    /// The members that count as reachable only if they answer a ping now.
+    pub probed: MemberSet,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -20,6 +20,7 @@ use crate::state::Backlog;
 
 /// In sync, one comparison costs one call of under 1 KB and no I/O.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
+const DIGEST_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A disk and this many serving peers include one that has any acknowledged change.
 const WITNESS_COUNT: usize = SET_SIZE - WRITE_QUORUM;
 
@@ -61,6 +62,23 @@ impl Replica {
             }
         }
         true
+    }
+
+    /// Waits until `peer` has everything that this disk has now. Each group of their digests must be
+    /// equal once, which also happens while both accept changes.
+    pub async fn wait_until_peer_has_registers(&self, peer: MemberIndex) -> Result<(), CallError> {
+        let list_differing_groups = async || {
+            let reply = self.set.call_member(peer, &ExchangeStarts(StartVector::default())).await?;
+            let digests = self.disk.get_registers().get_group_digests();
+            Ok::<_, CallError>(digests.list_differing_groups(&reply.value.group_digests))
+        };
+        let mut remaining = list_differing_groups().await?;
+        while !remaining.is_empty() {
+            sleep(DIGEST_POLL_INTERVAL).await;
+            let differing = list_differing_groups().await?;
+            remaining.retain(|group| differing.contains(group));
+        }
+        Ok(())
     }
 
     async fn run_comparison(&self, peer: MemberIndex) -> Result<(), CallError> {

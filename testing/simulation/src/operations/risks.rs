@@ -21,7 +21,7 @@ pub async fn list_objects_at_risk(
         connection.node.cluster.refresh_map().await?;
         let (mut objects, mut next) = (Vec::new(), Some(RiskCursor::Object(String::new())));
         while let Some(start) = next {
-            let page = connection.node.administration.list_keys_at_risk(set, start).await?;
+            let page = connection.node.administration.list_keys_at_risk(set, start).await?.page;
             objects.extend(page.objects);
             next = page.next;
         }

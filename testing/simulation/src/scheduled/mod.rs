@@ -8,6 +8,7 @@ mod listing;
 mod pause;
 mod publication;
 mod recovery;
+mod status;
 mod upload_clocks;
 
 use std::rc::Rc;

@@ -5,20 +5,22 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_client::{Client, Content};
-use barrow_testkit::{Cluster, LoadBalancer, wait_until};
+use barrow_testkit::{Cluster, LoadBalancer, Network, wait_until};
 use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
 use futures::future::try_join_all;
 use tokio::process::Command;
 use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use super::release::{
     configure_release, get_release_binary, restart_with, wait_for_log, write_history, write_objects,
 };
 use super::state::VisibleState;
-use crate::{KIB, start_cluster_with};
+use crate::{BUCKET, KIB, start_cluster_with};
 
 const NEW_BINARY: &str = env!("CARGO_BIN_EXE_barrow");
 const LOAD_BUCKET: &str = "load";
@@ -70,7 +72,7 @@ async fn run_client(client: Client, index: u64, is_stopping: Arc<AtomicBool>) ->
         client.verify_object(LOAD_BUCKET, &reused_key, content.slice(0..50 * KIB)).await?;
         client.delete_object(LOAD_BUCKET, &reused_key).await?;
         masters.push((key, content));
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        sleep(Duration::from_millis(100)).await;
     }
     Ok(masters)
 }
@@ -162,4 +164,28 @@ async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down
     wait_for_success(&cluster, &["status"]).await?;
     assert_eq!(VisibleState::read_from(&cluster.create_node_client(11)).await?, expected);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the executable of the previous release"]
+async fn status_waits_for_the_records_and_shards_of_nodes_that_are_not_upgraded() -> Result<()> {
+    let (mut cluster, _) = start_cluster_with(configure_release()?).await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    restart_with(&mut cluster, 5, NEW_BINARY).await?;
+    wait_for_success(&cluster, &["status"]).await?;
+    let client = cluster.create_node_client(5);
+
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.set_fault("node3/disk0", "--bandwidth 50kB").await?;
+    client.upload_part(&upload, 1, Content::new(1, 1024 * KIB)).await?;
+    wait_for_success(&cluster, &["status"]).await?;
+    assert_eq!(cluster.find_files("shard").len(), 12);
+
+    // Node 3 can neither receive the record from its gateway nor copy it.
+    network.set_blocked_links((0..12).map(|target| (3, target)).chain([(8, 3)]));
+    cluster.create_node_client(8).put_object(BUCKET, "inline", "text").await?;
+    let status = timeout(Duration::from_secs(8), wait_for_success(&cluster, &["status"])).await;
+    assert!(status.is_err(), "the status is healthy although a disk lacks a record");
+    network.set_blocked_links([]);
+    wait_for_success(&cluster, &["status"]).await
 }
