@@ -71,3 +71,4 @@ Its last phase loses sets, resets and salvages them under faults, and expects ev
 | A listing omitted the noncurrent versions of a salvaged key, because it took the set from the upload id | After any reset it asks for the key's owner |
 | Two resets that were repeated in step took each other's locks for ever | Locking is retried with a random backoff |
 | An added set could not be reset after an older node had reset the first set without knowing of it | A configured set can always be reset |
+| One set's reset activated another successor, of which one survivor had not been retired and so stayed refused | It waits for that set's own reset |

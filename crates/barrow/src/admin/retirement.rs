@@ -16,7 +16,7 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
     };
     for other in &report.awaited_sets {
         println!(
-            "Set {0} is retired, but does not serve yet, because set {1} is lost too. Reset set {1}, \
+            "Set {0} is retired, but does not serve yet, because set {1} needs a reset too. Reset it, \
              or return its disks and reset set {0} again.",
             set.0, other.0
         );

@@ -182,8 +182,11 @@ impl Gateway {
         let latest = current.label;
         let mut versions = BTreeMap::new();
         if has_archive {
-            // The key cannot have left the set that issued the upload of its current version.
-            let set = self.locate_upload(key, latest.upload).await?.set;
+            // Only a salvaged version can be on another set than the one that issued its upload.
+            let set = match self.cluster.get_retirements().is_empty() {
+                true => self.locate_upload(key, latest.upload).await?.set,
+                false => self.locate_key(key).await?.0.set,
+            };
             let held = updates.iter().map(|&(sequence, _)| sequence).collect();
             let archived =
                 self.scan_versions(&set, key, end.min(latest.sequence), held, count).await?;

@@ -29,7 +29,7 @@ const MAX_REPORTED_NAMES: usize = 24;
 pub struct ResetReport {
     /// The sets that serve again.
     pub activated_sets: Vec<SetId>,
-    /// The other lost sets. While there is one, no successor serves.
+    /// The other sets that need a reset. While there is one, no successor serves.
     pub awaited_sets: Vec<SetId>,
     /// The objects that surviving disks know, except those stored inline in their registers.
     pub lost_object_count: u64,
@@ -104,7 +104,7 @@ impl Administration {
             let mut awaited_sets = self.list_other_lost_sets(id, &sets).await?;
             let (mut successors, mut predecessors) = (Vec::new(), Vec::new());
             for set in sets.iter().filter(|set| retirements.is_pending(set.id)) {
-                if set.id != id && self.is_set_lost(set).await {
+                if set.id != id && self.needs_own_reset(set).await? {
                     awaited_sets.push(set.id);
                 } else {
                     wait_for_write_quorum(set).await?;
@@ -152,6 +152,14 @@ impl Administration {
         let report = restoration.report.into_inner();
         tracing::warn!(sets = ?report.activated_sets, report.lost_object_count, "sets were reset");
         Ok(report)
+    }
+
+    /// Returns whether the reset of the pending `set` stopped before it had retired all disks.
+    async fn needs_own_reset(&self, set: &SetClient) -> Result<bool, RetirementError> {
+        if self.is_set_lost(set).await {
+            return Ok(true);
+        }
+        Ok(self.find_survivors(set).await?.members.iter().any(|it| it.disk.directory.is_empty()))
     }
 
     /// Returns what the 12 disks of the successor `set` have of earlier generations.
