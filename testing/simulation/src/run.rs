@@ -186,6 +186,7 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     };
     tracing::info!(?window, "a round begins");
     world.has_unreliable_clients.set(true);
+    world.favoured_node.set(world.random.generate_bool(0.2).then(|| world.choose_node()));
     if fault_level > 0 {
         world.stall_rate.set(world.random.choose_item(&[0.0, 0.05, 0.3]));
         world.has_had_faults.update(|it| it || world.stall_rate.get() > 0.0);
@@ -193,6 +194,7 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     futures::try_join!(mix.run_clients(workload, window), faults, preemptions, membership_changes)?;
     world.has_unreliable_clients.set(false);
     world.stall_rate.set(0.0);
+    world.favoured_node.set(None);
     tracing::info!("the faults have ended");
     Ok(())
 }

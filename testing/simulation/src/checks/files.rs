@@ -40,9 +40,9 @@ pub fn count_shards(set: &DriveSet, upload: UploadRef, part: &ListedPart) -> usi
 }
 
 fn parse_shard_path(upload: UploadRef, path: &str) -> Option<PartInfo> {
-    let mut names = path.rsplit('/');
-    let UploadFile::Shard(part) = UploadFile::parse_name(names.next()?)? else { return None };
-    (parse_upload_name(names.next()?)? == upload).then_some(part)
+    let (directory, name) = path.rsplit_once('/')?;
+    parse_upload_name(directory.rsplit('/').next()?).filter(|&actual| actual == upload)?;
+    if let UploadFile::Shard(part) = UploadFile::parse_name(name)? { Some(part) } else { None }
 }
 
 /// Checks that the directories of every drive of `set` contain exactly the `expected` paths,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Attempt, Invocation, InvocationId};
-use barrow_types::mark_rare_branch;
+use barrow_types::{Timestamp, mark_rare_branch};
 use tokio::time::sleep;
 
 use super::{Connection, SIGNING_RESOLUTION, is_retryable, retry_request, send_request};
@@ -105,7 +105,7 @@ impl Workload<'_> {
                 .reusable_id
                 .get()
                 .filter(|_| !has_old_programs && random.generate_bool(0.5));
-            let invocation = id.map(|id| self.sign_attempt(id, 1));
+            let invocation = id.map(|id| self.sign_attempt(id, 1, false));
             return Ok(self.send_once(|connection| request(connection, invocation)).await);
         }
         invocations.count.update(|count| count + 1);
@@ -117,12 +117,12 @@ impl Workload<'_> {
         Ok(reply)
     }
 
-    fn sign_attempt(&self, id: InvocationId, number: u32) -> Invocation {
-        let nonce = self.world.random.generate_u64() as u32;
-        let attempt = Attempt::new(Some(number), self.world.get_timestamp(), nonce);
-        // An answer from before the upgrade has no attempt number, so a forked client's call and a
-        // delayed first attempt would look equal.
-        let has_random_id = self.world.parameters.has_old_programs;
+    /// Only with a random id is a retry recognized whose client's clock has stepped back.
+    fn sign_attempt(&self, id: InvocationId, number: u32, has_random_id: bool) -> Invocation {
+        let random = &self.world.random;
+        let lag_ms = if has_random_id && number > 2 { random.choose_item(&[0, 5000]) } else { 0 };
+        let signed_at = Timestamp(self.world.get_timestamp().0 - lag_ms);
+        let attempt = Attempt::new(Some(number), signed_at, random.generate_u64() as u32);
         Invocation { id, attempt: Some(attempt), has_random_id }
     }
 
@@ -152,16 +152,19 @@ impl Workload<'_> {
             }
             result
         };
+        // An answer from before the upgrade has no attempt number, so a forked client's call and a
+        // delayed first attempt would look equal.
+        let has_random_id = self.world.parameters.has_old_programs || random.generate_bool(0.5);
         let is_delayed = self.world.has_unreliable_clients.get() && random.generate_bool(0.3);
         let send_delayed = async {
-            let invocation = is_delayed.then(|| self.sign_attempt(id, 1))?;
+            let invocation = is_delayed.then(|| self.sign_attempt(id, 1, has_random_id))?;
             sleep(SIGNING_RESOLUTION + random.generate_delay(MAX_DUPLICATE_DELAY)).await;
             Some(send_attempt(invocation).await)
         };
         let retries = retry_request(async |index| {
             let number = index + u32::from(is_delayed);
             sleep(SIGNING_RESOLUTION * u32::from(number > 1)).await;
-            send_attempt(self.sign_attempt(id, number)).await
+            send_attempt(self.sign_attempt(id, number, has_random_id)).await
         });
         let (result, duplicate) = futures::join!(retries, send_delayed);
         let Some((end, first)) = answer.into_inner() else {

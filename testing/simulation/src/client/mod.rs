@@ -96,7 +96,8 @@ where
     let nodes = world.list_installed_nodes().iter().map(|&node| {
         let process = &world.network.endpoints.lock()[&node].process;
         // A node that has just started has the fewest connections.
-        let weight = if process.start.elapsed() < Duration::from_millis(100) { 100 } else { 8 };
+        let is_new = process.start.elapsed() < Duration::from_millis(100);
+        let weight = if is_new || world.favoured_node.get() == Some(node) { 200 } else { 8 };
         (node, usize::from(process.is_alive()) * if process.is_paused() { 1 } else { weight })
     });
     let node = world.random.choose_weighted(nodes).unwrap_or(world.nodes[0]);

@@ -61,7 +61,7 @@ const FAULTS: &[Fault] = list_faults![
     4 Node processes::pause_node,
     2 Node clocks::set_one_wrong_clock,
     1 Node clocks::shift_node_clock,
-    1 Node clocks::shift_all_clocks,
+    3 Node clocks::shift_all_clocks,
     3 Node network::partition_network,
     2 Node network::isolate_node,
     2 Node network::lose_messages,

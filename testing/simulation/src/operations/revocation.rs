@@ -15,9 +15,12 @@ pub async fn revoke_key(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let reply = workload.send_once(async move |connection| {
         Ok(connection.node.gateway.revoke_key(&key_id, "admin").await.ok().map(|()| key_id))
     });
-    let revoked = reply.await.result.ok().flatten();
-    workload.revoked_keys.borrow_mut().extend(revoked);
-    authenticate_requests(workload, key).await
+    let revocation = async {
+        let revoked = reply.await.result.ok().flatten();
+        workload.revoked_keys.borrow_mut().extend(revoked);
+        authenticate_requests(workload, key).await
+    };
+    futures::try_join!(authenticate_requests(workload, key), revocation).map(drop)
 }
 
 pub async fn authenticate_requests(workload: &Workload<'_>, key: &Key) -> Result<()> {

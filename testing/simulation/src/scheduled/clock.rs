@@ -6,7 +6,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     DefaultRetention, DeleteRequest, LifecycleRule, ObjectLockSettings, RetentionPeriod,
 };
-use barrow_types::{ObjectKey, RetentionMode};
+use barrow_types::{ObjectKey, RetentionMode, Timestamp};
 use tokio::time::sleep;
 
 use super::{DAY_MS, LIFECYCLE_DAY, run_test};
@@ -70,10 +70,13 @@ fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()>
             gateway.open_upload(aging, upload).await?;
         }
 
-        // The time does pass once most clocks say so.
+        // The time does pass once most clocks say so, and the operator confirms them.
         for &node in &world.nodes[1..] {
             world.get_endpoint(node).process.set_clock_offset(2 * DAY_MS);
         }
+        sleep(LIFECYCLE_DAY).await;
+        let time = Timestamp(world.get_timestamp().0.saturating_add_signed(2 * DAY_MS));
+        assert_eq!(endpoint.node.cluster.get_local_set().confirm_clock(time).await, Ok(Ok(())));
         sleep(2 * LIFECYCLE_DAY).await;
         gateway.delete_object(locked, deletion, None).await?;
         assert_eq!(

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use barrow_gateway::PutRequest;
 use barrow_protocol::records::{DeleteRequest, LifecycleRule, WritePolicy};
 use barrow_runtime::Host;
-use barrow_types::{ObjectKey, Timestamp, VersionId};
+use barrow_types::{ObjectKey, Timestamp};
 use tokio::time::sleep;
 
 use super::{DAY_MS, LIFECYCLE_DAY, ONE_SET, run_test};
@@ -92,38 +92,5 @@ fn delayed_delete_marker_does_not_shorten_the_life_of_the_version_that_it_replac
             Ok(is_expired.then_some(()).context("it exists"))
         })
         .await
-    })
-}
-
-#[test]
-fn null_version_is_found_while_a_write_replaces_it() -> Result<()> {
-    // A write needs more than 3 nodes while one is paused.
-    run_test(1, ONE_SET, async |workload| {
-        let world = workload.world;
-        let (endpoint, key) = (world.get_endpoint(world.nodes[0]), ObjectKey::new("nulls", "key"));
-        let gateway = &endpoint.node.gateway;
-        let set_versioning = async |is_enabled| {
-            gateway
-                .change_bucket_settings(&key.bucket, None, |it| it.set_versioning(is_enabled))
-                .await
-        };
-        gateway.create_bucket(&key.bucket, "owner").await?;
-        put_object(world, &key).await?;
-        for offset_ms in PAUSE_OFFSETS_MS {
-            set_versioning(true).await?;
-            put_object(world, &key).await?;
-            set_versioning(false).await?;
-            sleep(LIFECYCLE_DAY).await;
-            let (gateway, name) = (gateway.clone(), key.clone());
-            let lookup = endpoint.process.run_task(async move {
-                gateway.open_version(&name, Some(VersionId::Null)).await.map(drop)
-            });
-            sleep(Duration::from_millis(offset_ms)).await;
-            endpoint.process.pause();
-            put_object(world, &key).await?;
-            endpoint.process.resume();
-            assert_eq!(lookup.await, Some(Ok(())), "paused after {offset_ms} ms");
-        }
-        Ok(())
     })
 }

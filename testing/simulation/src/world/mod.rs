@@ -61,6 +61,8 @@ pub struct World {
     pub stall_rate: Cell<f64>,
     /// The [`Process::late_start_rate`] of the nodes that start from now on.
     pub late_start_rate: Cell<f64>,
+    /// Gets most requests, so that they share its queue, caches and reads.
+    pub favoured_node: Cell<Option<NodeId>>,
     /// Is cancelled when a task of a node panics.
     pub task_panic: CancellationToken,
     /// In milliseconds, for each node whose clock has ever been wrong.
@@ -89,6 +91,7 @@ impl World {
             has_unreliable_clients: Cell::default(),
             stall_rate: Cell::default(),
             late_start_rate: Cell::default(),
+            favoured_node: Cell::default(),
             task_panic: CancellationToken::new(),
             clock_offsets: RefCell::default(),
             parameters,
