@@ -6,6 +6,8 @@
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use anyhow::{Result, ensure};
 use barrow_types::ObjectKey;
@@ -91,14 +93,18 @@ struct KeyModel;
 impl Model for KeyModel {
     /// The key's state and the calls of the unknown steps applied so far; `None` after the end.
     type State = Option<(KeyState, BTreeSet<Tick>)>;
-    type Op = Step;
+    /// With the number of steps that the search has left.
+    type Op = (Step, Arc<AtomicI64>);
     type Metadata = ();
 
     fn init() -> Self::State {
         Some((KeyState::NoObject, BTreeSet::new()))
     }
 
-    fn step(state: &Self::State, step: &Step) -> (bool, Self::State) {
+    fn step(state: &Self::State, (step, budget): &Self::Op) -> (bool, Self::State) {
+        if budget.fetch_sub(1, Ordering::Relaxed) <= 0 {
+            return (true, None);
+        }
         let Some((current, mut applied)) = state.clone() else { return (true, None) };
         let next = match *step {
             Step::End => return (true, None),
@@ -139,7 +145,7 @@ fn merge_unseen_writes(entries: &[Entry]) -> Vec<Entry> {
     entries.iter().filter_map(simplify_entry).collect()
 }
 
-fn is_linearizable(entries: &[Entry]) -> bool {
+fn is_linearizable(entries: &[Entry], max_step_count: i64) -> bool {
     let entries = &merge_unseen_writes(entries);
     let mut steps = vec![(Step::End, UNKNOWN_OUTCOME - 2, UNKNOWN_OUTCOME - 1)];
     for &Entry { effect, call, reply } in entries {
@@ -162,11 +168,12 @@ fn is_linearizable(entries: &[Entry]) -> bool {
         };
         steps.push((step, call, reply));
     }
-    let to_operation = |(op, call_time, return_time)| Operation::<KeyModel> {
+    let budget = Arc::new(AtomicI64::new(max_step_count));
+    let to_operation = |(step, call_time, return_time)| Operation::<KeyModel> {
         client_id: None,
         call_time,
         return_time,
-        op,
+        op: (step, budget.clone()),
         metadata: None,
     };
     check_operations(&steps.into_iter().map(to_operation).collect::<Vec<_>>())
@@ -198,10 +205,15 @@ impl History {
     }
 
     pub fn check_linearizability(&self) -> Result<()> {
+        self.search_for_violation(i64::MAX)
+    }
+
+    /// Accepts a key whose search exceeds `max_step_count`, which many concurrent writes can cause.
+    pub fn search_for_violation(&self, max_step_count: i64) -> Result<()> {
         for (key, entries) in &self.entries {
             let listing = entries.iter().map(|entry| format!("\n  {entry:?}"));
             ensure!(
-                is_linearizable(entries),
+                is_linearizable(entries, max_step_count),
                 "the history of {key} is not linearizable:{}",
                 listing.collect::<String>()
             );

@@ -26,6 +26,7 @@ use crate::operations::cold_starts::read_added_sets;
 use crate::operations::membership::{expand_cluster, upgrade_nodes};
 use crate::operations::put::put_object;
 use crate::operations::settings::{Setting, change_object_lock, change_rules, change_setting};
+use crate::operations::status::{check_status_after_faults, get_status};
 use crate::operations::upload::interruptions::check_interrupted_parts;
 use crate::operations::upload::upload_master;
 use crate::wait::{wait_for_answer, wait_until};
@@ -89,7 +90,7 @@ async fn run_phases(workload: &Workload<'_>) -> Result<()> {
     let (mix, mut objects) = (OperationMix::generate(workload), Vec::new());
     world.late_start_rate.set(random.choose_item(&[0.0, 0.0, 0.5]));
     let has_stable_bucket = !workload.keys[0].bucket.is_deletable;
-    for round in 0..random.generate_in(1..=2) {
+    for round in 0..random.choose_item(&[1, 1, 1, 2]) {
         run_round(workload, &mix).await?;
         workload.check_replies()?;
         if round == 0 && has_stable_bucket && random.generate_bool(0.2) {
@@ -166,12 +167,19 @@ async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
 /// Clients and the operator race with faults.
 async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     let world = workload.world;
-    let (window, fault_level) =
-        (world.random.choose_item(&ROUND_WINDOWS), world.random.generate_in(..16));
+    let (window, fault_level) = (
+        world.random.choose_item(&ROUND_WINDOWS),
+        world.random.generate_in(..18).saturating_sub(2),
+    );
     let faults = async {
         if fault_level >= 4 {
             let faults = timeout(FAULT_PHASE_TIMEOUT, inject_faults(world, window));
-            faults.await.context("a member that lost state never served again")?;
+            tokio::select! {
+                biased;
+                result = faults => result.context("a member that lost state never served again")?,
+                result = check_status_after_faults(workload), if world.random.generate_bool(0.5) => result?,
+            }
+            get_status(workload).await?;
         }
         Ok(())
     };

@@ -79,7 +79,7 @@ impl<'a> Workload<'a> {
 
     pub fn generate_payload(&self) -> Payload {
         let World { random, parameters, .. } = self.world;
-        match parameters.sync_time > Duration::from_millis(10) && random.generate_bool(0.3) {
+        match parameters.sync_time > Duration::from_millis(10) && random.generate_bool(0.03) {
             true => Payload::generate_with_size(random, GROUPED_BODY_SIZE),
             false => Payload::generate(random),
         }

@@ -16,7 +16,8 @@ use super::{Connection, SIGNING_RESOLUTION, is_retryable, retry_request, send_re
 use crate::model::Interval;
 use crate::workload::Workload;
 
-const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
+const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(10);
+const CLOCK_STEP_MS: u64 = 60_000;
 
 /// What a key or a bucket remembers before cluster version 3.
 const OLD_INVOCATION_LOG_LENGTH: usize = 16;
@@ -117,12 +118,9 @@ impl Workload<'_> {
         Ok(reply)
     }
 
-    /// Only with a random id is a retry recognized whose client's clock has stepped back.
     fn sign_attempt(&self, id: InvocationId, number: u32, has_random_id: bool) -> Invocation {
-        let random = &self.world.random;
-        let lag_ms = if has_random_id && number > 2 { random.choose_item(&[0, 5000]) } else { 0 };
-        let signed_at = Timestamp(self.world.get_timestamp().0 - lag_ms);
-        let attempt = Attempt::new(Some(number), signed_at, random.generate_u64() as u32);
+        let nonce = self.world.random.generate_u64() as u32;
+        let attempt = Attempt::new(Some(number), self.world.get_timestamp(), nonce);
         Invocation { id, attempt: Some(attempt), has_random_id }
     }
 
@@ -167,7 +165,7 @@ impl Workload<'_> {
             send_attempt(self.sign_attempt(id, number, has_random_id)).await
         });
         let (result, duplicate) = futures::join!(retries, send_delayed);
-        let Some((end, first)) = answer.into_inner() else {
+        let Some((end, first)) = answer.get().cloned() else {
             let interval = Interval { start, end: self.advance_tick() };
             return Ok(Reply { interval, result, has_unknown_outcome: is_unknown.get() });
         };
@@ -175,7 +173,14 @@ impl Workload<'_> {
             mark_rare_branch!("a call gets its answer after an attempt of unknown outcome");
         }
         let is_success = first.is_ok();
-        for other in duplicate.iter().chain([&result]) {
+        // The answer is lost, and the client's clock steps back before its retry.
+        let mut late_retry = None;
+        if has_random_id && !self.world.parameters.has_old_programs && random.generate_bool(0.1) {
+            let signed_at = Timestamp(self.world.get_timestamp().0 - CLOCK_STEP_MS);
+            let attempt = Some(Attempt::new(Some(u32::MAX), signed_at, 0));
+            late_retry = Some(send_attempt(Invocation { id, attempt, has_random_id }).await);
+        }
+        for other in duplicate.iter().chain([&result]).chain(&late_retry) {
             let is_equal = other.as_ref().is_err_and(|it| !is_final(it)) || *other == first;
             ensure!(is_equal, "one invocation got {first:?} and {other:?}");
         }

@@ -5,8 +5,8 @@ use tokio::time::Instant;
 use super::Incident;
 use crate::world::{DamageKind, World};
 
-/// Most of the register database beyond this size is unused.
-const DENSE_PREFIX_SIZE: usize = 32 << 10;
+/// Most of the register database is unused, so damage prefers its header and first pages.
+const MAX_ROOT_FILE_OFFSETS: [usize; 3] = [256, 32 << 10, usize::MAX];
 const LATENT_DAMAGES: [DamageKind; 2] = [DamageKind::FlippedBit, DamageKind::BadSector];
 
 impl Incident<'_> {
@@ -41,22 +41,21 @@ pub async fn damage_upload_files(incident: &Incident<'_>) {
     }
 }
 
-/// Damages the label, the registers or a worker's progress file, and restarts the node.
+/// Damages the label, the registers or the workers' progress files, and restarts the node.
 pub async fn damage_root_file(incident: &Incident<'_>) {
-    let (random, files) = (&incident.world.random, incident.get_drive().list_files());
-    let paths = files.keys().map(|path| (path, usize::from(!path.contains('/'))));
-    let Some(path) = random.choose_weighted(paths) else { return };
-    incident.record_damage();
-    tracing::info!(path, "a root file is damaged");
+    let (random, drive) = (&incident.world.random, incident.get_drive());
     // An operator must replace a disk whose label or registers cannot be read.
-    let is_essential = path == "label" || path.starts_with("registers");
-    let kind =
-        if is_essential { DamageKind::FlippedBit } else { random.choose_item(&LATENT_DAMAGES) };
-    incident.get_drive().damage_file(
-        path,
-        kind,
-        random.choose_item(&[DENSE_PREFIX_SIZE, usize::MAX]),
-    );
+    let (paths, kind): (&[&str], _) = match random.generate_in(..6) {
+        0 => (&["label"], DamageKind::FlippedBit),
+        1 => (&["registers.redb.log"], DamageKind::FlippedBit),
+        2 | 3 => (&["registers.redb"], DamageKind::FlippedBit),
+        _ => (&["activity", "damage", "scrub"], random.choose_item(&LATENT_DAMAGES)),
+    };
+    incident.record_damage();
+    tracing::info!(?paths, ?kind, "root files are damaged");
+    for path in paths.iter().filter(|path| drive.has_file(path)) {
+        drive.damage_file(path, kind, random.choose_item(&MAX_ROOT_FILE_OFFSETS));
+    }
     incident.stop_nodes(&[incident.get_drive_node()], World::kill_node).await;
 }
 

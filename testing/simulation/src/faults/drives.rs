@@ -49,7 +49,12 @@ pub async fn fail_operations(incident: &Incident<'_>) {
 
 pub async fn fail_syncs(incident: &Incident<'_>) {
     let random = &incident.world.random;
-    incident.get_drive().change_faults(|faults| faults.drops_cache = random.generate_bool(0.5));
+    let drops_cache = random.generate_bool(0.5);
+    incident
+        .set
+        .drives
+        .iter()
+        .for_each(|it| it.change_faults(|faults| faults.drops_cache = drops_cache));
     incident.impair_drives(|it| &mut it.sync_error_rate, random.choose_item(&ERROR_RATES)).await;
 }
 

@@ -77,7 +77,7 @@ const FAULTS: &[Fault] = list_faults![
     1 Drive drives::make_directory_unreadable,
     1 Loss drives::unmount_drive,
     2 Loss damage::damage_upload_files,
-    1 Loss damage::damage_root_file,
+    2 Loss damage::damage_root_file,
     1 Loss damage::lose_files_while_down,
     2 Loss state_loss::wipe_drive,
     2 Loss state_loss::roll_back_drive,
@@ -134,8 +134,14 @@ async fn inject_selected_faults(world: &World, window: Duration, may_lose_state:
     world.has_had_faults.update(|it| it || is_rolling);
     let choices =
         FAULTS.iter().filter(|fault| (may_lose_state && !is_rolling) || fault.scope != Scope::Loss);
-    let choose_kind = |_| random.choose_weighted(choices.clone().map(|it| (it, it.weight)));
-    let kinds: Vec<_> = (0..random.generate_in(1..=7)).filter_map(choose_kind).collect();
+    let get_weight = |fault: &Fault| {
+        let is_favoured = world.favoured_faults.get().iter().any(|it| fault.name.starts_with(it));
+        fault.weight * if is_favoured { 8 } else { 1 }
+    };
+    let choose_kind = |_| random.choose_weighted(choices.clone().map(|it| (it, get_weight(it))));
+    let kinds: Vec<_> =
+        (0..random.choose_item(&[1, 1, 2, 2, 3, 4, 7])).filter_map(choose_kind).collect();
+    let max_duration = MAX_FAULT_DURATION / random.choose_item(&[1, 5]);
     let trigger_probability = random.choose_item(&[0.0, 0.5, 1.0]);
     let mut loss_members = Vec::new();
     for set in &world.sets {
@@ -158,12 +164,13 @@ async fn inject_selected_faults(world: &World, window: Duration, may_lose_state:
             _ => random.generate_in(..SET_SIZE),
         };
         let node = message.as_ref().map_or(set.get_node(member), |message| message.sender);
-        let duration = random.generate_delay(MAX_FAULT_DURATION / 20) * 20;
+        let duration = random.generate_delay(max_duration / 20) * 20;
         let method = message.as_ref().map(|message| message.get_envelope().method);
         tracing::info!(set = set_index, member, node = node.0, method, ?duration, "{}", fault.name);
         world.has_had_faults.set(true);
         (fault.inject)(&Incident { world, set, member, node, message, duration }).await;
         tracing::info!(set = set_index, member, node = node.0, "{} has ended", fault.name);
+        world.fault_end.notify_waiters();
     };
     let mut faults = Vec::new();
     for _ in 0..random.generate_in(1..=MAX_FAULT_COUNT) {

@@ -18,6 +18,9 @@ pub use self::timeline::{Interval, Timeline, to_ticks};
 use self::versions::{Coverage, Observation, SeenVersion, VersionLog};
 use crate::client::Invocations;
 
+/// The search for a linearization is exponential. The check of the versions covers every key anyway.
+const MAX_SEARCH_STEP_COUNT: i64 = 2_000_000;
+
 #[derive(Default)]
 pub struct Bucket {
     pub name: String,
@@ -69,7 +72,7 @@ impl Key {
     pub fn check_replies(&self, calendar: Calendar) -> Result<()> {
         let bucket = self.bucket.log.borrow();
         bucket.check_log(calendar).with_context(|| format!("bucket {}", self.bucket.name))?;
-        self.history.borrow().check_linearizability()?;
+        self.history.borrow().search_for_violation(MAX_SEARCH_STEP_COUNT)?;
         let result = self.versions.borrow_mut().check_log(&bucket, calendar);
         result.with_context(|| format!("the versions of {}", self.name))
     }

@@ -58,7 +58,7 @@ pub async fn change_lock(workload: &Workload<'_>, key: &Key) -> Result<()> {
 
 pub async fn change_tags(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let id = choose_target(workload, key);
-    let count = if workload.world.random.generate_bool(0.04) { BURST_LENGTH } else { 1 };
+    let count = if workload.world.random.generate_bool(0.1) { BURST_LENGTH } else { 1 };
     let changes = (0..count).map(async |index| {
         sleep(BURST_INTERVAL * index as u32).await;
         change_attributes(workload, key, id, AttributeChange::Tags(generate_tags(workload))).await

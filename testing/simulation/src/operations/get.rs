@@ -8,15 +8,18 @@ use barrow_set_client::PartCheck;
 use barrow_types::{ObjectInfo, VersionId, mark_rare_branch};
 use futures::TryStreamExt;
 
+use super::delete::delete_object;
+use super::upload::upload_master;
 use crate::checks::holders::check_holders;
 use crate::checks::lost_objects::FileCopies;
 use crate::client::Reply;
 use crate::model::Key;
 use crate::model::versions::{Coverage, SeenVersion};
 use crate::workload::Workload;
+use crate::world::World;
 
-/// Longer than the grace period.
-const MAX_READER_PAUSE: Duration = Duration::from_secs(20);
+/// In addition to the grace period.
+const MAX_READER_PAUSE: Duration = Duration::from_secs(4);
 
 const MAX_DATE_LAG: Duration = Duration::from_millis(1100);
 const MAX_DATE_LEAD: Duration = Duration::from_secs(6);
@@ -37,14 +40,22 @@ pub async fn get_any_version(workload: &Workload<'_>, key: &Key) -> Result<ReadO
 
 /// Waits between the lookup and the read, as a queued copy does. The files must stay meanwhile.
 pub async fn get_slowly(workload: &Workload<'_>, key: &Key) -> Result<()> {
-    let (name, pause) = (key.name.clone(), workload.world.random.generate_offset(MAX_READER_PAUSE));
+    let (name, World { random, parameters, .. }) = (key.name.clone(), workload.world);
+    let pause = parameters.config.garbage.grace_period + random.generate_offset(MAX_READER_PAUSE);
+    upload_master(workload, key).await?;
+    let deletion = async {
+        workload.wait_for_race().await;
+        delete_object(workload, key).await
+    };
     let reply = workload.send_once(async move |connection| {
         let Ok(object) = connection.node.gateway.open_object(&name).await else { return Ok(None) };
         tokio::time::sleep(pause).await;
         let chunks: Vec<_> = object.read_range(0..object.info.size).await?.try_collect().await?;
         Ok(Some((object.info.etag, chunks.concat())))
     });
-    let result = match reply.await.result {
+    let (reply, deletion) = futures::join!(reply, deletion);
+    deletion?;
+    let result = match reply.result {
         Err(StoreError::ObjectLost { .. }) if workload.world.has_had_faults.get() => return Ok(()),
         result => workload.accept_result(result)?,
     };

@@ -54,63 +54,88 @@ const ANY: fn(&Key) -> bool = |_| true;
 const CONFIGURABLE: fn(&Key) -> bool = |key| key.bucket.is_configurable;
 const DELETABLE: fn(&Key) -> bool = |key| key.bucket.is_deletable;
 
-/// The operations of one group interact. Half of the seeds use only one group.
-const OPERATIONS: &[&[Operation]] = &[
-    list_operations![
-        8 ANY put::put_object,
-        4 ANY put::put_conditionally,
-        2 ANY upload::upload_master,
-        3 ANY upload::races::move_empty_key,
-        4 ANY delete::delete_object,
-        5 ANY get::get_object,
-        1 ANY get::get_slowly,
-        2 ANY list::list_objects,
-    ],
-    list_operations![
-        4 ANY upload::races::race_with_completion,
-        4 ANY upload::replacements::replace_parts,
-        1 ANY upload::replacements::send_delayed_part,
-        4 ANY upload::overlaps::send_overlapping_parts,
-        2 ANY upload::resumption::resume_after_crash,
-    ],
-    list_operations![
-        6 CONFIGURABLE delete::delete_any_version,
-        5 CONFIGURABLE put::put_object,
-        2 CONFIGURABLE delete::delete_object,
-        3 CONFIGURABLE get::get_any_version,
-        2 CONFIGURABLE list::list_key_versions,
-        2 CONFIGURABLE null_versions::replace_noncurrent_null,
-        4 CONFIGURABLE attributes::change_lock,
-        2 CONFIGURABLE attributes::change_tags,
-        2 CONFIGURABLE settings::change_versioning,
-        1 CONFIGURABLE settings::change_object_lock,
-    ],
-    list_operations![
-        4 CONFIGURABLE settings::change_rules,
-        3 CONFIGURABLE settings::stop_expiry,
-        4 CONFIGURABLE put::put_object,
-        1 CONFIGURABLE delete::delete_object,
-        2 CONFIGURABLE list::list_key_versions,
-    ],
-    list_operations![
-        2 ANY settings::change_bucket_tags,
-        1 ANY settings::read_settings,
-        8 DELETABLE buckets::recreate_bucket,
-        2 DELETABLE buckets::delete_bucket_in_use,
-        1 ANY revocation::revoke_key,
-        2 ANY cold_starts::restart_gateway,
-        2 ANY revocation::authenticate_request,
-        1 ANY upload::complete_with_revoked_key,
-    ],
-    list_operations![
-        3 ANY status::check_status,
-        3 ANY status::check_stop,
-        2 ANY upload::upload_master,
-        2 ANY upload::resumption::abandon_upload,
-        1 ANY risks::delete_if_lost,
-        1 ANY maintenance::start_maintenance,
-        1 ANY maintenance::verify_object,
-    ],
+/// Operations that interact.
+struct Group {
+    /// Prefixes of the names of the faults that matter most to them.
+    favoured_faults: &'static [&'static str],
+    operations: &'static [Operation],
+}
+
+/// Half of the seeds use only one group.
+const OPERATIONS: &[Group] = &[
+    Group {
+        favoured_faults: &["processes", "state_loss"],
+        operations: list_operations![
+            8 ANY put::put_object,
+            4 ANY put::put_conditionally,
+            2 ANY upload::upload_master,
+            3 ANY upload::races::move_empty_key,
+            4 ANY delete::delete_object,
+            5 ANY get::get_object,
+            2 ANY get::get_slowly,
+            2 ANY list::list_objects,
+        ],
+    },
+    Group {
+        favoured_faults: &["drives::fail_syncs", "network::disrupt", "network::crash"],
+        operations: list_operations![
+            4 ANY upload::races::race_with_completion,
+            4 ANY upload::replacements::replace_parts,
+            1 ANY upload::replacements::send_delayed_part,
+            4 ANY upload::overlaps::send_overlapping_parts,
+            3 ANY upload::resumption::resume_after_crash,
+        ],
+    },
+    Group {
+        favoured_faults: &["clocks"],
+        operations: list_operations![
+            6 CONFIGURABLE delete::delete_any_version,
+            5 CONFIGURABLE put::put_object,
+            2 CONFIGURABLE delete::delete_object,
+            3 CONFIGURABLE get::get_any_version,
+            2 CONFIGURABLE list::list_key_versions,
+            2 CONFIGURABLE null_versions::replace_noncurrent_null,
+            4 CONFIGURABLE attributes::change_lock,
+            2 CONFIGURABLE attributes::change_tags,
+            2 CONFIGURABLE settings::change_versioning,
+            1 CONFIGURABLE settings::change_object_lock,
+        ],
+    },
+    Group {
+        favoured_faults: &["clocks::shift_all", "processes::pause"],
+        operations: list_operations![
+            4 CONFIGURABLE settings::change_rules,
+            3 CONFIGURABLE settings::stop_expiry,
+            4 CONFIGURABLE put::put_object,
+            1 CONFIGURABLE delete::delete_object,
+            2 CONFIGURABLE list::list_key_versions,
+        ],
+    },
+    Group {
+        favoured_faults: &["network::disrupt", "drives::fail_operations"],
+        operations: list_operations![
+            2 ANY settings::change_bucket_tags,
+            1 ANY settings::read_settings,
+            8 DELETABLE buckets::recreate_bucket,
+            2 DELETABLE buckets::delete_bucket_in_use,
+            1 ANY revocation::revoke_key,
+            2 ANY cold_starts::restart_gateway,
+            2 ANY revocation::authenticate_request,
+            1 ANY upload::complete_with_revoked_key,
+        ],
+    },
+    Group {
+        favoured_faults: &["network::isolate", "damage"],
+        operations: list_operations![
+            3 ANY status::check_status,
+            3 ANY status::check_stop,
+            2 ANY upload::upload_master,
+            2 ANY upload::resumption::abandon_upload,
+            1 ANY risks::delete_if_lost,
+            1 ANY maintenance::start_maintenance,
+            1 ANY maintenance::verify_object,
+        ],
+    },
 ];
 
 /// The weights of one seed. Omitting operations lets the others reach states that a full mix would
@@ -122,17 +147,18 @@ impl OperationMix {
         let random = &workload.world.random;
         let groups = OPERATIONS
             .iter()
-            .map(|group| (group, (group[0].is_applicable)(&workload.keys[0]).into()));
+            .map(|group| (group, (group.operations[0].is_applicable)(&workload.keys[0]).into()));
         let (groups, factors): (_, &[usize]) = match random.choose_weighted(groups) {
             Some(group) if random.generate_bool(0.5) => {
+                workload.world.favoured_faults.set(group.favoured_faults);
                 (std::slice::from_ref(group), &[0, 1, 1, 1, 4])
             }
             _ => (OPERATIONS, &[0, 0, 1, 1, 4]),
         };
-        let operations = groups.iter().copied().flatten();
+        let operations = groups.iter().flat_map(|group| group.operations);
         let weights = operations.map(|it| (it, it.weight * random.choose_item(factors)));
         // PutObject applies to every key.
-        Self(weights.chain([(&OPERATIONS[0][0], 2)]).collect())
+        Self(weights.chain([(&OPERATIONS[0].operations[0], 2)]).collect())
     }
 
     /// Starts operations within `window`, and returns once all have ended.

@@ -91,3 +91,11 @@ pub async fn check_stop(workload: &Workload<'_>, _: &Key) -> Result<()> {
     }
     Ok(())
 }
+
+/// An operator often asks right after a fault has ended. Returns only a violation.
+pub async fn check_status_after_faults(workload: &Workload<'_>) -> Result<()> {
+    loop {
+        workload.world.fault_end.notified().await;
+        get_status(workload).await?;
+    }
+}

@@ -27,6 +27,7 @@ use barrow_types::version::{NEWEST_VERSION, NodeVersions, OLDEST_VERSION};
 use barrow_types::{
     DiskId, MemberIndex, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId, WRITE_QUORUM,
 };
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -63,6 +64,9 @@ pub struct World {
     pub late_start_rate: Cell<f64>,
     /// Gets most requests, so that they share its queue, caches and reads.
     pub favoured_node: Cell<Option<NodeId>>,
+    /// Prefixes of the names of the faults that rounds prefer.
+    pub favoured_faults: Cell<&'static [&'static str]>,
+    pub fault_end: Notify,
     /// Is cancelled when a task of a node panics.
     pub task_panic: CancellationToken,
     /// In milliseconds, for each node whose clock has ever been wrong.
@@ -92,6 +96,8 @@ impl World {
             stall_rate: Cell::default(),
             late_start_rate: Cell::default(),
             favoured_node: Cell::default(),
+            favoured_faults: Cell::default(),
+            fault_end: Notify::new(),
             task_panic: CancellationToken::new(),
             clock_offsets: RefCell::default(),
             parameters,

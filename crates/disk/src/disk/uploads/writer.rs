@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use barrow_erasure::{PartIdentity, ShardVerifier};
-use barrow_types::{PartInfo, PartNumber, PartVersion, UploadRef};
+use barrow_types::{Limit, PartInfo, PartNumber, PartVersion, UploadRef};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -30,7 +30,7 @@ const MIN_EXTENT_SIZE: u64 = 256 << 10;
 const MAX_SHARED_EXTENT_SIZE: u64 = 4 << 20;
 const MAX_EXTENT_SIZE: u64 = 8 << 20;
 /// The job that writes a smaller file also fsyncs it, which saves two handoffs between threads.
-const MIN_GROUPED_FILE_SIZE: u64 = 64 << 10;
+const MIN_GROUPED_FILE_SIZE: Limit<u64> = Limit::new(64 << 10, 0);
 
 /// A file under `tmp/`. Jobs share it, so it is removed only after the last of them has finished.
 pub struct TemporaryShard {
@@ -234,7 +234,7 @@ impl ShardWriter {
             )));
         }
         self.buffer.push_chunk(footer.to_file_tail().into());
-        let requester = if self.get_size()? < MIN_GROUPED_FILE_SIZE {
+        let requester = if self.get_size()? < MIN_GROUPED_FILE_SIZE.get() {
             self.write_pages(Transfer::Write, |_, write| Ok(write()?.sync_data()?)).await?;
             None
         } else if !self.shard.disk.0.uploads.group_commit.has_slow_syncs() {

@@ -26,7 +26,7 @@ use crate::model::{Interval, Key};
 use crate::workload::Workload;
 use crate::world::DriveSet;
 
-const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
+const MAX_IDLE_TIME: Duration = Duration::from_secs(12);
 
 pub struct Upload<'a> {
     workload: &'a Workload<'a>,
