@@ -7,6 +7,7 @@ Exits with 0 if they find 90% and no seed fails without a mutation, and otherwis
 import argparse
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -18,7 +19,10 @@ from pathlib import Path
 from mutants import SWITCH_VARIABLE, MutationError, build_program, insert_switches, load_mutations
 
 REQUIRED_PERCENTAGE = 90
-SEED_TIMEOUT_SECONDS = 120
+SEED_TIMEOUT_SECONDS = 90
+# One failure may come from a defect that is too rare for the unmutated seeds to show it.
+CONFIRMING_FAILURE_COUNT = 2
+RESOURCE_FAILURE = "the seed timed out or was killed"
 UNMUTATED = "(unmutated)"
 
 
@@ -30,6 +34,13 @@ class Search:
     seed_count: int = 0
     seconds: float = 0
     violations: dict[int, str] = field(default_factory=dict)
+
+    def is_confirmed(self) -> bool:
+        return len(self.violations) >= CONFIRMING_FAILURE_COUNT
+
+    def compute_rank(self) -> int:
+        """A mutation that has failed once gets half as many seeds as a survivor."""
+        return self.seed_count * (2 if self.violations and self.name != UNMUTATED else 1)
 
     def format_row(self) -> str:
         seed, violation = min(self.violations.items(), default=("-", ""))
@@ -54,38 +65,42 @@ def remove_unmutated_causes(searches: dict[str, Search]) -> None:
 @cache
 def run_seed(program: Path, name: str, seed: int) -> str | None:
     """Returns the first line of the violation, or None if `seed` passes."""
-    result = subprocess.run(
-        [program, f"--seed={seed}", "--threads=1"],
-        env={SWITCH_VARIABLE: name},
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        timeout=SEED_TIMEOUT_SECONDS,
-        check=False,
-    )
+    try:
+        result = subprocess.run(
+            [program, f"--seed={seed}", "--threads=1"],
+            env={SWITCH_VARIABLE: name},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            timeout=SEED_TIMEOUT_SECONDS,
+            check=False,
+        )
+    except subprocess.TimeoutExpired:
+        return RESOURCE_FAILURE
+    if result.returncode == -signal.SIGKILL:
+        return RESOURCE_FAILURE
     if result.returncode == 0:
         return None
     # The message of a panic is on the line after its location.
-    output = result.stdout.strip().removeprefix(f"seed {seed} failed: ").replace(":\n", ": ")
+    output = re.sub(r":\s*\n", ": ", result.stdout.strip().removeprefix(f"seed {seed} failed: "))
     return output.partition("\n")[0] or f"exit status {result.returncode}"
 
 
 def run_trial(program: Path, name: str, seed: int) -> tuple[dict[str, str], float]:
     """Returns any violation by the name of the search that it counts for, and the seconds taken."""
     start, violations = time.monotonic(), {}
-    try:
-        if violation := run_seed(program, name, seed):
-            unmutated = run_seed(program, UNMUTATED, seed)
-            violations = {UNMUTATED: unmutated} if unmutated else {name: violation}
-    except subprocess.TimeoutExpired:
-        print(f"{name}: seed {seed} timed out, and does not count", file=sys.stderr)
+    if violation := run_seed(program, name, seed):
+        if unmutated := run_seed(program, UNMUTATED, seed):
+            violations = {UNMUTATED: unmutated}
+        elif violation != RESOURCE_FAILURE:
+            violations = {name: violation}
     return violations, time.monotonic() - start
 
 
 def run_searches(
     program: Path, names: list[str], first_seed: int, job_count: int, deadline: float
 ) -> dict[str, Search]:
-    """Gives each free CPU to the surviving mutation that has had the fewest seeds.
+    """Gives each free CPU to the mutation of the lowest rank, until two of its seeds have failed.
 
     The unmutated program runs as many seeds as a survivor.
     """
@@ -93,11 +108,13 @@ def run_searches(
     running: dict[Future[tuple[dict[str, str], float]], tuple[Search, int]] = {}
     with ThreadPoolExecutor(job_count) as executor:
         while True:
-            survivors = [searches[name] for name in names if not searches[name].violations]
-            while survivors and len(running) < job_count and time.monotonic() < deadline:
-                search = min(searches[UNMUTATED], *survivors, key=lambda it: it.seed_count)
+            unconfirmed = [searches[name] for name in names if not searches[name].is_confirmed()]
+            while unconfirmed and len(running) < job_count and time.monotonic() < deadline:
+                search = min(searches[UNMUTATED], *unconfirmed, key=Search.compute_rank)
                 seed = first_seed + search.seed_count
                 search.seed_count += 1
+                if seed in searches[UNMUTATED].violations:
+                    continue
                 running[executor.submit(run_trial, program, search.name, seed)] = (search, seed)
             if not running:
                 return searches
@@ -145,6 +162,9 @@ def main() -> int:
     print(f"Caught {caught_count} of {len(searches)} in {time.monotonic() - start:.0f} s")
     for name in survivors:
         print(f"Survived: {name}: {mutations[name].effect}")
+    for search in searches.values():
+        if search.violations and not search.is_confirmed():
+            print(f"Caught only once, so check that the violation fits: {search.name}")
     if unmutated_failures:
         print(f"These seeds fail without a mutation: {unmutated_failures}")
     return int(bool(unmutated_failures) or 100 * caught_count < REQUIRED_PERCENTAGE * len(searches))

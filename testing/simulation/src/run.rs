@@ -15,6 +15,7 @@ use crate::checks::full_sets::{
 };
 use crate::checks::holders::observe_recoveries;
 use crate::checks::isolated_set::check_isolated_set;
+use crate::checks::reports::{check_reports_of_damage, check_reports_of_late_shards};
 use crate::checks::survivors::check_eight_survivors;
 use crate::checks::wrong_shards::check_wrong_shards;
 use crate::faults::inject_faults;
@@ -114,16 +115,19 @@ async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) 
         && world.parameters.config.garbage.lifecycle_day <= MAX_EXPIRY_DAY
         && !world.may_have_wrong_set_clock();
     tracing::info!("the final check begins");
-    match world.random.generate_in(..19) {
-        0 => check_full_cluster(workload, objects).await,
-        1 => check_wrong_shards(workload, objects).await,
-        2 if world.sets.len() > 1 => check_last_free_set(workload, bucket).await,
-        3..8 if can_expire => check_expiry(workload, bucket).await,
-        10 => check_one_full_drive(workload, &workload.keys[0]).await,
-        11 => check_repair_beside_full_drives(workload, objects).await,
-        12 => check_damaged_stripes(workload, objects).await,
-        13 | 14 => check_interrupted_parts(workload, &workload.keys[0]).await,
-        15.. => Box::pin(check_lost_sets(workload)).await,
+    let key = &workload.keys[0];
+    match world.random.generate_in(..25) {
+        0..3 => check_full_cluster(workload, objects).await,
+        3 => check_wrong_shards(workload, objects).await,
+        4 | 5 if world.sets.len() > 1 => check_last_free_set(workload, bucket).await,
+        6 => check_one_full_drive(workload, key).await,
+        7 | 8 if bucket.is_configurable => check_repair_beside_full_drives(workload, key).await,
+        9 => check_damaged_stripes(workload, objects).await,
+        10..13 => check_interrupted_parts(workload, key).await,
+        13 => check_reports_of_late_shards(workload, key).await,
+        14..17 => check_reports_of_damage(workload, key).await,
+        17..21 => Box::pin(check_lost_sets(workload)).await,
+        21.. if can_expire => check_expiry(workload, bucket).await,
         _ => check_eight_survivors(workload, objects).await,
     }
 }

@@ -11,8 +11,10 @@ use tokio::time::sleep;
 use super::convergence::{StoredObject, list_stored_objects, wait_until_readable};
 use crate::model::{Bucket, Key};
 use crate::operations::delete::{delete_object, delete_version};
+use crate::operations::settings::{Setting, change_setting};
 use crate::operations::status::get_status;
 use crate::operations::upload::resumption::abandon_upload;
+use crate::operations::upload::upload_master;
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
 use crate::world::{CAPACITY_BYTES, Drive, DriveSet, FULL_DRIVE_FREE_BYTES, Snapshot};
@@ -30,13 +32,14 @@ fn fill_drive(drive: &Drive, free_bytes: u64) {
     drive.change_faults(|faults| faults.used_bytes = CAPACITY_BYTES - free_bytes);
 }
 
-/// Fills every drive for good, and perhaps restarts all nodes.
+/// Fills every drive for good. All nodes restart after the deletions, and perhaps before them.
 pub async fn check_full_cluster(
     workload: &Workload<'_>,
     objects: &[StoredObject<'_>],
 ) -> Result<()> {
     let world = workload.world;
-    let free_bytes = world.random.choose_item(&FULL_DRIVE_FREE_BYTES);
+    let free_bytes =
+        world.random.choose_item(&[0, world.random.choose_item(&FULL_DRIVE_FREE_BYTES)]);
     world.has_had_faults.set(true);
     let has_lost_log_blocks = world.random.generate_bool(0.5);
     for drive in world.sets.iter().flat_map(|set| &set.drives) {
@@ -55,6 +58,10 @@ pub async fn check_full_cluster(
                 let delete = async || delete_version(workload, key, id, false).await;
                 wait_for_answer("a version is deleted", delete).await?;
             }
+        }
+        world.list_installed_nodes().iter().for_each(|&node| world.restart_node(node));
+        for object in objects {
+            wait_until_readable(workload, object.key, Some(object.id)).await?;
         }
         anyhow::Ok(())
     };
@@ -109,11 +116,14 @@ pub async fn check_one_full_drive(workload: &Workload<'_>, key: &Key) -> Result<
 
 /// Full drives can keep a replaced version from getting its own register. Status must still count
 /// every version, and repair must bring each to a new drive.
-pub async fn check_repair_beside_full_drives(
-    workload: &Workload<'_>,
-    objects: &[StoredObject<'_>],
-) -> Result<()> {
+pub async fn check_repair_beside_full_drives(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let (world, random) = (workload.world, &workload.world.random);
+    change_setting(workload, &key.bucket, Setting::IsVersioningEnabled(true)).await?;
+    for key in workload.list_keys(&key.bucket) {
+        upload_master(workload, key).await?;
+    }
+    // This waits for the late shards, for which a full drive would have no room.
+    get_status(workload).await?;
     let members = random.choose_indexes(random.generate_in(5..=SET_SIZE), SET_SIZE);
     let (new_member, free_bytes) = (members[0], FULL_DRIVE_FREE_BYTES[2]);
     world.has_had_faults.set(true);
@@ -121,8 +131,8 @@ pub async fn check_repair_beside_full_drives(
         members[1..].iter().for_each(|&member| fill_drive(&set.drives[member], free_bytes));
     }
     sleep(SPACE_CHECK_DELAY).await;
-    for object in objects {
-        delete_object(workload, object.key).await?;
+    for key in workload.list_keys(&key.bucket) {
+        delete_object(workload, key).await?;
     }
     for set in world.list_installed_sets() {
         set.replace_files(new_member, Snapshot::new_empty());

@@ -12,5 +12,6 @@ pub mod isolated_set;
 pub mod lost_objects;
 pub mod open_uploads;
 pub mod redundancy;
+pub mod reports;
 pub mod survivors;
 pub mod wrong_shards;
