@@ -47,9 +47,10 @@ to be deleted.
 
 ## The mixed period
 
-A record of version 2 has no room for a pending value, so new nodes would have needed the freeze
-protocol too. They refuse changes of settings and DeleteBucket instead, and only read and cancel what
-old gateways freeze.
+A record of version 2 has no room for a pending value. New nodes first refused changes of settings and
+DeleteBucket until the upgrade had finished, which broke working programs for as long as an upgrade takes.
+They now run the freeze protocol of 0.2.0, in about 80 lines. Version 2 logs only one kind of refusal, so
+`BucketNotEmpty` and `NoSuchBucket` are logged under an id that includes the kind, which old nodes ignore.
 
 ## What the model check found
 

@@ -17,9 +17,7 @@ use crate::state::Gateway;
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The cluster version whose records can hold a pending change.
-const REQUIRED_VERSION: u16 = 3;
-/// The cluster version rises within this time after the last node has started.
-const UPGRADE_TIMEOUT: Duration = Duration::from_secs(5);
+const PENDING_CHANGE_VERSION: u16 = 3;
 
 impl Gateway {
     /// Applies `change` to the current settings, which stay as they are if it fails. It may be
@@ -48,7 +46,6 @@ impl LocatedBucket<'_> {
     where
         F: Future<Output = Result<Result<BucketChange, BucketError>, StoreError>>,
     {
-        self.wait_for_cluster_version().await?;
         let environment = &self.gateway.environment;
         let is_repeatable = invocation.is_some();
         // Another node may finish the change, so even a request without an invocation needs one.
@@ -57,7 +54,10 @@ impl LocatedBucket<'_> {
         let mut retry = Retry::new(environment, "changing the bucket", CHANGE_TIMEOUT);
         loop {
             let mut record = self.read_home().await?;
-            if !record.has_invocation(invocation) {
+            // Only a node that writes the later version can have named the record.
+            let must_freeze = record.get_changed_name().is_none()
+                && self.gateway.cluster.versions.get_write_version() < PENDING_CHANGE_VERSION;
+            if !record.has_invocation(invocation) && !must_freeze {
                 record = self.finish_change(record).await?;
             }
             if !record.has_invocation(invocation) {
@@ -67,6 +67,9 @@ impl LocatedBucket<'_> {
                 };
                 match decision {
                     Err(refusal) if !is_repeatable => return Err(refusal.into()),
+                    _ if must_freeze => {
+                        record = self.run_frozen_change(record, invocation, decision).await?;
+                    }
                     _ => record = self.begin_change(&record, invocation, decision).await?,
                 }
             }
@@ -79,14 +82,34 @@ impl LocatedBucket<'_> {
         }
     }
 
-    async fn wait_for_cluster_version(&self) -> Result<(), StoreError> {
-        let Gateway { cluster, environment, .. } = self.gateway;
-        let mut retry = Retry::new(environment, "changing the bucket", UPGRADE_TIMEOUT);
-        while cluster.versions.get_write_version() < REQUIRED_VERSION {
-            let cause = StoreError::UpgradeUnfinished { required_version: REQUIRED_VERSION };
-            retry.wait_for_next_attempt(cause).await?;
+    /// Like [`Self::begin_change`], but as release 0.2.0 does it, so the change ends here too.
+    async fn run_frozen_change(
+        &self,
+        record: BucketRecord,
+        invocation: Invocation,
+        decision: Result<BucketChange, BucketError>,
+    ) -> Result<BucketRecord, StoreError> {
+        let mut frozen = record.clone();
+        if let Ok(change) = &decision {
+            mark_rare_branch!("a bucket is changed during an upgrade");
+            self.gateway.store_on_sets(&self.active_sets, &self.name, &record).await?;
+            frozen.freeze_bucket(change);
+            let freeze = |stored: &mut BucketRecord| {
+                if *stored == record {
+                    stored.clone_from(&frozen);
+                }
+            };
+            let stored = self.change_home(freeze).await?;
+            if stored != frozen || self.gateway.commit_record(&self.name, &frozen).await? != frozen
+            {
+                return Ok(stored);
+            }
+            if change.is_deletion() && !self.fence_writers().await? {
+                return self.finish_change(frozen).await;
+            }
         }
-        Ok(())
+        self.change_home(|it| it.end_frozen_change(frozen.get_revision(), invocation, &decision))
+            .await
     }
 
     /// Commits `decision`, unless the home has advanced beyond `record`. Returns the home's record.

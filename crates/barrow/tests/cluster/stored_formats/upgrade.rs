@@ -105,6 +105,21 @@ async fn has_write_version(cluster: &Cluster, nodes: &[usize], expected: u16) ->
     Ok(metrics.iter().all(|it| it.sum_values("barrow_write_version") == f64::from(expected)))
 }
 
+/// Each of `clients` must see the changes of the other.
+async fn change_buckets_with_both_programs(clients: &[Client; 2]) -> Result<()> {
+    for (changer, observer) in [(&clients[0], &clients[1]), (&clients[1], &clients[0])] {
+        observer.create_bucket("mixed").await?;
+        changer.set_versioning("mixed", "Enabled").await?;
+        let id = observer.put_version("mixed", "key", Content::new(0, KIB)).await?;
+        assert_eq!(changer.delete_bucket("mixed").await.unwrap_err().get_code(), "BucketNotEmpty");
+        observer.delete_version("mixed", "key", &id).await?;
+        changer.delete_bucket("mixed").await?;
+        let refusal = observer.put_object("mixed", "key", "content").await.unwrap_err();
+        assert_eq!(refusal.get_code(), "NoSuchBucket");
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the executable of the previous release"]
 async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<()> {
@@ -124,6 +139,7 @@ async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<(
     replace_program(&mut cluster, 0, &get_release_binary()?).await?;
     replace_program(&mut cluster, 11, NEW_BINARY).await?;
     assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
+    change_buckets_with_both_programs(&[0, 1].map(|it| cluster.create_node_client(it))).await?;
     assert!(has_write_version(&cluster, &nodes, OLDEST_VERSION).await?);
 
     replace_program(&mut cluster, 0, NEW_BINARY).await?;

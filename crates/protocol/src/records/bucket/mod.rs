@@ -2,6 +2,7 @@
 
 mod copy;
 mod cors;
+mod freezing;
 mod lifecycle;
 mod settings;
 #[cfg(test)]
@@ -9,6 +10,8 @@ mod tests;
 mod v1;
 mod v2;
 mod versioning;
+
+use std::ops::RangeInclusive;
 
 use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
 use barrow_types::{SetGeneration, Timestamp};
@@ -104,6 +107,8 @@ pub struct BucketRecord {
     /// The bucket's name, from the first [`Self::begin_change`] on. It keeps a deleted bucket in the
     /// index. Without it, the record is stored in version 2.
     changed_name: Option<String>,
+    /// From the first to the last generation whose deletion this record has seen in version 3.
+    deleted_generations: Option<RangeInclusive<BucketGeneration>>,
 }
 
 impl Versioned for BucketRecord {
@@ -149,9 +154,14 @@ impl BucketRecord {
         self.changed_name.as_deref()
     }
 
+    pub fn get_deleted_generations(&self) -> Option<&RangeInclusive<BucketGeneration>> {
+        self.deleted_generations.as_ref()
+    }
+
     /// Returns the final answer to `invocation`, if the log still has it.
     pub fn find_answer(&self, invocation: Invocation) -> Option<Result<(), BucketError>> {
-        self.invocations.find_entry(invocation).copied()
+        let answer = self.invocations.find_entry(invocation).copied();
+        answer.or_else(|| self.find_version_2_refusal(invocation).map(Err))
     }
 
     /// Returns whether `invocation` has an answer, or has begun the pending change.
@@ -236,7 +246,11 @@ impl BucketRecord {
             (BucketChange::Settings(settings), Some(bucket)) => {
                 bucket.settings.clone_from(settings)
             }
-            (_, bucket) => *bucket = None,
+            (_, bucket) => {
+                let first = self.deleted_generations.as_ref().map(|it| *it.start());
+                let last = bucket.take().map(|it| it.generation);
+                self.deleted_generations = last.map(|last| first.unwrap_or(last)..=last);
+            }
         }
         if let Some(invocation) = pending.invocation {
             self.invocations.add_entry(invocation, Ok(()));

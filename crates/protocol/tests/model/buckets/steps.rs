@@ -25,6 +25,11 @@ impl Request {
         bucket.settings.set_versioning(is_enabled).unwrap();
         Some(bucket)
     }
+
+    fn create_change(self, bucket: &BucketInfo) -> BucketChange {
+        let settings = self.change_bucket(bucket).map(|it| it.settings.into());
+        settings.map_or(BucketChange::ProposedDeletion, BucketChange::Settings)
+    }
 }
 
 /// Each variant is the request's next step.
@@ -185,10 +190,7 @@ impl State {
                 Step::Ended
             }
             Step::Begin(request) => {
-                let change = match request.change_bucket(home.get_bucket()?) {
-                    Some(bucket) => BucketChange::Settings(bucket.settings.into()),
-                    None => BucketChange::ProposedDeletion,
-                };
+                let change = request.create_change(home.get_bucket()?);
                 home.begin_change(NAME, home.get_revision(), invocation, Ok(change));
                 match flaw {
                     Some(Flaw::HomeAdvancesAlone) => Step::Advance(home.clone()),
@@ -295,7 +297,9 @@ impl State {
             // The old program cannot read a record of version 3.
             Step::FreezeHome(request) if home.get_changed_name().is_none() => {
                 let change = Some(u8::from(request != Request::Delete));
-                *home = create_version_2(home.get_revision() + 1, Some(home.get_bucket()?), change);
+                let frozen = create_version_2(home.get_revision() + 1, home.get_bucket(), change);
+                home.freeze_bucket(&request.create_change(home.get_bucket()?));
+                assert_eq!(*home, frozen, "both programs must freeze a bucket alike");
                 Step::ReadMapToFreeze(request, home.clone())
             }
             Step::ReadMapToFreeze(request, frozen) => {
