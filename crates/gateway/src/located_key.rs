@@ -76,6 +76,7 @@ impl LocatedKey {
         let change_unless_moved = |record: &mut KeyRecord, starts: &StartVector| {
             let previous = (!self.is_owner(record)).then(|| record.clone());
             let result = change(record, starts);
+            record.name_logged_key(&self.name);
             match previous {
                 Some(previous) if !self.is_owner(record) && !record.is_empty() => {
                     *record = previous;

@@ -47,6 +47,19 @@ impl Gateway {
         Ok(())
     }
 
+    /// Gives the deletions that `retired` has logged to the home and the owner of its key.
+    pub async fn restore_change_log(&self, retired: &KeyRecord) -> Result<(), StoreError> {
+        let home = self.locate_home(retired.get_key());
+        let restore = |record: &mut KeyRecord| {
+            record.restore_change_log(retired);
+            record.get_ownership()
+        };
+        if let Ownership::Forwarded(forward) = home.change_record_idempotently(restore).await? {
+            self.follow_forward(&home, forward).await?.change_record_idempotently(restore).await?;
+        }
+        Ok(())
+    }
+
     /// Makes the successor `set` the owner of `key`, if the key's home forwards to its predecessor or
     /// has forgotten the key too. Returns the set that has the key.
     pub async fn reclaim_key(
@@ -97,8 +110,23 @@ impl Gateway {
         let (key, mut record) = self.locate_key(&retired.key).await?;
         let view = read_view(&key, &mut record, retired).await?;
         record.observe_generation(key.set.generation);
-        let presence = record.check_presence(retired, key.set.read_clock().await?, &view)?;
+        let presence = match record.check_presence(retired, key.set.read_clock().await?, &view)? {
+            VersionPresence::Missing if self.is_bucket_deleted(&key, retired).await? => {
+                VersionPresence::Superseded
+            }
+            presence => presence,
+        };
         Ok((key, presence))
+    }
+
+    async fn is_bucket_deleted(
+        &self,
+        owner: &LocatedKey,
+        retired: &RetiredVersion,
+    ) -> Result<bool, StoreError> {
+        let (bucket, now) =
+            futures::try_join!(self.read_key_bucket(owner), owner.set.read_clock())?;
+        Ok(retired.is_bucket_deleted(&bucket, now))
     }
 
     /// Restores a version on `owner`, which is pending. DeleteBucket cannot finish meanwhile.
@@ -152,6 +180,9 @@ impl Gateway {
         retired: &RetiredVersion,
         is_writable: impl Fn(&KeyRecord) -> bool + Sync,
     ) -> Result<VersionPresence, StoreError> {
+        if self.is_bucket_deleted(owner, retired).await? {
+            return Ok(VersionPresence::Superseded);
+        }
         let mut retry = Retry::new(&self.environment, "restoring the version", CONTENTION_TIMEOUT);
         loop {
             let view = &read_view(owner, &mut owner.read_record().await?, retired).await?;

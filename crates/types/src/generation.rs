@@ -33,6 +33,12 @@ impl SetGeneration {
         let counter = ((self.0 >> Self::RANDOM_BITS) + 1).max(seconds);
         Self(counter << Self::RANDOM_BITS | random >> (u64::BITS - Self::RANDOM_BITS))
     }
+
+    /// Returns what this generation adds to the time in the sequences of new versions. That exceeds
+    /// any time of [`Self::FIRST`], and grows by 24 days for each second between two resets.
+    pub fn get_sequence_offset(self) -> u64 {
+        self.0 >> Self::RANDOM_BITS << 31
+    }
 }
 
 impl fmt::Display for SetGeneration {

@@ -24,6 +24,11 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
     for set in &report.activated_sets {
         println!("Set {} serves again. Do not return its old disks to their positions.", set.0);
     }
+    if report.has_lost_records {
+        println!(
+            "No disk has survived, so no bucket exists, and revoked keys must be revoked again."
+        );
+    }
     if report.lost_object_count > 0 {
         let names: Vec<_> = report.lost_objects.iter().map(|name| escape_name(name)).collect();
         println!(

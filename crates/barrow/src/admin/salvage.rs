@@ -1,5 +1,6 @@
 //! `barrow admin salvage`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use barrow_admin::retirement::{
     FindSalvageSources, ListSalvageEntries, SalvageKey, SalvageRecords,
 };
-use barrow_maintenance::{SalvageEntry, SalvageSource, SalvageState};
+use barrow_maintenance::{SalvageEntry, SalvageSource, SalvageSources, SalvageState};
 use barrow_types::{MemberSet, READ_QUORUM};
 use clap::Args;
 use futures::{StreamExt, stream};
@@ -42,6 +43,8 @@ pub struct SalvageArguments {
 
 #[derive(Serialize)]
 struct SalvageReport {
+    /// The buckets, settings and revocations that only the old disks had.
+    records: BTreeSet<String>,
     versions: Vec<SalvageEntry>,
     /// One message for each key that failed.
     errors: Vec<String>,
@@ -52,13 +55,14 @@ pub async fn run_salvage(arguments: SalvageArguments) -> Result<ExitCode> {
     ensure!(!output.json || dry_run || yes, "--json needs --dry-run or --yes");
     let client = output.config.create_admin_client()?;
     let mut plan = Vec::new();
-    for source in find_sources(&client, &directories).await? {
+    let found = find_sources(&client, &directories).await?;
+    for source in found.sources {
         let entries = list_entries(&client, &source, &prefix).await?;
         plan.push((source, entries));
     }
     let versions = plan.iter().flat_map(|(_, entries)| entries.clone()).collect();
-    let mut report = SalvageReport { versions, errors: Vec::new() };
-    let restorable_count = count_entries(&report, SalvageState::Restorable);
+    let mut report = SalvageReport { records: found.missing_records, versions, errors: Vec::new() };
+    let restorable_count = count_entries(&report, SalvageState::Restorable) + report.records.len();
     if dry_run || restorable_count == 0 {
         print_report(&report, output.json, write_plan)?;
     } else {
@@ -68,7 +72,7 @@ pub async fn run_salvage(arguments: SalvageArguments) -> Result<ExitCode> {
         if !yes {
             ask_for_confirmation(restorable_count)?;
         }
-        report = restore_entries(&client, plan).await?;
+        (report.versions, report.errors) = restore_entries(&client, plan).await?;
         print_report(&report, output.json, write_outcome)?;
     }
     let is_complete =
@@ -76,7 +80,7 @@ pub async fn run_salvage(arguments: SalvageArguments) -> Result<ExitCode> {
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::from(2) })
 }
 
-async fn find_sources(client: &AdminClient, directories: &[PathBuf]) -> Result<Vec<SalvageSource>> {
+async fn find_sources(client: &AdminClient, directories: &[PathBuf]) -> Result<SalvageSources> {
     let convert_path = |directory: &PathBuf| {
         let path = std::path::absolute(directory)?;
         path.to_str().map(str::to_owned).with_context(|| format!("the path {path:?} is not UTF-8"))
@@ -96,7 +100,7 @@ async fn find_sources(client: &AdminClient, directories: &[PathBuf]) -> Result<V
             escape_name(&locations.join(", "))
         );
     }
-    Ok(found.sources)
+    Ok(found)
 }
 
 async fn list_entries(
@@ -116,7 +120,7 @@ async fn list_entries(
 }
 
 fn ask_for_confirmation(version_count: usize) -> Result<()> {
-    eprint!("Restore the {version_count} restorable versions? [y/N] ");
+    eprint!("Restore the {version_count} restorable items? [y/N] ");
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     if !["y", "yes"].contains(&answer.trim().to_lowercase().as_str()) {
@@ -125,10 +129,14 @@ fn ask_for_confirmation(version_count: usize) -> Result<()> {
     Ok(())
 }
 
+/// Returns the final entries, and a message for each key that failed.
 async fn restore_entries(
     client: &AdminClient,
     mut plan: Vec<(SalvageSource, Vec<SalvageEntry>)>,
-) -> Result<SalvageReport> {
+) -> Result<(Vec<SalvageEntry>, Vec<String>)> {
+    for (source, _) in &plan {
+        client.call_cluster(&SalvageRecords { source: source.clone() }).await?;
+    }
     let total_bytes =
         plan.iter().flat_map(|(_, entries)| entries).map(|it| it.remaining_bytes).sum();
     let style = ProgressStyle::with_template(
@@ -136,7 +144,6 @@ async fn restore_entries(
     )?;
     let (progress, mut errors) = (ProgressBar::new(total_bytes).with_style(style), Vec::new());
     for (source, entries) in plan.iter_mut().filter(|(_, entries)| has_restorable(entries)) {
-        client.call_cluster(&SalvageRecords { source: source.clone() }).await?;
         let keys = stream::iter(entries.chunk_by_mut(|a, b| a.key == b.key));
         let mut results = keys
             .map(|entries| restore_key(client, source, entries, &progress))
@@ -146,10 +153,7 @@ async fn restore_entries(
         }
     }
     progress.finish_and_clear();
-    Ok(SalvageReport {
-        versions: plan.into_iter().flat_map(|(_, entries)| entries).collect(),
-        errors,
-    })
+    Ok((plan.into_iter().flat_map(|(_, entries)| entries).collect(), errors))
 }
 
 /// Updates `entries`, which are those of one key, until none is restorable.
@@ -198,6 +202,9 @@ const STATE_NAMES: [(SalvageState, &str); 4] = [
 ];
 
 fn write_plan(output: &mut dyn Write, report: &SalvageReport) -> io::Result<()> {
+    for record in &report.records {
+        writeln!(output, "{:<28}  {}", "restorable", escape_name(record))?;
+    }
     for (state, state_name) in STATE_NAMES {
         for entry in report.versions.iter().filter(|entry| entry.state == state) {
             let size = entry.size.map_or("delete marker".to_owned(), format_bytes);

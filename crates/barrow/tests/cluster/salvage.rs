@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use crate::lost_objects::{reset_set, save_list};
 use crate::repair::{upload_master, verify_master, wait_for_status};
+use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::{BUCKET, KIB, start_cluster};
 
 /// Gives `nodes` empty disks, and returns the old ones, whose paths end with `suffix`.
@@ -171,4 +172,73 @@ async fn old_disk_at_its_position_is_refused_until_it_is_erased() -> Result<()> 
     cluster.wait_until_healthy().await?;
     verify_master(client, 0).await?;
     verify_master(client, 1).await
+}
+
+#[tokio::test]
+async fn salvage_restores_revocations_empty_buckets_and_the_lock_of_a_recreated_bucket()
+-> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    add_key(cluster).await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    client.create_bucket("empty").await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    let old_disks = replace_disks(cluster, 0..12, "old").await?;
+    reset_set(cluster).await?;
+    // As rclone does before every upload.
+    client.create_bucket(BUCKET).await?;
+
+    check_salvage(cluster, &old_disks[4..], "--yes", (0, "the revocation of key leaked")).await?;
+    let refusal = create_key_client(cluster, 0)?.list_objects(BUCKET, "").await.unwrap_err();
+    assert_eq!(refusal.get_code(), "InvalidAccessKeyId");
+    assert!(client.list_objects("empty", "").await?.is_empty());
+    let refusal = client.set_versioning(BUCKET, "Suspended").await.unwrap_err();
+    assert_eq!(refusal.get_code(), "InvalidBucketState");
+    check_salvage(cluster, &old_disks[4..], "", (0, "no version that the cluster lacks")).await
+}
+
+#[tokio::test]
+async fn deletions_of_keys_and_buckets_outlast_a_second_reset() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.create_bucket("recreated").await?;
+    for (bucket, key) in [(BUCKET, "deleted"), (BUCKET, "kept"), ("recreated", "old")] {
+        client.put_object(bucket, key, "content").await?;
+    }
+    let old_disks = &replace_disks(cluster, 0..12, "first").await?;
+    reset_set(cluster).await?;
+    check_salvage(cluster, old_disks, "--yes --prefix masters/k", (0, "restored: 1.")).await?;
+    client.delete_object(BUCKET, "deleted").await?;
+    client.delete_bucket("recreated").await?;
+    client.create_bucket("recreated").await?;
+    replace_disks(cluster, 0..5, "second").await?;
+    reset_set(cluster).await?;
+    cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
+    check_salvage(cluster, old_disks, "--yes", (0, "Versions superseded: 2.")).await
+}
+
+#[tokio::test]
+async fn salvage_restores_a_lock_that_the_survivors_have_missed() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    let id = client.put_version(BUCKET, "master", Content::new(1, 100 * KIB)).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..4).await?;
+    let snapshots =
+        Vec::from_iter((0..4).map(|it| cluster.snapshot_disk(cluster.list_disks()[it])));
+    cluster.start_nodes(0..4).await?;
+    cluster.wait_until_healthy().await?;
+    client.set_legal_hold(BUCKET, "master", &id, true).await?;
+    cluster.kill_nodes(0..4).await?;
+    let old_disks = replace_disks(cluster, 4..12, "old").await?;
+    snapshots.into_iter().try_for_each(|snapshot| snapshot?.roll_back_disk())?;
+    cluster.start_nodes(0..4).await?;
+    reset_set(cluster).await?;
+
+    check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 1.")).await?;
+    let refusal = client.delete_version(BUCKET, "master", &id).await.unwrap_err();
+    assert_eq!(refusal.get_code(), "AccessDenied");
+    client.set_legal_hold(BUCKET, "master", &id, false).await?;
+    check_salvage(cluster, &old_disks, "--yes", (0, "no version that the cluster lacks")).await?;
+    Ok(client.delete_version(BUCKET, "master", &id).await?)
 }

@@ -72,7 +72,7 @@ impl Gateway {
         LocatedBucket { gateway: self, name: name.to_owned(), home, active_sets }
     }
 
-    fn get_bucket_home(&self, name: &str) -> SetClient {
+    pub(crate) fn get_bucket_home(&self, name: &str) -> SetClient {
         self.get_home_set(RegisterId::for_bucket(name))
     }
 }

@@ -35,8 +35,14 @@ impl Gateway {
 
     /// Like [`Self::get_bucket`], but asks the set of `key`.
     pub async fn get_key_bucket(&self, key: &LocatedKey) -> Result<BucketInfo, StoreError> {
-        let (name, read) = (&key.name.bucket, BucketRead { set: Some(&key.set), ..ANY_SET });
-        self.extract_bucket(name, &self.read_bucket(name, read).await?)
+        self.extract_bucket(&key.name.bucket, &self.read_key_bucket(key).await?)
+    }
+
+    pub(crate) async fn read_key_bucket(
+        &self,
+        key: &LocatedKey,
+    ) -> Result<BucketRecord, StoreError> {
+        self.read_bucket(&key.name.bucket, BucketRead { set: Some(&key.set), ..ANY_SET }).await
     }
 
     /// Returns the settings as a client has configured them. The read is linearizable, so it needs

@@ -8,6 +8,7 @@
 //! | `storage` | Reads and merges a record on one set, or on every set |
 //! | `replicator` | Repairs differences between sets, and finishes interrupted changes |
 //! | `joining` | Gives all records to an added set, or to the successor of a retired one |
+//! | `salvage` | Restores the records that only old disks have |
 //! | `disks` | Reads the records of a single disk |
 //!
 //! A further kind of record implements [`ClusterRecord`] and gets an entry in [`KINDS`].
@@ -16,6 +17,7 @@ mod disks;
 mod joining;
 mod map;
 mod replicator;
+mod salvage;
 mod storage;
 
 use std::collections::BTreeSet;

@@ -7,13 +7,14 @@ use async_trait::async_trait;
 use barrow_consensus::AcceptorState;
 use barrow_disk::DiskResult;
 use barrow_disk::registers::IndexRow;
-use barrow_gateway::RecordDisk;
+use barrow_gateway::{Gateway, RecordDisk};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::{DiskScan, OldDisk, OldVolume, ReadOldRegisters, ScanOldIndex};
 use barrow_protocol::records::{
-    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, KeyRecord, RegisterRecord, RetiredVersion,
-    Version, VersionRecord, decode_record, format_version_key,
+    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, BucketCopy, BucketGeneration,
+    BucketRecord, CHANGE_LOG_SCOPE, KeyRecord, RegisterRecord, RetiredVersion, Version,
+    VersionRecord, decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, Cluster};
@@ -107,14 +108,47 @@ impl<'a> OldSet<'a> {
         &self,
         start: &str,
     ) -> Result<(BTreeSet<ObjectKey>, Option<String>), StoreError> {
+        self.scan_keys(&[ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE], start).await
+    }
+
+    /// Preserves what the keys without versions know about deletions of still older versions.
+    pub async fn restore_change_logs(&self, gateway: &Gateway) -> Result<(), StoreError> {
+        let mut next_start = Some(String::new());
+        while let Some(start) = next_start {
+            let keys;
+            (keys, next_start) = self.scan_keys(&[CHANGE_LOG_SCOPE], &start).await?;
+            for members in self.list_generations() {
+                let ids = keys.iter().map(RegisterId::for_key).collect();
+                let mut records: Vec<KeyRecord> = read_records(members, ids).await?;
+                records.retain(KeyRecord::has_logged_deletion);
+                try_join_all(records.iter().map(|it| gateway.restore_change_log(it))).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether any generation has 8 members.
+    pub fn has_quorum(&self) -> bool {
+        self.list_generations().into_iter().any(is_quorum)
+    }
+
+    fn list_generations(&self) -> Vec<&[OldMember<'a>]> {
+        self.members.chunk_by(|a, b| a.disk.generation == b.disk.generation).collect()
+    }
+
+    async fn scan_keys(
+        &self,
+        scopes: &[&'static str],
+        start: &str,
+    ) -> Result<(BTreeSet<ObjectKey>, Option<String>), StoreError> {
         let mut scans = Vec::new();
         for member in &self.members {
-            for scope in [ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE] {
+            for &scope in scopes {
                 scans.push(member.scan_page(scope.into(), format!("{scope}{start}").into()));
             }
         }
         let scans = try_join_all(scans).await?;
-        // Both scopes are one character.
+        // Every scope is one character.
         let extract_name =
             |index_key: &Bytes| String::from_utf8_lossy(&index_key[1..]).into_owned();
         let ends = scans.iter().filter_map(|scan| match &scan.end {
@@ -134,21 +168,37 @@ impl<'a> OldSet<'a> {
     /// Returns the versions of `key`, the newest first.
     pub async fn list_versions(&self, key: &ObjectKey) -> Result<Vec<OldVersion>, StoreError> {
         let (mut versions, mut later_records) = (BTreeMap::new(), Vec::new());
-        let generations = self.members.chunk_by(|a, b| a.disk.generation == b.disk.generation);
-        for members in Vec::from_iter(generations) {
+        for members in self.list_generations() {
             let records: Vec<KeyRecord> =
                 read_records(members, vec![RegisterId::for_key(key)]).await?;
-            let member_count = members.iter().map(|it| it.disk.member).collect::<MemberSet>().len();
-            for version in read_versions(members, &records[0]).await? {
-                versions.entry(version.label.get_unique_id()).or_insert_with(|| OldVersion {
-                    retired: RetiredVersion::new(version, &records[0], &later_records),
-                    is_from_quorum: member_count >= READ_QUORUM,
+            let found = read_versions(members, &records[0]).await?;
+            let bucket_generation = read_bucket_generation(members, &key.bucket).await?;
+            for version in found {
+                versions.entry(version.label.get_unique_id()).or_insert_with(|| {
+                    let mut retired = RetiredVersion::new(version, &records[0], &later_records);
+                    retired.bucket_generation = bucket_generation;
+                    OldVersion { retired, is_from_quorum: is_quorum(members) }
                 });
             }
             later_records.extend(records);
         }
         Ok(versions.into_values().rev().collect())
     }
+}
+
+fn is_quorum(members: &[OldMember<'_>]) -> bool {
+    members.iter().map(|it| it.disk.member).collect::<MemberSet>().len() >= READ_QUORUM
+}
+
+async fn read_bucket_generation(
+    members: &[OldMember<'_>],
+    name: &str,
+) -> Result<Option<BucketGeneration>, StoreError> {
+    let (records, copies) = futures::try_join!(
+        read_records::<BucketRecord>(members, vec![RegisterId::for_bucket(name)]),
+        read_records::<BucketCopy>(members, vec![BucketCopy::get_register_id(name)]),
+    )?;
+    Ok(records[0].get_bucket().or(copies[0].get_record().get_bucket()).map(|it| it.generation))
 }
 
 /// Returns the value with the highest ballot for each of `ids`. `members` have one generation.

@@ -31,6 +31,8 @@ pub struct ResetReport {
     pub activated_sets: Vec<SetId>,
     /// The other sets that need a reset. While there is one, no successor serves.
     pub awaited_sets: Vec<SetId>,
+    /// Whether no disk of the cluster had the buckets and the revoked keys.
+    pub has_lost_records: bool,
     /// The objects that surviving disks know, except those stored inline in their registers.
     pub lost_object_count: u64,
     /// The names of some of them.
@@ -129,10 +131,16 @@ impl Administration {
 
         let gateway = Gateway::new(self.cluster.create_reset_view().into());
         let activated_sets = successors.iter().map(|set| set.id).collect();
-        let report = Mutex::new(ResetReport { activated_sets, ..ResetReport::default() });
+        let has_lost_records =
+            successors.len() == sets.len() && predecessors.iter().all(|it| it.members.is_empty());
+        let report =
+            Mutex::new(ResetReport { activated_sets, has_lost_records, ..ResetReport::default() });
         let restoration = Restoration { gateway, successors: &successors, report };
         for set in &sets {
             restoration.restore_forwards(set).await?;
+        }
+        for predecessor in &predecessors {
+            predecessor.restore_change_logs(&restoration.gateway).await?;
         }
         let mut activations = Retirements::default();
         for (set, predecessor) in successors.iter().zip(&predecessors) {

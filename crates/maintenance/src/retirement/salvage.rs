@@ -1,7 +1,9 @@
 //! `barrow admin salvage`. No call keeps any state, so the command can be interrupted and repeated.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use barrow_gateway::RecordDisk;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ReadFormatState};
 use barrow_protocol::records::VersionPresence;
@@ -34,6 +36,8 @@ pub struct SalvageSource {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SalvageSources {
     pub sources: Vec<SalvageSource>,
+    /// The buckets, settings and revocations that only the old disks have, in words.
+    pub missing_records: BTreeSet<String>,
     /// The nodes and disks that could not be searched.
     pub failures: Vec<String>,
 }
@@ -109,17 +113,20 @@ impl Administration {
         disks.sort();
         disks.dedup_by(|a, b| OldDisk { node: b.node, ..a.clone() } == *b);
 
-        let mut sources = Vec::new();
+        let (mut sources, mut missing_records) = (Vec::new(), BTreeSet::new());
         for set in cluster.list_sets() {
             let mut disks: Vec<_> =
                 disks.iter().filter(|disk| disk.set == set.id).cloned().collect();
             if !disks.is_empty() {
                 remove_open_disks(&set, &mut disks).await;
                 let locations = disks.iter().map(|disk| describe_location(cluster, disk)).collect();
+                let old_set = OldSet::new(cluster, disks.clone());
+                let record_disks = list_decisive_disks(&old_set);
+                missing_records.extend(self.gateway.describe_missing_records(&record_disks).await?);
                 sources.push(SalvageSource { set: set.id, disks, locations });
             }
         }
-        Ok(SalvageSources { sources, failures })
+        Ok(SalvageSources { sources, missing_records, failures })
     }
 
     async fn search_volumes(
@@ -160,11 +167,12 @@ impl Administration {
         Ok(SalvagePage { entries, next_start })
     }
 
-    /// Restores the buckets and revoked keys that no surviving disk knew.
+    /// Restores the buckets, revoked keys and deletions that no surviving disk knew. Call it for
+    /// every source before any key is salvaged.
     pub async fn salvage_records(&self, source: &SalvageSource) -> Result<(), RetirementError> {
         let (_, old_set) = self.open_source(source).await?;
-        let (sets, disks) = (self.cluster.list_sets(), Vec::from_iter(old_set.list_record_disks()));
-        Ok(self.gateway.copy_records(&sets, &sets, &disks).await?)
+        old_set.restore_change_logs(&self.gateway).await?;
+        Ok(self.gateway.salvage_records(&list_decisive_disks(&old_set)).await?)
     }
 
     /// Restores the versions of `key` for a limited time. Repeat it while any is still restorable.
@@ -205,10 +213,17 @@ impl Administration {
         let step =
             step.filter(|step| step.deadline.is_none_or(|deadline| Instant::now() < deadline));
         let (mut owner, mut presence) = self.gateway.check_presence(retired).await?;
-        if presence == VersionPresence::Missing && !is_from_quorum {
-            return create_entry(SalvageState::TooFewDisks, 0);
+        match presence {
+            _ if *is_from_quorum => {}
+            VersionPresence::Missing => return create_entry(SalvageState::TooFewDisks, 0),
+            VersionPresence::LockMissing => presence = VersionPresence::Present,
+            _ => {}
         }
-        if let Some(step) = step.as_deref().filter(|_| presence == VersionPresence::Missing) {
+        let is_missing =
+            matches!(presence, VersionPresence::Missing | VersionPresence::LockMissing);
+        // The version stays restorable even if no byte remains to be copied.
+        let min_remaining_bytes = (is_missing && step.is_none()).then_some(0);
+        if let Some(step) = step.as_deref().filter(|_| is_missing) {
             self.gateway.reclaim_key(&retired.key, &step.set).await?;
             (owner, presence) = self.gateway.restore_version(retired).await?;
         }
@@ -218,7 +233,7 @@ impl Administration {
                 return create_entry(SalvageState::Superseded, 0);
             }
             (_, Some(&ObjectData::Sharded { manifest, .. })) => manifest,
-            (VersionPresence::Missing, _) if step.is_none() => {
+            _ if min_remaining_bytes.is_some() => {
                 return create_entry(SalvageState::Restorable, size.unwrap_or(0));
             }
             _ => return create_entry(SalvageState::Restored, 0),
@@ -227,7 +242,7 @@ impl Administration {
         let remaining_bytes =
             match (ObjectFiles::find_files(old_set, &owner.set, upload, manifest).await?, step) {
                 (FileSearch::TooFewShards, _) => return create_entry(SalvageState::TooFewDisks, 0),
-                (FileSearch::Complete, _) => None,
+                (FileSearch::Complete, _) => min_remaining_bytes,
                 (FileSearch::Recoverable(_), None) => size,
                 (FileSearch::Recoverable(files), Some(step)) => {
                     files
@@ -267,6 +282,11 @@ struct Step {
     set: SetClient,
     /// Starts with the first copy, so that every call makes progress.
     deadline: Option<Instant>,
+}
+
+/// Fewer than 8 disks may have missed the deletion of a bucket, so their records do not count.
+fn list_decisive_disks<'a>(old_set: &'a OldSet<'_>) -> Vec<&'a dyn RecordDisk> {
+    if old_set.has_quorum() { old_set.list_record_disks().collect() } else { Vec::new() }
 }
 
 /// Removes the current members of `set`, whose files change while they are read.

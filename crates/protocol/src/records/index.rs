@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `b` bucket | [`BucketSummary`] |
 //! | `c` home set `/` bucket `/` key | None. The set owns or may adopt a key of that other set |
+//! | `d` bucket `/` key | None. The key has logged a deletion since the reset of a set |
 //! | `r` bucket | [`BucketSummary`] of the set's copy |
 //! | `s` bucket | None. A request has changed or deleted the bucket, or tried to |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
@@ -28,6 +29,7 @@ use super::version::VersionLabel;
 pub const BUCKET_SCOPE: &str = "b";
 pub const BUCKET_COPY_SCOPE: &str = "r";
 pub const CHANGED_BUCKET_SCOPE: &str = "s";
+pub const CHANGE_LOG_SCOPE: &str = "d";
 pub const ALL_OBJECTS_SCOPE: &str = "o";
 pub const ALL_UPLOADS_SCOPE: &str = "u";
 
@@ -102,6 +104,11 @@ impl RegisterRecord for KeyRecord {
     fn get_index_entries(&self) -> Vec<IndexEntry> {
         let mut entries = self.list_basic_entries();
         entries.extend(self.list_update_entries());
+        // Every write without versioning logs a deletion, but a reset finds that log with its object.
+        if self.has_logged_deletion() && self.get_current_label().is_none_or(|it| !it.is_null) {
+            let key = format!("{CHANGE_LOG_SCOPE}{}", self.get_key()).into();
+            entries.push(IndexEntry { key, summary: Bytes::new() });
+        }
         entries
     }
 

@@ -26,6 +26,7 @@ use crate::world::{Drive, DriveSet, Snapshot, World};
 const FAULT_WINDOW: Duration = Duration::from_secs(6);
 /// Long enough for anti-entropy and backfill to reach all 12 drives.
 const SETTLING_TIME: Duration = Duration::from_secs(40);
+const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 
 struct Loss<'a> {
     set: &'a DriveSet,
@@ -41,7 +42,9 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
     world.has_had_faults.set(true);
     let keys = &TrackedKeys::create_buckets(workload).await?;
     revoke_key(workload, &workload.keys[0]).await?;
-    for round in 0..random.choose_item(&[1, 1, 2]) {
+    // The drives of the first loss are salvaged after the second too.
+    let mut drives = Vec::new();
+    for round in 0..random.generate_in(1..=2) {
         let losses = &lose_sets(world, keys, round == 0).await?;
         let sets = Vec::from_iter(losses.iter().map(|loss| loss.set.id));
         reset_lost_sets(workload, losses, &sets).await?;
@@ -53,7 +56,6 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
             return_old_drives(world, &losses[0], keys, expectation).await?;
         }
 
-        let mut drives = Vec::new();
         for loss in losses {
             for member in random.choose_members(READ_QUORUM).iter() {
                 let drive = Drive::new(random.clone(), Duration::ZERO);
@@ -68,7 +70,9 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
         }
         keys.change_keys(true).await;
         salvage_drives(world, &drives).await?;
-        erase_retired_data(world, &sets).await?;
+        if random.generate_bool(0.6) {
+            erase_retired_data(world, &sets).await?;
+        }
         keys.check_keys(None, Expectation::default()).await.context("after the salvage")?;
     }
     Ok(())
@@ -99,19 +103,23 @@ async fn reset_lost_sets(
 async fn lose_sets<'a>(
     world: &'a World,
     keys: &TrackedKeys<'_>,
-    may_lose_all: bool,
+    is_first_loss: bool,
 ) -> Result<Vec<Loss<'a>>> {
     let (random, sets) = (&world.random, world.list_installed_sets());
     let copy_files = |set: &DriveSet| set.drives.each_ref().map(Drive::copy_files);
     keys.change_keys(true).await;
+    if is_first_loss && random.generate_bool(0.3) {
+        world.list_installed_nodes().iter().for_each(|&it| world.set_wrong_clock(it, YEAR_MS));
+    }
     keys.change_keys(true).await;
+    world.correct_clocks();
     sleep(SETTLING_TIME).await;
     keys.record_owners().await?;
 
     let mut losses = Vec::new();
     for index in random.choose_indexes(random.generate_in(1..=sets.len()), sets.len()) {
         let counts = [7, 7, 3, 1, 0, 0];
-        let survivor_count = random.choose_item(if may_lose_all { &counts } else { &counts[..4] });
+        let survivor_count = random.choose_item(if is_first_loss { &counts } else { &counts[..4] });
         let (set, survivors) = (&sets[index], random.choose_members(survivor_count));
         tracing::info!(set = index, ?survivors, "a set is lost");
         losses.push(Loss { set, old_files: copy_files(set), survivors });

@@ -95,6 +95,8 @@ async fn run_salvage(node: Arc<Administration>, paths: Vec<String>) -> Result<()
     let sources = node.find_salvage_sources(&paths).await?.sources;
     for source in &sources {
         node.salvage_records(source).await?;
+    }
+    for source in &sources {
         let mut next_start = Some(BUCKET_PREFIX.to_owned());
         while let Some(start) = next_start.filter(|start| start.starts_with(BUCKET_PREFIX)) {
             let page = node.list_salvage_entries(source, &start).await?;

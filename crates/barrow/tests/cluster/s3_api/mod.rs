@@ -15,7 +15,7 @@ mod limits;
 mod part_attempts;
 mod privileges;
 mod repeats;
-mod revocation;
+pub mod revocation;
 mod versions;
 mod wire;
 

@@ -14,12 +14,12 @@ use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
 use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
-const KEY_ID: &str = "leaked";
+pub const KEY_ID: &str = "leaked";
 const SECRET: &str = "the-secret-of-the-leaked-key";
 const REFUSAL: &str = "InvalidAccessKeyId";
 
 /// Adds [`KEY_ID`] as a second admin key.
-async fn add_key(cluster: &Cluster) -> Result<()> {
+pub async fn add_key(cluster: &Cluster) -> Result<()> {
     fs::write(cluster.config_path.with_file_name("leaked.secret"), SECRET)?;
     let entry =
         "\n[[access_keys]]\nid = 'leaked'\nsecret = { file = 'leaked.secret' }\nadmin = true";
@@ -33,7 +33,7 @@ async fn add_key(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn create_key_client(cluster: &Cluster, index: usize) -> Result<Client> {
+pub fn create_key_client(cluster: &Cluster, index: usize) -> Result<Client> {
     Ok(cluster.create_node_client(index).with_options(|options| {
         options.credentials.access_key = KEY_ID.into();
         options.credentials.secret_key = SECRET.into();

@@ -83,7 +83,12 @@ impl KeyRecord {
             Some(history) if replaced.is_some() => history.remove_noncurrent(label, None),
             _ => self.remove_current(label, view)?,
         }
-        self.log_deletion(label.get_version_id());
+        if label.is_null || !self.is_written_since_reset(label) {
+            self.log_deletion(label.get_version_id());
+        }
+        if request.expected.is_some_and(|expected| expected.must_be_only_version) {
+            self.log_expired_marker(label);
+        }
         Ok(Deletion { version: request.version, is_delete_marker: object.is_none() })
     }
 

@@ -85,7 +85,7 @@ impl KeyRecord {
         };
         if self.restoration_count > previous.restoration_count {
             return require_invariant(
-                previous.current.is_none() || !previous.is_written_since_reset(),
+                !previous.current.is_some_and(|it| previous.is_written_since_reset(it)),
                 "a version of a retired set replaces no later write",
             );
         }

@@ -9,6 +9,7 @@
 //! Each method is one compare-and-swap on the register. A method that returns an error leaves the
 //! object and the uploads unchanged.
 
+mod change_log;
 mod completions;
 mod dates;
 mod deletion;
@@ -31,6 +32,7 @@ use barrow_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::change_log::ChangeLog;
 pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
 pub use self::dates::compute_visible_date;
@@ -39,7 +41,6 @@ pub use self::history::ArchiveView;
 use self::history::History;
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
-use self::restoration::ChangeLog;
 pub use self::restoration::{RetiredVersion, VersionPresence};
 use self::unflushed::CommitTime;
 pub use self::upload::*;

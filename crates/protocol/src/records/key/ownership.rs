@@ -205,7 +205,8 @@ impl KeyRecord {
 
     /// Points the record of a new home to the key's owner, unless a request has changed it.
     pub fn restore_forward(&mut self, forward: Forward) {
-        if *self == (Self { changes: self.changes.clone(), ..Self::default() }) {
+        let (key, changes) = (self.key.clone(), self.changes.clone());
+        if *self == (Self { key, changes, ..Self::default() }) {
             self.placement.ownership = Ownership::Forwarded(forward);
         }
     }

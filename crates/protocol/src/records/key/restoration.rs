@@ -1,65 +1,23 @@
 //! Returns a version from the disks of a retired set to its key, without undoing a later change.
-//!
-//! A successor may not know a key, but must still remember that a client has replaced or deleted
-//! it. Every record that a successor changes therefore gets a [`ChangeLog`], which follows the key
-//! to its later owners. It orders changes by generation, so it depends on no clock.
 
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
-
 use barrow_types::{
-    ObjectData, ObjectKey, RetentionMode, SetGeneration, SetId, Timestamp, UploadId, VersionId,
+    ObjectData, ObjectKey, ObjectLock, RetentionMode, SetGeneration, SetId, Timestamp, UploadId,
 };
-use serde::{Deserialize, Serialize};
 
-use super::{ArchiveView, KeyError, KeyRecord};
+use super::{ArchiveView, ChangeLog, History, KeyError, KeyRecord};
+use crate::records::bucket::{BucketGeneration, BucketRecord};
 use crate::records::version::{Version, VersionLabel, VersioningState};
-
-const DELETION_LOG_LENGTH: usize = 32;
-
-/// What clients have done to a key since a successor first had it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct ChangeLog {
-    /// The highest generation of a set that has had the key. The next two are values of it.
-    generation: SetGeneration,
-    /// At the last addition of a version.
-    written_in: SetGeneration,
-    /// At the last request that replaced or deleted the null version, even an absent one.
-    null_changed_in: SetGeneration,
-    /// The highest sequences that requests have deleted, even absent ones.
-    deleted_sequences: BTreeSet<u64>,
-    /// The highest that has left `deleted_sequences`. All up to it count as deleted.
-    deleted_through: Option<u64>,
-}
-
-impl ChangeLog {
-    fn merge_log(&mut self, other: &Self) {
-        self.generation = self.generation.max(other.generation);
-        self.written_in = self.written_in.max(other.written_in);
-        self.null_changed_in = self.null_changed_in.max(other.null_changed_in);
-        self.deleted_through = self.deleted_through.max(other.deleted_through);
-        other.deleted_sequences.iter().for_each(|&sequence| self.add_deletion(sequence));
-    }
-
-    fn add_deletion(&mut self, sequence: u64) {
-        self.deleted_sequences.insert(sequence);
-        if self.deleted_sequences.len() > DELETION_LOG_LENGTH {
-            self.deleted_through = self.deleted_through.max(self.deleted_sequences.pop_first());
-        }
-    }
-
-    fn is_deleted(&self, sequence: u64) -> bool {
-        Some(sequence) <= self.deleted_through || self.deleted_sequences.contains(&sequence)
-    }
-}
 
 /// A version as the disks of a retired set have it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RetiredVersion {
     pub key: ObjectKey,
     pub version: Version,
+    /// That of the bucket on the same disks, if they have it.
+    pub bucket_generation: Option<BucketGeneration>,
     /// `None` if the key had no history.
     versioning: Option<VersioningState>,
     /// A change in any higher generation is later than the version's record.
@@ -75,7 +33,23 @@ impl RetiredVersion {
         let generation = changes.generation;
         later_records.iter().flat_map(|it| &it.changes).for_each(|log| changes.merge_log(log));
         let versioning = record.history.as_ref().map(|history| history.state);
-        Self { key: record.key.clone(), version, versioning, generation, changes }
+        Self {
+            key: record.key.clone(),
+            version,
+            bucket_generation: None,
+            versioning,
+            generation,
+            changes,
+        }
+    }
+
+    /// Returns whether a DeleteBucket that `bucket` knows takes precedence over the version.
+    pub fn is_bucket_deleted(&self, bucket: &BucketRecord, now: Timestamp) -> bool {
+        let generations = self.bucket_generation.zip(bucket.get_deleted_generations());
+        generations.is_some_and(|(own, deleted)| match bucket.get_bucket() {
+            None => own <= *deleted.end(),
+            Some(_) => deleted.contains(&own) && !self.has_compliance_retention(now),
+        })
     }
 
     /// Returns whether no request could have deleted the version, had its key known it.
@@ -89,6 +63,8 @@ impl RetiredVersion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum VersionPresence {
     Present,
+    /// The key has the version from disks that had missed its retention or legal hold.
+    LockMissing,
     /// The key lacks the version, and may get it back.
     Missing,
     /// A later write or deletion takes precedence.
@@ -96,13 +72,6 @@ pub enum VersionPresence {
 }
 
 impl KeyRecord {
-    /// Must precede every change of this record on a set with `generation`.
-    pub fn observe_generation(&mut self, generation: SetGeneration) {
-        if generation != SetGeneration::FIRST {
-            self.merge_changes(Some(&ChangeLog { generation, ..ChangeLog::default() }));
-        }
-    }
-
     /// `view` must have the register of the version.
     pub fn check_presence(
         &self,
@@ -111,8 +80,9 @@ impl KeyRecord {
         view: &ArchiveView,
     ) -> Result<VersionPresence, KeyError> {
         let label = retired.version.label;
-        if self.find_version(Some(label.get_unique_id()), view)?.is_some() {
-            return Ok(VersionPresence::Present);
+        if let Some(version) = self.find_version(Some(label.get_unique_id()), view)? {
+            let lock = self.find_missing_lock(&version, retired, now);
+            return Ok(lock.map_or(VersionPresence::Present, |_| VersionPresence::LockMissing));
         }
         // A record that has not been through a reset since lacks only what has been deleted.
         let Some(mut changes) =
@@ -120,11 +90,13 @@ impl KeyRecord {
         else {
             return Ok(VersionPresence::Superseded);
         };
-        let is_written = changes.written_in > retired.generation;
+        let later_write = self.current.filter(|current| {
+            changes.written_in > retired.generation && changes.is_written(current.sequence)
+        });
         changes.merge_log(&retired.changes);
         let is_null_changed = changes.null_changed_in > retired.generation;
         let is_key_deleted = self.current.is_none() && !self.has_history();
-        let is_deleted = changes.is_deleted(label.sequence)
+        let is_deleted = changes.is_deleted_after(retired.generation, label.sequence)
             || (is_null_changed && (label.is_null || is_key_deleted));
         let has_other_null = self.find_null_label().filter(|_| label.is_null).is_some_and(|null| {
             // Outdated survivors may have restored the version that this one replaced.
@@ -138,12 +110,12 @@ impl KeyRecord {
         let is_superseded = (is_deleted && !retired.has_compliance_retention(now))
             || has_other_null
             || self.find_held_id(label.upload).is_some()
-            || (is_written && self.current.is_some_and(|current| self.is_newer(label, current)));
+            || later_write.is_some_and(|current| self.is_newer(label, current));
         Ok(if is_superseded { VersionPresence::Superseded } else { VersionPresence::Missing })
     }
 
-    /// Adds the version if it is missing, and returns its presence before that. Its object has no
-    /// holders on `set`, this record's set, and so counts as lost until its files are copied.
+    /// Adds the version or its lock if that is missing, and returns its presence before. Its object has
+    /// no holders on `set`, this record's set, and so counts as lost until its files are copied.
     pub fn restore_version(
         &mut self,
         retired: &RetiredVersion,
@@ -152,6 +124,9 @@ impl KeyRecord {
         view: &ArchiveView,
     ) -> Result<VersionPresence, KeyError> {
         let presence = self.check_presence(retired, now, view)?;
+        if presence == VersionPresence::LockMissing {
+            self.restore_lock(retired, now, view)?;
+        }
         if presence != VersionPresence::Missing {
             return Ok(presence);
         }
@@ -162,6 +137,12 @@ impl KeyRecord {
             object.data = ObjectData::Sharded { set, manifest, holders: Box::default() };
         }
         let label = version.label;
+        let marker = self.find_expired_marker(label);
+        if marker.is_some_and(|marker| self.find_held_id(marker.upload).is_some()) {
+            // Its removal must be flushed first.
+            return Err(KeyError::ViewOutdated);
+        }
+        self.current = self.current.or(marker);
         self.key.clone_from(&retired.key);
         self.merge_changes(Some(&retired.changes));
         self.restoration_count += 1;
@@ -174,12 +155,8 @@ impl KeyRecord {
         if is_newest {
             (self.current, self.object) = (Some(label), version.object);
         }
-        if retired.versioning.is_some() || self.has_history() {
-            let last_sequence = self.current.map_or(0, |current| current.sequence);
-            let history = self.history.get_or_insert_default();
-            history.state = history.state.max(retired.versioning.unwrap_or_default());
-            history.last_sequence = history.last_sequence.max(last_sequence);
-            history.advance_counters(now);
+        if retired.versioning.is_some() || self.has_history() || marker.is_some() {
+            let history = self.restore_history(retired, now);
             match previous {
                 Some(previous) if replaces_null => history.add_update(previous.label, None),
                 Some(previous) => {
@@ -193,32 +170,61 @@ impl KeyRecord {
         Ok(presence)
     }
 
-    /// Returns whether a client has added a version since the last reset that concerned this key.
-    pub(super) fn is_written_since_reset(&self) -> bool {
-        self.changes.as_ref().is_none_or(|changes| changes.written_in == changes.generation)
+    fn restore_history(&mut self, retired: &RetiredVersion, now: Timestamp) -> &mut History {
+        let last_sequence = self.current.map_or(0, |current| current.sequence);
+        let history = self.history.get_or_insert_default();
+        history.state = history.state.max(retired.versioning.unwrap_or_default());
+        history.last_sequence = history.last_sequence.max(last_sequence);
+        history.advance_counters(now);
+        history
     }
 
-    pub(super) fn merge_changes(&mut self, other: Option<&ChangeLog>) {
-        if let Some(other) = other {
-            self.changes.get_or_insert_default().merge_log(other);
-        }
+    /// Returns the delete marker that would still be current, had the key known `label`.
+    fn find_expired_marker(&self, label: VersionLabel) -> Option<VersionLabel> {
+        let marker = self.changes.as_ref()?.expired_marker.filter(|_| self.current.is_none())?;
+        (marker.sequence > label.sequence && !(marker.is_null && label.is_null)).then_some(marker)
     }
 
-    pub(super) fn log_write(&mut self, is_null: bool) {
-        if let Some(changes) = &mut self.changes {
-            changes.written_in = changes.generation;
-        }
-        if is_null {
-            self.log_deletion(VersionId::Null);
-        }
+    /// Returns the lock of `version` with what only `retired` has, if there is any such protection.
+    /// After a client has changed a lock of the key, that can only be a compliance retention.
+    fn find_missing_lock(
+        &self,
+        version: &Version,
+        retired: &RetiredVersion,
+        now: Timestamp,
+    ) -> Option<ObjectLock> {
+        let changes = self.changes.as_ref().filter(|it| it.generation > retired.generation)?;
+        let is_unchanged = changes.lock_changed_in <= retired.generation;
+        let current = version.object.as_ref()?.attributes.lock;
+        let old = retired.version.object.as_ref()?.attributes.lock;
+        let is_compliance = retired.has_compliance_retention(now);
+        let is_stronger = current.permits_retention(old.retention, now, is_compliance);
+        let retention = old
+            .retention
+            .filter(|it| it.until > now && is_stronger && (is_unchanged || is_compliance));
+        let lock = ObjectLock {
+            retention: retention.or(current.retention),
+            legal_hold: old.legal_hold.filter(|&it| it && is_unchanged).or(current.legal_hold),
+        };
+        (lock != current).then_some(lock)
     }
 
-    pub(super) fn log_deletion(&mut self, id: VersionId) {
-        match (&mut self.changes, id) {
-            (Some(changes), VersionId::Null) => changes.null_changed_in = changes.generation,
-            (Some(changes), VersionId::Unique { sequence, .. }) => changes.add_deletion(sequence),
-            (None, _) => {}
+    fn restore_lock(
+        &mut self,
+        retired: &RetiredVersion,
+        now: Timestamp,
+        view: &ArchiveView,
+    ) -> Result<(), KeyError> {
+        let label = retired.version.label;
+        if let Some(mut version) = self.find_version(Some(label.get_unique_id()), view)?
+            && let Some(lock) = self.find_missing_lock(&version, retired, now)
+            && let Some(object) = &mut version.object
+        {
+            object.attributes.lock = lock;
+            self.restore_history(retired, now);
+            self.store_changed_version(version, true);
         }
+        Ok(())
     }
 
     /// Keeps the deletion rule from taking `id` for an upload that is yet to be created. The number

@@ -135,14 +135,22 @@ impl KeyRecord {
         }
         // A writer that still believes versioning to be off must not replace a locked null version.
         self.adopt_policy(policy);
+        let is_lock_changed = !matches!(change, AttributeChange::Tags(_));
+        if is_lock_changed {
+            self.log_lock_change();
+        }
+        self.store_changed_version(version, is_lock_changed);
+        Ok(label)
+    }
+
+    pub(super) fn store_changed_version(&mut self, version: Version, is_lock_changed: bool) {
         match &mut self.history {
             Some(history) if version.replaced.is_some() => {
-                history.lock_change_count += u64::from(!matches!(change, AttributeChange::Tags(_)));
-                history.add_update(label, Some(version));
+                history.lock_change_count += u64::from(is_lock_changed);
+                history.add_update(version.label, Some(version));
             }
             _ => self.object = version.object,
         }
-        Ok(label)
     }
 
     pub fn summarize_history(&self) -> Option<HistorySummary> {
@@ -185,12 +193,12 @@ impl KeyRecord {
         policy: &WritePolicy,
     ) -> VersionLabel {
         let is_null = self.adopt_policy(policy) != VersioningStatus::Enabled;
-        self.log_write(is_null);
         let previous = self.take_current();
         let previous_date = previous.as_ref().map(|version| version.label.modified);
         let previous_date = previous_date.max(self.removed_modified.take());
         let modified = compute_date(initiated, previous_date, policy.now);
-        let (sequence, published) = (policy.now.0, policy.get_latest_time());
+        let (sequence, published) =
+            (self.compute_min_sequence(policy.now), policy.get_latest_time());
         let mut label = VersionLabel { upload, sequence, is_null, modified, published };
         if let Some(history) = &mut self.history {
             if let Some(null) = history.null_label.filter(|_| is_null) {
@@ -206,9 +214,10 @@ impl KeyRecord {
                 _ => {}
             }
             history.is_current_restored = false;
-            history.last_sequence += 1;
+            history.last_sequence = history.last_sequence.max(sequence) + 1;
             label.sequence = history.last_sequence;
         }
+        self.log_write(label);
         *self.current.insert(label)
     }
 
