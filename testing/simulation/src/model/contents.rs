@@ -74,8 +74,11 @@ impl Contents {
         content.with_context(|| format!("no client tried to publish ETag {etag}"))
     }
 
-    pub fn forget_part(&self, id: UploadId, number: PartNumber) {
-        self.stored_bodies.borrow_mut().retain(|body| body.part != Some((id, number)));
+    /// A body with the `repeated` MD5 stays, because its repetition does not replace it.
+    pub fn forget_part(&self, id: UploadId, number: PartNumber, repeated: Option<Md5Digest>) {
+        let is_kept =
+            |body: &StoredBody| body.part != Some((id, number)) || Some(body.md5) == repeated;
+        self.stored_bodies.borrow_mut().retain(is_kept);
     }
 
     pub fn record_acknowledgement(

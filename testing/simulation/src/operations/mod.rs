@@ -129,6 +129,7 @@ const OPERATIONS: &[Group] = &[
         operations: list_operations![
             3 ANY status::check_status,
             3 ANY status::check_stop,
+            3 ANY upload::races::race_with_status,
             2 ANY upload::upload_master,
             2 ANY upload::resumption::abandon_upload,
             1 ANY risks::delete_if_lost,

@@ -147,7 +147,7 @@ impl<'a> Upload<'a> {
     async fn send_part(&self, part: PartAttempt) -> Result<(), StoreError> {
         let PartAttempt { number, payload, is_valid, attempt, signed_at } = part;
         let (contents, name, id) = (&self.workload.contents, self.key.name.clone(), self.id);
-        contents.forget_part(id, number);
+        contents.forget_part(id, number, Some(payload.md5));
         let body = payload.clone();
         let reply = self.workload.send_once(async move |mut connection| {
             connection.signed_at = signed_at;

@@ -33,7 +33,7 @@ pub async fn send_overlapping_parts(workload: &Workload<'_>, key: &Key) -> Resul
                 .send_part(PartAttempt { attempt, signed_at, ..upload.sign_part(1, &payload) })
                 .await;
             // Another body may be about to replace this one.
-            workload.contents.forget_part(upload.id, 1);
+            workload.contents.forget_part(upload.id, 1, None);
             match result {
                 Ok(()) => interval.end = workload.advance_tick(),
                 Err(StoreError::OutcomeUnknown) => {}

@@ -1,4 +1,4 @@
-//! Complete races with Abort (P6), another Complete or a new part (P2), and Create with Abort.
+//! Complete races with Abort (P6), another Complete, a new part (P2) or status, and Create with Abort.
 
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
@@ -10,9 +10,11 @@ use super::{Upload, abort_upload};
 use crate::model::Key;
 use crate::operations::delete::delete_object;
 use crate::operations::get::read_version;
+use crate::operations::status::check_status;
 use crate::workload::Workload;
 
 const MOVING_CLIENT_COUNT: usize = 3;
+const STATUS_COMMAND_COUNT: usize = 3;
 
 pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let Some((upload, parts)) = &Upload::create_with_parts(workload, key).await? else {
@@ -37,6 +39,27 @@ pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<
         futures::try_join!(upload.complete(parts, false), upload.complete(parts, false))?;
     }
     read_version(workload, key, None, true).await.map(drop)
+}
+
+/// While status waits for the parts, a client repeats some, and then completes only the first.
+pub async fn race_with_status(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let Some((upload, parts)) = &Upload::create_with_parts(workload, key).await? else {
+        return Ok(());
+    };
+    let random = &workload.world.random;
+    let changes = async {
+        if random.generate_bool(0.5) {
+            workload.wait_for_race().await;
+            upload.store_parts((1..).zip(parts)).await?;
+            upload.pause_and_check_parts(parts).await?;
+        }
+        upload.complete(&parts[..1], false).await
+    };
+    let commands = (0..STATUS_COMMAND_COUNT).map(async |_| {
+        workload.wait_for_race().await;
+        check_status(workload, key).await
+    });
+    futures::try_join!(try_join_all(commands), changes).map(drop)
 }
 
 /// Clients create and abort uploads, so that the empty key changes its set while others write it.
