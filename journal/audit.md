@@ -366,3 +366,27 @@ Two earlier runs of that history ended when the relays ran out of descriptors; t
 `inventory_pass_repairs_missing_and_truncated_files` timed out once, at a load average of 950. By reading, two passes
 of half a second postpone the next by 200 times that. The pause now counts at most a seek for each object and
 shard. The test is unchanged, and its failure was not reproduced.
+
+## The audit of status in 0.3.0
+
+A model that had not written it tried to break [what a healthy status proves](status.md). It partitioned, paused and
+rolled back 3 nodes, and truncated and removed their files, with inline objects, versions, a deletion, bucket tags and a
+replaced part. After each exit status 0 it emptied 4 other disks, and nothing was lost. The defects were in changes
+*during* the command, and in the choice of the reporter. Each was reproduced, on a cluster or by a written schedule.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| Exit status 0 with 9 shards, if the part is sent again | The repetition counted as a later write, and only it gets backfill | It inherits its predecessor's position before the barrier |
+| Exit status 0 with 11 holders, if a disk returns | The first scan awaited only what live disks lacked | It awaits every new object that lacks a holder |
+| Exit status 0 beside nodes of 0.2.0 that lack a record or shard | The command asked an old node, and old disks counted as confirmed | It prefers an upgraded node, which compares their digests with its own |
+| Exit status 2 without a fault, in 1 of 164 commands | An examination saw Complete delete an unlisted part | It reads the key before it records a missing shard. Then 0 of 295 |
+| With 4 broken links of the first node, status and the gauges said "at risk", and counted objects twice | That node still reported | A node that reaches more disks is preferred |
+| `at-risk` omitted objects of a lost set whose survivors had restarted | It used one survivor's index | Survivors copy each other's records, and the list says if it may be incomplete |
+
+An operation now races status with such changes. About 50 random seeds each did not find the first or the fourth defect, so
+the written schedules stay.
+
+Ten minutes of peak load without faults remain unproven. With an unoptimized build and a load average of 30 to 170, uploads
+skipped 381 shards, and 62 of 98 commands were not healthy. Two disks that were judged slow for 3 s began that, and the
+rebuild of their shards took over 30 s. Crediting a disk with repair's share of its rate gave no new exclusion in 3 runs,
+against one in 3 without, which proves nothing.
