@@ -47,8 +47,8 @@ back. ListParts may now differ for one part only if more than 4 disks were behin
 part has fewer than 5 shards on the drives, and the run counts each such case. With successive losses
 in every round instead of 15% of them, it applied in 1 of 8,000 seeds, and no seed failed.
 
-The failing seeds are in `crates/simulation/tests/seeds.rs`. A seed reproduces its failure only on the
-commit where it was found, because any change to the code shifts the schedule.
+A seed reproduces its failure only on the commit where it was found, because any change to the code
+shifts the schedule. [One generator](generator.md) has since replaced the modes that this page measured.
 
 ## Runs of 100,000 seeds
 

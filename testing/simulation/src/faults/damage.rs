@@ -48,7 +48,8 @@ pub async fn damage_root_file(incident: &Incident<'_>) {
     let (paths, kind): (&[&str], _) = match random.generate_in(..6) {
         0 => (&["label"], DamageKind::FlippedBit),
         1 => (&["registers.redb.log"], DamageKind::FlippedBit),
-        2 | 3 => (&["registers.redb"], DamageKind::FlippedBit),
+        2 => (&["registers.redb"], DamageKind::FlippedBit),
+        3 => (&["registers.redb"], DamageKind::LostWrite),
         _ => (&["activity", "damage", "scrub"], random.choose_item(&LATENT_DAMAGES)),
     };
     incident.record_damage();
