@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use crate::checks::addressing::check_addressing;
 use crate::checks::convergence::{StoredObject, check_convergence};
 use crate::checks::damaged_stripes::check_damaged_stripes;
-use crate::checks::expiry::check_expiry;
+use crate::checks::expiry::{MAX_EXPIRY_DAY, check_expiry};
 use crate::checks::full_sets::{
     check_full_cluster, check_last_free_set, check_one_full_drive, check_repair_beside_full_drives,
 };
@@ -37,8 +37,6 @@ use crate::world::{Parameters, Random, World};
 const ROUND_WINDOWS: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(30)];
 const FAULT_PHASE_TIMEOUT: Duration = Duration::from_mins(20);
-/// With a longer day of lifecycle rules, expiring everything takes too much CPU time.
-const MAX_EXPIRY_DAY: Duration = Duration::from_secs(10);
 
 /// Runs one simulation, and returns the first violation as an error.
 ///

@@ -1,5 +1,7 @@
 //! A rule removes every unlocked version with its files, after which the bucket can be deleted.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow};
 use barrow_protocol::records::{AttributeChange, Expiration, LifecycleRule};
 use barrow_types::{ObjectLock, WRITE_QUORUM, mark_rare_branch};
@@ -15,6 +17,9 @@ use crate::operations::settings::{Setting, change_setting};
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
 use crate::world::{CAPACITY_BYTES, Disruption, Disruptions, FULL_DRIVE_FREE_BYTES, World};
+
+/// With a longer day of lifecycle rules, expiring everything takes too much CPU time.
+pub const MAX_EXPIRY_DAY: Duration = Duration::from_secs(10);
 
 /// Expires everything after `days`.
 pub fn create_rule(days: u32) -> LifecycleRule {

@@ -17,6 +17,7 @@ use crate::workload::Workload;
 use crate::world::World;
 
 const MAX_RETENTION: Duration = Duration::from_secs(60);
+const LONG_RETENTION: Duration = Duration::from_hours(2);
 /// A delayed attempt must be recognized after this many other calls.
 const BURST_LENGTH: usize = 60;
 const BURST_INTERVAL: Duration = Duration::from_millis(40);
@@ -29,7 +30,11 @@ pub fn has_object_lock(workload: &Workload<'_>, key: &Key) -> bool {
 
 pub fn generate_retention(world: &World) -> Retention {
     let mode = world.random.choose_item(&[RetentionMode::Governance, RetentionMode::Compliance]);
-    let duration_ms = world.random.generate_offset(MAX_RETENTION).as_millis() as u64;
+    // A retention that outlasts the run can be bypassed, so that a lost object can be deleted.
+    let is_long = mode == RetentionMode::Governance && world.random.generate_bool(0.7);
+    let duration =
+        if is_long { LONG_RETENTION } else { world.random.generate_offset(MAX_RETENTION) };
+    let duration_ms = duration.as_millis() as u64;
     Retention { mode, until: Timestamp(world.get_timestamp().0 + duration_ms) }
 }
 

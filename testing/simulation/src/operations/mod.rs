@@ -7,6 +7,7 @@ pub mod attributes;
 pub mod buckets;
 pub mod cold_starts;
 pub mod delete;
+mod expiry;
 pub mod get;
 pub mod list;
 pub mod maintenance;
@@ -105,7 +106,8 @@ const OPERATIONS: &[Group] = &[
         favoured_faults: &["clocks::shift_all", "processes::pause"],
         operations: list_operations![
             4 CONFIGURABLE settings::change_rules,
-            3 CONFIGURABLE settings::stop_expiry,
+            1 CONFIGURABLE expiry::stop_expiry,
+            4 CONFIGURABLE expiry::start_and_stop_expiry,
             4 CONFIGURABLE put::put_object,
             1 CONFIGURABLE delete::delete_object,
             2 CONFIGURABLE list::list_key_versions,
@@ -181,7 +183,12 @@ impl OperationMix {
         });
         let observers = (0..random.choose_item(&[20, 100])).map(async |_| {
             sleep(random.generate_offset(window)).await;
-            status::observe_object(workload, choose_key(workload)).await
+            match choose_key(workload) {
+                key if key.bucket.is_configurable && random.generate_bool(0.2) => {
+                    list::list_key_versions(workload, key).await.map(drop)
+                }
+                key => status::observe_object(workload, key).await.map(drop),
+            }
         });
         futures::try_join!(
             try_join_all(clients),

@@ -20,7 +20,7 @@ pub async fn put_object(workload: &Workload<'_>, key: &Key) -> Result<Option<Pub
     let (world, mut lock) = (workload.world, ObjectLock::default());
     if has_object_lock(workload, key) {
         lock.legal_hold = world.random.generate_bool(0.2).then_some(true);
-        lock.retention = world.random.generate_bool(0.2).then(|| generate_retention(world));
+        lock.retention = world.random.generate_bool(0.4).then(|| generate_retention(world));
     }
     send_object(workload, key, lock, None).await
 }

@@ -5,21 +5,18 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    AttributeChange, BucketRecord, BucketSettings, DefaultRetention, Expiration, LifecycleRule,
-    ObjectLockSettings, RetentionPeriod, VersioningStatus,
+    BucketRecord, BucketSettings, DefaultRetention, Expiration, LifecycleRule, ObjectLockSettings,
+    RetentionPeriod, VersioningStatus,
 };
 use barrow_types::{RegisterId, RetentionMode};
-use futures::future::try_join_all;
 
-use super::attributes::{change_attributes, generate_tags, has_object_lock};
-use super::list::list_key_versions;
+use super::attributes::generate_tags;
 use crate::client::Connection;
 use crate::model::{Bucket, Key};
 use crate::workload::Workload;
 
 /// No run lasts this many days of a rule, except by a wrong clock.
 const UNREACHED_DAYS: u32 = 10_000;
-const MAX_HOLD_COUNT: usize = 4;
 /// This many consecutive reads last about as long as a change without faults.
 const CONCURRENT_READ_COUNT: usize = 8;
 
@@ -47,10 +44,10 @@ pub async fn change_object_lock(workload: &Workload<'_>, key: &Key) -> Result<Op
 
 pub async fn change_rules(workload: &Workload<'_>, key: &Key) -> Result<Option<()>> {
     let random = &workload.world.random;
-    let choose_days = |probability| {
-        random.generate_bool(probability).then(|| random.choose_item(&[1, 1, 1, 2, UNREACHED_DAYS]))
-    };
-    let rule = random.generate_bool(0.65).then(|| LifecycleRule {
+    let days: &[u32] = if random.generate_bool(0.4) { &[UNREACHED_DAYS] } else { &[1, 1, 2] };
+    let choose_days =
+        |probability| random.generate_bool(probability).then(|| random.choose_item(days));
+    let rule = random.generate_bool(0.8).then(|| LifecycleRule {
         id: workload.advance_tick().to_string(),
         is_enabled: true,
         expiration: choose_days(0.5).map(Expiration::Days),
@@ -59,28 +56,6 @@ pub async fn change_rules(workload: &Workload<'_>, key: &Key) -> Result<Option<(
         ..LifecycleRule::default()
     });
     change_setting(workload, &key.bucket, Setting::Rules(Vec::from_iter(rule))).await
-}
-
-/// An owner removes the rules, and then whatever has kept them from deleting versions for good.
-pub async fn stop_expiry(workload: &Workload<'_>, key: &Key) -> Result<()> {
-    let has_lock = has_object_lock(workload, key);
-    let versions = if has_lock { list_key_versions(workload, key).await? } else { None };
-    let set_holds = async |is_held| {
-        let objects =
-            versions.iter().flatten().rev().filter(|it| it.object.is_some()).take(MAX_HOLD_COUNT);
-        let changes = objects.map(|it| {
-            change_attributes(workload, key, Some(it.id), AttributeChange::LegalHold(is_held))
-        });
-        try_join_all(changes).await
-    };
-    if workload.world.random.generate_bool(0.5) {
-        set_holds(true).await?;
-    }
-    change_setting(workload, &key.bucket, Setting::Rules(Vec::new())).await?;
-    if !has_lock {
-        change_setting(workload, &key.bucket, Setting::IsVersioningEnabled(false)).await?;
-    }
-    set_holds(false).await.map(drop)
 }
 
 pub async fn change_bucket_tags(workload: &Workload<'_>, key: &Key) -> Result<()> {
