@@ -150,7 +150,7 @@ pub async fn prepare_cluster(workload: &Workload<'_>) -> Result<()> {
 /// Most configurable buckets start with versioning, and some with object lock or a rule.
 async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let random = &workload.world.random;
-    if !key.bucket.is_configurable || workload.world.parameters.has_old_programs {
+    if !key.bucket.is_configurable {
         return Ok(());
     }
     if random.generate_bool(0.4) {

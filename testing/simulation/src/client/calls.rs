@@ -25,7 +25,7 @@ const OLD_INVOCATION_LOG_LENGTH: usize = 16;
 /// The calls with an invocation id on one key or bucket.
 #[derive(Default)]
 pub struct Invocations {
-    count: Cell<usize>,
+    pub count: Cell<usize>,
     /// The id of a call whose attempts have all been answered.
     reusable_id: Cell<Option<InvocationId>>,
 }

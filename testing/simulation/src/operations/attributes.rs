@@ -63,7 +63,11 @@ pub async fn change_lock(workload: &Workload<'_>, key: &Key) -> Result<()> {
 
 pub async fn change_tags(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let id = choose_target(workload, key);
-    let count = if workload.world.random.generate_bool(0.1) { BURST_LENGTH } else { 1 };
+    // After 128 later calls an answer loses its version id, which the model needs.
+    let may_burst = key.invocations.count.get() < BURST_LENGTH / 2;
+    let count =
+        if may_burst && workload.world.random.generate_bool(0.3) { BURST_LENGTH } else { 1 };
+    key.invocations.count.update(|it| it + count / 2);
     let changes = (0..count).map(async |index| {
         sleep(BURST_INTERVAL * index as u32).await;
         change_attributes(workload, key, id, AttributeChange::Tags(generate_tags(workload))).await

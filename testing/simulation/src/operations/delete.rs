@@ -58,7 +58,10 @@ async fn send_deletion(
 ) -> Result<Reply<Deletion>> {
     let (name, id) = (key.name.clone(), request.version);
     let send = move |connection: Connection, invocation| async move {
-        connection.node.gateway.delete_object(&name, &request, invocation).await
+        let deletion = connection.node.gateway.delete_object(&name, &request, invocation).await?;
+        // A busy key does not log the deletion of a unique id, whose repetition changes nothing.
+        let is_unique = matches!(id, Some(VersionId::Unique { .. }));
+        Ok(Deletion { is_delete_marker: deletion.is_delete_marker && !is_unique, ..deletion })
     };
     let reply = workload.run_call(&key.invocations, send).await?;
     tracing::info!(key = %key.name, ?id, ?reply, "deletion");
