@@ -17,7 +17,9 @@ use crate::operations::upload::resumption::abandon_upload;
 use crate::operations::upload::upload_master;
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
-use crate::world::{CAPACITY_BYTES, Drive, DriveSet, FULL_DRIVE_FREE_BYTES, Snapshot};
+use crate::world::{
+    CAPACITY_BYTES, Drive, DriveSet, FULL_DRIVE_FREE_BYTES, RegisterFile, Snapshot,
+};
 
 /// A disk has measured its free space again after this time.
 pub const SPACE_CHECK_DELAY: Duration = Duration::from_secs(3);
@@ -41,10 +43,11 @@ pub async fn check_full_cluster(
     let free_bytes =
         world.random.choose_item(&[0, world.random.choose_item(&FULL_DRIVE_FREE_BYTES)]);
     world.has_had_faults.set(true);
-    let has_lost_log_blocks = world.random.generate_bool(0.5);
+    let exhausted_file =
+        world.random.choose_item(&[None, Some(RegisterFile::Database), Some(RegisterFile::Log)]);
     for drive in world.sets.iter().flat_map(|set| &set.drives) {
         fill_drive(drive, free_bytes);
-        drive.change_faults(|faults| faults.has_lost_log_blocks = has_lost_log_blocks);
+        drive.change_faults(|faults| faults.exhausted_file = exhausted_file);
     }
     if world.random.generate_bool(0.5) {
         world.list_installed_nodes().iter().for_each(|&node| world.restart_node(node));

@@ -14,6 +14,12 @@ pub const CAPACITY_BYTES: u64 = 1 << 40;
 /// A disk refuses more kinds of write at each of these, within its reserve of 1 GiB.
 pub const FULL_DRIVE_FREE_BYTES: [u64; 4] = [900 << 20, 500 << 20, 100 << 20, 0];
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RegisterFile {
+    Database,
+    Log,
+}
+
 /// The default value is a healthy drive.
 #[derive(Clone, Debug, Default)]
 pub struct DriveFaults {
@@ -32,8 +38,8 @@ pub struct DriveFaults {
     pub hang: Option<(f64, Instant)>,
     /// What another program has taken of the capacity.
     pub used_bytes: u64,
-    /// Whether it has taken the preallocated blocks of the register log, and not those of the database.
-    pub has_lost_log_blocks: bool,
+    /// The register file that has no spare page, so that each change of it needs a new block.
+    pub exhausted_file: Option<RegisterFile>,
     /// Every operation on this directory or below it fails.
     pub unreadable_directory: Option<String>,
 }

@@ -32,7 +32,9 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::world::admission::CheckedAdmission;
-pub use drive::{CAPACITY_BYTES, Drive, DriveFaults, FULL_DRIVE_FREE_BYTES, Snapshot};
+pub use drive::{
+    CAPACITY_BYTES, Drive, DriveFaults, FULL_DRIVE_FREE_BYTES, RegisterFile, Snapshot,
+};
 pub use drive_set::{DriveSet, StateLoss};
 pub use file_tree::{CRC_POLYNOMIAL, DamageKind, FileState};
 pub use message_rules::{Disruption, Disruptions, Message};

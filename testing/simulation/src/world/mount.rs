@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::file_tree::{DamageKind, DirectoryInode, FileInode, Inode};
 use super::jobs::{run_job, suspend_job};
-use super::{CAPACITY_BYTES, Drive, Process};
+use super::{CAPACITY_BYTES, Drive, Process, RegisterFile};
 
 const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(6);
 const EIO: i32 = 5;
@@ -293,11 +293,15 @@ impl File for OpenFile {
         let inode = self.begin_operation()?;
         let is_growth =
             !inode.lock().current.is_allocated(offset as usize + data.len().saturating_sub(1));
-        let has_blocks = match self.mount.drive.state.lock().faults.has_lost_log_blocks {
-            true => self.has_released_blocks.load(Relaxed),
-            false => self.is_log,
+        let exhausted_file = self.mount.drive.state.lock().faults.exhausted_file;
+        let needs_block = match exhausted_file.filter(|_| self.is_register) {
+            None => is_growth && !self.is_log,
+            Some(RegisterFile::Database) => !self.is_log,
+            // A checkpoint overwrites the frames with zeros.
+            Some(RegisterFile::Log) if self.is_log => is_growth || data.iter().any(|&it| it != 0),
+            Some(RegisterFile::Log) => !self.has_released_blocks.load(Relaxed),
         };
-        if is_growth && !has_blocks {
+        if needs_block {
             self.mount.check_free_space()?;
         }
         inode.lock().current.write_bytes(data, offset as usize);
