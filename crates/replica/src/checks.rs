@@ -101,6 +101,8 @@ impl Replica {
                 Ok(Some(fingerprint)) => return Ok(Some(fingerprint)),
                 Ok(None) => break,
                 Err(DiskError::Io(_)) if attempt < READ_ATTEMPT_COUNT => {
+                    // Status must know of the error during the retries, which can take seconds.
+                    self.disk.add_failed_read(FailedRead { upload, shard: Some(part.clone()) });
                     self.disk.check_device().await?
                 }
                 Err(DiskError::Io(_)) => self.disk.discard_shard(upload, part).await?,

@@ -102,6 +102,10 @@ impl DirectoryAccess<'_> {
         let renames = parts.iter().try_for_each(|part| {
             let [shard, corrupt] = [UploadFile::Shard, UploadFile::Corrupt]
                 .map(|kind| kind(part.clone()).get_path(self.directory.upload));
+            let rename = self.file_system.rename_file(&shard, &corrupt);
+            if rename.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                return Ok(());
+            }
             tracing::warn!(
                 disk_index = label.disk.index,
                 path = shard,
@@ -109,8 +113,7 @@ impl DirectoryAccess<'_> {
             );
             uploads.corrupt_shard_count.fetch_add(1, Ordering::Relaxed);
             metrics::counter!("barrow_disk_corrupt_shards_total").increment(1);
-            ignore_error(ErrorKind::NotFound, self.file_system.rename_file(&shard, &corrupt))
-                .map(drop)
+            rename
         });
         self.record_change();
         self.load_files()?;
