@@ -49,6 +49,7 @@ small log, in generations, that moves with the key.
 | The log's overflow meant "all older versions are deleted", also for the next reset. After 33 deletions that reset dropped live versions | Entries have a generation and merge into ranges. A key's own new versions are not logged |
 | Sequences came from the clock, so a later write superseded an unknown version whose clock had been ahead | A successor adds an offset from its generation. Between two successors that covers 24 days of error for each second between their resets |
 | A rule removed a delete marker that seemed to be alone, and salvage made the deleted object current | The log keeps the marker |
+| A DELETE in a bucket that had lost its versioning superseded all old versions, even held ones | It becomes a delete marker |
 | After a total loss, rclone's CreateBucket outranked the old bucket and its object lock. Revocations and empty buckets returned only together with an object | Salvage lists and restores records by themselves |
 | A version from outdated survivors never got its lock | Salvage adds it |
 | Salvage filled a bucket that had been deleted and created again | The bucket's record has its deleted generations |

@@ -22,6 +22,8 @@ pub(super) struct ChangeLog {
     first_written_sequence: u64,
     /// At the last request that replaced or deleted the null version, even an absent one.
     pub null_changed_in: SetGeneration,
+    /// At the last deletion that would have added a delete marker, had the bucket had versioning.
+    pub emptied_in: SetGeneration,
     /// At the last change of any version's retention or legal hold.
     pub lock_changed_in: SetGeneration,
     /// The versions of earlier generations that requests have deleted, even absent ones. Sorted.
@@ -43,6 +45,7 @@ impl ChangeLog {
         self.generation = self.generation.max(other.generation);
         self.add_write(other.written_in, other.first_written_sequence);
         self.null_changed_in = self.null_changed_in.max(other.null_changed_in);
+        self.emptied_in = self.emptied_in.max(other.emptied_in);
         self.lock_changed_in = self.lock_changed_in.max(other.lock_changed_in);
         other.deleted_ranges.iter().for_each(|&range| self.add_deletion(range));
         let markers = self.expired_marker.into_iter().chain(other.expired_marker);
@@ -151,6 +154,12 @@ impl KeyRecord {
             VersionId::Unique { sequence, .. } => {
                 changes.add_deletion(DeletedRange { deleted_in, first: sequence, last: sequence });
             }
+        }
+    }
+
+    pub(super) fn log_unversioned_deletion(&mut self) {
+        if let Some(changes) = &mut self.changes {
+            changes.emptied_in = changes.generation;
         }
     }
 

@@ -71,6 +71,9 @@ impl KeyRecord {
             self.check_null_version(&request.conditions, policy)?;
             return self.add_delete_marker(policy, confirmed);
         }
+        if request.version.is_none() {
+            self.log_unversioned_deletion();
+        }
         let Some(Version { label, replaced, object }) = target else {
             self.log_deletion(request.version.unwrap_or(VersionId::Null));
             return Ok(Deletion { version: request.version, is_delete_marker: false });

@@ -95,9 +95,8 @@ impl KeyRecord {
         });
         changes.merge_log(&retired.changes);
         let is_null_changed = changes.null_changed_in > retired.generation;
-        let is_key_deleted = self.current.is_none() && !self.has_history();
         let is_deleted = changes.is_deleted_after(retired.generation, label.sequence)
-            || (is_null_changed && (label.is_null || is_key_deleted));
+            || (is_null_changed && label.is_null);
         let has_other_null = self.find_null_label().filter(|_| label.is_null).is_some_and(|null| {
             // Outdated survivors may have restored the version that this one replaced.
             let is_locked =
@@ -137,7 +136,7 @@ impl KeyRecord {
             object.data = ObjectData::Sharded { set, manifest, holders: Box::default() };
         }
         let label = version.label;
-        let marker = self.find_expired_marker(label);
+        let marker = self.find_missing_marker(retired, now);
         if marker.is_some_and(|marker| self.find_held_id(marker.upload).is_some()) {
             // Its removal must be flushed first.
             return Err(KeyError::ViewOutdated);
@@ -179,10 +178,30 @@ impl KeyRecord {
         history
     }
 
-    /// Returns the delete marker that would still be current, had the key known `label`.
-    fn find_expired_marker(&self, label: VersionLabel) -> Option<VersionLabel> {
-        let marker = self.changes.as_ref()?.expired_marker.filter(|_| self.current.is_none())?;
-        (marker.sequence > label.sequence && !(marker.is_null && label.is_null)).then_some(marker)
+    /// Returns the delete marker that would be current, had the key and its bucket not been lost.
+    fn find_missing_marker(
+        &self,
+        retired: &RetiredVersion,
+        now: Timestamp,
+    ) -> Option<VersionLabel> {
+        let mut changes = self.changes.clone().filter(|_| self.current.is_none())?;
+        changes.merge_log(&retired.changes);
+        let label = retired.version.label;
+        // The key was deleted in a bucket that had been created again without versioning.
+        if changes.emptied_in > retired.generation {
+            let upload = UploadId { number: self.last_upload_number, nonce: now.0 };
+            let sequence = self.compute_min_sequence(now).max(label.sequence + 1);
+            return Some(VersionLabel {
+                upload,
+                sequence,
+                is_null: false,
+                modified: now,
+                published: now,
+            });
+        }
+        changes
+            .expired_marker
+            .filter(|it| it.sequence > label.sequence && !(it.is_null && label.is_null))
     }
 
     /// Returns the lock of `version` with what only `retired` has, if there is any such protection.

@@ -161,3 +161,12 @@ fn deleted_object_stays_hidden_after_a_rule_has_removed_its_marker() {
     assert_eq!([(); 2].map(|()| restore_version(record, &retired)), [Missing, Present]);
     assert_eq!((record.current, record.get_object()), (Some(label), None));
 }
+
+#[test]
+fn deletion_in_a_bucket_that_has_lost_its_versioning_becomes_a_delete_marker() {
+    let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+    let [first, last] = [1000, 2000].map(|now| put_object(old, create_policy(true, now)));
+    record.delete_object(&WriteConditions::default()).unwrap();
+    let outcomes = [&last, &first, &last].map(|retired| restore_version(record, retired));
+    assert_eq!((outcomes, record.get_object()), ([Missing, Missing, Present], None));
+}
