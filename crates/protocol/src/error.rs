@@ -33,8 +33,6 @@ pub enum StoreError {
     Body,
     #[error("a stored record is unreadable: {reason}")]
     UnreadableRecord { reason: String },
-    #[error("it needs cluster version {required_version}; repeat it once every node is upgraded")]
-    UpgradeUnfinished { required_version: u16 },
 
     #[error("the bucket does not exist")]
     NoSuchBucket,

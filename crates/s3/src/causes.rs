@@ -17,7 +17,6 @@ impl From<StoreError> for S3Error {
             StoreError::NoQuorum { .. }
             | StoreError::SetBusy { .. }
             | StoreError::Contended
-            | StoreError::UpgradeUnfinished { .. }
             | StoreError::RetryTimeout { .. }
             | StoreError::StalePart { .. } => ServiceUnavailable,
             StoreError::OutcomeUnknown

@@ -82,9 +82,8 @@ impl Connection {
 
 /// Returns whether an S3 client gets 500 or 503.
 pub fn is_retryable(error: &StoreError) -> bool {
-    use StoreError::{OutcomeUnknown, StalePart, UpgradeUnfinished};
-    error.is_transient()
-        || matches!(error, OutcomeUnknown | StalePart { .. } | UpgradeUnfinished { .. })
+    use StoreError::{OutcomeUnknown, StalePart};
+    error.is_transient() || matches!(error, OutcomeUnknown | StalePart { .. })
 }
 
 /// Runs `request` on a random running node, and seldom on a paused one, as a load balancer does.
