@@ -17,13 +17,13 @@ use crate::checks::holders::observe_recoveries;
 use crate::checks::isolated_set::check_isolated_set;
 use crate::checks::reports::{check_reports_of_damage, check_reports_of_late_shards};
 use crate::checks::survivors::check_eight_survivors;
+use crate::checks::write_delay::check_write_delay;
 use crate::checks::wrong_shards::check_wrong_shards;
 use crate::faults::inject_faults;
 use crate::lost_sets::check_lost_sets;
 use crate::model::Key;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
-use crate::operations::cold_starts::read_added_sets;
 use crate::operations::membership::{expand_cluster, upgrade_nodes};
 use crate::operations::put::put_object;
 use crate::operations::settings::{Setting, change_object_lock, change_rules, change_setting};
@@ -118,6 +118,7 @@ async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) 
         0..3 => check_full_cluster(workload, objects).await,
         3 => check_wrong_shards(workload, objects).await,
         4 | 5 if world.sets.len() > 1 => check_last_free_set(workload, bucket).await,
+        6 if world.random.generate_bool(0.5) => check_write_delay(workload, key).await,
         6 => check_one_full_drive(workload, key).await,
         7 | 8 if bucket.is_configurable => check_repair_beside_full_drives(workload, key).await,
         9 => check_damaged_stripes(workload, objects).await,
@@ -191,7 +192,6 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     };
     let membership_changes = async {
         expand_cluster(world, window).await;
-        read_added_sets(workload, &workload.keys[0]).await?;
         upgrade_nodes(world, window).await
     };
     tracing::info!(?window, "a round begins");

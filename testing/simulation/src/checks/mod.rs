@@ -14,4 +14,5 @@ pub mod open_uploads;
 pub mod redundancy;
 pub mod reports;
 pub mod survivors;
+pub mod write_delay;
 pub mod wrong_shards;

@@ -23,7 +23,11 @@ pub async fn send_overlapping_parts(workload: &Workload<'_>, key: &Key) -> Resul
     let clients = (0..world.random.generate_in(2..=4)).map(async |_| {
         let (payload, offset_ms) =
             (workload.generate_payload(), world.random.generate_in(..2 * MAX_CLOCK_OFFSET_MS));
-        sleep(world.random.generate_delay(MAX_START_DELAY)).await;
+        let delays = [
+            world.random.generate_delay(MAX_START_DELAY),
+            world.random.generate_offset(MAX_START_DELAY),
+        ];
+        sleep(world.random.choose_item(&delays)).await;
         let result = retry_request(async |attempt| {
             let signed_at = Some(Timestamp(
                 world.get_timestamp().0 + offset_ms as u64 - MAX_CLOCK_OFFSET_MS as u64,
