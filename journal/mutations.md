@@ -2,3 +2,66 @@
 
 Reviews by reading found 41 defects that about 83,000 seeds had missed. A count of passing seeds therefore said
 nothing about what the simulation can find. `tools/mutations` measures that with known defects.
+
+## The list
+
+It has 77 mutations: 8 edits that a review of 0.2.0 proposed, 21 reverted fixes of the `review-*.md` files,
+47 reverted fixes of 0.3.0, and 4 removed safeguards of retirement and salvage. They were chosen
+by their harm: lost data, a wrong answer, a false verdict, or an outage that the promises exclude. 73 were listed before
+the first run. Four of status were added later, each before it had run. None was removed.
+
+| Left out | Why |
+|---|---|
+| Defects that their review rated low | Harm |
+| A wrong count of a set's uploads, extra calls, an empty key that stays on its owner, a dead gateway's part that status calls at risk | They cost only balance, time or an alarm |
+| Ownership defects 7 and 11 to 15, and those of orphans and reopened uploads | The reset that caused them is gone. The mutations of retirement take their place |
+| The comparison of the root's inode | It is in `volume/local.rs`, which the simulation replaces |
+| Repeated entries after a `null` version of 0.1.0 | The simulation has no data of that release |
+| The early 200 of a copy, request signatures, access rights, the audit log | They are in the HTTP layer |
+| Deleting a locked version, recording 8 holders, a second deletion with one `If-Match`, the expiry of unflushed versions, and further edits of status | Not selected. The first two only trip an assertion |
+| Fixes from the reviews of 0.3.0 itself | They came after the list |
+
+## The runner
+
+| Option | Result |
+|---|---|
+| One build for each mutation | Not built. A build of the workspace's crates took 111 s with 8 jobs, and an hour has only about 50,000 seeds |
+| **One build, with each edit behind a switch** | Chosen. Each edit must be an expression or a statement |
+
+In the first full run, 40 of 73 mutations had a failing seed after 124 seeds each. Four of those failures had nothing
+to do with their mutation, although their seeds passed without it: a mutation changes the schedule, which then meets
+another defect. The unmutated program therefore runs as many seeds as a survivor, and its messages count for no
+mutation. A search also continues to a second failure, and the report names the mutations that had only one.
+
+## What the survivors lacked
+
+These additions were made with the list in view, so the share that is caught overstates the chance for an unknown
+defect. Each draws its targets, sizes and times at random, but the final checks have a fixed order of steps.
+
+| Lack | Addition | Mutations that it then caught |
+|---|---|---|
+| No upload outlived a replacement of most disks | Attempts that stall or are partitioned at a random step, then a rolling replacement | The 3 of markers, `undecided_part_is_omitted` |
+| Under many faults, status is seldom healthy, so it is seldom wrong | Reports while only a few drives are slow or damaged | 6 of status and `can-stop` |
+| At most 4 members had damage | Damage on all members, in different stripes | `bad_sector_fails_whole_shard` |
+| Drives were all full or briefly full | One full drive, and repair beside several | `one_full_disk_is_storage_full`, both of unflushed versions |
+| A seed's few changes fit into the existing pages | A register file in which every change needs a block | The 4 of full databases |
+| Bodies were too small for any delay limit | Large parts from all nodes at once | `disks_confirm_any_delay` |
+
+Workers that start late and requests to a node that has just restarted were added too. Their gain was not measured.
+
+The runs found three defects in the product:
+
+| Defect | Fix |
+|---|---|
+| On a full set, a flush reached only some disks. ListObjectVersions could not settle that register, and failed for good | A listing skips the registers that the key's record overrides |
+| Status was healthy while scrub repeated a failed read | The first error counts |
+| A corrupt shard that its object did not need was never deleted | The sweep looks for those too |
+
+## Expected survivors
+
+| Mutation | What a seed would need |
+|---|---|
+| `upload_expiry_reads_undecided_bucket`, `expiry_reads_undecided_rule` | A value on exactly 8 disks that is read and then lost. A change of a bucket now rolls forward, so they may be equivalent, but that is not proven |
+| `key_precedes_activation` | A Create within the moment in which an added set lacks its activation, and the loss of all other disks before the replicator's next pass |
+| `reset_ignores_disk_lock` | A call of one reset that is delayed until a competing one has read the disk |
+| `corrupt_damage_record_is_trusted` | A stricter check: that of `can-stop` counts every damaged member as a holder |
