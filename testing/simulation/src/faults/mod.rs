@@ -71,7 +71,7 @@ const FAULTS: &[Fault] = list_faults![
     2 Drive drives::slow_down_drives,
     2 Drive drives::stall_drives,
     2 Drive drives::fail_operations,
-    2 Drive drives::fail_syncs,
+    3 Drive drives::fail_syncs,
     2 Drive drives::hang_jobs,
     2 Drive drives::fill_drives,
     1 Drive drives::make_directory_unreadable,

@@ -13,6 +13,7 @@ pub mod list;
 pub mod maintenance;
 pub mod membership;
 mod null_versions;
+mod outages;
 mod preemption;
 pub mod put;
 pub mod revocation;
@@ -98,6 +99,7 @@ const OPERATIONS: &[Group] = &[
             2 CONFIGURABLE null_versions::replace_noncurrent_null,
             4 CONFIGURABLE attributes::change_lock,
             2 CONFIGURABLE attributes::change_tags,
+            3 CONFIGURABLE outages::delete_during_clock_jump,
             2 CONFIGURABLE settings::change_versioning,
             1 CONFIGURABLE settings::change_object_lock,
         ],
@@ -131,6 +133,7 @@ const OPERATIONS: &[Group] = &[
         operations: list_operations![
             3 ANY status::check_status,
             3 ANY status::check_stop,
+            1 ANY outages::write_during_partition,
             3 ANY upload::races::race_with_status,
             2 ANY upload::upload_master,
             2 ANY upload::resumption::abandon_upload,
