@@ -5,10 +5,10 @@ nothing about what the simulation can find. `tools/mutations` measures that with
 
 ## The list
 
-It has 77 mutations: 8 edits that a review of 0.2.0 proposed, 21 reverted fixes of the `review-*.md` files,
+It has 80 mutations: 8 edits that a review of 0.2.0 proposed, 21 reverted fixes of the `review-*.md` files,
 47 reverted fixes of 0.3.0, and 4 removed safeguards of retirement and salvage. They were chosen
 by their harm: lost data, a wrong answer, a false verdict, or an outage that the promises exclude. 73 were listed before
-the first run. Four of status were added later, each before it had run. None was removed.
+the first run. Seven of status were added later, four of them before they had run. None was removed.
 
 | Left out | Why |
 |---|---|

@@ -48,9 +48,9 @@ class Search:
 
 
 def extract_cause(violation: str) -> str:
-    """Returns the last clause of `violation` without its numbers and data."""
-    text = re.split(r"[\[{]", violation)[0]
-    return re.sub(r"\S*\d\S*", "", text.rstrip(": ").rpartition(": ")[2])
+    """Returns the last two clauses of `violation` without its numbers and data."""
+    text = re.split(r"[\[{]", re.sub(r" ?[^\s:]*\d[^\s:]*", "", violation))[0]
+    return ": ".join(text.rstrip(": ").split(": ")[-2:])
 
 
 def remove_unmutated_causes(searches: dict[str, Search]) -> None:
