@@ -115,8 +115,8 @@ async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) 
     tracing::info!("the final check begins");
     let key = &workload.keys[0];
     match world.random.generate_in(..25) {
-        0..3 => check_full_cluster(workload, objects).await,
-        3 => check_wrong_shards(workload, objects).await,
+        0..2 => check_full_cluster(workload, objects).await,
+        2 | 3 => check_wrong_shards(workload).await,
         4 | 5 if world.sets.len() > 1 => check_last_free_set(workload, bucket).await,
         6 if world.random.generate_bool(0.5) => check_write_delay(workload, key).await,
         6 => check_one_full_drive(workload, key).await,

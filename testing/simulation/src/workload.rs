@@ -25,6 +25,8 @@ pub struct Workload<'a> {
     pub contents: Contents,
     /// The access keys whose revocation has been acknowledged.
     pub revoked_keys: RefCell<Vec<String>>,
+    /// If it is not 0, all further bodies have this size.
+    pub fixed_payload_size: Cell<usize>,
     last_tick: Cell<Tick>,
 }
 
@@ -60,8 +62,8 @@ impl<'a> Workload<'a> {
     }
 
     pub fn new(world: &'a World, keys: Vec<Key>) -> Self {
-        let (contents, revoked_keys, last_tick) = Default::default();
-        Self { world, keys, contents, revoked_keys, last_tick }
+        let (contents, revoked_keys, fixed_payload_size, last_tick) = Default::default();
+        Self { world, keys, contents, revoked_keys, fixed_payload_size, last_tick }
     }
 
     pub fn list_buckets(&self) -> impl Iterator<Item = &Bucket> {
@@ -79,6 +81,9 @@ impl<'a> Workload<'a> {
 
     pub fn generate_payload(&self) -> Payload {
         let World { random, parameters, .. } = self.world;
+        if self.fixed_payload_size.get() > 0 {
+            return Payload::generate_with_size(random, self.fixed_payload_size.get());
+        }
         match parameters.sync_time > Duration::from_millis(10) && random.generate_bool(0.03) {
             true => Payload::generate_with_size(random, GROUPED_BODY_SIZE),
             false => Payload::generate(random),

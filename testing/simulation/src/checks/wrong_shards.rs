@@ -2,21 +2,23 @@
 
 use anyhow::Result;
 use barrow_disk::UploadFile;
-use barrow_erasure::{BLOCK_SIZE, DATA_SHARD_COUNT};
+use barrow_erasure::{BLOCK_SIZE, DATA_SHARD_COUNT, STRIPE_SIZE};
 use barrow_protocol::StoreError;
 use barrow_types::{READ_QUORUM, SET_SIZE, mark_rare_branch};
 use tokio::time::Instant;
 
-use super::convergence::{StoredObject, check_convergence};
+use super::convergence::check_convergence;
 use crate::operations::get::read_version;
+use crate::operations::put::put_object;
 use crate::workload::Workload;
 use crate::world::{CRC_POLYNOMIAL, DamageKind};
 
-pub async fn check_wrong_shards(
-    workload: &Workload<'_>,
-    objects: &[StoredObject<'_>],
-) -> Result<()> {
+pub async fn check_wrong_shards(workload: &Workload<'_>) -> Result<()> {
     let (world, random) = (workload.world, &workload.world.random);
+    // Only a part of several stripes has a range that needs no whole part.
+    workload.fixed_payload_size.set(2 * STRIPE_SIZE);
+    put_object(workload, &workload.keys[0]).await?;
+    let objects = &check_convergence(workload).await?;
     let wrong_member = random.generate_in(..SET_SIZE);
     for set in &world.sets {
         set.damages.lock().push((Instant::now(), wrong_member));
@@ -34,11 +36,16 @@ pub async fn check_wrong_shards(
             }
         }
     }
-    let failing = random.choose_members(random.choose_item(&[0, 3, SET_SIZE - READ_QUORUM]));
+    let failing = random.choose_members(random.choose_item(&[
+        0,
+        3,
+        SET_SIZE - READ_QUORUM,
+        SET_SIZE - READ_QUORUM,
+    ]));
     world.fail_drives(|_, member| failing.contains(member));
     for object in objects {
         let result =
-            read_version(workload, object.key, Some(object.id), random.generate_bool(0.5)).await;
+            read_version(workload, object.key, Some(object.id), random.generate_bool(0.2)).await;
         match result {
             // Of 8 shards, the wrong one cannot be identified.
             Err(error)

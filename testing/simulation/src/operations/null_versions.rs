@@ -11,7 +11,7 @@ use super::settings::{Setting, change_setting};
 use crate::model::Key;
 use crate::workload::Workload;
 
-const READER_COUNT: usize = 6;
+const READER_COUNT: usize = 16;
 
 /// Makes a `null` version noncurrent, and replaces it while other clients read it.
 pub async fn replace_noncurrent_null(workload: &Workload<'_>, key: &Key) -> Result<()> {

@@ -1,10 +1,15 @@
 //! Complete races with Abort (P6), another Complete, a new part (P2) or status, and Create with Abort.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::StoreManifest;
 use barrow_types::mark_rare_branch;
 use futures::FutureExt;
 use futures::future::try_join_all;
+use tokio::time::Instant;
 
 use super::{Upload, abort_upload};
 use crate::model::Key;
@@ -12,7 +17,9 @@ use crate::operations::delete::delete_object;
 use crate::operations::get::read_version;
 use crate::operations::status::check_status;
 use crate::workload::Workload;
+use crate::world::{Disruption, Disruptions};
 
+const MANIFEST_DELAY: Duration = Duration::from_secs(4);
 const MOVING_CLIENT_COUNT: usize = 3;
 const STATUS_COMMAND_COUNT: usize = 3;
 
@@ -24,6 +31,14 @@ pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<
     if random.generate_bool(0.4) {
         upload.pause_and_check_parts(parts).await?;
     }
+    // The rival then ends the epoch of a Complete that takes too long.
+    let is_slow = workload.world.has_had_faults.get() && random.generate_bool(0.15);
+    let delay = Disruptions { reply: Disruption::Delay(MANIFEST_DELAY), ..Default::default() };
+    let deadline = Instant::now() + MANIFEST_DELAY / 4;
+    let rule = workload.world.network.rules.add_rule(move |message| {
+        let is_active = is_slow && Instant::now() < deadline;
+        (is_active && message.get_envelope().method == StoreManifest::METHOD).then_some(delay)
+    });
     let rival = match random.generate_in(..5) {
         0 | 1 => Some(("Abort", upload.abort().boxed_local())),
         2 if parts.len() > 1 => {
@@ -38,6 +53,7 @@ pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<
     } else {
         futures::try_join!(upload.complete(parts, false), upload.complete(parts, false))?;
     }
+    workload.world.network.rules.remove_rule(rule);
     read_version(workload, key, None, true).await.map(drop)
 }
 
