@@ -24,6 +24,7 @@ use crate::lost_sets::check_lost_sets;
 use crate::model::Key;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
+use crate::operations::expiry::start_and_stop_expiry;
 use crate::operations::membership::{expand_cluster, upgrade_nodes};
 use crate::operations::put::put_object;
 use crate::operations::settings::{Setting, change_object_lock, change_rules, change_setting};
@@ -162,6 +163,13 @@ async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
         change_setting(workload, &key.bucket, Setting::IsVersioningEnabled(true)).await?;
         if random.generate_bool(0.6) {
             change_object_lock(workload, key).await?;
+        }
+    }
+    // Beside other clients, some rule or deletion explains nearly every expiry.
+    let day = workload.world.parameters.config.garbage.lifecycle_day;
+    if day < MAX_EXPIRY_DAY && random.generate_bool(0.3) {
+        for _ in 0..3 {
+            start_and_stop_expiry(workload, key).await?;
         }
     }
     change_rules(workload, key).await.map(drop)

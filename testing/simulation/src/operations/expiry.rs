@@ -10,7 +10,7 @@ use super::list::list_key_versions;
 use super::preemption::preempt_node;
 use super::put::put_object;
 use super::settings::{Setting, change_setting};
-use crate::checks::expiry::{MAX_EXPIRY_DAY, create_rule};
+use crate::checks::expiry::create_rule;
 use crate::model::Key;
 use crate::workload::Workload;
 
@@ -19,9 +19,6 @@ const MAX_HOLD_COUNT: usize = 4;
 /// Enables versioning and a rule for a new object, and stops the expiry when that is due.
 pub async fn start_and_stop_expiry(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let day = workload.world.parameters.config.garbage.lifecycle_day;
-    if day > MAX_EXPIRY_DAY || !workload.world.has_had_faults.get() {
-        return Ok(());
-    }
     let change = |setting| change_setting(workload, &key.bucket, setting);
     let has_lock = change(Setting::IsVersioningEnabled(false)).await?.is_none();
     let due_time = Instant::now() + day;

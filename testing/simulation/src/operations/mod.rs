@@ -7,7 +7,7 @@ pub mod attributes;
 pub mod buckets;
 pub mod cold_starts;
 pub mod delete;
-mod expiry;
+pub mod expiry;
 pub mod get;
 pub mod list;
 pub mod maintenance;
@@ -108,8 +108,7 @@ const OPERATIONS: &[Group] = &[
         favoured_faults: &["clocks::shift_all", "processes::pause"],
         operations: list_operations![
             4 CONFIGURABLE settings::change_rules,
-            1 CONFIGURABLE expiry::stop_expiry,
-            4 CONFIGURABLE expiry::start_and_stop_expiry,
+            3 CONFIGURABLE expiry::stop_expiry,
             4 CONFIGURABLE put::put_object,
             1 CONFIGURABLE delete::delete_object,
             2 CONFIGURABLE list::list_key_versions,
