@@ -9,6 +9,19 @@ use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 const PART_SIZE: u64 = 64 * KIB;
+/// Just over one frame per shard. A disk stops counting a body that takes over 1 s to arrive, as
+/// larger ones do on a loaded machine.
+const THROTTLED_BODY_SIZE: u64 = 2 * MIB + 64 * KIB;
+
+/// Makes the quorum need a disk that takes 1 s for each body of [`THROTTLED_BODY_SIZE`], so at most
+/// 5 are ahead of a first attempt. Stores one as `key`, from which the disk measures its rate.
+pub async fn throttle_quorum_disk(cluster: &Cluster, key: &str) -> Result<()> {
+    cluster.set_fault(&cluster.nodes[8].disks[0].id, "--bandwidth 260kB").await?;
+    cluster.kill_nodes(9..12).await?;
+    let content = Content::new(1, THROTTLED_BODY_SIZE);
+    cluster.create_node_client(0).put_object(BUCKET, key, content).await?;
+    Ok(())
+}
 
 fn create_client_without_retries(cluster: &Cluster) -> Result<Client> {
     Ok(cluster.create_node_client(0).with_options(|options| options.max_attempts = 1)?)
@@ -97,11 +110,9 @@ async fn slow_quorum_disk_limits_the_bodies_in_flight() -> Result<()> {
     let (cluster, _) = start_cluster().await?;
     let client = create_client_without_retries(&cluster)?;
     let upload = client.create_upload(BUCKET, "master").await?;
-    cluster.set_fault(&cluster.nodes[8].disks[0].id, "--bandwidth 1MB").await?;
-    cluster.kill_nodes(9..12).await?;
-    // Each shard takes the slow disk 1 s, so at most 5 are ahead of a first attempt.
-    let content = Content::new(1, 12 * 8 * MIB);
-    let parts = client.upload_parts(&upload, content, 8 * MIB, 12).await?;
+    throttle_quorum_disk(&cluster, "first").await?;
+    let content = Content::new(1, 12 * THROTTLED_BODY_SIZE);
+    let parts = client.upload_parts(&upload, content, THROTTLED_BODY_SIZE, 12).await?;
     let peak = get_gateway_metric(&cluster, "barrow_admission_permits_in_use_peak").await?;
     assert!(peak <= 8.0, "{peak} bodies were in flight");
     client.complete_upload(&upload, &parts).await?;

@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::start_small_cluster;
 use super::wire::{CONTINUE, RawConnection, sign_head};
+use crate::flow_control::throttle_quorum_disk;
 use crate::{BUCKET, MIB, start_cluster};
 
 const SDK_AGENT: &str = "Botocore/1.45";
@@ -69,11 +70,7 @@ async fn only_a_known_sdk_gets_status_200_before_its_copy_commits() -> Result<()
 #[tokio::test]
 async fn slow_quorum_disk_limits_the_copies_in_flight() -> Result<()> {
     let (cluster, _) = start_cluster().await?;
-    let client = cluster.create_node_client(0);
-    cluster.set_fault(&cluster.nodes[8].disks[0].id, "--bandwidth 1MB").await?;
-    cluster.kill_nodes(9..12).await?;
-    // Each shard takes the slow disk 1 s, so at most 5 are ahead of a first attempt.
-    client.put_object(BUCKET, "source", Content::new(1, 8 * MIB)).await?;
+    throttle_quorum_disk(&cluster, "source").await?;
     for mut copy in try_join_all((0..12).map(|_| start_copy(&cluster, "unknown"))).await? {
         copy.expect_response("<CopyObjectResult").await?;
     }
