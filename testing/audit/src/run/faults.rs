@@ -7,7 +7,7 @@ use barrow_testkit::{Cluster, DiskSnapshot, wait_until};
 use fastrand::Rng;
 use tokio::time::{sleep, timeout};
 
-use super::holders::sample_holders;
+use super::holders::{sample_holders, wait_for_holder_sample};
 use super::recovery::{get_status, read_shared_keys};
 use super::session::Session;
 use crate::history::{Event, Nodes, Status};
@@ -92,7 +92,7 @@ impl<'a> FaultRound<'a> {
             recorder.record_fault("none".to_owned());
             sample_holders(self.session).await;
         }
-        Ok(())
+        wait_for_holder_sample(self.session).await
     }
 
     async fn inject_fault(&mut self, fault: Fault, snapshots: &[DiskSnapshot]) -> Result<()> {

@@ -29,10 +29,21 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Records the holders and the files of the newest shared keys, as far as the cluster answers.
 pub async fn sample_holders(session: &Session) {
+    _ = timeout(SAMPLE_TIMEOUT, sample_objects(session)).await;
+}
+
+/// On a loaded machine, every [`sample_holders`] of a round can time out without a sample.
+pub async fn wait_for_holder_sample(session: &Session) -> Result<()> {
+    wait_until("an object's holders are sampled", || async { Ok(sample_objects(session).await) })
+        .await
+}
+
+/// Returns whether a sample was recorded.
+async fn sample_objects(session: &Session) -> bool {
     let keys = session.written_keys.lock().clone();
     let keys = keys.iter().rev().filter(|it| it.key.starts_with(SHARED_PREFIX));
     let samples = keys.take(SAMPLE_KEY_COUNT).map(|key| sample_object(session, key));
-    _ = timeout(SAMPLE_TIMEOUT, join_all(samples)).await;
+    join_all(samples).await.iter().any(Option::is_some)
 }
 
 async fn sample_object(session: &Session, key: &ObjectKey) -> Option<()> {
