@@ -17,6 +17,13 @@ def replace_five_disks(site: Site) -> tuple[str, int]:
         site.run_commands(read_blocks("runbook.md#replace-a-disk")[0], replacements, host)
     site.run_commands("push_files enable --now")
     wait_until(lambda: site.try_command("barrow admin status")[1].count(": blank") == 5)
+
+    def has_other_set_caught_up() -> bool:
+        output = site.try_command("barrow admin status --json 2> /dev/null")[1]
+        return bool(output) and json.loads(output)["sets"][0]["live_disk_count"] == 12
+
+    # A reset is refused until every other set accepts writes.
+    wait_until(has_other_set_caught_up)
     return host, number
 
 
