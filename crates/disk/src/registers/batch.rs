@@ -19,7 +19,6 @@ pub(super) struct Batch<'a> {
     pub member_state: MemberState,
     /// The registers whose accepted proposal has changed.
     pub changed_registers: Vec<RegisterId>,
-    pub needs_checkpoint: bool,
     /// In a frozen database, what the log will hold at most after this batch.
     log_size: u64,
 }
@@ -32,7 +31,6 @@ impl<'a> Batch<'a> {
             digest_changes: Vec::new(),
             member_state: database.get_member_state(),
             changed_registers: Vec::new(),
-            needs_checkpoint: false,
             log_size,
         }
     }

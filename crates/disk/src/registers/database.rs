@@ -25,6 +25,7 @@ use super::format::{
     REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key, encode_key,
 };
 use super::log::{LogFrame, MemoryTable, RegisterMap};
+use super::scan::{IndexSnapshot, ScanStep};
 use super::{check_register_formats, create_corruption_error, starts_file};
 use crate::error::is_out_of_space;
 use crate::files::{ignore_error, read_record_file};
@@ -39,15 +40,6 @@ const MAX_LOG_SIZE: u64 = 256 << 10;
 /// The log grows by zeros in steps of this size. An fsync that changes no file size does not write
 /// the file system's journal, which saves a hard disk two seeks.
 const LOG_GROWTH_BYTES: u64 = 32 << 10;
-
-/// How an index scan continues after a row.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ScanStep {
-    Next,
-    /// Continues at this key, inclusive.
-    Seek(Bytes),
-    Stop,
-}
 
 pub(super) struct Database {
     pub file: CheckedFile,
@@ -226,40 +218,20 @@ impl Database {
         Ok(state)
     }
 
-    /// Whether index scans, which see only redb, would miss a durable change. Does not block.
-    pub fn has_logged_changes(&self) -> bool {
-        !self.memory.lock().logged.is_empty()
-    }
-
-    pub fn may_have_index_rows(&self, prefix: Bytes) -> DiskResult<bool> {
-        // The log is read first, because a checkpoint moves its registers into redb.
-        if self.memory.lock().has_logged_entry(&prefix) {
-            return Ok(true);
-        }
-        self.scan_index(prefix.clone(), false, |has_row, row| {
-            *has_row = row.key.starts_with(&prefix);
-            ScanStep::Stop
-        })
-    }
-
     pub fn scan_index<S>(
         &self,
         start: Bytes,
         mut state: S,
         mut visit: impl FnMut(&mut S, IndexRow) -> ScanStep,
     ) -> DiskResult<S> {
-        self.read_snapshot(|snapshot| {
-            let table = snapshot.open_table(INDEX_TABLE)?;
-            let mut rows = table.range(&start[..]..)?;
-            while let Some((key, value)) = rows.next().transpose()? {
-                let StoredIndexRow { summary, register, vote } =
-                    StoredIndexRow::from_bytes(value.value())?;
-                let key = Bytes::copy_from_slice(key.value());
-                match visit(&mut state, IndexRow { key, summary, register, vote }) {
-                    ScanStep::Next => {}
-                    ScanStep::Seek(key) => rows = table.range(&key[..]..)?,
-                    ScanStep::Stop => break,
-                }
+        self.run_transaction(|| {
+            // The lock keeps a checkpoint from forgetting registers that the snapshot lacks.
+            let memory = self.memory.lock();
+            let snapshot = IndexSnapshot::new(self.redb.begin_read()?, &memory.logged);
+            drop(memory);
+            let mut position = Some(start);
+            while let Some(start) = position {
+                position = snapshot.scan_until_seek(&start, |row| visit(&mut state, row))?;
             }
             Ok(state)
         })
@@ -305,7 +277,7 @@ impl Database {
         self.run_transaction(|| {
             let mut batch = Batch::new(self, self.log_offset.load(Ordering::Acquire));
             let result = write(&mut batch)?;
-            let Batch { updates, member_state, digest_changes, needs_checkpoint, .. } = batch;
+            let Batch { updates, member_state, digest_changes, .. } = batch;
             let logged_count = self.memory.lock().logged.len();
             let (frame, is_frozen) = (LogFrame(updates), self.file.is_frozen());
             if is_frozen {
@@ -313,7 +285,6 @@ impl Database {
             }
             if member_state != self.get_member_state()
                 || logged_count >= MAX_LOGGED_REGISTERS.get()
-                || (needs_checkpoint && logged_count + frame.0.len() > 0)
                 || !(is_frozen || self.try_append_to_log(&frame, MAX_LOG_SIZE)?)
             {
                 self.write_checkpoint(frame.0, &member_state)?;

@@ -68,11 +68,6 @@ impl MemoryTable {
         self.logged.get(key).or_else(|| self.cached.get(key)).cloned()
     }
 
-    pub fn has_logged_entry(&self, prefix: &[u8]) -> bool {
-        let payloads = self.logged.values().map(|state| &state.accepted.value.payload);
-        payloads.flat_map(|it| &it.index_entries).any(|entry| entry.key.starts_with(prefix))
-    }
-
     pub fn list_logged_versions(&self) -> BTreeMap<RegisterKey, RegisterVersion> {
         self.logged.iter().map(|(key, state)| (*key, state.into())).collect()
     }

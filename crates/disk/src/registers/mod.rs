@@ -16,6 +16,7 @@ mod growth;
 mod log;
 mod overlay;
 mod read_only;
+mod scan;
 mod starts_file;
 #[cfg(test)]
 mod tests;
@@ -35,12 +36,12 @@ use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass};
 pub(crate) use compatibility::check_register_formats;
 use database::Database;
-pub use database::ScanStep;
 pub use digests::{DigestGroup, Digests, RegisterVersion};
 pub use format::IndexRow;
 pub(crate) use format::LOG_PATH;
 use growth::{MAX_FROZEN_LOG_SIZE, MAX_FROZEN_LOG_SIZE_WITH_COPIES};
 pub(crate) use read_only::ReadOnlyRegisters;
+pub use scan::ScanStep;
 use writer::Writer;
 
 /// Notifications that a subscriber may fall behind by.
@@ -179,21 +180,6 @@ impl Registers {
         self.0.writer.lock().database.clone()
     }
 
-    async fn run_scan<T: Send + 'static>(
-        &self,
-        scan: impl FnOnce(&Database) -> DiskResult<T> + Send + 'static,
-    ) -> DiskResult<T> {
-        let writer = self.get_writer();
-        if writer.database.has_logged_changes() {
-            let checkpoint = writer.submit_operation(|batch| {
-                batch.needs_checkpoint = true;
-                Ok(())
-            });
-            checkpoint.await?;
-        }
-        self.run_read(scan).await
-    }
-
     async fn run_read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Database) -> DiskResult<T> + Send + 'static,
@@ -281,13 +267,7 @@ impl Registers {
         state: S,
         visit: impl FnMut(&mut S, IndexRow) -> ScanStep + Send + 'static,
     ) -> DiskResult<S> {
-        self.run_scan(move |database| database.scan_index(start, state, visit)).await
-    }
-
-    /// Returns `false` only if no index key starts with `prefix`. Unlike a scan, it causes no
-    /// checkpoint, which would delay the disk's other writes.
-    pub async fn may_have_index_rows(&self, prefix: Bytes) -> DiskResult<bool> {
-        self.run_read(move |database| database.may_have_index_rows(prefix)).await
+        self.run_read(move |database| database.scan_index(start, state, visit)).await
     }
 
     /// Yields a register's id after each durable change of its accepted proposal.

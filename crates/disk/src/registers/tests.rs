@@ -27,6 +27,18 @@ async fn create_voting_registers(register_count: usize, body_size: usize) -> (Te
     (directory, registers)
 }
 
+/// Moves the logged registers into redb.
+async fn reopen_registers(directory: &TempDir, registers: Registers) -> Registers {
+    registers.close().await;
+    let registers = open_registers(directory).await;
+    registers.start_voting().await.unwrap();
+    registers
+}
+
+fn has_logged_changes(directory: &TempDir) -> bool {
+    fs::read(directory.path().join(LOG_PATH)).unwrap().iter().any(|&byte| byte != 0)
+}
+
 fn create_id(index: usize) -> RegisterId {
     RegisterId::for_bucket(&index.to_string())
 }
@@ -99,9 +111,7 @@ async fn reads_and_replay_give_the_latest_state_across_checkpoints() {
         let accept = Request::Accept(expected[index].clone());
         registers.handle_request(create_id(index), accept).await.unwrap();
         if random.usize(..30) == 0 {
-            registers.close().await;
-            registers = open_registers(&directory).await;
-            registers.start_voting().await.unwrap();
+            registers = reopen_registers(&directory, registers).await;
         }
         for (index, proposal) in expected.iter().enumerate() {
             let (vote, _) = registers.read_vote(create_id(index)).await.unwrap();
@@ -250,8 +260,8 @@ async fn verification_finds_a_zeroed_truncated_or_removed_file() {
 
 #[tokio::test]
 async fn peer_lists_its_logged_changes_without_a_checkpoint() {
-    let (_directory, peer) = create_voting_registers(300, 10).await;
-    list_rows(&peer).await;
+    let (directory, peer) = create_voting_registers(300, 10).await;
+    let peer = reopen_registers(&directory, peer).await;
     // Half of these replace a register in redb, and half are new.
     for index in 280..320 {
         let proposal = create_proposal(2, &format!("{index:05}"), 10);
@@ -260,17 +270,39 @@ async fn peer_lists_its_logged_changes_without_a_checkpoint() {
     let (_directory, registers) = create_voting_registers(0, 0).await;
     assert_eq!(merge_peer(&registers, &peer).await, 320);
     assert_eq!(registers.get_group_digests(), peer.get_group_digests());
-    assert!(peer.get_database().has_logged_changes());
+    assert!(has_logged_changes(&directory));
 }
 
 #[tokio::test]
-async fn prefix_is_found_in_the_log_and_in_redb_without_a_checkpoint() {
-    let (_directory, registers) = create_voting_registers(1, 10).await;
-    list_rows(&registers).await;
-    let proposal = create_proposal(1, "logged", 10);
-    registers.handle_request(create_id(1), Request::Accept(proposal)).await.unwrap();
-    for (prefix, expected) in [("000", true), ("log", true), ("/", false), ("1", false)] {
-        assert_eq!(registers.may_have_index_rows(prefix.into()).await, Ok(expected), "{prefix}");
+async fn scan_includes_the_log_without_a_checkpoint() {
+    let (directory, registers) = create_voting_registers(20, 10).await;
+    let registers = reopen_registers(&directory, registers).await;
+    let mut random = fastrand::Rng::with_seed(1);
+    for counter in 2..60 {
+        let index = random.usize(..25);
+        let key = format!("{:05}-{index}", random.usize(..25));
+        let accept = Request::Accept(create_proposal(counter, &key, 10));
+        let request =
+            if random.bool() { accept } else { Request::Prepare(Ballot::new(counter, 0)) };
+        registers.handle_request(create_id(index), request).await.unwrap();
+
+        let mut expected = Vec::new();
+        for index in 0..25 {
+            let state = registers.read_local(create_id(index)).await.unwrap();
+            let entries = state.accepted.value.payload.index_entries.iter();
+            expected.extend(entries.map(|entry| (entry.key.clone(), state.get_voted_ballot())));
+        }
+        expected.sort();
+        assert_eq!(list_rows(&registers).await, expected);
+
+        let [first, second] =
+            [random.usize(..10), random.usize(10..20)].map(|it| expected[it].0.clone());
+        let target = second.clone();
+        let scan = registers.scan_index(first.clone(), Vec::new(), move |keys, row| {
+            keys.push(row.key);
+            if keys.len() == 1 { ScanStep::Seek(target.clone()) } else { ScanStep::Stop }
+        });
+        assert_eq!(scan.await.unwrap(), [first, second]);
+        assert!(has_logged_changes(&directory));
     }
-    assert!(registers.get_database().has_logged_changes());
 }

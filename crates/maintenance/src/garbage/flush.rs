@@ -37,9 +37,6 @@ impl MaintainedReplica {
     pub(crate) async fn list_unflushed(&self) -> DiskResult<Unflushed> {
         let selection = Selection::new(UNFLUSHED_SCOPE, "");
         let registers = self.disk.get_registers();
-        if !registers.may_have_index_rows(selection.prefix.clone()).await? {
-            return Ok(Unflushed::new());
-        }
         let scan = scan_names(registers, &selection, selection.prefix.clone(), usize::MAX).await?;
         Ok(scan.rows.into_iter().map(|row| (row.register, row.summary)).collect())
     }

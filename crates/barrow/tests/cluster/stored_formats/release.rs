@@ -137,7 +137,7 @@ async fn write_archive() -> Result<()> {
     let client = cluster.create_client();
     client.put_object(BUCKET, UNDERREPLICATED_KEY, generate_body(40_000)).await?;
     let state_before = VisibleState::read_from(&client).await?;
-    // A listing empties the register logs, so the changes below stay in them.
+    // These changes stay in the register logs.
     client.delete_object(BUCKET, "deleted").await?;
     client.put_object(BUCKET, "logged", generate_body(10)).await?;
     cluster.kill_nodes(0..11).await?;
