@@ -23,6 +23,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const SLOW_RATE_RATIO: f64 = 0.87;
 /// A disk whose delay exceeds the median by less holds up no part, whatever its rate.
 const MIN_LAG: Duration = Duration::from_millis(500);
+/// A disk is slow only once it has lost this much time. A brief dip, as during a checkpoint, would
+/// otherwise cost a healthy disk shards. See journal/false-exclusions.md.
+const MIN_LOST_TIME: Duration = Duration::from_millis(500);
 /// The comparisons in a row that change the state.
 const CONFIRMATION_COUNT: usize = 2;
 
@@ -114,8 +117,8 @@ impl Classifier {
             let ratio = own.bytes_per_second as f64 / median.bytes_per_second.max(1) as f64;
             self.contradiction_count += 1;
             self.lost_time += CHECK_INTERVAL.mul_f64((SLOW_RATE_RATIO - ratio).max(0.0));
-            let is_explained_by_groups = is_slow && self.lost_time < group_interval / 2;
-            if self.contradiction_count < CONFIRMATION_COUNT || is_explained_by_groups {
+            let is_brief = is_slow && self.lost_time < MIN_LOST_TIME.max(group_interval / 2);
+            if self.contradiction_count < CONFIRMATION_COUNT || is_brief {
                 return;
             }
         }
@@ -148,10 +151,12 @@ mod tests {
 
     #[test]
     fn disk_is_slow_only_if_it_stays_both_slower_and_behind() {
-        assert!(classify_loads(&[(80, 1); 2]));
+        assert!(classify_loads(&[(10, 1); 3]));
+        assert!(classify_loads(&[(80, 1); 30]));
+        assert!(!classify_loads(&[(80, 1); 20]));
         assert!(!classify_loads(&[(90, 100); 10]));
         assert!(!classify_loads(&[(10, 0); 10]));
-        assert!(!classify_loads(&[(10, 5), (100, 5), (10, 5)]));
+        assert!(!classify_loads(&[(10, 5), (10, 5), (100, 5), (10, 5), (10, 5)]));
     }
 
     #[test]
@@ -164,7 +169,7 @@ mod tests {
 
     #[test]
     fn slow_disk_recovers_by_its_rate_and_not_by_its_lag() {
-        assert!(classify_loads(&[(50, 1), (50, 1), (50, 0), (50, 0)]));
-        assert!(!classify_loads(&[(50, 1), (50, 1), (95, 9), (95, 9)]));
+        assert!(classify_loads(&[(10, 1), (10, 1), (10, 1), (50, 0), (50, 0)]));
+        assert!(!classify_loads(&[(10, 1), (10, 1), (10, 1), (95, 9), (95, 9)]));
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use barrow_types::RegisterId;
 use barrow_types::encoding::Versioned;
 use bytes::Bytes;
-use redb::ReadTransaction;
+use redb::{ReadTransaction, ReadableTable};
 
 use super::failure::Failure;
 use super::format::{INDEX_TABLE, IndexRow, StoredIndexRow, decode_key};
