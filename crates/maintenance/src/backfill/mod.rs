@@ -132,7 +132,10 @@ impl MaintainedReplica {
         let mut tracker = self.backfill.tracker.lock();
         match &mut result {
             // The members are deleting its garbage, which is no loss. The next poll removes it.
-            Ok((_, parts)) if has_ended => parts.clear(),
+            Ok((_, parts)) if has_ended => {
+                parts.clear();
+                tracker.record_end(upload);
+            }
             Ok((respondents, parts)) => tracker.record_inventories(
                 &examination,
                 record.get_key(),

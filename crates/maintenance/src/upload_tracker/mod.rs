@@ -103,6 +103,8 @@ struct Entry {
     rebuild_due_at: Option<Instant>,
     failure_count: u32,
     repair_error: Option<String>,
+    /// Whether an examination has found the upload completed or aborted.
+    has_ended: bool,
 }
 
 impl Entry {
@@ -289,6 +291,10 @@ impl Tracker {
         if let Some(entry) = self.entries.get_mut(&examination.upload) {
             entry.running_count = entry.running_count.saturating_sub(1);
         }
+    }
+
+    pub(crate) fn record_end(&mut self, upload: UploadRef) {
+        self.entries.entry(upload).and_modify(|entry| entry.has_ended = true);
     }
 
     pub(crate) fn record_inventories(

@@ -84,6 +84,8 @@ impl Tracker {
                 repair_error: entry.repair_error.clone(),
             })
         };
-        self.entries.iter().filter_map(describe_upload).collect()
+        // A barrier still waits for an ended upload, whose parts may now belong to an object.
+        let entries = self.entries.iter().filter(|(_, it)| barrier.is_some() || !it.has_ended);
+        entries.filter_map(describe_upload).collect()
     }
 }

@@ -212,3 +212,12 @@ async fn overlapping_examinations_of_a_committing_part_show_no_loss() {
     examine_upload(&mut tracker, &[12, 7]);
     assert_eq!(get_counts(&tracker), (7, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn upload_that_ends_before_its_first_examination_counts_only_for_a_barrier() {
+    let mut tracker = Tracker::default();
+    poll_members(&mut tracker, &[], &[]);
+    tracker.record_end(UPLOAD);
+    assert!(tracker.list_redundancies(MemberSet::ALL, None).is_empty());
+    assert_eq!(get_counts_before(&tracker, Some(Instant::now())), (0, 12));
+}
