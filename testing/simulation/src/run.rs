@@ -145,6 +145,14 @@ pub async fn prepare_cluster(workload: &Workload<'_>) -> Result<()> {
             .await?;
     }
     check_convergence(workload).await?;
+    if !world.parameters.has_old_programs {
+        // The clocks must be right until a set stores its time, which an idle one does in a minute.
+        let cluster = world.get_endpoint(world.nodes[0]).node.cluster.clone();
+        for set in cluster.get_map().list_sets().map(|id| cluster.get_set(id)) {
+            let store_time = async || Ok(set.store_counted_time().await.map_err(Into::into));
+            wait_until("the set has stored its counted time", store_time).await?;
+        }
+    }
     world.has_had_faults.set(false);
     Ok(())
 }
