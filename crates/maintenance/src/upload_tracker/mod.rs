@@ -265,8 +265,11 @@ impl Tracker {
     /// Returns whether an examination was due or running at `time`, and has not ended.
     pub(crate) fn is_examining(&self, time: Instant) -> bool {
         self.entries.values().any(|entry| {
-            entry.examined_at < Some(time)
-                && (entry.running_count > 0 || entry.due_at.is_some_and(|due_at| due_at <= time))
+            // Of two overlapping first polls, the second voids the examinations between them.
+            let is_voided =
+                || !(self.live - select_continuous(&self.members, entry.examined_poll)).is_empty();
+            (entry.running_count > 0 || entry.due_at.is_some_and(|due_at| due_at <= time))
+                && (entry.examined_at < Some(time) || is_voided())
         })
     }
 

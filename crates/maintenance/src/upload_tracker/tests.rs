@@ -221,3 +221,16 @@ async fn upload_that_ends_before_its_first_examination_counts_only_for_a_barrier
     assert!(tracker.list_redundancies(MemberSet::ALL, None).is_empty());
     assert_eq!(get_counts_before(&tracker, Some(Instant::now())), (0, 12));
 }
+
+#[tokio::test(start_paused = true)]
+async fn report_waits_for_the_examination_that_an_overlapping_first_poll_requires() {
+    let (mut tracker, started_at) = (Tracker::default(), Instant::now());
+    let polls = [(); 2].map(|()| create_poll(&tracker, &[], &[]));
+    for poll in polls {
+        tracker.record_poll(poll);
+        assert!(tracker.is_examining(started_at));
+        examine_upload(&mut tracker, &[12]);
+    }
+    assert!(!tracker.is_examining(started_at));
+    assert_eq!(get_counts(&tracker), (12, 0));
+}
