@@ -72,16 +72,21 @@ impl Disk {
         let parts: BTreeSet<_> = manifest.parts.iter().collect();
         let files = self.find_files(upload).await?;
         let is_needed = |file: &UploadFile| match file {
-            UploadFile::Shard(part) => parts.contains(part),
-            UploadFile::Corrupt(part) => {
-                parts.contains(part) && !files.contains(&UploadFile::Shard(part.clone()))
-            }
+            UploadFile::Shard(part) | UploadFile::Corrupt(part) => parts.contains(part),
             UploadFile::Marker(_) | UploadFile::Refusal(_) => false,
             UploadFile::Fingerprints(_) => true,
             UploadFile::Manifest(other) => *other == hash,
         };
         let garbage = files.iter().filter(|file| !is_needed(file)).cloned().collect();
-        self.remove_files(upload, garbage).await
+        self.remove_files(upload, garbage).await?;
+        if !files.iter().any(|file| matches!(file, UploadFile::Corrupt(_))) {
+            return Ok(());
+        }
+        // Only the directory's lock proves that a replacement is durable, and is not being discarded.
+        self.access_directory(upload, |access| {
+            access.load_files().map(|_| access.remove_replaced_shards())
+        })
+        .await
     }
 
     /// Returns the time until the files of `upload` may be deleted.
