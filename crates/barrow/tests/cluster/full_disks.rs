@@ -29,6 +29,15 @@ pub async fn limit_capacity(cluster: &Cluster, disk_count: usize, capacity: u64)
 
 /// Stores objects, shrinks `disk_count` disks until they are just full, and returns the keys.
 async fn fill_disks(cluster: &Cluster, client: &Client, disk_count: usize) -> Result<Vec<String>> {
+    fill_disks_until(cluster, client, disk_count, RESERVE_BYTES - 64 * KIB).await
+}
+
+async fn fill_disks_until(
+    cluster: &Cluster,
+    client: &Client,
+    disk_count: usize,
+    free_bytes: u64,
+) -> Result<Vec<String>> {
     let keys = ["filler0", "filler1"].map(String::from);
     for key in &keys {
         client.put_object(BUCKET, key, Content::new(1, 72 * MIB)).await?;
@@ -39,7 +48,7 @@ async fn fill_disks(cluster: &Cluster, client: &Client, disk_count: usize) -> Re
     for (index, disk) in cluster.list_disks()[..disk_count].iter().enumerate() {
         let available_bytes = status["nodes"][index]["disks"][0]["available_bytes"].as_u64();
         let used_bytes = CAPACITY - available_bytes.expect("a serving disk reports its space");
-        let capacity = used_bytes + RESERVE_BYTES - 64 * KIB;
+        let capacity = used_bytes + free_bytes;
         cluster.set_fault(&disk.id, &format!("--capacity {capacity}")).await?;
     }
     wait_for_status(cluster, "the disks are full", |status| {
@@ -125,4 +134,22 @@ async fn single_full_disk_survives_small_objects_and_recovers_after_deletions() 
 
     delete_objects(client, &keys).await?;
     cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn set_without_a_reserve_deletes_the_versions_above_inline_ones() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    // Together the inline objects exceed what the registers may grow by for other changes.
+    let (content, mut markers) = (Content::new(1, 12 * KIB), Vec::new());
+    for key in (0..16).map(|index| format!("small{index}")) {
+        client.put_version(BUCKET, &key, content).await?;
+        markers.push((client.add_delete_marker(BUCKET, &key).await?, key));
+    }
+    fill_disks_until(&cluster, &client, 12, RESERVE_BYTES / 8).await?;
+    for (id, key) in &markers {
+        client.delete_version(BUCKET, key, id).await?;
+        client.verify_object(BUCKET, key, content).await?;
+    }
+    Ok(())
 }

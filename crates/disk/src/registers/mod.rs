@@ -39,7 +39,8 @@ use database::Database;
 pub use digests::{DigestGroup, Digests, RegisterVersion};
 pub use format::IndexRow;
 pub(crate) use format::LOG_PATH;
-use growth::{MAX_FROZEN_LOG_SIZE, MAX_FROZEN_LOG_SIZE_WITH_COPIES};
+pub use growth::DeletionPredicate;
+use growth::{GrowthLimit, MAX_FROZEN_LOG_SIZE, MAX_FROZEN_LOG_SIZE_WITH_COPIES};
 pub(crate) use read_only::ReadOnlyRegisters;
 pub use scan::ScanStep;
 use writer::Writer;
@@ -197,7 +198,7 @@ impl Registers {
         id: RegisterId,
         request: Request,
     ) -> DiskResult<(Reply, StartVector)> {
-        self.handle_fenced_request(id, request, None).await
+        self.handle_fenced_request(id, request, None, |_, _, _| false).await
     }
 
     /// Like [`Self::handle_request`], but rejects `request` if `fence` lacks a start that the disk
@@ -207,18 +208,18 @@ impl Registers {
         id: RegisterId,
         request: Request,
         fence: Option<StartVector>,
+        is_deletion: DeletionPredicate,
     ) -> DiskResult<(Reply, StartVector)> {
         let writer = self.get_writer();
         writer.database.check_voting()?;
-        let space = self.0.space.clone();
+        let limit = GrowthLimit { space: self.0.space.clone(), is_deletion };
         let reply = writer.submit_operation(move |batch| {
             let starts = batch.member_state.starts.clone();
             if fence.is_some_and(|fence| !fence.includes(&starts)) {
                 return Ok(Ok((Reply::Rejected(request.get_ballot()), starts)));
             }
             let reply = batch.try_update_register(id, MAX_FROZEN_LOG_SIZE, |state| {
-                growth::charge_request(&space, state, &request)
-                    .map(|()| state.handle_request(request))
+                limit.charge_request(id, state, &request).map(|()| state.handle_request(request))
             })?;
             Ok(reply.map(|reply| (reply, starts)))
         });
@@ -352,17 +353,20 @@ impl Registers {
         copies.await
     }
 
-    pub async fn merge_copies(&self, copies: Vec<(RegisterId, AcceptorState)>) -> DiskResult<()> {
+    pub async fn merge_copies(
+        &self,
+        copies: Vec<(RegisterId, AcceptorState)>,
+        is_deletion: DeletionPredicate,
+    ) -> DiskResult<()> {
         let writer = self.get_writer();
-        let space = self.0.space.clone();
+        let limit = GrowthLimit { space: self.0.space.clone(), is_deletion };
         let merged = writer.submit_operation(move |batch| {
             // The copies that fit are merged in any case, because deletions are among them.
             let mut result = Ok(());
             for (id, copy) in copies {
                 let merged =
                     batch.try_update_register(id, MAX_FROZEN_LOG_SIZE_WITH_COPIES, |state| {
-                        let charge =
-                            growth::charge_payload(&space, state, &copy.accepted.value.payload);
+                        let charge = limit.charge_payload(id, state, &copy.accepted.value.payload);
                         charge.map(|()| state.merge(copy))
                     });
                 result = result.and(merged?);

@@ -77,7 +77,7 @@ async fn merge_peer(registers: &Registers, peer: &Registers) -> usize {
         let outdated = registers.select_outdated(versions).await.unwrap();
         let copies = peer.read_copies(outdated, usize::MAX).await.unwrap();
         copy_count += copies.len();
-        registers.merge_copies(copies).await.unwrap();
+        registers.merge_copies(copies, |_, _, _| false).await.unwrap();
     }
     copy_count
 }
@@ -173,11 +173,11 @@ async fn copy_below_a_promise_has_no_vote_in_reads_or_in_the_index() {
     let (_directory, registers) = create_voting_registers(1, 10).await;
     let (id, accepted) = (create_id(0), create_proposal(2, "new", 10));
     let copy = AcceptorState { promised: accepted.ballot, accepted, is_copied: false };
-    registers.merge_copies(vec![(id, copy.clone())]).await.unwrap();
+    registers.merge_copies(vec![(id, copy.clone())], |_, _, _| false).await.unwrap();
     assert_eq!(list_rows(&registers).await, [("new".into(), Some(copy.promised))]);
 
     let promise = AcceptorState { promised: Ballot::new(3, 0), ..AcceptorState::default() };
-    registers.merge_copies(vec![(id, promise)]).await.unwrap();
+    registers.merge_copies(vec![(id, promise)], |_, _, _| false).await.unwrap();
     assert_eq!(list_rows(&registers).await, [("new".into(), None)]);
     assert_eq!(registers.read_vote(id).await.unwrap().0, Vote::Abstained);
 }

@@ -1,10 +1,12 @@
 //! Which changes of keys and buckets a full set refuses.
 
+use barrow_consensus::Payload;
 use barrow_erasure::PartLayout;
-use barrow_types::{MemberSet, ObjectData, ObjectInfo};
+use barrow_types::{MemberSet, ObjectData, ObjectInfo, RegisterId};
 
 use super::bucket::BucketRecord;
 use super::key::KeyRecord;
+use super::register::decode_record;
 
 /// What a change adds to its set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +54,18 @@ impl SpaceDemand {
             Self::Essential
         }
     }
+}
+
+/// Returns whether the register `id` is that of a key, and `payload` makes an older version current.
+/// The record then grows by that version's inline object or attributes.
+pub fn is_current_version_deleted(id: RegisterId, previous: &Payload, payload: &Payload) -> bool {
+    let find_sequence = |payload| {
+        let record: KeyRecord = decode_record(payload).ok()?;
+        // Without a history, sequences follow the clock, which can go back.
+        let label = record.get_current_label().filter(|_| record.has_history())?;
+        (RegisterId::for_key(record.get_key()) == id).then_some(label.sequence)
+    };
+    find_sequence(previous).zip(find_sequence(payload)).is_some_and(|(old, new)| new < old)
 }
 
 fn count_tag_bytes(object: &ObjectInfo) -> usize {
