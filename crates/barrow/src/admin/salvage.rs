@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
+use barrow_admin::calls::GetClusterStatus;
 use barrow_admin::retirement::{
     FindSalvageSources, ListSalvageEntries, SalvageKey, SalvageRecords,
 };
@@ -86,7 +87,9 @@ async fn find_sources(client: &AdminClient, directories: &[PathBuf]) -> Result<S
         path.to_str().map(str::to_owned).with_context(|| format!("the path {path:?} is not UTF-8"))
     };
     let paths = directories.iter().map(convert_path).collect::<Result<_>>()?;
-    let found = client.call_cluster(&FindSalvageSources { paths }).await?;
+    let found = client.call_cluster(&FindSalvageSources { paths }).await;
+    check_resets(client, found.as_ref().map_or(&[], |found| &found.sources)).await?;
+    let found = found?;
     warn_of_failures(&found.failures);
     ensure!(
         !found.sources.is_empty(),
@@ -101,6 +104,21 @@ async fn find_sources(client: &AdminClient, directories: &[PathBuf]) -> Result<S
         );
     }
     Ok(found)
+}
+
+/// Fails if the set of one of `sources` awaits a reset. Without sources, that may be any set.
+async fn check_resets(client: &AdminClient, sources: &[SalvageSource]) -> Result<()> {
+    let status = client.call_cluster(&GetClusterStatus { is_sample: true }).await?;
+    for set in status.sets {
+        let is_concerned = sources.is_empty() || sources.iter().any(|it| it.set.0 == set.set);
+        ensure!(
+            !is_concerned || (!set.is_reset_pending && set.live_disk_count >= READ_QUORUM),
+            "set {0} does not serve, and salvage restores a lost set only after its reset; bring \
+             its disks back, or first run `barrow admin reset-set {0}`",
+            set.set
+        );
+    }
+    Ok(())
 }
 
 async fn list_entries(

@@ -68,6 +68,9 @@ async fn one_old_disk_and_seven_survivors_restore_what_has_not_changed() -> Resu
     }
     cluster.wait_until_healthy().await?;
     let old_disks = &replace_disks(cluster, 0..5, "old").await?[..1];
+    for disks in [old_disks, &[]] {
+        check_salvage(cluster, disks, "--yes", (2, "first run `barrow admin reset-set 0`")).await?;
+    }
     reset_set(cluster).await?;
     save_list(cluster, 4).await?;
     client.delete_object(BUCKET, "deleted").await?;
