@@ -130,6 +130,7 @@ pub(crate) fn convert_error(error: RetirementError) -> S3Error {
     let code = match error {
         RetirementError::UnknownSet { .. }
         | RetirementError::SetNotLost { .. }
+        | RetirementError::HigherGeneration { .. }
         | RetirementError::NoOldDisk { .. }
         | RetirementError::InvalidOldDisk(_) => ErrorCode::InvalidRequest,
         _ => ErrorCode::ServiceUnavailable,

@@ -65,6 +65,10 @@ pub async fn run_salvage(arguments: SalvageArguments) -> Result<ExitCode> {
     let mut report = SalvageReport { records: found.missing_records, versions, errors: Vec::new() };
     let restorable_count = count_entries(&report, SalvageState::Restorable) + report.records.len();
     if dry_run || restorable_count == 0 {
+        if !dry_run {
+            // The disks may have logged deletions, which a later salvage of older disks must respect.
+            restore_entries(&client, plan).await?;
+        }
         print_report(&report, output.json, write_plan)?;
     } else {
         if !output.json {

@@ -4,10 +4,11 @@ use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use barrow_client::{Client, Content};
-use barrow_testkit::{Cluster, Disk};
+use barrow_testkit::{Cluster, Disk, wait_until};
 use serde_json::Value;
 
 use crate::lost_objects::{reset_set, save_list};
@@ -244,4 +245,40 @@ async fn salvage_restores_a_lock_that_the_survivors_have_missed() -> Result<()> 
     client.set_legal_hold(BUCKET, "master", &id, false).await?;
     check_salvage(cluster, &old_disks, "--yes", (0, "no version that the cluster lacks")).await?;
     Ok(client.delete_version(BUCKET, "master", &id).await?)
+}
+
+#[tokio::test]
+async fn salvage_of_disks_that_have_only_a_deletion_preserves_it() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "deleted", "content").await?;
+    cluster.wait_until_healthy().await?;
+    let first_disks = replace_disks(cluster, 0..12, "first").await?;
+    reset_set(cluster).await?;
+    client.create_bucket(BUCKET).await?;
+    client.delete_object(BUCKET, "deleted").await?;
+    let second_disks = replace_disks(cluster, 0..12, "second").await?;
+    // After a loss of all disks, only the clock's seconds order the generations.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    reset_set(cluster).await?;
+    client.create_bucket(BUCKET).await?;
+
+    check_salvage(cluster, &second_disks, "--yes", (0, "no version that the cluster lacks"))
+        .await?;
+    check_salvage(cluster, &first_disks, "--yes", (0, "Versions superseded: 1.")).await
+}
+
+#[tokio::test]
+async fn disks_of_a_forgotten_higher_generation_do_not_retire_the_set() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    replace_disks(cluster, 0..5, "first").await?;
+    reset_set(cluster).await?;
+    let old_disks = replace_disks(cluster, 0..12, "second").await?;
+    wait_until("the cluster is formatted", || async {
+        cluster.run_command(&["cluster", "format"]).await.map(|_| true)
+    })
+    .await?;
+    cluster.wait_until_healthy().await?;
+    check_salvage(cluster, &old_disks, "--yes", (2, "a higher generation than set 0")).await?;
+    client.create_bucket(BUCKET).await?;
+    cluster.wait_until_healthy().await
 }

@@ -1,13 +1,17 @@
 //! Restores the buckets and revocations that were lost with every set that had them.
 
 use std::collections::BTreeSet;
+use std::marker::PhantomData;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketInfo, BucketRecord, BucketSettings, RevocationRecord};
+use barrow_protocol::records::{
+    BucketInfo, BucketRecord, BucketSettings, ExpansionRecord, RevocationRecord,
+};
 use futures::future::try_join_all;
 
 use super::ClusterRecord;
 use super::disks::{RecordDisk, list_disk_names, read_disk_records};
+use super::joining::{JoinableKind, Transfer};
 use crate::state::Gateway;
 
 impl Gateway {
@@ -42,7 +46,12 @@ impl Gateway {
     /// keeps its settings, but regains versioning and object lock, which no request can remove.
     pub async fn salvage_records(&self, disks: &[&dyn RecordDisk]) -> Result<(), StoreError> {
         let sets = self.cluster.list_sets();
-        self.copy_records(&sets, &sets, disks).await?;
+        let transfer =
+            &Transfer { gateway: self, targets: &sets, live_sets: &sets, survivors: disks };
+        // The retirements are not copied: a generation that all sets have forgotten could retire one.
+        PhantomData::<ExpansionRecord>.copy_records(transfer).await?;
+        PhantomData::<RevocationRecord>.copy_records(transfer).await?;
+        PhantomData::<BucketRecord>.copy_records(transfer).await?;
         for (name, old) in read_old_records::<BucketRecord>(self, disks).await? {
             let current = self.read_record(&self.get_bucket_home(&name), &name).await?;
             if let Some(old_settings) = find_lost_protection(&current, &old) {

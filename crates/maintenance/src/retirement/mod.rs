@@ -50,6 +50,11 @@ pub enum RetirementError {
     Unfinished { set: u32, source: StoreError },
     #[error("no node has a disk of this cluster in {path:?}{}", failures.iter().map(|it| format!("; {it}")).collect::<String>())]
     NoOldDisk { path: String, failures: Vec<String> },
+    #[error(
+        "{location} cannot be salvaged, because it has a higher generation than set {set}; the \
+         cluster was formatted again since, or reset while its clocks were behind"
+    )]
+    HigherGeneration { location: String, set: u32 },
     #[error("the cluster has no position for {0:?}")]
     InvalidOldDisk(Box<OldDisk>),
     #[error(transparent)]

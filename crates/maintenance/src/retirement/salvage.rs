@@ -109,6 +109,13 @@ impl Administration {
             disks.extend(found);
             failures.extend(path_failures);
         }
+        let retirements = cluster.get_retirements();
+        if let Some(disk) =
+            disks.iter().find(|it| it.generation > retirements.get_generation(it.set))
+        {
+            let location = describe_location(cluster, disk);
+            return Err(RetirementError::HigherGeneration { location, set: disk.set.0 });
+        }
         // Nodes that share a machine find the same directory.
         disks.sort();
         disks.dedup_by(|a, b| OldDisk { node: b.node, ..a.clone() } == *b);
