@@ -108,8 +108,6 @@ pub fn check_object_loss(
     );
 }
 
-/// A part may have fewer than 8 shards only if no attempt of it was acknowledged, or if fewer than 8
-/// of its holders survived until a healthy status counted it.
 pub fn check_upload_loss(
     events: &[Event],
     calls: &[&Call],
@@ -117,28 +115,37 @@ pub fn check_upload_loss(
     upload_id: &str,
     report: &mut Report,
 ) {
-    let get_number = |call: &Call| match &call.request {
-        Request::UploadPart { upload_id: id, number, .. } if id == upload_id => Some(*number),
-        _ => None,
-    };
-    let is_part = |call: &&&Call| get_number(call).is_some();
-    let explains_loss = |call: &&Call| {
-        let counted_period = call.end + MAX_STATUS_WAIT..time;
-        let was_repaired = events.iter().any(|event| {
-            let Event::Recovery { period, .. } = event else { return false };
-            counted_period.contains(&period.end) || (call.end <= period.start && period.end < time)
-        });
-        let lost_nodes = list_state_losses(events, &(call.start..time));
-        let mut holders = call.files.iter().flat_map(|files| &files.part_holders);
-        // Beside an acknowledged attempt, another one wins only after 9 commits.
-        let may_lack_shards = lost_nodes.len() > WRITE_QUORUM - READ_QUORUM
-            || !calls.iter().any(|it| it.is_success() && get_number(it) == get_number(call));
-        !was_repaired
-            && (call.is_outcome_unknown() && may_lack_shards
-                || holders.any(|holders| (holders - &lost_nodes).len() < READ_QUORUM))
-    };
-    let is_explained = calls.iter().filter(is_part).any(explains_loss);
+    let is_in_upload = |call: &&Call| call.request.get_upload_id() == Some(upload_id);
+    let calls: Vec<_> = calls.iter().copied().filter(is_in_upload).collect();
+    let is_explained = calls.iter().any(|call| can_attempt_be_lost(events, &calls, call, time));
     report.check_rule(Promise::P1, "a part is lost only with its holders", is_explained, upload_id);
+}
+
+/// A part may have fewer than 8 shards at `time` only if no attempt of it was acknowledged, or if fewer
+/// than 8 of its holders survived until a healthy status counted it.
+pub fn can_attempt_be_lost(
+    events: &[Event],
+    upload_calls: &[&Call],
+    call: &Call,
+    time: Time,
+) -> bool {
+    let Request::UploadPart { number, .. } = call.request else { return false };
+    let counted_period = call.end + MAX_STATUS_WAIT..time;
+    let was_repaired = events.iter().any(|event| {
+        let Event::Recovery { period, .. } = event else { return false };
+        counted_period.contains(&period.end) || (call.end <= period.start && period.end < time)
+    });
+    let lost_nodes = list_state_losses(events, &(call.start..time));
+    let mut holders = call.files.iter().flat_map(|files| &files.part_holders);
+    let is_acknowledged = upload_calls.iter().any(|it| {
+        it.is_success()
+            && matches!(it.request, Request::UploadPart { number: other, .. } if other == number)
+    });
+    // Beside an acknowledged attempt, another one wins only after 9 commits.
+    let may_lack_shards = lost_nodes.len() > WRITE_QUORUM - READ_QUORUM || !is_acknowledged;
+    !was_repaired
+        && (call.is_outcome_unknown() && may_lack_shards
+            || holders.any(|holders| (holders - &lost_nodes).len() < READ_QUORUM))
 }
 
 /// Returns whether `holders` are 9 together with the disks that lost their state during `period`.
@@ -147,7 +154,7 @@ pub fn has_quorum(events: &[Event], holders: &Nodes, period: Range<Time>) -> boo
         || (holders | &list_state_losses(events, &period)).len() >= WRITE_QUORUM
 }
 
-fn list_state_losses(events: &[Event], period: &Range<Time>) -> Nodes {
+pub fn list_state_losses(events: &[Event], period: &Range<Time>) -> Nodes {
     let losses = events.iter().filter_map(|event| match event {
         Event::StateLoss { period: loss, nodes }
             if loss.start < period.end && period.start < loss.end =>

@@ -151,6 +151,34 @@ fn earlier_body_never_wins() {
 }
 
 #[test]
+fn listing_omits_exactly_the_lost_parts() {
+    let list_parts = || Request::ListParts { upload_id: UPLOAD_ID.into() };
+    let empty = HistoryBuilder::default();
+    let with_part = |holder_count| empty.with_files(build_part(1), holder_count);
+    let recovery = Event::Recovery { period: 10..11, is_healthy: true };
+    for intact in [
+        with_part(9),
+        with_part(10).with_state_loss([7, 8]),
+        with_part(9).with_state_loss([8, 9, 10, 11]),
+        with_part(9).with_event(recovery).with_state_loss([7, 8]),
+        with_part(9).with_files(build_part(2), 12).with_state_loss([7, 8]),
+        empty.with_state_loss([7, 8]).with_files(build_part(1), 9),
+    ] {
+        intact.with_call(list_parts()).assert_violation("last acknowledged bodies");
+    }
+    let lost = with_part(9).with_state_loss([7, 8]);
+    let refuse_call = |call: &mut Call| {
+        (call.reply, call.files) = (build_error("InvalidPart"), Some(build_files(call.end, 7)))
+    };
+    let omitted = lost.with_call(list_parts());
+    omitted.with_changed_call(build_complete(1), refuse_call).assert_valid();
+    omitted.with_call(build_complete(1)).assert_violation("accepts exactly");
+    lost.with_reply(list_parts(), build_listing("1", 1))
+        .with_changed_call(build_complete(1), refuse_call)
+        .assert_violation("accepts exactly");
+}
+
+#[test]
 fn upload_ends_once() {
     let open = HistoryBuilder::default().with_call(build_part(1));
     open.with_error(build_abort(), "NoSuchUpload").assert_violation("NoSuchUpload");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Promise::{P2, P6, P9};
 use super::Report;
-use super::durability::has_quorum;
+use super::durability::{can_attempt_be_lost, has_quorum, list_state_losses};
 use crate::READ_QUORUM;
 use crate::history::{Call, Event, Request, Time};
 
@@ -33,6 +33,7 @@ pub fn check_uploads(events: &[Event], calls: &[&Call], report: &mut Report) {
         );
         for call in calls {
             upload.check_call(call, report);
+            upload.compare_with_listings(call, report);
         }
     }
 }
@@ -104,6 +105,35 @@ impl Upload<'_> {
         }
     }
 
+    /// Unless a part or a disk has changed since, Complete accepts exactly what ListParts has shown.
+    fn compare_with_listings(&self, complete: &Call, report: &mut Report) {
+        let (Request::Complete { parts, .. }, "OK" | "InvalidPart") =
+            (&complete.request, complete.get_code())
+        else {
+            return;
+        };
+        let is_current = |listing: &&&Call| {
+            let mut attempts = (1..=parts.len() as u32).flat_map(|it| self.list_attempts(it));
+            matches!(listing.request, Request::ListParts { .. })
+                && listing.is_success()
+                && listing.end < complete.start
+                && attempts.all(|(it, _)| !it.is_outcome_unknown() && it.end < listing.start)
+                && list_state_losses(self.events, &(listing.start..complete.end)).is_empty()
+        };
+        for listing in self.calls.iter().filter(is_current) {
+            let is_listed = parts.iter().zip(1..).all(|(part, number)| {
+                let mut entries = listing.reply.entries.iter();
+                entries.any(|entry| entry.name == number.to_string() && entry.etag == part.md5)
+            });
+            report.check_rule(
+                P9,
+                "Complete accepts exactly the parts that ListParts shows",
+                is_listed == complete.is_success(),
+                (listing, complete),
+            );
+        }
+    }
+
     /// Counts the distinct objects of this upload that any reply shows, and a successful Abort.
     fn count_endings(&self, seen_etags: &BTreeSet<&String>) -> usize {
         let etags = self.calls.iter().filter_map(|call| call.request.compute_object_etag());
@@ -152,6 +182,7 @@ impl Upload<'_> {
         let is_missing = |call: &&Call| match call.request {
             Request::UploadPart { number, .. } if call.is_success() && call.end < listing.start => {
                 entries.iter().all(|entry| entry.name != number.to_string())
+                    && !self.can_be_lost(number, listing)
             }
             _ => false,
         };
@@ -162,6 +193,14 @@ impl Upload<'_> {
                     .parse()
                     .is_ok_and(|number| self.can_win(number, &entry.etag, listing.start))
             })
+    }
+
+    fn can_be_lost(&self, number: u32, listing: &Call) -> bool {
+        self.list_attempts(number).any(|(attempt, md5)| {
+            attempt.start < listing.end
+                && self.can_win(number, md5, listing.start)
+                && can_attempt_be_lost(self.events, self.calls, attempt, listing.end)
+        })
     }
 
     fn has_invalid_part(&self, complete: &Call) -> bool {
