@@ -2,9 +2,12 @@
 //! ones. They must not affect what was written since. These tests create that state by formatting
 //! or rolling back the whole set.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use barrow_client::{Client, Content, Upload};
 use barrow_testkit::{Cluster, DiskSnapshot, wait_until};
+use tokio::time::sleep;
 
 use super::{KEY, SIZE, list_ids, put_versions, start_versioned_cluster};
 use crate::garbage::wait_for_sweeps;
@@ -14,6 +17,9 @@ use crate::{BUCKET, KIB};
 
 /// This node never restarts before the old disks return, so its ballots only rise.
 const GATEWAY: usize = 11;
+/// For this long, the gateway applies a change to the value that it last committed, without reading
+/// the disks. That would undo the rollback of the whole set.
+const ROUND_LIFETIME: Duration = Duration::from_secs(1);
 
 async fn start_cluster() -> Result<(Cluster, Client)> {
     let (cluster, _) = start_versioned_cluster().await?;
@@ -28,6 +34,7 @@ async fn replace_all_disks(cluster: &Cluster, snapshots: &[DiskSnapshot]) -> Res
     let is_blank = |it: &serde_json::Value| it["nodes"][GATEWAY]["disks"][0]["state"] == "blank";
     wait_for_status(cluster, "the gateway's disk is blank", is_blank).await?;
     snapshots.iter().try_for_each(DiskSnapshot::roll_back_disk)?;
+    sleep(ROUND_LIFETIME).await;
     cluster.start_nodes(0..GATEWAY).await?;
     wait_until("the cluster is formatted", || async {
         cluster.run_command(&["cluster", "format"]).await.map(|_| true)
