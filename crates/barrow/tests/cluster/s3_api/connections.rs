@@ -1,8 +1,11 @@
 //! Idle connections, a low descriptor limit, an unread log and the PROXY protocol.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
+use tokio::time::timeout;
 
 use super::start_small_cluster;
 use super::wire::{CONTINUE, RawConnection, sign_head};
@@ -53,9 +56,15 @@ async fn new_connections_replace_the_oldest_idle_ones_and_never_a_busy_one() -> 
     answered.expect_response("HTTP/1.1 200").await?;
     let mut idle = open_idle_connections(&cluster, 40).await?;
 
-    for connection in idle[..21].iter_mut().chain([&mut answered]) {
+    for connection in &mut idle[..21] {
         assert_eq!(connection.read_response().await?, "");
     }
+    // The node marks a connection as idle after it has sent the response, so `answered` can be newer
+    // than all of `idle`. Then it is the oldest after at most 18 more replacements.
+    if timeout(Duration::from_secs(5), answered.read_response()).await.is_err() {
+        idle.extend(open_idle_connections(&cluster, 19).await?);
+    }
+    assert_eq!(answered.read_response().await?, "");
     check_first_node(&cluster).await?;
     busy.send_bytes(b"x").await?;
     busy.expect_response("HTTP/1.1 200").await?;
