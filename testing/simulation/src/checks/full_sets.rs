@@ -53,8 +53,9 @@ pub async fn check_full_cluster(
         world.list_installed_nodes().iter().for_each(|&node| world.restart_node(node));
     }
     let read_and_delete = async {
-        // Oldest first: the registers may lack room for an inline version that becomes current.
-        for (index, &StoredObject { key, id, ref info }) in objects.iter().rev().enumerate() {
+        let mut shuffled: Vec<_> = objects.iter().collect();
+        shuffled.sort_by_cached_key(|_| world.random.generate_u64());
+        for (index, &StoredObject { key, id, ref info }) in shuffled.into_iter().enumerate() {
             wait_until_readable(workload, key, Some(id)).await?;
             // Without a free block, only as many deletions succeed as fit into the log.
             if info.attributes.lock == Default::default() && (free_bytes > 0 || index == 0) {
