@@ -300,14 +300,21 @@ Cluster tests are named by their module in `crates/barrow/tests/cluster/`.
 | Conditional writes and the `overwrite` right are decided atomically | S3 | Audit (conditions); `completion`, `s3_api::access` |
 | A listing shows every change acknowledged before it | Uploads | Audit, simulation; `listing` |
 | A version exists until it is deleted, a locked one is not deleted, and an expired one is | Versioning | Audit, simulation, `versions` model; `versions` |
-| One wrong clock neither ends a retention nor expires anything | Versioning | Simulation |
+| A jump of the clocks neither ends a retention nor expires anything | Clocks | Simulation; `clocks` |
 | No write is acknowledged in a deleted bucket | Uploads | Audit, simulation, `bucket_deletion` model; `completion` |
 | A Put, Complete or Delete that gets 503 never takes effect; after 500 it may | Metadata | Audit, register models |
 | The same holds for a part, and a failed attempt leaves one body usable | Write path | Audit, simulation, `part_versions` model; `replaced_parts` |
 | A delayed part does not undo one that was signed later | Write path | `replaced_parts`; unit tests of `crates/protocol` |
+| Overlapping attempts of a part are all acknowledged | Write path | Simulation; `s3_api::part_attempts` |
+| A listed part is readable, and an acknowledged one is omitted only if it is lost | Write path | Audit (compares Complete with ListParts), simulation, `part_versions` model; `s3_api::part_attempts` |
+| A client that could overlook a late error gets no early 200 for a copy | S3 | `s3_api::copies` |
+| An interrupted change of a bucket finishes by itself, and writes continue | Cluster records | Simulation (written schedules) |
 | Status never reports more redundancy than the disks have | Repair | Audit, simulation; `operations` |
+| Status exits with 0 only if every earlier write is on 12 disks | Repair | Simulation; `status`, `open_uploads`; audit (only after the load has ended) |
+| A retired disk is refused, and salvage restores what has not changed since the reset | Retirement | Simulation, `retirement` model; `salvage`, `lost_sets` |
 | Objects return to 12 holders without an operator | Repair | Audit, simulation; `repair`, `disks` |
 | Bytes that fail their checksum are never served | Repair | `reads`, `repair`, `catch_up` |
+| A wrong shard is never served, and a failed read has its file repaired | Erasure coding | Simulation; `integrity` |
 | A message or shard that is damaged between nodes is refused, and repair never copies wrong bytes | Erasure coding | `integrity`; unit tests of `crates/rpc` |
 | Only garbage is deleted, and a slow GET survives an overwrite | Uploads | `garbage`, `completion` model; audit with a grace period of 1 s |
 | All garbage is deleted | Uploads | Simulation; `garbage` |
@@ -316,7 +323,8 @@ Cluster tests are named by their module in `crates/barrow/tests/cluster/`.
 | Unmounted, foreign and locked disks are not written | Disk format | `disks` |
 | Status names a disk that cannot read or store within 15 s | Probes | `devices` |
 | A full set reads and deletes, and takes no upload that would get under 11 holders | Space | `full_disks` |
-| Later versions read the stored formats, unknown formats are left untouched, and upgrades are rolling | Versions | `stored_formats`, `rolling_upgrade` |
+| New keys leave headroom for overwrites, and wait for a set that has space | Placement | `placement`; unit tests of `crates/gateway` |
+| Later versions read the stored formats, unknown formats are left untouched, and upgrades are rolling | Versions | `stored_formats`, `stored_formats::upgrade` |
 | Formatting and a changed layout leave existing data untouched | Disk format, Configuration | `disks`, `operations` |
 | A cluster recovers from a power failure without an operator | Runbook | Simulation; audit (SIGKILL of all nodes) |
 | SIGTERM lets requests finish, and uploads survive a rolling restart | Commands, Runbook | `operations`; `tests/operations/test_haproxy.py` |
@@ -353,7 +361,7 @@ reached a review without a new defect, and the last fixes of the others are unre
 | [Versions and garbage collection](review-versions-placement.md) | 6, 4, 1, 3 | Old disks that return after a reset |
 | [Group commit and recovery](review-recovery.md) | 6, 1, 2 | Disks without a free block |
 
-Most late findings are in `reset-set`, which neither the random seeds nor the recorded histories run.
+Most late findings are in `reset-set`, which neither the random seeds nor the recorded histories ran then.
 
 | Check | Build | Result |
 |---|---|---|
@@ -390,3 +398,64 @@ Ten minutes of peak load without faults remain unproven. With an unoptimized bui
 skipped 381 shards, and 62 of 98 commands were not healthy. Two disks that were judged slow for 3 s began that, and the
 rebuild of their shards took over 30 s. Crediting a disk with repair's share of its rate gave no new exclusion in 3 runs,
 against one in 3 without, which proves nothing.
+
+## The audit of 0.3.0
+
+A model that had written none of the release ran these with release builds, on 32 shared cores at a load average of 60 to 250.
+It found no defect of 0.3.0.
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| Seed 41: TLS, 4 sets, parts of up to 16 MiB, 4 rounds | `d0f541a` | 37,760 requests | 2 violations of an outdated rule |
+| Seed 43: the same with 64 MiB and 6 rounds | `9c30258` | 81,010 requests | 2 of the same rule |
+| A soak of 12 minutes | `d0f541a` | 43,660 requests | Passed. Memory rose 8% and descriptors 1%. No file was left |
+| `power_loss.py`, on XFS and ext4 | `d0f541a`, `1ca608b` | 80 cuts, 686 parts, 579 objects | Passed. With `--ignore-flushes`, the second cut lost a part |
+
+**Both histories failed, and the test was wrong.** It required ListParts to show every acknowledged part. Four parts with 9 to 11
+shards had lost all but 6 or 7 to a wipe or rollback, 0.1 to 6 s after their acknowledgement. The files confirm that for three,
+and status for the fourth. ListParts now omits such a part, so that a resuming client sends it again.
+
+Since `1ca608b` the audit accepts an omission only if state losses explain it, by the rule that it already had for lost uploads.
+That rule knows only the holders at the acknowledgement, so alone it could excuse the omission of a part that backfill has saved. A
+second rule therefore requires Complete to accept exactly what ListParts has shown, unless a part or a disk has changed in between.
+We checked the same two files again, without a new run, and none of these checks failed:
+
+| Promise | Checks | Promise | Checks |
+|---|---|---|---|
+| P1 | 28,120 | P7 | 288 |
+| P2 | 41,962 | P8 | 582 |
+| P3 | 11,584 | P9 | 133,490, with 4,676 of the new rule |
+| P4 | 27,674 | Status | 274 |
+| P5 | 46,683 | Return to 12 holders | 40 |
+| P6 | 43,052 | Versions | 1,086 |
+
+No other rule is weaker than at `6448a9d`, and the one for lost uploads is stricter. The linearizability search has gained a step
+limit, beyond which it accepts a key, but only the simulation sets one.
+
+### Histories of the new promises
+
+The audit has no client that resumes or copies, never resets a set, and waits for a healthy status only after the load. A temporary
+script recorded those cases without TLS and with bodies of up to 1.3 MB, at commits from `d0f541a` to `1ca608b`. It made 75,435 requests
+to 12 nodes under kills, pauses and stragglers, and 46,576 to 24 nodes for the resets.
+
+| Promise | Cases, all correct |
+|---|---|
+| A client that crashed during 5 parts can resume from ListParts | 1,564 uploads |
+| Overlapping attempts get 200 without a fault, and Complete accepts the listed one | 1,172 attempts; 1,265 uploads |
+| A copy has a current body of a source that is being overwritten | 1,500 copies |
+| Exit status 0 under load covers all earlier writes. We then killed all nodes, emptied 4 and read from the other 8 | 12 times, and 4 without killing the 8. All 1,617 open uploads completed |
+| After 5 to 8 disks are replaced, a reset and a salvage under load and kills lose and resurrect nothing | 30 resets; 25,310 reads of keys and 6,686 of versions |
+
+On 0.2.0 the same script fails: 20 of 683 resumed uploads got `InvalidPart`, and 30 of 77 overlapping attempts got an error.
+Its checker first had the audit's mistake, and reported 3 omitted parts. Each was acknowledged after status had begun, and less than 1.2 s
+before the wipe. It now excuses such parts, and uploads that ran during a wipe.
+
+Two rolling upgrades from 0.2.0, each with a rollback of 3 nodes, made 55,918 requests. Five resumed uploads got `InvalidPart`.
+A node of 0.2.0 had answered each one's ListParts, so that is the released defect. The first run ended before its wipes, because the
+script did not abort those uploads and status stayed at 2.
+
+A reset or salvage fails if a survivor's node is killed, and its repetition succeeds. Its error then begins with
+"a stored record is unreadable", although only the connection was lost.
+
+No history covered wrong clocks, wrong shards, access rights, interrupted changes of bucket settings, expansion, headroom, object lock
+across a reset, or the simultaneous loss of several sets. Those have only [their tests](#the-tests-of-each-promise).
