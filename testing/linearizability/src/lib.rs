@@ -145,7 +145,8 @@ fn merge_unseen_writes(entries: &[Entry]) -> Vec<Entry> {
     entries.iter().filter_map(simplify_entry).collect()
 }
 
-fn is_linearizable(entries: &[Entry], max_step_count: i64) -> bool {
+/// Returns `None` if the search exceeds `max_step_count`.
+fn is_linearizable(entries: &[Entry], max_step_count: i64) -> Option<bool> {
     let entries = &merge_unseen_writes(entries);
     let mut steps = vec![(Step::End, UNKNOWN_OUTCOME - 2, UNKNOWN_OUTCOME - 1)];
     for &Entry { effect, call, reply } in entries {
@@ -176,7 +177,8 @@ fn is_linearizable(entries: &[Entry], max_step_count: i64) -> bool {
         op: (step, budget.clone()),
         metadata: None,
     };
-    check_operations(&steps.into_iter().map(to_operation).collect::<Vec<_>>())
+    let is_valid = check_operations(&steps.into_iter().map(to_operation).collect::<Vec<_>>());
+    (budget.load(Ordering::Relaxed) >= 0).then_some(is_valid)
 }
 
 /// A request that failed definitely is not recorded, so that any trace of it is a violation.
@@ -205,20 +207,23 @@ impl History {
     }
 
     pub fn check_linearizability(&self) -> Result<()> {
-        self.search_for_violation(i64::MAX)
+        self.search_for_violation(i64::MAX).map(drop)
     }
 
-    /// Accepts a key whose search exceeds `max_step_count`, which many concurrent writes can cause.
-    pub fn search_for_violation(&self, max_step_count: i64) -> Result<()> {
+    /// Returns the number of keys that remain undecided, because their search exceeds `max_step_count`.
+    pub fn search_for_violation(&self, max_step_count: i64) -> Result<u64> {
+        let mut undecided_count = 0;
         for (key, entries) in &self.entries {
+            let verdict = is_linearizable(entries, max_step_count);
+            undecided_count += u64::from(verdict.is_none());
             let listing = entries.iter().map(|entry| format!("\n  {entry:?}"));
             ensure!(
-                is_linearizable(entries, max_step_count),
+                verdict != Some(false),
                 "the history of {key} is not linearizable:{}",
                 listing.collect::<String>()
             );
         }
-        Ok(())
+        Ok(undecided_count)
     }
 }
 
@@ -234,6 +239,16 @@ mod tests {
             history.record_effect(&ObjectKey::default(), effect, call, reply);
         }
         history.check_linearizability().is_ok()
+    }
+
+    #[test]
+    fn search_beyond_its_step_limit_is_counted() {
+        let mut history = History::default();
+        history.record_effect(&ObjectKey::default(), WRITE, 1, 2);
+        assert_eq!(history.search_for_violation(100).unwrap(), 0);
+        history.record_effect(&ObjectKey::default(), Effect::Read(None), 3, 4);
+        assert_eq!(history.search_for_violation(1).unwrap(), 1);
+        assert!(history.search_for_violation(100).is_err());
     }
 
     #[test]

@@ -34,4 +34,5 @@ mod workload;
 mod world;
 
 pub use batch::{Batch, BatchResult, list_branches_by_hit_count};
-pub use run::run_seed;
+pub use model::get_undecided_search_count;
+pub use run::{SURVIVOR_SEEDS, run_seed};

@@ -4,7 +4,9 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use barrow_simulation::{Batch, BatchResult, list_branches_by_hit_count};
+use barrow_simulation::{
+    Batch, BatchResult, get_undecided_search_count, list_branches_by_hit_count,
+};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -59,6 +61,9 @@ fn main() -> ExitCode {
         batch.run_seeds(|seed, error| println!("seed {seed} failed: {error:#}"));
     for branch in list_branches_by_hit_count().into_iter().filter(|_| coverage) {
         println!("{:>9} {} ({})", branch.get_hit_count(), branch.description, branch.location);
+    }
+    if let count @ 1.. = get_undecided_search_count() {
+        println!("the search for a linearization exceeded its step limit for {count} keys");
     }
     println!("{passed_count} passed, {} failed", failed_seeds.len());
     ExitCode::from(u8::from(!failed_seeds.is_empty()))

@@ -1,5 +1,6 @@
 //! The phases of one seed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -35,6 +36,9 @@ use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
 use crate::world::{Parameters, Random, World};
 
+/// These seeds all check addressing and end with the check of P4. The others draw their final check.
+pub const SURVIVOR_SEEDS: Range<u64> = 1_000_000_000..1_000_000_300;
+
 const ROUND_WINDOWS: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(30)];
 const FAULT_PHASE_TIMEOUT: Duration = Duration::from_mins(20);
@@ -47,7 +51,7 @@ pub fn run_seed(seed: u64) -> Result<u64> {
         seed,
         |_| {},
         async |world| {
-            run_phases(&Workload::generate(world)).await?;
+            run_phases(&Workload::generate(world), SURVIVOR_SEEDS.contains(&seed)).await?;
             Ok(world.random.generate_u64())
         },
     )
@@ -78,10 +82,10 @@ pub fn run_in_world<T>(
     })
 }
 
-async fn run_phases(workload: &Workload<'_>) -> Result<()> {
+async fn run_phases(workload: &Workload<'_>, is_survivor_seed: bool) -> Result<()> {
     let (world, random) = (workload.world, &workload.world.random);
     prepare_cluster(workload).await?;
-    if random.generate_bool(0.1) {
+    if is_survivor_seed || random.generate_bool(0.1) {
         check_addressing(world, world.choose_node()).await?;
     }
     for keys in workload.keys.chunk_by(|a, b| a.name.bucket == b.name.bucket) {
@@ -103,7 +107,10 @@ async fn run_phases(workload: &Workload<'_>) -> Result<()> {
         objects = check_convergence(workload).await?;
         workload.check_replies()?;
     }
-    run_final_check(workload, &objects).await?;
+    match is_survivor_seed {
+        true => check_eight_survivors(workload, &objects).await?,
+        false => run_final_check(workload, &objects).await?,
+    }
     workload.check_replies()
 }
 

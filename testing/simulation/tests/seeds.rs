@@ -1,21 +1,42 @@
 //! The seeds that every test run simulates.
 
-use barrow_simulation::{Batch, list_branches_by_hit_count, run_seed};
+use std::ops::Range;
+
+use barrow_simulation::{
+    Batch, SURVIVOR_SEEDS, get_undecided_search_count, list_branches_by_hit_count, run_seed,
+};
 use rayon::prelude::*;
 
 const SEED_COUNT: u64 = 200;
 /// Each change of the code reshuffles what the seeds do, so a branch may need more of them.
 const MAX_SEED_COUNT: u64 = 2000;
 const ADDED_SEED_COUNT: u64 = 50;
+/// For all tests of this file together.
+const MAX_UNDECIDED_SEARCH_COUNT: u64 = 2;
+
+fn check_seeds(seeds: Range<u64>) {
+    let batch = Batch { seeds, thread_count: None, time_limit: None, stops_at_failure: true };
+    let result = batch.run_seeds(|seed, error| eprintln!("seed {seed} failed: {error:#}"));
+    assert!(result.failed_seeds.is_empty(), "the seeds {:?} have failed", result.failed_seeds);
+    let count = get_undecided_search_count();
+    println!("{} seeds passed, and {count} keys are undecided so far", result.passed_count);
+    assert!(
+        count <= MAX_UNDECIDED_SEARCH_COUNT,
+        "the search for a linearization exceeded its step limit for {count} keys"
+    );
+}
+
+#[test]
+fn eight_survivors_serve_every_object() {
+    check_seeds(SURVIVOR_SEEDS);
+}
 
 #[test]
 fn seeds_keep_every_promise_and_reach_every_rare_branch() {
     let mut seeds = 0..SEED_COUNT;
     loop {
         let end = seeds.end;
-        let batch = Batch { seeds, thread_count: None, time_limit: None, stops_at_failure: true };
-        let result = batch.run_seeds(|seed, error| eprintln!("seed {seed} failed: {error:#}"));
-        assert!(result.failed_seeds.is_empty(), "the seeds {:?} have failed", result.failed_seeds);
+        check_seeds(seeds);
         let unreached =
             list_branches_by_hit_count().into_iter().filter(|it| it.get_hit_count() == 0);
         let unreached: Vec<_> = unreached.map(|it| (it.location, it.description)).collect();

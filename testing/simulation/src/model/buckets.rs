@@ -15,8 +15,11 @@ use crate::world::{INITIAL_UNIX_TIME_MS, World};
 
 /// A set's clock may lag by the time of its messages.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(1100);
-/// If most clocks are wrong, the start and the end of an age may each be off by 5 minutes.
+/// If most clocks are wrong, the start and the end of an age may each be off by 5 minutes, and
+/// the counted times of two nodes may differ by 1.
 const WRONG_CLOCK_TOLERANCE: Duration = Duration::from_mins(11);
+/// A date that the client has chosen has only an end: 5 minutes, plus 0.1% of the run's duration.
+const MAX_DATE_TOLERANCE: Duration = Duration::from_secs(310);
 
 #[derive(Debug, Default)]
 pub struct BucketLog {
@@ -47,6 +50,11 @@ impl Calendar {
             false => Some(CLOCK_TOLERANCE),
         };
         Self { day: to_ticks(world.parameters.config.garbage.lifecycle_day), tolerance }
+    }
+
+    /// Returns the calendar for dates that a client has chosen.
+    pub fn with_date_tolerance(self) -> Self {
+        Self { tolerance: self.tolerance.map(|it| it.min(MAX_DATE_TOLERANCE)), ..self }
     }
 
     fn add_days(self, start: Tick, days: u32) -> Tick {

@@ -5,8 +5,9 @@ pub mod contents;
 mod timeline;
 pub mod versions;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
 use barrow_linearizability::{Effect, History};
@@ -20,6 +21,13 @@ use crate::client::Invocations;
 
 /// The search for a linearization is exponential. The check of the versions covers every key anyway.
 const MAX_SEARCH_STEP_COUNT: i64 = 2_000_000;
+
+static UNDECIDED_SEARCH_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns for how many keys of this process the search for a linearization has exceeded its step limit.
+pub fn get_undecided_search_count() -> u64 {
+    UNDECIDED_SEARCH_COUNT.load(Ordering::Relaxed)
+}
 
 #[derive(Default)]
 pub struct Bucket {
@@ -41,6 +49,8 @@ pub struct Key {
     pub invocations: Invocations,
     pub versions: RefCell<VersionLog>,
     pub history: RefCell<History>,
+    /// Whether a search of `history` has exceeded its step limit.
+    pub is_undecided: Cell<bool>,
 }
 
 impl Key {
@@ -72,7 +82,10 @@ impl Key {
     pub fn check_replies(&self, calendar: Calendar) -> Result<()> {
         let bucket = self.bucket.log.borrow();
         bucket.check_log(calendar).with_context(|| format!("bucket {}", self.bucket.name))?;
-        self.history.borrow().search_for_violation(MAX_SEARCH_STEP_COUNT)?;
+        let undecided_count = self.history.borrow().search_for_violation(MAX_SEARCH_STEP_COUNT)?;
+        if undecided_count > 0 && !self.is_undecided.replace(true) {
+            UNDECIDED_SEARCH_COUNT.fetch_add(1, Ordering::Relaxed);
+        }
         let result = self.versions.borrow_mut().check_log(&bucket, calendar);
         result.with_context(|| format!("the versions of {}", self.name))
     }

@@ -1,16 +1,23 @@
 //! DeleteObject, with and without a version id.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
 use barrow_linearizability::Effect;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{DeleteRequest, Deletion};
 use barrow_types::{ObjectLock, VersionId, mark_rare_branch};
+use parking_lot::Mutex;
 
 use super::get::choose_version;
 use crate::client::{Connection, Reply};
 use crate::model::Key;
 use crate::model::versions::{VersionDeletion, VersionWrite};
 use crate::workload::Workload;
+
+/// A key is busy from 64 answers. `Invocations::count` omits those to calls that reuse an id.
+const BUSY_KEY_CALL_COUNT: usize = 32;
 
 pub async fn delete_object(workload: &Workload<'_>, key: &Key) -> Result<Option<Deletion>> {
     let reply = send_deletion(workload, key, DeleteRequest::default()).await?;
@@ -57,14 +64,22 @@ async fn send_deletion(
     request: DeleteRequest,
 ) -> Result<Reply<Deletion>> {
     let (name, id) = (key.name.clone(), request.version);
+    let marker_flags = Arc::new(Mutex::new(BTreeSet::new()));
+    let recorded_flags = marker_flags.clone();
     let send = move |connection: Connection, invocation| async move {
         let deletion = connection.node.gateway.delete_object(&name, &request, invocation).await?;
+        recorded_flags.lock().insert(deletion.is_delete_marker);
         // A busy key does not log the deletion of a unique id, whose repetition changes nothing.
         let is_unique = matches!(id, Some(VersionId::Unique { .. }));
         Ok(Deletion { is_delete_marker: deletion.is_delete_marker && !is_unique, ..deletion })
     };
     let reply = workload.run_call(&key.invocations, send).await?;
     tracing::info!(key = %key.name, ?id, ?reply, "deletion");
+    let may_be_busy = key.invocations.count.get() >= BUSY_KEY_CALL_COUNT;
+    ensure!(
+        may_be_busy || marker_flags.lock().len() <= 1,
+        "the answers to one deletion of {id:?} differ in is_delete_marker"
+    );
     if let Some(interval) = reply.find_effect_interval() {
         key.record_effect(Effect::Delete, interval);
     }

@@ -76,9 +76,7 @@ pub async fn send_object(
         accepts_identical_object: false,
     };
     let send = move |connection: Connection, invocation| async move {
-        let object = connection.put_object(PutRequest { invocation, ..request }, payload).await?;
-        // The visible date of a hot key advances with the clock, also between repeated answers.
-        Ok(PublishedObject { modified: Default::default(), ..object })
+        connection.put_object(PutRequest { invocation, ..request }, payload).await
     };
     let reply = workload.run_call(&key.invocations, send).await?;
     record_publication(workload, key, &content, lock, required, &reply)?;

@@ -55,8 +55,8 @@ impl CheckedAdmission {
 
     /// Returns `body` as a source that checks the limits of the queue and of the bodies in flight.
     pub fn create_source<B: Body>(&self, body: B) -> CheckedSource<'_, B> {
-        let queue_time = Mutex::new(Instant::now());
-        CheckedSource { checker: self, body, queue_time, has_had_permit: false, guard: None }
+        let deadline = Mutex::new(None);
+        CheckedSource { checker: self, body, deadline, has_had_permit: false, guard: None }
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -75,8 +75,8 @@ impl CheckedAdmission {
 pub struct CheckedSource<'a, B> {
     checker: &'a CheckedAdmission,
     body: B,
-    /// The gateway reads the declared length when it queues the request.
-    queue_time: Mutex<Instant>,
+    /// The latest end of the wait. It is set when the gateway reads the declared length to queue the request.
+    deadline: Mutex<Option<Instant>>,
     has_had_permit: bool,
     /// Present from the first read.
     guard: Option<BodyGuard>,
@@ -107,7 +107,7 @@ impl<B: Body> CheckedSource<'_, B> {
 
     fn check_wait(&self) {
         let CheckedAdmission { process, limits: Limits { queue_limit, .. }, .. } = self.checker;
-        let deadline = *self.queue_time.lock() + self.checker.limits.queue_timeout;
+        let deadline = self.deadline.lock().unwrap_or_else(Instant::now);
         let delay = deadline.max(process.get_resume_time()).elapsed();
         assert!(delay <= TIMER_RESOLUTION, "P8: a request waited {delay:?} past its timeout");
         let depth = self.checker.get_status().queue_depth_peak;
@@ -121,7 +121,9 @@ impl<B: Body> CheckedSource<'_, B> {
 #[async_trait]
 impl<B: Body> BodySource for CheckedSource<'_, B> {
     fn get_declared_length(&self) -> u64 {
-        *self.queue_time.lock() = Instant::now();
+        let (now, mut deadline) = (Instant::now(), self.deadline.lock());
+        // A request that returns to the queue gets no new timeout.
+        *deadline = Some(deadline.unwrap_or(now + self.checker.limits.queue_timeout).max(now));
         self.get_length()
     }
 

@@ -17,6 +17,8 @@ const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
 
 pub(super) struct Attributes {
     calendar: Calendar,
+    /// The end of every default retention in `retention`.
+    default_until: Timestamp,
     legal_hold: Timeline<Option<bool>>,
     retention: Timeline<Option<Retention>>,
     tags: Timeline<BTreeMap<String, String>>,
@@ -83,7 +85,7 @@ impl Attributes {
             retention.record_read(observation.interval, attributes.lock.retention.map(normalize));
             tags.record_read(observation.interval, attributes.tags.clone());
         }
-        Self { calendar, legal_hold, retention, tags }
+        Self { calendar, default_until: until, legal_hold, retention, tags }
     }
 
     pub fn check_reads(&self) -> Result<()> {
@@ -100,10 +102,17 @@ impl Attributes {
         let retentions = self.retention.list_periods(Interval::ALL).into_iter();
         let ends = retentions.filter(|(period, _)| period.is_open()).map(|(period, retention)| {
             let binding = retention.filter(|it| is_binding(it, bypasses_governance));
-            binding.map_or(0, |it| self.calendar.to_tick(it.until)).max(period.start)
+            binding.map_or(0, |it| self.find_earliest_end(it)).max(period.start)
         });
         let release = releases.map(|(period, _)| period.start).min();
         release.zip(ends.min()).map_or(UNKNOWN_OUTCOME, |(release, end)| release.max(end))
+    }
+
+    fn find_earliest_end(&self, Retention { until, .. }: Retention) -> Tick {
+        match until == self.default_until {
+            true => self.calendar.to_tick(until),
+            false => self.calendar.with_date_tolerance().to_tick(until),
+        }
     }
 
     pub fn may_refuse(&self, deletion: &VersionDeletion) -> bool {
