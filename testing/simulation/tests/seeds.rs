@@ -11,8 +11,8 @@ const SEED_COUNT: u64 = 200;
 /// Each change of the code reshuffles what the seeds do, so a branch may need more of them.
 const MAX_SEED_COUNT: u64 = 2000;
 const ADDED_SEED_COUNT: u64 = 50;
-/// For all tests of this file together.
-const MAX_UNDECIDED_SEARCH_COUNT: u64 = 2;
+/// 1% of the 500 seeds that the tests of this file run at least.
+const MAX_UNDECIDED_SEARCH_COUNT: u64 = 5;
 
 fn check_seeds(seeds: Range<u64>) {
     let batch = Batch { seeds, thread_count: None, time_limit: None, stops_at_failure: true };
