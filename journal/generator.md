@@ -66,3 +66,35 @@ The changes between the two runs were made together, and were not measured singl
 
 A seed took about 0.7 CPU seconds before and 1.3 after the first version, on a loaded machine. The profile is flat:
 the largest part of the product is redb's commit at 9%, and the clients and checks take 4%.
+
+## Independent review of the relaxed checks
+
+A reviewer who wrote none of this compared the checks with those of 0.2.0. A relaxation stayed only if the old check
+demanded more than the promises. With the restored checks, CI's seeds and 1,070 others (from 50,000) passed.
+
+| Relaxation | Verdict | Reason |
+|---|---|---|
+| The search accepts a key after 2 million steps | Counted and bounded | It was silent. It happened for 1 key in CI's 574 seeds, and 2 in the other 1,070. CI fails above 5, which is 1% of 500 seeds. Those keys get only the check of intervals |
+| P4 is one of several final checks | Restored | It had fallen from 300 seeds to a fraction of 200, and addressing to a tenth. 300 further seeds now check both. Checking P4 before each final check would have given that check only restarted nodes |
+| 200 seeds instead of 360 | Restored | At least 500 now run |
+| P8's wait starts at queueing | Kept, and tightened | The old check started there too. But each return to the queue restarted the check's timeout, and no longer does |
+| ListParts may omit a lost part | Kept | The old check required it to list an unreadable part. The new one needs under 8 shards on the drives, and 2 members with losses |
+| Repeated answers lack the date | Restored | Only the S3 layer computes the visible date, so the stated reason was wrong. A date can differ only beyond a key's newest 128 answers |
+| Repeated answers lack the delete-marker flag | Restored below 32 calls on a key | The product omits such an answer only from 64 answers, and the repetition changes nothing. That is now documented |
+| `can-stop` ignores unreadable bodies | Kept | The check is new, and the command speaks only of readable data |
+| `can-stop` ignores files lost while a node was down | Kept | The product counts a disk before its whole pass, which the limits now say. The check is wider than that: it excuses the member until the round converges |
+| One deletion at 0 free bytes | Kept | The check is new, and the limits promise only the preallocated blocks. It does not prove the documented 96 KiB for deletions |
+| 11 minutes if most clocks are wrong | Kept for durations, 310 s for a client's date | A duration can start 5 minutes early and end 5 early, and a restarted node's count can lag by 1. The manual said 5, and was wrong. The bound is derived from the code, not measured |
+| No bound in upgrade and expansion seeds, and the time is stored first | Kept | Only if 5 clocks of a set were wrong, and a set without a counted time has no reference. The limits now say so. The check is wider than that: it also excuses the older sets of an expansion, and later rounds |
+| Upgrade seeds use random ids | Kept | The old seeds had only unique ids. An answer from 0.2.0 has no attempt number, and the manual limits the promise accordingly |
+| The isolated set waits for the upgrade | Kept | The check is new, and until version 3 a frozen bucket needs its home, as documented |
+
+One more difference remains: the search for a linearization omits configurable buckets, which the main bucket is in 55% of seeds.
+
+**The audit's rule for ListParts** (1ca608b) is accepted. The old rule required an unreadable part to be listed. An
+omission now needs state losses that leave a possible winner under 8 holders before any recovery, by the same predicate
+as P1's rule. A wrong body is still a violation, and Complete must now agree with the listing.
+
+**Ended uploads** (99e047d) is accepted. The flag is set only after a quorum read finds the upload closed, and a status
+with a barrier ignores it, so that status is as strict as before. The flag is never cleared. If a Complete or Abort that
+got 500 is read and then disappears, the dashboard omits that upload, while status still counts it.
