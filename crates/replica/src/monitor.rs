@@ -25,7 +25,7 @@ const SLOW_RATE_RATIO: f64 = 0.87;
 const MIN_LAG: Duration = Duration::from_millis(500);
 /// A disk is slow only once it has lost this much time. A brief dip, as during a checkpoint, would
 /// otherwise cost a healthy disk shards. See journal/false-exclusions.md.
-const MIN_LOST_TIME: Duration = Duration::from_millis(500);
+const MIN_LOST_TIME: Duration = Duration::from_millis(250);
 /// The comparisons in a row that change the state.
 const CONFIRMATION_COUNT: usize = 2;
 
@@ -151,12 +151,12 @@ mod tests {
 
     #[test]
     fn disk_is_slow_only_if_it_stays_both_slower_and_behind() {
-        assert!(classify_loads(&[(10, 1); 3]));
-        assert!(classify_loads(&[(80, 1); 30]));
-        assert!(!classify_loads(&[(80, 1); 20]));
+        assert!(classify_loads(&[(10, 1); 2]));
+        assert!(classify_loads(&[(80, 1); 15]));
+        assert!(!classify_loads(&[(80, 1); 10]));
         assert!(!classify_loads(&[(90, 100); 10]));
         assert!(!classify_loads(&[(10, 0); 10]));
-        assert!(!classify_loads(&[(10, 5), (10, 5), (100, 5), (10, 5), (10, 5)]));
+        assert!(!classify_loads(&[(10, 5), (100, 5), (10, 5)]));
     }
 
     #[test]
