@@ -5,6 +5,9 @@ import json
 from cluster import run_cluster, wait_until
 from procedures import Site, deploy_site, read_blocks, read_object, split_commands, upload_master
 
+# Placement by load can put all masters on set 0. By their hashes, both sets get some.
+SETTINGS = "placement.sample_count = 1"
+
 
 def replace_five_disks(site: Site) -> tuple[str, int]:
     """Makes set 1 lose 5 disks, and returns the host and the number of the last."""
@@ -29,7 +32,7 @@ def replace_five_disks(site: Site) -> tuple[str, int]:
 
 def test_one_old_disk_restores_every_master():
     contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
-    with deploy_site("", disk_count=6) as site:
+    with deploy_site(SETTINGS, disk_count=6) as site:
         s3 = site.create_client()
         for name, content in contents.items():
             upload_master(s3, "masters", name, content)
@@ -48,8 +51,7 @@ def test_one_old_disk_restores_every_master():
 
 def test_survivors_are_copied_out_and_lost_masters_are_restored():
     contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
-    settings = "placement.sample_count = 1"
-    with deploy_site(settings, disk_count=6) as site, run_cluster("http") as other_store:
+    with deploy_site(SETTINGS, disk_count=6) as site, run_cluster("http") as other_store:
         s3, backup = site.create_client(), other_store.create_client()
         site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
         key = (other_store.access_key, other_store.secret_key)
