@@ -27,8 +27,17 @@ One run each on an otherwise idle machine with 32 cores. "Trickle" adds 60 uploa
 | Also, a disk must lose 0.5 s before it is slow | 360 | 0 of 161, 0 of 159 | 0, 0 | 0, 0 |
 
 The last build also had the credit, which cannot have acted, because no shard was rebuilt. Both changes stay. The median
-time of a status fell from 2.1 s to 0.1 s. A disk at 10% of its peers' rate is now skipped after 0.75 s instead of 0.5 s,
-and one at 80% after 7 s (calculated).
+time of a status fell from 2.1 s to 0.1 s.
+
+The 0.5 s cost goodput in the rig's `degraded-peak`, probably because a very slow disk held up its set for one more check.
+0.25 s was therefore chosen. Each row alternated with 0.2.0:
+
+| Lost time | Goodput of 3 runs, MB/s | 0.2.0 |
+|---|---|---|
+| 0.5 s | 375, 374, 372 | 379, 382, 375 |
+| 0.25 s | 377, 377, 380 | 368, 380, 380 |
+
+With 0.25 s, no sample of 600 s was unhealthy: 791 at peak on 48 disks, and 837 with trickle on 12.
 
 ## Left
 

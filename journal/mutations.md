@@ -57,7 +57,35 @@ The runs found three defects in the product:
 | Status was healthy while scrub repeated a failed read | The first error counts |
 | A corrupt shard that its object did not need was never deleted | The sweep looks for those too |
 
-## Expected survivors
+## Result
+
+On 8d9a29e, with 32 idle cores and 54 minutes, the command counted 73 of 80 as caught. Its table supports at most 71, or 89%:
+
+- The failures of `upload_expiry_reads_undecided_bucket`, `expiry_reads_undecided_rule` and `status_counts_discarded_part`
+  do not fit their mutations.
+- `status_trusts_unfinished_pass` failed many seeds, but was not counted, because one unmutated seed has the same message.
+- `status_ignores_late_checks` and `version_ages_from_clock_read` count with one failure each.
+
+The other survivors are `reset_ignores_disk_lock`, `key_precedes_activation`, `expiry_ignores_suspension`,
+`corrupt_damage_record_is_trusted`, `status_ignores_repeated_part` and `status_ignores_returned_disk`.
+
+11 of 4,075 seeds failed without a mutation. Except for the first row, nobody has yet found out whether the product or the check is wrong.
+They replay on 8d9a29e. On 848b1ec, seeds 2926, 3523, 3791 and 4073 still fail, 3043 was not run, and the others pass.
+
+| Seeds | Failure |
+|---|---|
+| 718, 2969, 3196, 3277, 3459 | Status is `Unknown` without a fault. b6e7f1a later fixed one cause of that |
+| 4073 | Status is healthy, but only 11 members hold a file of an upload |
+| 3523 | An object is unreadable while no drive has a free byte |
+| 2926, 3958 | With old drives after a reset, a `null` version is missing, or has another size |
+| 3791 | A read of a bucket's lifecycle rules gets an unexpected value |
+| 3043 | The seed exceeds 120 s |
+
+Some failures under a mutation look unrelated to it, and may be further defects: P1 (`upload_expiry_reads_undecided_bucket`, seed 511),
+P3 (`status_counts_discarded_part`, 98), a missing or returned version after a reset (`open_upload_is_not_checked`, 241, and
+`failed_read_is_not_checked`, 365), and timeouts (`expiry_reads_undecided_rule`, 35 and 97, and `upload_expiry_reads_undecided_bucket`, 806).
+
+## What some survivors need
 
 | Mutation | What a seed would need |
 |---|---|
