@@ -1,7 +1,5 @@
 //! CreateMultipartUpload, UploadPart, ListParts and AbortMultipartUpload.
 
-use std::time::UNIX_EPOCH;
-
 use barrow_protocol::StoreError;
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp, UploadId};
 use http::StatusCode;
@@ -71,9 +69,7 @@ pub async fn store_part(
     part: (UploadId, PartNumber),
     mut source: UploadSource<'_>,
 ) -> Result<PartInfo> {
-    let signed_at = find_signing_time(&request.head.headers)
-        .and_then(|time| time.duration_since(UNIX_EPOCH).ok())
-        .map(|duration| Timestamp(duration.as_millis() as u64));
+    let signed_at = find_signing_time(&request.head.headers).map(Timestamp::from_system_time);
     let body = request.create_body_request(&mut source).await;
     let result = request.get_gateway().upload_part(&request.target, part, signed_at, body).await;
     result.map_err(|error| source.explain_error(error))

@@ -1,9 +1,9 @@
 //! Entity tags and the `If-*` headers.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use barrow_protocol::records::{ETagPattern, WriteConditions};
-use barrow_types::{ETag, ObjectInfo, PartInfo};
+use barrow_types::{ETag, ObjectInfo, PartInfo, Timestamp};
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
@@ -91,5 +91,5 @@ pub fn is_range_current(headers: &HeaderMap, object: &ObjectInfo) -> Result<bool
 
 /// Returns the modification time with the precision of an HTTP date.
 fn get_modified_second(object: &ObjectInfo) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_secs(object.modified.0 / 1000)
+    Timestamp(object.modified.0 / 1000 * 1000).to_system_time()
 }

@@ -1,7 +1,5 @@
 //! `amz-sdk-invocation-id`, which an SDK repeats in every attempt of one call.
 
-use std::time::UNIX_EPOCH;
-
 use barrow_protocol::records::{Attempt, Invocation, InvocationId};
 use barrow_types::{Timestamp, VersionId};
 
@@ -21,10 +19,8 @@ pub fn compute_invocation(request: &Request, version: Option<VersionId>) -> Opti
         return None;
     }
     let operation = (request.head.method.as_str(), headers.join_values("x-amz-copy-source"));
-    let signed_at = match find_signing_time(headers).map(|time| time.duration_since(UNIX_EPOCH)) {
-        Some(Ok(duration)) => Timestamp(duration.as_millis() as u64),
-        _ => gateway.environment.get_timestamp(),
-    };
+    let signed_at = find_signing_time(headers)
+        .map_or_else(|| gateway.environment.get_timestamp(), Timestamp::from_system_time);
     let attempt = Attempt::new(find_attempt_number(headers), signed_at, request.id.get_nonce());
     Some(Invocation {
         id: InvocationId::from_identity(&(&request.access_key.id, operation, version, id)),
