@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const LABEL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Longer than a restart, so that the last node of an upgrade can still be rolled back.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -64,13 +65,23 @@ pub(crate) async fn store_cluster_version(
     cluster: Arc<Cluster>,
     slot: Arc<DiskSlot<MaintainedReplica>>,
 ) {
+    let mut versions = cluster.versions.subscribe_to_changes();
+    let mut retirements = cluster.subscribe_to_retirements();
     loop {
-        let version = cluster.versions.get_cluster_version();
-        metrics::gauge!("barrow_write_version").set(version.write);
+        metrics::gauge!("barrow_write_version").set(cluster.versions.get_write_version());
         if let Some(replica) = slot.get_opening() {
+            // A blank disk's first label has the values of its opening, which may be outdated.
+            let is_labelled = replica.disk.get_cluster_version().is_some();
             let worker = replica.workers.register_worker("cluster-version");
-            worker.track_run(slot.update_label()).await;
+            if worker.track_run(slot.update_label()).await.is_some() && is_labelled {
+                tokio::select! {
+                    biased;
+                    () = replica.disk.wait_until_closed() => {}
+                    _ = versions.changed() => continue,
+                    _ = retirements.changed() => continue,
+                }
+            }
         }
-        sleep(POLL_INTERVAL).await;
+        sleep(LABEL_RETRY_DELAY).await;
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 /// The oldest version that this program can write and speak. It reads stored data of version 1.
 pub const OLDEST_VERSION: u16 = 2;
@@ -41,6 +42,7 @@ pub struct NodeVersions {
     newest: u16,
     required: Arc<AtomicU16>,
     write: Arc<AtomicU16>,
+    changes: watch::Sender<()>,
 }
 
 impl Default for NodeVersions {
@@ -52,7 +54,7 @@ impl Default for NodeVersions {
 impl NodeVersions {
     pub fn with_newest(newest: u16) -> Self {
         let [required, write] = [OLDEST_VERSION; 2].map(|version| Arc::new(version.into()));
-        Self { newest, required, write }
+        Self { newest, required, write, changes: watch::Sender::default() }
     }
 
     pub fn get_newest_version(&self) -> u16 {
@@ -78,9 +80,17 @@ impl NodeVersions {
                 newest: self.newest,
             });
         }
-        self.required.fetch_max(version.required, Ordering::SeqCst);
-        self.write.fetch_max(version.write, Ordering::SeqCst);
+        let previous_required = self.required.fetch_max(version.required, Ordering::SeqCst);
+        let previous_write = self.write.fetch_max(version.write, Ordering::SeqCst);
+        if previous_required < version.required || previous_write < version.write {
+            self.changes.send_replace(());
+        }
         Ok(())
+    }
+
+    /// The receiver is notified whenever either number rises.
+    pub fn subscribe_to_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
     }
 
     /// Returns whether this node still serves a peer whose program has up to `newest_version`.
@@ -104,6 +114,17 @@ mod tests {
         versions.merge_version(ClusterVersion::OLDEST).unwrap();
         assert_eq!(versions.get_cluster_version(), RAISED);
         assert!(!versions.accepts_peer(OLDEST_VERSION));
+    }
+
+    #[test]
+    fn subscriber_is_notified_only_if_a_number_rises() {
+        let versions = NodeVersions::default();
+        let required = ClusterVersion { write: OLDEST_VERSION, ..RAISED };
+        for (version, expected) in [(required, true), (required, false), (RAISED, true)] {
+            let changes = versions.subscribe_to_changes();
+            versions.merge_version(version).unwrap();
+            assert_eq!(changes.has_changed().unwrap(), expected);
+        }
     }
 
     #[test]
