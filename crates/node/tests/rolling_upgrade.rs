@@ -99,7 +99,11 @@ impl Cluster {
         let listener = self.listeners[index].try_clone().unwrap().try_into().unwrap();
         let node = Node::new(options, volumes);
         let service = create_service(node.clone());
-        transport.start_server(listener, Arc::new(WeakService(Arc::downgrade(&service))));
+        transport.start_server(
+            listener,
+            Arc::new(WeakService(Arc::downgrade(&service))),
+            &node.cluster.workers,
+        );
         node.start_background_tasks();
         self.nodes[index] = Some(Process { node, _service: service, _runtime: runtime });
     }

@@ -292,7 +292,7 @@ async fn serve_disk(opening: &Arc<impl Opening>) -> ClosedDisk {
 
 /// Is separate from the checks of the volume, which may hang.
 async fn run_probes(replica: &Replica) -> Infallible {
-    let mut logged_fault = None;
+    let (worker, mut logged_fault) = (replica.workers.register_worker("probes"), None);
     loop {
         replica.disk.start_probes();
         let fault = replica.disk.describe_fault();
@@ -304,6 +304,8 @@ async fn run_probes(replica: &Replica) -> Infallible {
             }
             logged_fault = fault;
         }
+        // Status reports a fault as the disk's error.
+        worker.record_success();
         sleep(CHECK_INTERVAL).await;
     }
 }

@@ -82,7 +82,11 @@ fn start_server() -> TcpOptions {
         tls: env::args().any(|argument| argument == "tls").then(|| create_identity(&host)),
         addresses: vec![NodeAddress { host, port: address.port() }; 3],
     };
-    TcpTransport::new(options.clone()).start_server(listener, Arc::new(SinkService));
+    TcpTransport::new(options.clone()).start_server(
+        listener,
+        Arc::new(SinkService),
+        &Default::default(),
+    );
     options
 }
 

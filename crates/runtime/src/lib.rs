@@ -2,7 +2,9 @@
 //!
 //! The crates of a node reach all three through an [`Environment`], so that the same code
 //! runs in production and in a seeded simulation. Monotonic time and timers come from
-//! `tokio::time`, which the simulation pauses and advances.
+//! `tokio::time`, which the simulation pauses and advances. Background loops report to [`Workers`].
+
+mod workers;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -10,6 +12,8 @@ use std::time::{Duration, SystemTime};
 use barrow_types::Timestamp;
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
+
+pub use workers::{Worker, WorkerStatus, Workers};
 
 /// The sources of nondeterminism of one node.
 pub trait Host: Send + Sync + 'static {

@@ -74,11 +74,13 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
         admin,
         tasks,
     });
+    let worker = service.gateway.cluster.workers.register_worker("s3-accept");
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         let next_buffer = ReceiveBuffer::for_queue_depth(service.pools.get_queue_depth());
         if let Err(error) = next_buffer.configure_listener(&listener, &service.config) {
             tracing::warn!(%error, "cannot set SO_RCVBUF of the S3 listener");
         }
+        worker.record_run(accepted.as_ref());
         match accepted {
             Ok((socket, peer)) => {
                 if let Some(slot) = slots.acquire_slot().await {

@@ -9,8 +9,8 @@ use barrow_types::{MemberIndex, MemberSet, mark_rare_branch};
 use futures::StreamExt;
 use tokio::time::sleep;
 
+use crate::Worker;
 use crate::client::SetClient;
-use crate::workers::Worker;
 
 /// Work that fails on this many members would fail on the others too.
 const MAX_FAILING_COORDINATORS: usize = 2;

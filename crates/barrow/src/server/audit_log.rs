@@ -15,6 +15,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use barrow_runtime::Worker;
 use metrics::{counter, gauge};
 use rustix::fs::{Access, access, fdatasync};
 use rustix::io::Errno;
@@ -27,14 +28,14 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const BATCH_DELAY: Duration = Duration::from_millis(100);
 const POISON_MESSAGE: &str = "no thread panics with the queue's lock";
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct AuditLog(Arc<SharedState>);
 
-#[derive(Default)]
 struct SharedState {
     queue: Mutex<LineQueue>,
     changed: Condvar,
     needs_reopen: AtomicBool,
+    worker: Worker,
 }
 
 #[derive(Default)]
@@ -85,7 +86,10 @@ impl AuditLog {
             file.map(|file| Destination::File(path, file))
         };
         let destination = path.map_or(Ok(Destination::StandardError), open_destination)?;
-        let (log, mut hangups) = (Self::default(), signal(SignalKind::hangup())?);
+        let ((queue, changed, needs_reopen), worker) =
+            (Default::default(), Worker::new("audit-log"));
+        let log = Self(Arc::new(SharedState { queue, changed, needs_reopen, worker }));
+        let mut hangups = signal(SignalKind::hangup())?;
         let (writer, state) = (log.clone(), log.0.clone());
         std::thread::Builder::new()
             .name("audit".into())
@@ -96,6 +100,10 @@ impl AuditLog {
             }
         });
         Ok(log)
+    }
+
+    pub fn get_worker(&self) -> Worker {
+        self.0.worker.clone()
     }
 
     /// Waits up to `timeout` until all lines are durable, and logs a failure to do so.
@@ -131,13 +139,16 @@ impl AuditLog {
     /// Retries until all of `batch` is durable.
     fn write_batch(&self, destination: &mut Destination, batch: &[u8]) {
         let (mut offset, mut has_failed) = (0, false);
-        while let Err(error) = self.write_remainder(destination, batch, &mut offset) {
+        let mut write = || self.write_remainder(destination, batch, &mut offset);
+        while let Err(error) = self.0.worker.track_blocking_step(&mut write) {
+            self.0.worker.record_run::<()>(Err(&error));
             if !std::mem::replace(&mut has_failed, true) {
                 tracing::error!(%error, "cannot write the audit log; its lines wait in memory");
                 gauge!("barrow_audit_write_failed").set(1);
             }
             std::thread::sleep(RETRY_DELAY);
         }
+        self.0.worker.record_success();
         if has_failed {
             tracing::info!("the audit log is written again");
             gauge!("barrow_audit_write_failed").set(0);

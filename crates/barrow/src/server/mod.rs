@@ -70,10 +70,11 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let node_id = find_node(&config, &arguments.node)?;
     // Binding comes first, so that a second process for the same node never opens its disks.
     let (credentials, listeners) = prepare_node(&config, node_id)?;
-    let _log_guard = telemetry::install_logger(arguments.log_format, &config)?;
+    let log_guard = telemetry::install_logger(arguments.log_format, &config)?;
     let metrics = telemetry::install_metrics_recorder()?;
     let transport = create_transport(&config, node_id, &credentials);
     let node = start_node(&config, node_id, &transport, listeners.rpc);
+    telemetry::start_workers(&node.cluster.workers, &log_guard, metrics.clone());
     let reloader = Reloader::new(config.clone(), credentials, node.clone(), transport);
     let DescriptorShares { max_connections, permits } = divide_descriptors(&config);
     let AdmissionConfig { queue_limit, queue_timeout, .. } = config.admission;
@@ -155,7 +156,7 @@ fn start_node(
         transport: transport.clone(),
     };
     let node = Node::new(options, volumes);
-    transport.start_server(listener, create_service(node.clone()));
+    transport.start_server(listener, create_service(node.clone()), &node.cluster.workers);
     node.start_background_tasks();
     if expansion_number > 0 {
         tokio::spawn(node.clone().join_cluster(config.get_expansion(expansion_number)));

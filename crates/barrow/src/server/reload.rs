@@ -42,13 +42,15 @@ impl Reloader {
     }
 
     pub async fn run_reloads(mut self, mut hangups: Signal) {
+        let worker = self.node.cluster.workers.register_worker("reload");
         while hangups.recv().await.is_some() {
             let reload = spawn_blocking(move || {
                 let is_complete = self.reload_files();
                 gauge!("barrow_config_reload_failed").set(u8::from(!is_complete));
-                self
+                (self, is_complete)
             });
-            let Ok(reloader) = reload.await else { return };
+            let Ok((reloader, is_complete)) = worker.track_step(reload).await else { return };
+            worker.record_run(is_complete.then_some(()).ok_or("a reloaded file is invalid"));
             self = reloader;
         }
     }

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use barrow_config::Config;
+use barrow_runtime::Workers;
 use clap::ValueEnum;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, fmt};
@@ -38,13 +39,17 @@ pub enum LogFormat {
 }
 
 /// Writes the buffered lines when dropped.
-pub struct LogGuard(Option<WorkerGuard>, AuditLog);
+pub struct LogGuard {
+    writer: Option<WorkerGuard>,
+    dropped_lines: ErrorCounter,
+    audit_log: AuditLog,
+}
 
 impl Drop for LogGuard {
     fn drop(&mut self) {
-        self.1.flush_lines(LOG_FLUSH_TIMEOUT);
+        self.audit_log.flush_lines(LOG_FLUSH_TIMEOUT);
         // `WorkerGuard` reports its own timeout on standard output, which may be the blocked pipe.
-        let (guard, (sender, receiver)) = (self.0.take(), mpsc::channel::<()>());
+        let (guard, (sender, receiver)) = (self.writer.take(), mpsc::channel::<()>());
         std::thread::spawn(|| drop((guard, sender)));
         let _ = receiver.recv_timeout(LOG_FLUSH_TIMEOUT);
     }
@@ -55,15 +60,6 @@ pub fn install_logger(format: LogFormat, config: &Config) -> Result<LogGuard> {
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).finish(io::stderr());
     let dropped_lines = writer.error_counter();
-    tokio::spawn(async move {
-        loop {
-            tokio::time::sleep(UPKEEP_INTERVAL).await;
-            metrics::counter!("barrow_log_dropped_lines_total")
-                .absolute(dropped_lines.dropped_lines() as u64);
-            // The series must exist before the first loss, for an alert to see it increase.
-            metrics::counter!("barrow_audit_lost_lines_total").increment(0);
-        }
-    });
     let filter = create_log_filter()?;
     let layer = fmt::layer().with_writer(writer).with_ansi(io::stderr().is_terminal());
     let layer = match format {
@@ -81,7 +77,7 @@ pub fn install_logger(format: LogFormat, config: &Config) -> Result<LogGuard> {
         .with_writer(move || audit_writer.clone())
         .with_filter(Targets::new().with_target(AUDIT_TARGET, LevelFilter::INFO));
     tracing_subscriber::registry().with(layer.with_filter(filter)).with(audit_layer).init();
-    Ok(LogGuard(Some(guard), audit_log))
+    Ok(LogGuard { writer: Some(guard), dropped_lines, audit_log })
 }
 
 pub fn create_log_filter() -> Result<EnvFilter> {
@@ -98,12 +94,21 @@ pub fn install_metrics_recorder() -> Result<PrometheusHandle> {
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKETS_SECONDS)?
         .install_recorder()?;
     metrics::gauge!("barrow_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
-    let upkeep_handle = handle.clone();
-    tokio::spawn(async move {
-        loop {
-            tokio::time::sleep(UPKEEP_INTERVAL).await;
-            upkeep_handle.run_upkeep();
-        }
-    });
     Ok(handle)
+}
+
+/// Starts the upkeep of `metrics`, and adds it and the audit log's writer to `workers`.
+pub fn start_workers(workers: &Workers, log: &LogGuard, metrics: PrometheusHandle) {
+    workers.add_worker(log.audit_log.get_worker());
+    let dropped_lines = log.dropped_lines.clone();
+    let run_upkeep = move || {
+        metrics::counter!("barrow_log_dropped_lines_total")
+            .absolute(dropped_lines.dropped_lines() as u64);
+        // The series must exist before the first loss, for an alert to see it increase.
+        metrics::counter!("barrow_audit_lost_lines_total").increment(0);
+        metrics.run_upkeep();
+    };
+    tokio::spawn(
+        workers.register_worker("telemetry").run_periodically(UPKEEP_INTERVAL, run_upkeep),
+    );
 }

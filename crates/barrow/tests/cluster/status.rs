@@ -138,7 +138,9 @@ async fn status_names_a_pending_restart_a_paused_nodes_address_and_the_workers()
 
     let status = cluster.get_status().await?;
     let workers = status["nodes"][2]["workers"].as_array().unwrap();
-    for name in ["gauges", "isolation", "load", "traffic", "withdrawal"] {
+    let names = "audit-log gauges idle-connections isolation load peer-lookup reload rpc-accept \
+                 s3-accept telemetry traffic withdrawal";
+    for name in names.split_whitespace() {
         assert!(workers.iter().any(|worker| worker["name"] == name), "{name}: {workers:?}");
     }
 

@@ -11,6 +11,7 @@ pub mod v2;
 use std::time::Duration;
 
 use barrow_disk::{DiskState, Space};
+pub use barrow_runtime::WorkerStatus;
 use barrow_types::{SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
 
@@ -296,27 +297,4 @@ pub struct DegradedObject {
     pub name: String,
     pub live_holders: usize,
     pub repair_error: Option<String>,
-}
-
-/// The runs of one kind of background work, since its node started or its disk was opened.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct WorkerStatus {
-    pub name: String,
-    pub run_count: u64,
-    /// `None` before the first run has ended.
-    pub seconds_since_last_run: Option<u64>,
-    pub consecutive_failures: u32,
-    /// Whether so many runs in a row have failed that an operator should look.
-    pub is_failing: bool,
-    /// The error of the latest run that failed.
-    pub last_error: Option<String>,
-    /// For how long a step has been running, if that is so long that an operator should look.
-    pub stuck_seconds: Option<u64>,
-}
-
-impl WorkerStatus {
-    pub fn has_problem(&self) -> bool {
-        self.is_failing || self.stuck_seconds.is_some()
-    }
 }

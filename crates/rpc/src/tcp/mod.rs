@@ -38,6 +38,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use barrow_config::ClusterSecrets;
 use barrow_placement::ClusterMap;
+use barrow_runtime::{Worker, Workers};
 use barrow_types::NodeId;
 use barrow_types::version::NodeVersions;
 use bytes::Bytes;
@@ -89,30 +90,35 @@ impl TcpTransport {
 
     /// Serves `service` on `listener` until the runtime stops. This is separate from `new` because
     /// the service itself needs the transport.
-    pub fn start_server(self: &Arc<Self>, listener: TcpListener, service: Arc<dyn Service>) {
+    pub fn start_server(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        service: Arc<dyn Service>,
+        workers: &Workers,
+    ) {
         assert!(self.service.set(service.clone()).is_ok(), "the server was already started");
         _ = connection::check_buffer_limits();
-        tokio::spawn(server::accept_connections(self.clone(), listener, service));
-        tokio::spawn(self.clone().resolve_new_peers());
+        let [accept, lookup, cleanup] = ["rpc-accept", "peer-lookup", "idle-connections"]
+            .map(|name| workers.register_worker(name));
+        tokio::spawn(server::accept_connections(self.clone(), listener, service, accept));
+        tokio::spawn(self.clone().resolve_new_peers(lookup));
         let transport = self.clone();
-        tokio::spawn(async move {
-            loop {
-                sleep(IDLE_CHECK_INTERVAL).await;
-                transport.close_idle_connections(Instant::now());
-            }
-        });
+        let close_connections = move || transport.close_idle_connections(Instant::now());
+        tokio::spawn(cleanup.run_periodically(IDLE_CHECK_INTERVAL, close_connections));
     }
 
     /// Looks up each peer once, also those of later expansions, because a resolver outage may begin
     /// before the first connection to it.
-    async fn resolve_new_peers(self: Arc<Self>) {
-        for node in (0..).map(NodeId) {
-            loop {
-                match self.directory.find_peer(node) {
-                    Ok(peer) => break drop(peer.endpoint.resolver.resolve_addresses().await),
-                    Err(_) => sleep(NEW_PEER_INTERVAL).await,
-                }
+    async fn resolve_new_peers(self: Arc<Self>, worker: Worker) {
+        let mut node = NodeId(0);
+        loop {
+            while let Ok(peer) = self.directory.find_peer(node) {
+                // The first connection repeats a failed lookup, and reports its error.
+                _ = worker.track_step(peer.endpoint.resolver.resolve_addresses()).await;
+                node.0 += 1;
             }
+            worker.record_success();
+            sleep(NEW_PEER_INTERVAL).await;
         }
     }
 

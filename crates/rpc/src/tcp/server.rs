@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use barrow_runtime::Worker;
 use barrow_types::version::NodeVersions;
 use bytes::Bytes;
 use tokio::io::AsyncBufReadExt;
@@ -29,10 +30,13 @@ pub(super) async fn accept_connections(
     transport: Arc<TcpTransport>,
     listener: TcpListener,
     service: Arc<dyn Service>,
+    worker: Worker,
 ) {
     let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
-        let (stream, address) = match listener.accept().await {
+        let accepted = listener.accept().await;
+        worker.record_run(accepted.as_ref());
+        let (stream, address) = match accepted {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a node-to-node connection");

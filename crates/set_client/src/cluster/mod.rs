@@ -23,12 +23,12 @@ use tokio::sync::{SetOnce, watch};
 use self::growth::View;
 pub use self::shared_read::SharedRead;
 pub use self::upgrade::UpgradeError;
+use crate::Workers;
 use crate::client::SetClient;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
 use crate::peer_clocks::PeerClocks;
 use crate::resources::Resources;
-use crate::workers::Workers;
 
 pub struct ClusterOptions {
     pub node: NodeId,

@@ -59,7 +59,7 @@ impl TestServer {
         address.port = listener.local_addr().unwrap().port();
         let transport = TcpTransport::new(options);
         let (stream_sender, streams) = mpsc::unbounded_channel();
-        transport.start_server(listener, Arc::new(TestService(stream_sender)));
+        transport.start_server(listener, Arc::new(TestService(stream_sender)), &Default::default());
         drop(context);
         let (jobs, mut job_receiver) = mpsc::unbounded_channel::<ServerJob>();
         let thread = std::thread::spawn(move || {

@@ -5,15 +5,38 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_protocol::reports::WorkerStatus;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 /// A worker that has failed this many runs in a row is logged, and status lists it as a problem.
 /// Single failures are normal while a peer restarts.
 const REPORTED_FAILURE_COUNT: u32 = 3;
 /// A worker is stuck while one of its steps has run for this long.
 const STUCK_THRESHOLD: Duration = Duration::from_mins(2);
+
+/// The runs of one kind of background work, since its node started or its disk was opened.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct WorkerStatus {
+    pub name: String,
+    pub run_count: u64,
+    /// `None` before the first run has ended.
+    pub seconds_since_last_run: Option<u64>,
+    pub consecutive_failures: u32,
+    /// Whether so many runs in a row have failed that an operator should look.
+    pub is_failing: bool,
+    /// The error of the latest run that failed.
+    pub last_error: Option<String>,
+    /// For how long a step has been running, if that is so long that an operator should look.
+    pub stuck_seconds: Option<u64>,
+}
+
+impl WorkerStatus {
+    pub fn has_problem(&self) -> bool {
+        self.is_failing || self.stuck_seconds.is_some()
+    }
+}
 
 /// The named workers of a node, which is the default, or of one disk.
 #[derive(Default)]
@@ -32,12 +55,16 @@ impl Workers {
     /// name share one history.
     pub fn register_worker(&self, name: &str) -> Worker {
         let create_worker = || Worker {
-            name: name.into(),
             disk: self.disk.clone(),
             directory: self.directory.clone(),
-            history: Arc::default(),
+            ..Worker::new(name)
         };
         self.workers.lock().entry(name.to_owned()).or_insert_with(create_worker).clone()
+    }
+
+    /// Adds a worker that had to start before its node.
+    pub fn add_worker(&self, worker: Worker) {
+        self.workers.lock().insert(worker.name.to_string(), worker);
     }
 
     pub fn find_status(&self, name: &str) -> Option<WorkerStatus> {
@@ -73,6 +100,10 @@ pub struct Worker {
 }
 
 impl Worker {
+    pub fn new(name: &str) -> Self {
+        Self { name: name.into(), disk: None, directory: None, history: Arc::default() }
+    }
+
     /// Awaits `run` as one step, records its result, and returns its value.
     pub async fn track_run<T, E: Display>(
         &self,
@@ -86,6 +117,21 @@ impl Worker {
     pub async fn track_step<T>(&self, step: impl Future<Output = T>) -> T {
         let _running = RunningStep::new(&self.history);
         step.await
+    }
+
+    /// Like [`Self::track_step`], for a `step` that blocks its thread.
+    pub fn track_blocking_step<T>(&self, step: impl FnOnce() -> T) -> T {
+        let _running = RunningStep::new(&self.history);
+        step()
+    }
+
+    /// Calls `run`, which cannot fail, after each `interval`. It never returns.
+    pub async fn run_periodically(self, interval: Duration, run: impl Fn()) {
+        loop {
+            sleep(interval).await;
+            self.track_blocking_step(&run);
+            self.record_success();
+        }
     }
 
     /// Records that one run has ended with `result`, and returns its value.
