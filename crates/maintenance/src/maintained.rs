@@ -5,12 +5,9 @@ use std::sync::Arc;
 
 use barrow_disk::Disk;
 use barrow_gateway::Gateway;
-use barrow_protocol::usage::BucketUsages;
 use barrow_replica::Replica;
 use barrow_set_client::SetClient;
 use barrow_types::MemberIndex;
-use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::confirmation::Confirmation;
 use crate::idle_times::IdleTimes;
@@ -26,8 +23,6 @@ pub struct MaintainedReplica {
     pub scrubber: Scrubber,
     pub backfill: BackfillState,
     pub idle_times: IdleTimes,
-    /// The number of objects in a large set, their usage, and when both expire.
-    pub cached_counts: Mutex<Option<(u64, BucketUsages, Instant)>>,
 }
 
 impl MaintainedReplica {
@@ -41,7 +36,6 @@ impl MaintainedReplica {
             scrubber: Scrubber::default(),
             backfill: BackfillState::default(),
             idle_times: IdleTimes::default(),
-            cached_counts: Mutex::default(),
         }
     }
 }

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
+use barrow_consensus::IndexEntry;
+use barrow_disk::registers::{GroupTotals, IndexTotals};
 use serde::{Deserialize, Serialize};
 
-use crate::records::{ObjectName, ObjectSummary, decode_summary};
+use crate::records::{ALL_OBJECTS_SCOPE, ObjectSummary, decode_summary, find_overridden_key};
 
 /// By bucket name. A bucket without objects is absent.
 pub type BucketUsages = BTreeMap<String, Usage>;
@@ -23,12 +25,32 @@ pub struct ObjectTotals {
     pub bytes: u64,
 }
 
+/// Groups the objects by bucket, and by whether they are current: a group is the start of their index
+/// keys, up to the `/` or `?`. Unflushed updates do not count, and an unknown format adds no bytes.
+pub fn classify_entry(IndexEntry { key, summary }: &IndexEntry) -> Option<(&[u8], u64)> {
+    if !key.starts_with(ALL_OBJECTS_SCOPE.as_bytes()) || find_overridden_key(key).is_some() {
+        return None;
+    }
+    let group = &key[..=key.iter().position(|byte| b"/?".contains(byte))?];
+    Some((group, decode_summary(summary).map_or(0, |summary: ObjectSummary| summary.size)))
+}
+
+/// `totals` has the groups of [`classify_entry`].
+pub fn compute_bucket_usages(totals: IndexTotals) -> BucketUsages {
+    let mut buckets = BucketUsages::new();
+    for (mut group, GroupTotals { entry_count, size }) in totals {
+        let is_current = group.pop() == Some(b'/');
+        let bucket = String::from_utf8_lossy(&group[ALL_OBJECTS_SCOPE.len()..]);
+        let usage = buckets.entry(bucket.into_owned()).or_default();
+        let totals = if is_current { &mut usage.current } else { &mut usage.noncurrent };
+        *totals = ObjectTotals { object_count: entry_count, bytes: size };
+    }
+    buckets
+}
+
 impl Usage {
-    /// Adds the object of an index entry. A summary of an unknown format adds no bytes.
-    pub fn count_object(&mut self, name: &ObjectName, summary: &[u8]) {
-        let bytes = decode_summary(summary).map_or(0, |summary: ObjectSummary| summary.size);
-        let totals = if name.version.is_some() { &mut self.noncurrent } else { &mut self.current };
-        *totals += ObjectTotals { object_count: 1, bytes };
+    pub fn get_object_count(&self) -> u64 {
+        self.current.object_count + self.noncurrent.object_count
     }
 
     /// Returns each total with its value of the metric label `versions`.

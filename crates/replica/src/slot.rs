@@ -10,6 +10,7 @@ use std::time::Duration;
 use barrow_disk::{Disk, DiskError, DiskIo, DiskResult, DiskState, Label, Volume, VolumeContents};
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::ResetAttempt;
+use barrow_protocol::usage::classify_entry;
 use barrow_set_client::{Cluster, SetClient};
 use barrow_types::encoding::Versioned;
 use barrow_types::version::ClusterVersion;
@@ -208,7 +209,9 @@ impl<O: Opening> DiskSlot<O> {
         }
         label.cluster_version = versions.get_cluster_version();
         label.retirements = self.cluster.get_retirements();
-        Ok((Disk::open(self.io.clone(), environment.clone(), label, &contents).await?, set))
+        let disk =
+            Disk::open(self.io.clone(), environment.clone(), label, &contents, classify_entry);
+        Ok((disk.await?, set))
     }
 
     async fn detect_retired_data(&self) -> DiskResult<()> {

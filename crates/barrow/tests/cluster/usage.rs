@@ -3,6 +3,7 @@
 use anyhow::Result;
 use barrow_client::Content;
 use barrow_testkit::wait_until;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use crate::operations::wait_for_output;
@@ -53,4 +54,27 @@ async fn usage_counts_current_and_noncurrent_versions_of_all_sets() -> Result<()
 
     cluster.set_fault("all", "--error-rate 1").await?;
     wait_for_output(&cluster, "admin usage", 2, "sets [0, 1] do not answer").await
+}
+
+#[tokio::test]
+async fn reports_do_not_read_an_index_that_exceeds_the_cache() -> Result<()> {
+    const OBJECT_COUNT: u64 = 2500;
+    let builder = configure_cluster().with_setting("repair.inventory_interval", "'1h'");
+    let (cluster, client) = &start_cluster_with(builder).await?;
+    let put_object = async |index| {
+        client.put_object(BUCKET, &format!("{index:01000}"), "content").await.map(drop)
+    };
+    stream::iter(0..OBJECT_COUNT).map(Ok).try_for_each_concurrent(32, put_object).await?;
+    let get_read_bytes = async || {
+        anyhow::Ok(cluster.get_metrics().await?.sum_values("barrow_register_read_bytes_total"))
+    };
+    // The checks of the last writes may still be reading.
+    wait_until("the reports read under half of one disk's keys", || async {
+        let previous_bytes = get_read_bytes().await?;
+        wait_for_status(cluster, "all objects count", |it| it["object_count"] == OBJECT_COUNT)
+            .await?;
+        wait_for_output(cluster, "admin at-risk", 0, "").await?;
+        Ok(get_read_bytes().await? - previous_bytes < (OBJECT_COUNT * 500) as f64)
+    })
+    .await
 }

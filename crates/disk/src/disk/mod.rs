@@ -31,7 +31,7 @@ use crate::format::{
     UPLOADS_DIRECTORY, encode_sealed,
 };
 use crate::io::{Request, Transfer};
-use crate::registers::Registers;
+use crate::registers::{EntryClassifier, Registers};
 use crate::space::SpaceAccount;
 use crate::{
     DiskError, DiskIo, DiskReport, DiskResult, DiskState, FileSystem, IoClass, RootLock,
@@ -77,6 +77,7 @@ impl Disk {
         environment: Environment,
         label: Label,
         expected_contents: &VolumeContents,
+        classifier: EntryClassifier,
     ) -> DiskResult<Self> {
         let root_lock = io.run_job(IoClass::Metadata, lock_volume).await?;
         let is_labelled = match io.inspect_volume().await? {
@@ -99,7 +100,8 @@ impl Disk {
         let (token, initial_damage, failed_reads, space) = preparation.await?;
         let space = Arc::new(SpaceAccount::new(space));
         Ok(Self(Arc::new(OpenDisk {
-            registers: Registers::open(io.clone(), environment.clone(), space.clone()).await?,
+            registers: Registers::open(io.clone(), environment.clone(), space.clone(), classifier)
+                .await?,
             io,
             environment,
             stored_label: Mutex::new(label.clone()),

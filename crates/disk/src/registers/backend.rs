@@ -237,6 +237,7 @@ impl StorageBackend for CheckedFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
+        metrics::counter!("barrow_register_read_bytes_total").increment(buffer.len() as u64);
         let result = self.run_operation(|file| {
             match self.0.overlay.get() {
                 Some(overlay) => overlay.lock().read_exact_at(file, buffer, offset)?,

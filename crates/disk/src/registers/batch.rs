@@ -1,6 +1,6 @@
 //! The edits of one group commit, before they are written.
 
-use barrow_consensus::AcceptorState;
+use barrow_consensus::{AcceptorState, IndexEntry};
 use barrow_types::RegisterId;
 use barrow_types::encoding::encode_value;
 
@@ -11,11 +11,20 @@ use super::format::{MemberState, RegisterKey, decode_key, encode_key};
 use super::log::{LogFrame, RegisterMap};
 use crate::{DiskError, DiskResult};
 
+/// What one change of a register does to the digests and to the index totals.
+pub(super) struct RegisterDelta {
+    pub key: RegisterKey,
+    /// The XOR of the old hash and the new one.
+    pub hash: u64,
+    pub old_entries: Vec<IndexEntry>,
+    pub new_entries: Vec<IndexEntry>,
+}
+
 /// Changes that become durable together.
 pub(super) struct Batch<'a> {
     pub database: &'a Database,
     pub updates: RegisterMap,
-    pub digest_changes: Vec<(RegisterKey, u64)>,
+    pub deltas: Vec<RegisterDelta>,
     pub member_state: MemberState,
     /// The registers whose accepted proposal has changed.
     pub changed_registers: Vec<RegisterId>,
@@ -28,7 +37,7 @@ impl<'a> Batch<'a> {
         Self {
             database,
             updates: RegisterMap::new(),
-            digest_changes: Vec::new(),
+            deltas: Vec::new(),
             member_state: database.get_member_state(),
             changed_registers: Vec::new(),
             log_size,
@@ -73,14 +82,17 @@ impl<'a> Batch<'a> {
             None => self.database.read_register(id)?,
         };
         let old = RegisterVersion::from(&state);
+        let old_entries = state.accepted.value.payload.index_entries.clone();
         let result = update(&mut state);
         let new = RegisterVersion::from(&state);
         if new.accepted != old.accepted {
             self.changed_registers.push(id);
         }
         if new != old {
+            let hash = old.compute_hash(&key) ^ new.compute_hash(&key);
+            let new_entries = state.accepted.value.payload.index_entries.clone();
+            self.deltas.push(RegisterDelta { key, hash, old_entries, new_entries });
             self.updates.insert(key, state);
-            self.digest_changes.push((key, old.compute_hash(&key) ^ new.compute_hash(&key)));
         }
         Ok(result)
     }

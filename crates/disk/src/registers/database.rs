@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table};
 
 use super::backend::{CheckedFile, preload_file, rewrite_file};
-use super::batch::Batch;
+use super::batch::{Batch, RegisterDelta};
 use super::digests::{DigestTree, RegisterVersion};
 use super::failure::Failure;
 use super::format::{
@@ -26,6 +26,7 @@ use super::format::{
 };
 use super::log::{LogFrame, MemoryTable, RegisterMap};
 use super::scan::{IndexSnapshot, ScanStep};
+use super::totals::{EntryClassifier, EntryCounter};
 use super::{check_register_formats, create_corruption_error, starts_file};
 use crate::error::is_out_of_space;
 use crate::files::{ignore_error, read_record_file};
@@ -49,14 +50,15 @@ pub(super) struct Database {
     log_offset: AtomicU64,
     /// Like `member_state`, it is updated after a commit and before the commit's replies.
     pub digests: Mutex<DigestTree>,
+    pub entry_counter: Mutex<EntryCounter>,
     member_state: Mutex<MemberState>,
     is_voting: AtomicBool,
 }
 
 impl Database {
     /// Opens the database, or creates a blank one if it is missing or corrupt.
-    pub fn open(file_system: &dyn FileSystem) -> DiskResult<Self> {
-        Self::open_or_replace(file_system, false)
+    pub fn open(file_system: &dyn FileSystem, classifier: EntryClassifier) -> DiskResult<Self> {
+        Self::open_or_replace(file_system, false, classifier)
     }
 
     /// Returns the successor of this failed and closed opening.
@@ -64,8 +66,13 @@ impl Database {
         if self.file.has_failed_sync() {
             rewrite_file(&*file_system.open_file(DATABASE_PATH, OpenMode::ReadWrite)?)?;
         }
+        let classifier = self.entry_counter.lock().classifier;
         // The replay may fit into the file, but the checkpoint that has failed would fail again.
-        Self::open_or_replace(file_system, self.file.check_health() == Err(DiskError::Full))
+        Self::open_or_replace(
+            file_system,
+            self.file.check_health() == Err(DiskError::Full),
+            classifier,
+        )
     }
 
     /// Opens the files at these paths without writing to them.
@@ -78,18 +85,22 @@ impl Database {
         file.freeze_file()?;
         let log = ignore_error(ErrorKind::NotFound, read_record_file(file_system, log_path))?;
         let (frames, _) = LogFrame::decode_log(&log.unwrap_or_default())?;
-        Self::recover_state(file, frames, &StartVector::default())
+        Self::recover_state(file, frames, &StartVector::default(), |_| None)
     }
 
-    fn open_or_replace(file_system: &dyn FileSystem, is_frozen: bool) -> DiskResult<Self> {
+    fn open_or_replace(
+        file_system: &dyn FileSystem,
+        is_frozen: bool,
+        classifier: EntryClassifier,
+    ) -> DiskResult<Self> {
         check_register_formats(file_system)?;
-        let database = match Self::open_files(file_system, is_frozen) {
+        let database = match Self::open_files(file_system, is_frozen, classifier) {
             Err(error @ DiskError::Corrupt(_)) => {
                 mark_rare_branch!("a corrupt register database is replaced");
                 metrics::counter!("barrow_register_database_corruptions_total").increment(1);
                 tracing::error!(%error, "renaming the database to {CORRUPT_DATABASE_PATH}");
                 file_system.rename_file(DATABASE_PATH, CORRUPT_DATABASE_PATH)?;
-                Self::open_files(file_system, is_frozen)?
+                Self::open_files(file_system, is_frozen, classifier)?
             }
             result => result?,
         };
@@ -97,7 +108,11 @@ impl Database {
         Ok(database)
     }
 
-    fn open_files(file_system: &dyn FileSystem, is_frozen: bool) -> DiskResult<Self> {
+    fn open_files(
+        file_system: &dyn FileSystem,
+        is_frozen: bool,
+        classifier: EntryClassifier,
+    ) -> DiskResult<Self> {
         let open = |path| file_system.open_file(path, OpenMode::ReadWrite);
         let database_file = open(DATABASE_PATH)?;
         // redb reports a bad sector itself, if it uses that page.
@@ -112,7 +127,7 @@ impl Database {
         })?;
         let (frames, frames_end) = LogFrame::decode_log(&log)?;
         let (starts_names, starts) = starts_file::read_starts(file_system)?;
-        let database = Self::recover_state(file, frames, &starts)?;
+        let database = Self::recover_state(file, frames, &starts, classifier)?;
         database.log_offset.store(log.len() as u64, Ordering::Release);
         if database.file.is_frozen() {
             mark_rare_branch!("a register database is frozen");
@@ -130,6 +145,7 @@ impl Database {
         file: CheckedFile,
         frames: Vec<LogFrame>,
         starts: &StartVector,
+        classifier: EntryClassifier,
     ) -> DiskResult<Self> {
         let redb = redb::Builder::new()
             .set_cache_size(CACHE_SIZE)
@@ -142,6 +158,7 @@ impl Database {
             memory: Mutex::default(),
             log_offset: AtomicU64::new(0),
             digests: Mutex::new(DigestTree::new()),
+            entry_counter: Mutex::new(EntryCounter::new(classifier)),
             member_state: Mutex::default(),
             is_voting: AtomicBool::new(false),
         };
@@ -153,7 +170,7 @@ impl Database {
             if !batch.updates.is_empty() || batch.member_state != database.get_member_state() {
                 database.write_checkpoint(batch.updates, &batch.member_state)?;
             }
-            database.publish_changes(&batch.digest_changes, batch.member_state);
+            database.publish_changes(&batch.deltas, batch.member_state);
             Ok(())
         })?;
         database.file.forbid_freezing();
@@ -168,10 +185,13 @@ impl Database {
             *self.member_state.lock() = MemberState::from_bytes(stored.value())?;
         }
         let mut digests = self.digests.lock();
+        let mut entry_counter = self.entry_counter.lock();
         for row in transaction.open_table(REGISTER_TABLE)?.iter()? {
             let (key, value) = row?;
-            let hash = decode_version(value.value())?.compute_hash(key.value());
+            let state = decode_register(Some(value))?;
+            let hash = RegisterVersion::from(&state).compute_hash(key.value());
             digests.toggle_hash(key.value(), hash);
+            entry_counter.replace_entries(&[], &state.accepted.value.payload.index_entries);
         }
         Ok(transaction.commit()?)
     }
@@ -277,7 +297,7 @@ impl Database {
         self.run_transaction(|| {
             let mut batch = Batch::new(self, self.log_offset.load(Ordering::Acquire));
             let result = write(&mut batch)?;
-            let Batch { updates, member_state, digest_changes, .. } = batch;
+            let Batch { updates, member_state, deltas, .. } = batch;
             let logged_count = self.memory.lock().logged.len();
             let (frame, is_frozen) = (LogFrame(updates), self.file.is_frozen());
             if is_frozen {
@@ -294,15 +314,19 @@ impl Database {
             } else {
                 self.memory.lock().logged.extend(frame.0);
             }
-            self.publish_changes(&digest_changes, member_state);
+            self.publish_changes(&deltas, member_state);
             Ok(result)
         })
     }
 
-    fn publish_changes(&self, digest_changes: &[(RegisterKey, u64)], member_state: MemberState) {
+    fn publish_changes(&self, deltas: &[RegisterDelta], member_state: MemberState) {
+        // A report that finds the digests up to date relies on the totals being as new.
+        for delta in deltas {
+            self.entry_counter.lock().replace_entries(&delta.old_entries, &delta.new_entries);
+        }
         // A peer that sees its start in `member_state` relies on the digests being as new.
         let mut digests = self.digests.lock();
-        digest_changes.iter().for_each(|(key, hash)| digests.toggle_hash(key, *hash));
+        deltas.iter().for_each(|delta| digests.toggle_hash(&delta.key, delta.hash));
         *self.member_state.lock() = member_state;
     }
 

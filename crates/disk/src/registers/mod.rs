@@ -20,12 +20,13 @@ mod scan;
 mod starts_file;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_consensus::{AcceptorState, Reply, Request, StartVector, Vote};
+use barrow_consensus::{AcceptorState, IndexEntry, Reply, Request, StartVector, Vote};
 use barrow_runtime::Environment;
 use barrow_types::RegisterId;
 use bytes::Bytes;
@@ -43,6 +44,7 @@ pub use growth::DeletionPredicate;
 use growth::{GrowthLimit, MAX_FROZEN_LOG_SIZE, MAX_FROZEN_LOG_SIZE_WITH_COPIES};
 pub(crate) use read_only::ReadOnlyRegisters;
 pub use scan::ScanStep;
+pub use totals::{EntryClassifier, GroupTotals, IndexTotals};
 use writer::Writer;
 
 /// Notifications that a subscriber may fall behind by.
@@ -69,7 +71,7 @@ struct Shared {
 impl Registers {
     /// Clears the blank marker of the closed database.
     pub(crate) fn format(&self, file_system: &dyn FileSystem) -> DiskResult<()> {
-        let database = Database::open(file_system)?;
+        let database = Database::open(file_system, |_| None)?;
         database.check_blank_marker_writable()?;
         database.write_batch(file_system, |batch| {
             batch.member_state.is_blank = false;
@@ -82,8 +84,10 @@ impl Registers {
         io: DiskIo,
         environment: Environment,
         space: Arc<SpaceAccount>,
+        classifier: EntryClassifier,
     ) -> DiskResult<Self> {
-        let database = io.run_job(IoClass::Metadata, Database::open).await?;
+        let open = move |file_system: &dyn FileSystem| Database::open(file_system, classifier);
+        let database = io.run_job(IoClass::Metadata, open).await?;
         let changes = broadcast::Sender::new(CHANGE_CHANNEL_CAPACITY);
         let writer = Mutex::new(Writer::spawn(database, &io, &environment, &space, &changes));
         Ok(Self(Arc::new(Shared {
@@ -269,6 +273,19 @@ impl Registers {
         visit: impl FnMut(&mut S, IndexRow) -> ScanStep + Send + 'static,
     ) -> DiskResult<S> {
         self.run_read(move |database| database.scan_index(start, state, visit)).await
+    }
+
+    /// Returns the totals that the index would have with `added` instead of `removed`, without I/O.
+    pub fn compute_index_totals(
+        &self,
+        removed: &[IndexEntry],
+        added: &[IndexEntry],
+    ) -> DiskResult<IndexTotals> {
+        let database = self.get_database();
+        database.file.check_health()?;
+        let mut counter = database.entry_counter.lock().clone();
+        counter.replace_entries(removed, added);
+        Ok(counter.totals)
     }
 
     /// Yields a register's id after each durable change of its accepted proposal.

@@ -12,7 +12,11 @@ use crate::format::DATABASE_PATH;
 async fn open_registers(directory: &TempDir) -> Registers {
     let io = DiskIo::new(Volume::from_directory(directory.path()));
     let space = SpaceAccount::new(crate::Space { total_bytes: 1 << 40, available_bytes: 1 << 40 });
-    Registers::open(io, Environment::from_system(), Arc::new(space)).await.unwrap()
+    Registers::open(io, Environment::from_system(), Arc::new(space), classify_entry).await.unwrap()
+}
+
+fn classify_entry(entry: &IndexEntry) -> Option<(&[u8], u64)> {
+    Some((entry.key.get(..1)?, entry.key.len() as u64))
 }
 
 async fn create_voting_registers(register_count: usize, body_size: usize) -> (TempDir, Registers) {
@@ -271,6 +275,34 @@ async fn peer_lists_its_logged_changes_without_a_checkpoint() {
     assert_eq!(merge_peer(&registers, &peer).await, 320);
     assert_eq!(registers.get_group_digests(), peer.get_group_digests());
     assert!(has_logged_changes(&directory));
+}
+
+#[tokio::test]
+async fn totals_equal_a_scan_across_checkpoints_replays_and_merges() {
+    let (directory, mut registers) = create_voting_registers(100, 10).await;
+    let (_peer_directory, peer) = create_voting_registers(0, 0).await;
+    let mut random = fastrand::Rng::with_seed(1);
+    for step in 1..=100 {
+        let index = random.usize(..20);
+        let key = format!("{}-{index}", random.usize(..200));
+        // Some of these ballots are rejected.
+        let mut proposal = create_proposal(random.u64(..20) * 1000 + step + 1, &key, 20_000);
+        proposal.value.payload.index_entries.truncate(random.usize(..4));
+        let target = if random.bool() { &registers } else { &peer };
+        target.handle_request(create_id(index), Request::Accept(proposal)).await.unwrap();
+        merge_peer(&registers, &peer).await;
+        if step % 40 == 0 {
+            registers = reopen_registers(&directory, registers).await;
+        }
+
+        let mut expected = IndexTotals::new();
+        for (key, _) in list_rows(&registers).await {
+            let totals = expected.entry(vec![key[0]]).or_default();
+            totals.entry_count += 1;
+            totals.size += key.len() as u64;
+        }
+        assert_eq!(registers.compute_index_totals(&[], &[]).unwrap(), expected);
+    }
 }
 
 #[tokio::test]

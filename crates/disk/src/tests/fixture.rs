@@ -124,7 +124,7 @@ pub fn create_label() -> Label {
 
 pub async fn try_open_disk(io: &DiskIo) -> DiskResult<Disk> {
     let contents = io.inspect_volume().await?;
-    Disk::open(io.clone(), Environment::from_system(), create_label(), &contents).await
+    Disk::open(io.clone(), Environment::from_system(), create_label(), &contents, |_| None).await
 }
 
 pub async fn open_disk(io: &DiskIo) -> Disk {

@@ -149,8 +149,13 @@ async fn disk_that_is_unmounted_after_its_inspection_is_not_opened() {
     let contents = fixture.io.inspect_volume().await.unwrap();
     exchange_directories(fixture.root.path(), mount_point.path());
 
-    let opening =
-        Disk::open(fixture.io.clone(), Environment::from_system(), create_label(), &contents);
+    let opening = Disk::open(
+        fixture.io.clone(),
+        Environment::from_system(),
+        create_label(),
+        &contents,
+        |_| None,
+    );
     assert!(opening.await.is_err());
     assert_eq!(list_modification_times(fixture.root.path()), []);
 }

@@ -4,6 +4,7 @@
 //! then combines that index with the inventories and repair queues of all members.
 
 pub(crate) mod gauges;
+mod index_excerpt;
 mod objects;
 mod progress;
 pub(crate) mod risks;

@@ -3,44 +3,24 @@
 use std::collections::BTreeSet;
 
 use barrow_disk::DiskResult;
-use barrow_disk::registers::IndexRow;
 use barrow_protocol::messages::MissingHolders;
-use barrow_protocol::records::{ALL_OBJECTS_SCOPE, ObjectName};
+use barrow_protocol::records::ObjectName;
 use barrow_protocol::reports::{DegradedObject, Health, SetStatus};
+use barrow_protocol::usage::Usage;
 use barrow_types::{RegisterId, UploadId, WRITE_QUORUM};
-use tokio::time::Instant;
+use bytes::Bytes;
 
 use super::MAX_NAMED_OBJECTS;
+use super::index_excerpt::IndexExcerpt;
 use crate::maintained::MaintainedReplica;
 use crate::set_scan::SetScan;
 
-/// An object count of at least this size is reused for `REUSE_FACTOR` times as long as its index
-/// scan took, so that polling cannot occupy a core. Health never depends on that count.
-const MIN_OBJECT_COUNT_FOR_REUSE: u64 = 50_000;
-const REUSE_FACTOR: u32 = 200;
-
 impl MaintainedReplica {
-    pub(super) async fn count_objects(&self, mut tally: Tally) -> DiskResult<SetStatus> {
-        let cached_counts = self.cached_counts.lock().clone();
-        if let Some((object_count, buckets, expires_at)) = cached_counts
-            && Instant::now() < expires_at
-            && !tally.needs_names()
-        {
-            tally.count_unlisted_objects(object_count);
-            tally.status.buckets = buckets;
-            return Ok(tally.into_status());
-        }
-        let started_at = Instant::now();
-        let status = self
-            .scan_objects(ALL_OBJECTS_SCOPE.into(), tally, Tally::count_object)
-            .await?
-            .into_status();
-        if status.object_count >= MIN_OBJECT_COUNT_FOR_REUSE {
-            let expires_at = Instant::now() + started_at.elapsed() * REUSE_FACTOR;
-            *self.cached_counts.lock() =
-                Some((status.object_count, status.buckets.clone(), expires_at));
-        }
-        Ok(status)
+    pub(super) async fn count_objects(&self, tally: Tally) -> DiskResult<SetStatus> {
+        let is_every_object_named = tally.is_named(&MissingHolders::default());
+        let first_object_count = if is_every_object_named { MAX_NAMED_OBJECTS } else { 0 };
+        let excerpt = self.read_index_excerpt(tally.list_worst_registers(), first_object_count);
+        Ok(tally.into_status(excerpt.await?))
     }
 }
 
@@ -64,13 +44,11 @@ pub(super) struct Tally {
     scan: SetScan,
     /// The objects that count although they are work in progress.
     awaited_uploads: BTreeSet<UploadId>,
-    /// The registers in `scan` that the index has too.
-    indexed: BTreeSet<RegisterId>,
 }
 
 impl Tally {
     pub fn new(status: SetStatus, scan: SetScan, awaited_uploads: BTreeSet<UploadId>) -> Self {
-        Self { status, scan, awaited_uploads, indexed: BTreeSet::new() }
+        Self { status, scan, awaited_uploads }
     }
 
     fn is_counted(&self, missing: &MissingHolders) -> bool {
@@ -82,71 +60,70 @@ impl Tally {
         self.scan.select_holders(missing).len() < WRITE_QUORUM || missing.repair_error.is_some()
     }
 
-    fn needs_names(&self) -> bool {
-        self.scan
-            .missing_holders
-            .values()
-            .chain([&MissingHolders::default()])
-            .any(|missing| self.is_named(missing))
+    /// Returns the registers in `scan` whose objects the report names.
+    fn list_worst_registers(&self) -> Vec<RegisterId> {
+        let named = self.scan.missing_holders.iter().filter(|(_, missing)| self.is_named(missing));
+        let mut named: Vec<_> = named.collect();
+        named.sort_by_key(|(_, missing)| self.scan.select_holders(missing).len());
+        named.into_iter().take(MAX_NAMED_OBJECTS).map(|(&register, _)| register).collect()
     }
 
-    /// Counts those of the set's `object_count` objects that lack no holder, instead of a scan.
-    fn count_unlisted_objects(&mut self, object_count: u64) {
-        self.status.objects_by_live_holders[self.scan.audited.len()] +=
-            object_count.saturating_sub(self.scan.missing_holders.len() as u64);
-    }
-
-    /// Counts one object of `register`, and returns what it lacks.
-    fn count_holders(&mut self, register: RegisterId) -> MissingHolders {
-        let missing = self.scan.missing_holders.get(&register).cloned().unwrap_or_default();
-        if self.is_counted(&missing) {
-            self.status.objects_by_live_holders[self.scan.select_holders(&missing).len()] += 1;
-        } else {
-            self.status.objects_in_progress += 1;
-        }
-        missing
-    }
-
-    fn count_object(&mut self, row: IndexRow) -> bool {
-        let name = ObjectName::from_index_key(&row.key).unwrap_or_default();
-        let usage = self.status.buckets.entry(name.key.bucket.clone()).or_default();
-        usage.count_object(&name, &row.summary);
-        let missing = self.count_holders(row.register);
-        if !missing.lacking.is_empty() {
-            self.indexed.insert(row.register);
-        }
-        let live_holders = self.scan.select_holders(&missing).len();
-        if missing.repair_error.is_some() {
-            self.status.failing_repair_count += (self.scan.live.len() - live_holders) as u64;
-        }
-        if self.is_named(&missing) {
-            self.status.problem_object_count += 1;
-            let named = &mut self.status.named_objects;
-            let index = named.partition_point(|object| object.live_holders <= live_holders);
-            if index < MAX_NAMED_OBJECTS {
-                let name = name.to_string();
-                named.insert(
-                    index,
-                    DegradedObject { name, live_holders, repair_error: missing.repair_error },
-                );
-                named.truncate(MAX_NAMED_OBJECTS);
+    fn list_named_objects(&self, excerpt: &IndexExcerpt) -> Vec<DegradedObject> {
+        let mut named = Vec::new();
+        for (register, keys) in &excerpt.object_keys {
+            let missing = self.scan.missing_holders.get(register).cloned().unwrap_or_default();
+            let describe_object = |key: &Bytes| DegradedObject {
+                name: ObjectName::from_index_key(key).unwrap_or_default().to_string(),
+                live_holders: self.scan.select_holders(&missing).len(),
+                repair_error: missing.repair_error.clone(),
+            };
+            if self.is_named(&missing) {
+                named.extend(keys.iter().map(describe_object));
             }
         }
-        true
+        named.sort_by_cached_key(|object| (object.live_holders, object.name.clone()));
+        named.truncate(MAX_NAMED_OBJECTS);
+        named
     }
 
-    fn into_status(mut self) -> SetStatus {
-        // These are objects that peers know and this member does not yet.
-        let listed: BTreeSet<_> = self.scan.missing_holders.keys().copied().collect();
-        for register in &listed - &self.indexed {
-            self.count_holders(register);
+    fn count_holders(&self, status: &mut SetStatus, missing: &MissingHolders, object_count: u64) {
+        if self.is_counted(missing) {
+            status.objects_by_live_holders[self.scan.select_holders(missing).len()] += object_count;
+        } else {
+            status.objects_in_progress += object_count;
         }
-        let counted: u64 = self.status.objects_by_live_holders.iter().sum();
+    }
+
+    fn count_problems(&self, status: &mut SetStatus, missing: &MissingHolders, object_count: u64) {
+        if missing.repair_error.is_some() {
+            let lacking = self.scan.live - self.scan.select_holders(missing);
+            status.failing_repair_count += lacking.len() as u64 * object_count;
+        }
+        if self.is_named(missing) {
+            status.problem_object_count += object_count;
+        }
+    }
+
+    fn into_status(mut self, excerpt: IndexExcerpt) -> SetStatus {
+        let mut status = std::mem::take(&mut self.status);
+        let mut unlisted_count: u64 = excerpt.buckets.values().map(Usage::get_object_count).sum();
+        for (register, missing) in &self.scan.missing_holders {
+            let indexed_count = excerpt.object_keys.get(register).map_or(1, Vec::len) as u64;
+            unlisted_count = unlisted_count.saturating_sub(indexed_count);
+            // Peers may know an object that this member does not yet.
+            self.count_holders(&mut status, missing, indexed_count.max(1));
+            self.count_problems(&mut status, missing, indexed_count);
+        }
+        self.count_holders(&mut status, &MissingHolders::default(), unlisted_count);
+        self.count_problems(&mut status, &MissingHolders::default(), unlisted_count);
+        let counted: u64 = status.objects_by_live_holders.iter().sum();
         SetStatus {
-            object_count: counted + self.status.objects_in_progress,
+            object_count: counted + status.objects_in_progress,
             live_disk_count: self.scan.live.len(),
             health: compute_health(&self.scan, |missing| self.is_counted(missing)),
-            ..self.status
+            named_objects: self.list_named_objects(&excerpt),
+            buckets: excerpt.buckets,
+            ..status
         }
     }
 }
@@ -157,7 +134,13 @@ mod tests {
 
     use super::*;
 
-    const CACHED_COUNT: u64 = MIN_OBJECT_COUNT_FOR_REUSE;
+    const OBJECT_COUNT: u64 = 50_000;
+
+    fn create_excerpt() -> IndexExcerpt {
+        let mut excerpt = IndexExcerpt::default();
+        excerpt.buckets.entry("b".into()).or_default().current.object_count = OBJECT_COUNT;
+        excerpt
+    }
 
     /// Describes a set with `live_count` live disks, `lacking_count` of which lack one object.
     fn create_tally(live_count: usize, lacking_count: usize) -> Tally {
@@ -175,19 +158,18 @@ mod tests {
     }
 
     #[test]
-    fn health_follows_the_current_disks_when_the_object_count_is_cached() {
+    fn health_follows_the_current_disks() {
         for (live_count, lacking_count, expected_health, expected_intact_count) in [
-            (12, 0, Health::Healthy, CACHED_COUNT),
+            (12, 0, Health::Healthy, OBJECT_COUNT),
             (11, 0, Health::Degraded, 0),
-            (12, 1, Health::Degraded, CACHED_COUNT - 1),
+            (12, 1, Health::Degraded, OBJECT_COUNT - 1),
         ] {
-            let mut tally = create_tally(live_count, lacking_count);
-            assert!(!tally.needs_names());
-            tally.count_unlisted_objects(CACHED_COUNT);
-            let status = tally.into_status();
+            let tally = create_tally(live_count, lacking_count);
+            assert!(tally.list_worst_registers().is_empty());
+            let status = tally.into_status(create_excerpt());
             assert_eq!(status.health, expected_health);
             assert_eq!(status.live_disk_count, live_count);
-            assert_eq!(status.object_count, CACHED_COUNT);
+            assert_eq!(status.object_count, OBJECT_COUNT);
             assert_eq!(status.objects_by_live_holders[SET_SIZE], expected_intact_count);
         }
     }
@@ -204,7 +186,7 @@ mod tests {
             let missing = tally.scan.missing_holders.values_mut().next().unwrap();
             (missing.is_overdue, missing.recent_uploads) = (false, [id].into());
             tally.awaited_uploads.extend(is_awaited.then_some(id));
-            let status = tally.into_status();
+            let status = tally.into_status(IndexExcerpt::default());
             assert_eq!((status.health, status.objects_in_progress), expected);
             assert_eq!((status.object_count, status.objects_by_live_holders[SET_SIZE]), (1, 0));
         }
@@ -215,13 +197,23 @@ mod tests {
         for (unchecked_count, expected) in [(1, Health::Degraded), (4, Health::Unknown)] {
             let mut tally = create_tally(12, 0);
             tally.scan.unchecked = (0..unchecked_count).collect();
-            assert_eq!(tally.into_status().health, expected);
+            assert_eq!(tally.into_status(IndexExcerpt::default()).health, expected);
         }
     }
 
     #[test]
-    fn cached_object_count_is_not_used_while_an_object_is_at_risk() {
-        assert!(create_tally(8, 0).needs_names());
-        assert!(create_tally(10, 2).needs_names());
+    fn every_object_at_risk_is_counted_and_the_worst_is_named_first() {
+        let (listed, unlisted) = (RegisterId([1; 32]), RegisterId([0; 32]));
+        for (live_count, expected_count, expected_names) in
+            [(8, OBJECT_COUNT, &["b/listed", "b/first"][..]), (10, 1, &["b/listed"])]
+        {
+            let (tally, mut excerpt) = (create_tally(live_count, 2), create_excerpt());
+            assert_eq!(tally.list_worst_registers(), [listed]);
+            excerpt.object_keys.insert(listed, vec!["ob/listed".into()]);
+            excerpt.object_keys.insert(unlisted, vec!["ob/first".into()]);
+            let status = tally.into_status(excerpt);
+            let names: Vec<_> = status.named_objects.iter().map(|it| &*it.name).collect();
+            assert_eq!((status.problem_object_count, &*names), (expected_count, expected_names));
+        }
     }
 }

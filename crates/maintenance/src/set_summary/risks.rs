@@ -24,6 +24,11 @@ impl MaintainedReplica {
         let is_index_current = self.update_index(barrier).await;
         let scan = self.scan_set(MemberSet::ALL, Some(barrier)).await;
         let (set, live_count) = (self.set.id, if is_index_current { scan.live.len() } else { 0 });
+        let page = RiskPage { next: Some(RiskCursor::Upload(None)), ..RiskPage::default() };
+        let holders = scan.missing_holders.values().map(|missing| scan.select_holders(missing));
+        if holders.chain([scan.audited]).all(|holders| holders.len() >= WRITE_QUORUM) {
+            return Ok((page, live_count));
+        }
         let add_row = move |page: &mut RiskPage, row: IndexRow| {
             let missing = scan.missing_holders.get(&row.register).cloned().unwrap_or_default();
             let live_holders = scan.select_holders(&missing).len();
@@ -44,7 +49,6 @@ impl MaintainedReplica {
             });
             true
         };
-        let page = RiskPage { next: Some(RiskCursor::Upload(None)), ..RiskPage::default() };
         let start = format!("{ALL_OBJECTS_SCOPE}{start}").into();
         Ok((self.scan_objects(start, page, add_row).await?, live_count))
     }

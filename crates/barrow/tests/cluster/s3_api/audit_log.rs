@@ -14,6 +14,7 @@ use super::connections::PROXY_HEADER;
 use super::privileges::{build_copy, build_deletion};
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
+use crate::operations::wait_for_output;
 use crate::{BUCKET, MIB};
 
 /// Returns the lines of `text` that are JSON and have all fields of `expected`.
@@ -255,6 +256,7 @@ async fn full_file_stops_no_request_and_its_lines_reach_the_next_file() -> Resul
     })
     .await?;
     client.put_object(BUCKET, "second", "content").await?;
+    wait_for_output(&cluster, "admin status", 0, "node0 audit-log: failing").await?;
 
     fs::remove_file(&path)?;
     cluster.send_signal(0, Signal::HUP);

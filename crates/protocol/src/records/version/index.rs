@@ -150,7 +150,7 @@ fn create_object_entry(
 }
 
 /// Returns the index key that `index_key` overrides, if it is that of an update.
-fn find_overridden_key(index_key: &[u8]) -> Option<Vec<u8>> {
+pub fn find_overridden_key(index_key: &[u8]) -> Option<Vec<u8>> {
     let (scope, key) = index_key.split_at(index_key.iter().position(|&byte| byte == b'/')?);
     Some([scope.strip_suffix(UPDATE_SUFFIX.as_bytes())?, key].concat())
 }
