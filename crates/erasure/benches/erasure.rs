@@ -42,6 +42,20 @@ fn verify_data_shards(bencher: Bencher) {
     });
 }
 
+#[divan::bench]
+fn verify_cross_checksums(bencher: Bencher) {
+    let shards = encode_part(generate_stripe()).map(|segment| segment.concat());
+    let blocks = std::array::from_fn(|index| (index < 8).then(|| shards[index].as_slice()));
+    bencher.bench(|| matches_cross_checksums(blocks, 0..DATA_SHARD_COUNT));
+}
+
+#[divan::bench]
+fn verify_with_ninth_shard(bencher: Bencher) {
+    let shards = encode_part(generate_stripe()).map(|segment| segment.concat());
+    let blocks = std::array::from_fn(|index| (index < 9).then(|| shards[index].as_slice()));
+    bencher.bench(|| (get_identity().verify_blocks(8, 0, &shards[8]), is_codeword(blocks)));
+}
+
 /// What the 12 disks together spend on a stripe that arrives without TLS.
 #[divan::bench]
 fn verify_received_shards(bencher: Bencher) {
@@ -58,5 +72,5 @@ fn verify_received_shards(bencher: Bencher) {
 fn reconstruct_four_shards(bencher: Bencher) {
     let shards = encode_part(generate_stripe()).map(|segment| segment.concat());
     let sources = std::array::from_fn(|index| (index >= 4).then(|| shards[index].as_slice()));
-    bencher.bench(|| reconstruct_shards(get_identity(), 0, sources, &[0, 1, 2, 3]).map(drop));
+    bencher.bench(|| reconstruct_shards(sources, &[0, 1, 2, 3]).map(drop));
 }

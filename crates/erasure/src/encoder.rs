@@ -8,6 +8,8 @@ use barrow_buffer::AlignedBuffer;
 use barrow_hashing::{Crc64, Crc64Shift};
 use bytes::{Bytes, BytesMut};
 
+use crate::checksum::encode_checksum;
+use crate::cross_checksum::compute_cross_checksums;
 use crate::reed_solomon::compute_parity;
 use crate::{
     BLOCK_SIZE, CHECKSUM_SIZE, DATA_SHARD_COUNT, PARITY_SHARD_COUNT, PartIdentity, SHARD_COUNT,
@@ -17,6 +19,8 @@ use crate::{
 /// Shorter chunks are copied, so that a client that sends single bytes cannot inflate the number
 /// of chunks in a segment.
 const MIN_SHARED_CHUNK_SIZE: usize = 8 << 10;
+/// Programs of earlier cluster versions take a block with a cross-checksum for corrupt.
+const CROSS_CHECKSUM_VERSION: u16 = 3;
 
 /// Consecutive bytes of one shard, as chunks for a vectored write.
 ///
@@ -60,6 +64,7 @@ impl DataCrc {
 /// ```
 pub struct PartEncoder {
     identity: PartIdentity,
+    has_cross_checksums: bool,
     next_stripe_index: u64,
     input: ChunkQueue,
     segments: ShardSegments,
@@ -71,12 +76,18 @@ impl PartEncoder {
     pub fn new(identity: PartIdentity) -> Self {
         Self {
             identity,
+            has_cross_checksums: true,
             next_stripe_index: 0,
             input: ChunkQueue::default(),
             segments: ShardSegments::default(),
             segment_length: 0,
             data_crc: Crc64::default(),
         }
+    }
+
+    /// Writes the format of `cluster_version` instead of the newest.
+    pub fn with_cluster_version(self, cluster_version: u16) -> Self {
+        Self { has_cross_checksums: cluster_version >= CROSS_CHECKSUM_VERSION, ..self }
     }
 
     /// Appends `chunk` to the part, and encodes each stripe that it completes while the stripe is
@@ -121,6 +132,9 @@ impl PartEncoder {
         let stored_size = block_size + CHECKSUM_SIZE;
         let data_blocks: [_; DATA_SHARD_COUNT] =
             array::from_fn(|_| self.input.pop_chunks(block_size));
+        let cross_checksums =
+            self.has_cross_checksums.then(|| compute_cross_checksums(&data_blocks));
+        let get_cross_checksum = |index: usize| Some(cross_checksums?[index]);
 
         let mut parity = AlignedBuffer::allocate(PARITY_SHARD_COUNT * stored_size);
         let block_ranges = array::from_fn(|row| row * stored_size..row * stored_size + block_size);
@@ -129,18 +143,22 @@ impl PartEncoder {
             parity.get_disjoint_mut(block_ranges).expect("parity blocks do not overlap"),
         );
         for (shard_index, stored) in (DATA_SHARD_COUNT..).zip(parity.chunks_mut(stored_size)) {
-            identity.write_checksum(shard_index, stripe_index, stored);
+            identity.write_checksum(
+                shard_index,
+                stripe_index,
+                get_cross_checksum(shard_index),
+                stored,
+            );
         }
 
-        // These follow the parity, so that a change of the input in between alters `data_crc`.
+        // These come last, so that any earlier change of the input alters `data_crc`.
         let shift =
             if block_size == BLOCK_SIZE { *FULL_BLOCK_SHIFT } else { Crc64Shift::new(block_size) };
         let checksums: [_; DATA_SHARD_COUNT] = array::from_fn(|index| {
-            let checksum = identity.compute_checksum(index, stripe_index, &data_blocks[index]);
+            let crc = identity.compute_block_crc(index, stripe_index, &data_blocks[index]);
             let position = identity.compute_position_crc(index, stripe_index);
-            self.data_crc =
-                Crc64(u64::from_le_bytes(checksum)).replace_prefix(position, self.data_crc, shift);
-            checksum
+            self.data_crc = crc.replace_prefix(position, self.data_crc, shift);
+            encode_checksum(crc, get_cross_checksum(index))
         });
         let mut checksums = Bytes::copy_from_slice(checksums.as_flattened());
         for (segment, chunks) in self.segments.iter_mut().zip(data_blocks) {

@@ -17,6 +17,7 @@
 //! stored format; `docs/erasure-coding.md` specifies it.
 
 mod checksum;
+mod cross_checksum;
 mod encoder;
 mod fingerprint;
 mod layout;
@@ -24,6 +25,7 @@ mod reed_solomon;
 mod verifier;
 
 pub use checksum::{CorruptBlock, PartIdentity};
+pub use cross_checksum::{compute_crc32c, get_verifying_shard, matches_cross_checksums};
 pub use encoder::{DataCrc, PartEncoder, ShardSegment, ShardSegments};
 pub use fingerprint::Fingerprint;
 pub use layout::{DataExtent, PartLayout};

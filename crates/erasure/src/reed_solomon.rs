@@ -8,10 +8,7 @@ use barrow_buffer::AlignedBuffer;
 use bytes::Bytes;
 use rusty_erasure::{Coder, Matrix};
 
-use crate::{
-    CHECKSUM_SIZE, DATA_SHARD_COUNT, PARITY_SHARD_COUNT, PartIdentity, SHARD_COUNT,
-    STORED_BLOCK_SIZE,
-};
+use crate::{CHECKSUM_SIZE, DATA_SHARD_COUNT, PARITY_SHARD_COUNT, SHARD_COUNT, STORED_BLOCK_SIZE};
 
 /// The bytes per iteration of the library's widest kernel.
 const VECTOR_SIZE: usize = 64;
@@ -65,14 +62,11 @@ pub(crate) fn compute_parity(
     }
 }
 
-/// Recomputes the shards `target_indexes`, checksums included, and returns them in that order.
+/// Recomputes the shards `target_indexes`, with zeros for checksums, and returns them in that order.
 ///
 /// `sources` is indexed by shard. At least 8 entries must hold the same run of stored blocks,
-/// beginning at stripe `first_stripe`. The caller must have verified them: the output gets valid
-/// checksums whatever the input is.
+/// which the caller has verified.
 pub fn reconstruct_shards(
-    identity: PartIdentity,
-    first_stripe: u64,
     sources: [Option<&[u8]>; SHARD_COUNT],
     target_indexes: &[usize],
 ) -> Result<Vec<Bytes>, ReconstructError> {
@@ -92,7 +86,7 @@ pub fn reconstruct_shards(
 
     let mut targets: Vec<_> =
         target_indexes.iter().map(|_| AlignedBuffer::allocate(length)).collect();
-    for (stripe_index, start) in (first_stripe..).zip((0..length).step_by(STORED_BLOCK_SIZE)) {
+    for start in (0..length).step_by(STORED_BLOCK_SIZE) {
         let end = length.min(start + STORED_BLOCK_SIZE);
         for block in cover_with_vectors(start..end - CHECKSUM_SIZE) {
             let inputs = sources.map(|source| source.map(|source| &source[block.clone()]));
@@ -102,9 +96,7 @@ pub fn reconstruct_shards(
                 .recover_with(&plan, &inputs, &mut outputs)
                 .expect("all slices have the same length");
         }
-        for (target, &shard_index) in targets.iter_mut().zip(target_indexes) {
-            identity.write_checksum(shard_index, stripe_index, &mut target[start..end]);
-        }
+        targets.iter_mut().for_each(|target| target[end - CHECKSUM_SIZE..end].fill(0));
     }
     Ok(targets.into_iter().map(AlignedBuffer::freeze).collect())
 }

@@ -2,6 +2,7 @@
 
 use barrow_hashing::Crc64;
 
+use crate::checksum::matches_checksum;
 use crate::{CHECKSUM_SIZE, CorruptBlock, PartIdentity, STORED_BLOCK_SIZE};
 
 /// Verifies each block of one shard as soon as its checksum has arrived. It copies no block.
@@ -13,12 +14,14 @@ pub struct ShardVerifier {
     offset: u64,
     /// Covers the bytes of the current block that have arrived.
     crc: Crc64,
+    /// The bytes of the current block's checksum that have arrived.
+    checksum: [u8; CHECKSUM_SIZE],
 }
 
 impl ShardVerifier {
     pub fn new(identity: PartIdentity, shard_index: usize, shard_length: u64) -> Self {
         let crc = identity.compute_position_crc(shard_index, 0);
-        Self { identity, shard_index, shard_length, offset: 0, crc }
+        Self { identity, shard_index, shard_length, offset: 0, crc, checksum: [0; CHECKSUM_SIZE] }
     }
 
     /// Verifies the next bytes of the shard. Bytes past `shard_length` are an error.
@@ -33,8 +36,11 @@ impl ShardVerifier {
                 self.crc = self.crc.append_bytes(&chunk[..consumed_size]);
             } else {
                 consumed_size = chunk.len().min(remaining_size);
-                let expected = &self.crc.0.to_le_bytes()[CHECKSUM_SIZE - remaining_size..];
-                if consumed_size == 0 || !expected.starts_with(&chunk[..consumed_size]) {
+                self.checksum[CHECKSUM_SIZE - remaining_size..][..consumed_size]
+                    .copy_from_slice(&chunk[..consumed_size]);
+                let is_complete = consumed_size == remaining_size;
+                if consumed_size == 0 || (is_complete && !matches_checksum(self.crc, self.checksum))
+                {
                     return Err(CorruptBlock { shard_index: self.shard_index, stripe_index });
                 }
             }

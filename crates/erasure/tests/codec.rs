@@ -25,12 +25,16 @@ fn generate_part(size: usize) -> Bytes {
         .collect()
 }
 
-fn encode_in_chunks(mut part: Bytes, mut get_chunk_size: impl FnMut() -> usize) -> Shards {
+fn encode_in_chunks(
+    mut part: Bytes,
+    cluster_version: u16,
+    mut get_chunk_size: impl FnMut() -> usize,
+) -> Shards {
     let mut shards = Shards::default();
     let mut append_segments = |segments: ShardSegments| {
         shards.iter_mut().zip(segments).for_each(|(shard, segment)| shard.extend(segment.concat()));
     };
-    let mut encoder = PartEncoder::new(get_identity());
+    let mut encoder = PartEncoder::new(get_identity()).with_cluster_version(cluster_version);
     while !part.is_empty() {
         encoder.push_chunk(part.split_to(get_chunk_size().min(part.len())));
         assert_eq!(encoder.get_segment_length() % STORED_BLOCK_SIZE, 0);
@@ -41,7 +45,7 @@ fn encode_in_chunks(mut part: Bytes, mut get_chunk_size: impl FnMut() -> usize) 
 }
 
 fn encode_part(part: &Bytes) -> Shards {
-    encode_in_chunks(part.clone(), || usize::MAX)
+    encode_in_chunks(part.clone(), 3, || usize::MAX)
 }
 
 /// The format as `docs/erasure-coding.md` specifies it, one bit at a time and with no library.
@@ -59,6 +63,19 @@ mod reference {
         !data.iter().fold(!0, |crc, &byte| (0..8).fold(crc ^ u64::from(byte), shift_bit))
     }
 
+    fn compute_crc32c(data: &[u8]) -> u32 {
+        let shift_bit = |crc: u32, _| (crc >> 1) ^ ((crc & 1) * 0x82f6_3b78);
+        !data.iter().fold(!0, |crc, &byte| (0..8).fold(crc ^ u32::from(byte), shift_bit))
+    }
+
+    fn compute_cross_checksum(shard_index: usize, stripe: &[u8]) -> u32 {
+        let mut blocks = stripe.chunks(stripe.len() / 8);
+        if shard_index < 8 {
+            return compute_crc32c(blocks.nth((shard_index + 7) % 8).unwrap());
+        }
+        compute_crc32c(&Vec::from_iter(blocks.map(compute_crc32c).flat_map(u32::to_le_bytes)))
+    }
+
     fn compute_parity_block(shard_index: u8, stripe: &[u8]) -> Vec<u8> {
         let mut parity = vec![0; stripe.len() / 8];
         for (data_index, block) in (0..).zip(stripe.chunks(parity.len())) {
@@ -71,7 +88,7 @@ mod reference {
         parity
     }
 
-    pub fn encode_part(part: &[u8]) -> Shards {
+    pub fn encode_part(part: &[u8], cluster_version: u16) -> Shards {
         let identity = compute_crc(&[1, 2, 3, 4, 5]);
         let mut shards = Shards::default();
         for (stripe_index, stripe) in (0..).zip(part.chunks(8 * 65_528)) {
@@ -82,8 +99,13 @@ mod reference {
             for ((shard_index, block), shard) in (0..).zip(blocks).zip(&mut shards) {
                 let position = [identity, shard_index, stripe_index].map(u64::to_le_bytes);
                 shard.extend(&block);
-                shard
-                    .extend(compute_crc(&[position.as_flattened(), &block].concat()).to_le_bytes());
+                let crc = compute_crc(&[position.as_flattened(), &block].concat());
+                let mut halves = [crc as u32, (crc >> 32) as u32];
+                if cluster_version >= 3 {
+                    let cross_checksum = compute_cross_checksum(shard_index as usize, &stripe);
+                    halves = [halves[0] ^ halves[1] ^ cross_checksum, cross_checksum];
+                }
+                shard.extend(halves.map(u32::to_le_bytes).as_flattened());
             }
         }
         shards
@@ -95,10 +117,10 @@ fn shards_equal_the_reference_for_any_chunking() {
     let mut random = fastrand::Rng::with_seed(1);
     for size in PART_SIZES {
         let part = generate_part(size);
-        let expected = reference::encode_part(&part);
+        let expected = reference::encode_part(&part, 3);
         assert_eq!(PartLayout::new(size as u64).get_shard_length(), expected[0].len() as u64);
         for max_chunk_size in [3, 20_000, 1 << 20] {
-            let shards = encode_in_chunks(part.clone(), || random.usize(..max_chunk_size));
+            let shards = encode_in_chunks(part.clone(), 3, || random.usize(..max_chunk_size));
             assert!(shards == expected, "size {size}, chunks below {max_chunk_size} bytes");
         }
     }
@@ -106,23 +128,69 @@ fn shards_equal_the_reference_for_any_chunking() {
 
 #[test]
 fn shards_match_the_published_test_vector() {
-    let shards = encode_part(&"barrow".repeat(100_000).into());
-    assert_eq!(
-        hex::encode(Sha256::digest(shards.concat())),
-        "63b8c5cb667fd71ae02a2a49e44872a64b6adb88e73bfba1e21a016a29d648ad"
-    );
+    let part = Bytes::from("barrow".repeat(100_000));
+    for (cluster_version, expected) in [
+        (2, "63b8c5cb667fd71ae02a2a49e44872a64b6adb88e73bfba1e21a016a29d648ad"),
+        (3, "9c60ed9f2bd93a3ac520857db43e5af377fbace3ef647ec35d7ebb31cfdfdbe0"),
+    ] {
+        let shards = encode_in_chunks(part.clone(), cluster_version, || usize::MAX);
+        assert!(shards == reference::encode_part(&part, cluster_version));
+        assert_eq!(hex::encode(Sha256::digest(shards.concat())), expected);
+        assert_eq!(get_identity().verify_blocks(0, 0, &shards[0]), Ok(()));
+    }
+}
+
+#[test]
+fn cross_checksums_of_any_eight_shards_detect_a_flipped_bit() {
+    let mut shards = encode_part(&generate_part(1001));
+    for mask in (0..1u16 << SHARD_COUNT).filter(|mask| mask.count_ones() == 8) {
+        let is_present = |index: usize| mask >> index & 1 == 1;
+        let is_confirmed = |shards: &Shards| {
+            let lost: Vec<_> = (0..DATA_SHARD_COUNT).filter(|&index| !is_present(index)).collect();
+            let mut blocks = array::from_fn(|index| is_present(index).then(|| &shards[index][..]));
+            let rebuilt = reconstruct_shards(blocks, &lost).unwrap();
+            lost.iter().zip(&rebuilt).for_each(|(&index, block)| blocks[index] = Some(block));
+            matches_cross_checksums(blocks, 0..DATA_SHARD_COUNT)
+        };
+        assert!(is_confirmed(&shards), "mask {mask:b}");
+        for index in (0..SHARD_COUNT).filter(|&index| is_present(index)) {
+            shards[index][0] ^= 1;
+            assert!(!is_confirmed(&shards), "mask {mask:b}, shard {index}");
+            shards[index][0] ^= 1;
+        }
+    }
+}
+
+#[test]
+fn a_data_block_is_confirmed_by_its_verifying_shard_but_not_by_itself() {
+    let shards = encode_part(&generate_part(1001));
+    let other_shards = encode_part(&vec![1; 1001].into());
+    for index in 0..DATA_SHARD_COUNT {
+        let (mut blocks, verifying_index) = ([None; SHARD_COUNT], get_verifying_shard(index));
+        assert!(!matches_cross_checksums(blocks, index..=index));
+        blocks[index] = Some(&shards[index][..]);
+        assert!(!matches_cross_checksums(blocks, index..=index));
+        blocks[verifying_index] = Some(&shards[verifying_index]);
+        assert!(matches_cross_checksums(blocks, index..=index));
+        blocks[index] = Some(&other_shards[index]);
+        assert!(!matches_cross_checksums(blocks, index..=index));
+    }
 }
 
 #[test]
 fn all_495_losses_of_four_shards_are_reconstructed() {
     let shards = encode_part(&generate_part(STRIPE_SIZE + 1001));
+    let mut expected = shards.clone();
+    for block in expected.iter_mut().flat_map(|shard| shard.chunks_mut(STORED_BLOCK_SIZE)) {
+        *block.last_chunk_mut().unwrap() = [0; CHECKSUM_SIZE];
+    }
     let losses: Vec<_> = (0..1u16 << SHARD_COUNT).filter(|mask| mask.count_ones() == 4).collect();
     assert_eq!(losses.len(), 495);
     for mask in losses {
         let lost: Vec<_> = (0..SHARD_COUNT).filter(|index| mask >> index & 1 == 1).collect();
         let sources = array::from_fn(|index| (!lost.contains(&index)).then(|| &shards[index][..]));
-        let rebuilt = reconstruct_shards(get_identity(), 0, sources, &lost).unwrap();
-        assert!(rebuilt.iter().eq(lost.iter().map(|&index| &shards[index])), "lost {lost:?}");
+        let rebuilt = reconstruct_shards(sources, &lost).unwrap();
+        assert!(rebuilt.iter().eq(lost.iter().map(|&index| &expected[index])), "lost {lost:?}");
     }
 }
 
@@ -130,7 +198,7 @@ fn all_495_losses_of_four_shards_are_reconstructed() {
 fn reconstruction_refuses_too_few_or_uneven_sources() {
     let shards = encode_part(&generate_part(1000));
     let mut sources = array::from_fn(|index| (index < 7).then(|| &shards[index][..]));
-    let reconstruct = |sources| reconstruct_shards(get_identity(), 0, sources, &[11]);
+    let reconstruct = |sources| reconstruct_shards(sources, &[11]);
     assert_eq!(reconstruct(sources), Err(ReconstructError::TooFewShards(7)));
     sources[7] = Some(&shards[7][1..]);
     assert_eq!(reconstruct(sources), Err(ReconstructError::InvalidLength));

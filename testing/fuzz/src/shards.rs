@@ -1,7 +1,7 @@
 //! Shard files: their blocks, their footer and their name.
 
 use barrow_disk::{ShardFooter, UploadFile, parse_upload_name};
-use barrow_erasure::{PartEncoder, PartIdentity};
+use barrow_erasure::{CHECKSUM_SIZE, PartEncoder, PartIdentity};
 use barrow_types::{
     Checksum, ChecksumAlgorithm, ManifestHash, PartInfo, PartVersion, RegisterId, Timestamp,
     UploadId, UploadRef,
@@ -51,10 +51,13 @@ fn encode_shards() -> [Vec<u8>; 12] {
     encoder.finish().map(|segment| segment.concat())
 }
 
-/// Nothing but shard 0 verifies as shard 0.
+/// Nothing but the block of shard 0 verifies as shard 0. Its cross-checksum may have any value.
 fn check_blocks(input: &[u8]) {
     let is_accepted = PartIdentity::new(UPLOAD_ID, 1, VERSION).verify_blocks(0, 0, input).is_ok();
-    assert!(!is_accepted || input.is_empty() || input == encode_shards()[0]);
+    if is_accepted && !input.is_empty() {
+        let [shard, ..] = encode_shards();
+        assert_eq!(input[..input.len() - CHECKSUM_SIZE], shard[..shard.len() - CHECKSUM_SIZE]);
+    }
 }
 
 /// A damaged footer is refused, never decoded as another.

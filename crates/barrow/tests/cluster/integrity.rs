@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use barrow_client::{Content, Method, Request};
 use barrow_disk::ShardFooter;
-use barrow_erasure::{PartEncoder, PartIdentity};
+use barrow_erasure::{BLOCK_SIZE, PartEncoder, PartIdentity, STRIPE_SIZE};
 use barrow_testkit::{Cluster, Disk, Network, wait_until};
+use barrow_types::version::NEWEST_VERSION;
 use serde_json::{Value, json};
 
 use crate::{BUCKET, KIB, MIB, start_cluster};
@@ -35,6 +36,12 @@ fn find_shard_file(disk: &Disk) -> Option<PathBuf> {
 impl Fixture {
     async fn new() -> Result<Self> {
         let (cluster, client) = start_cluster().await?;
+        // A shard is rebuilt in the format of the current version.
+        wait_until("every node writes the newest version", || async {
+            let sum = cluster.get_metrics().await?.sum_values("barrow_write_version");
+            Ok(sum == f64::from(12 * NEWEST_VERSION))
+        })
+        .await?;
         let content = Content::new(1, SIZE);
         client.upload_object(BUCKET, KEY, content, SIZE).await?;
         wait_until("the master has 12 holders", || async {
@@ -61,6 +68,18 @@ impl Fixture {
         Ok(fs::write(path, bytes)?)
     }
 
+    fn overwrite_shards(&self, content: Content, cluster_version: u16) -> Result<()> {
+        let ShardFooter { upload, part, .. } = ShardFooter::from_file_tail(&self.shards[0].1)?;
+        let identity = PartIdentity::new(upload.id, part.number, part.version);
+        let mut encoder = PartEncoder::new(identity).with_cluster_version(cluster_version);
+        encoder.push_chunk(content.to_bytes());
+        for ((path, original), segment) in self.shards.iter().zip(encoder.finish()) {
+            let blocks = segment.concat();
+            fs::write(path, [&blocks, &original[blocks.len()..]].concat())?;
+        }
+        Ok(())
+    }
+
     /// Removes the shards and starts their repair.
     async fn remove_shards(&self, indexes: impl IntoIterator<Item = usize>) -> Result<()> {
         indexes.into_iter().try_for_each(|index| fs::remove_file(&self.shards[index].0))?;
@@ -69,6 +88,16 @@ impl Fixture {
 
     async fn verify_first_bytes(&self) -> barrow_client::Result<()> {
         self.cluster.create_node_client(0).verify_range(BUCKET, KEY, self.content, 0..100).await
+    }
+
+    async fn verify_block(
+        &self,
+        shard_index: usize,
+        stripe_index: usize,
+    ) -> barrow_client::Result<()> {
+        let start = (stripe_index * STRIPE_SIZE + shard_index * BLOCK_SIZE) as u64;
+        let range = start..start + BLOCK_SIZE as u64;
+        self.cluster.create_node_client(0).verify_range(BUCKET, KEY, self.content, range).await
     }
 
     async fn verify_object(&self) -> Result<Value> {
@@ -144,6 +173,37 @@ async fn get_reads_around_a_wrong_shard_and_has_it_repaired() -> Result<()> {
 }
 
 #[tokio::test]
+async fn range_within_one_block_needs_two_shards_and_is_never_served_wrong() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    fixture.falsify_block(7, 2)?;
+    for index in (1..12).filter(|&index| index != 7) {
+        fs::remove_file(&fixture.shards[index].0)?;
+    }
+    fixture.verify_block(7, 1).await?;
+    let error = fixture.verify_block(7, 2).await.unwrap_err();
+    assert!(error.get_status().is_some_and(|status| status.is_server_error()), "{error}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn wrong_shard_without_cross_checksums_is_avoided_and_no_other_is_replaced() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    fixture.overwrite_shards(fixture.content, 2)?;
+    fixture.falsify_block(3, 2)?;
+    let (path, original) = &fixture.shards[3];
+    wait_until("the wrong shard is rebuilt with cross-checksums", || async {
+        assert!(fixture.verify_block(3, 2).await.is_ok());
+        Ok(fs::read(path).is_ok_and(|bytes| bytes == *original))
+    })
+    .await?;
+    assert_eq!(
+        fixture.cluster.get_metrics().await?.sum_values("barrow_disk_corrupt_shards_total"),
+        1.0
+    );
+    Ok(fixture.cluster.create_client().verify_object(BUCKET, KEY, fixture.content).await?)
+}
+
+#[tokio::test]
 async fn shard_whose_read_fails_with_an_io_error_is_rebuilt() -> Result<()> {
     let fixture = Fixture::new().await?;
     let path = &fixture.shards[0].0;
@@ -161,13 +221,7 @@ async fn shard_whose_read_fails_with_an_io_error_is_rebuilt() -> Result<()> {
 #[tokio::test]
 async fn part_whose_shards_agree_on_wrong_bytes_is_not_copied() -> Result<()> {
     let fixture = Fixture::new().await?;
-    let ShardFooter { upload, part, .. } = ShardFooter::from_file_tail(&fixture.shards[0].1)?;
-    let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, part.number, part.version));
-    encoder.push_chunk(Content::new(2, SIZE).to_bytes());
-    for ((path, original), segment) in fixture.shards.iter().zip(encoder.finish()) {
-        let blocks = segment.concat();
-        fs::write(path, [&blocks, &original[blocks.len()..]].concat())?;
-    }
+    fixture.overwrite_shards(Content::new(2, SIZE), NEWEST_VERSION)?;
     let client = fixture.cluster.create_node_client(0);
     let copy = Request::for_object(Method::PUT, BUCKET, "copy")
         .with_header("x-amz-copy-source", format!("{BUCKET}/{KEY}"));
@@ -204,8 +258,14 @@ async fn a_part_with_a_wrong_shard_and_no_spare_is_reported_and_not_rebuilt() ->
         Ok(fixture.cluster.get_metrics().await?.sum_values("barrow_undecodable_parts_total") > 0.0)
     })
     .await?;
-    let error = fixture.verify_first_bytes().await.unwrap_err();
-    assert_eq!(error.get_status().map(u16::from), Some(500), "{error}");
+    fixture.verify_first_bytes().await?;
+    let metrics = fixture.cluster.get_metrics().await?;
+    assert_eq!(metrics.sum_values("barrow_read_whole_part_checks_total"), 0.0);
+    // Block 0 of the stripe is decoded from the wrong block 5.
+    for shard_index in [0, 5] {
+        let error = fixture.verify_block(shard_index, 2).await.unwrap_err();
+        assert_eq!(error.get_status().map(u16::from), Some(500), "{error}");
+    }
     let verification = fixture.verify_object().await?;
     assert_eq!(verification["undecodable_parts"], json!([1]), "{verification}");
     assert_eq!(verification["min_intact_shards"], 0);

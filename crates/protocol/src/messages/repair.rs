@@ -35,7 +35,7 @@ impl DiskCall for ListChangedUploads {
     type Reply = ChangedUploads;
 }
 
-/// One stored block of a correct shard. Its CRC would not do, because a wrong block may share it.
+/// One block of a correct shard, without its checksum, which a wrong block may share.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ExpectedBlock {
     /// Offsets in the shard.

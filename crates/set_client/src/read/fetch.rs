@@ -15,6 +15,7 @@ use super::plan::FetchPlan;
 use super::window::{Window, WindowShards};
 use crate::client::SetClient;
 use crate::error::CallError;
+use crate::rebuild::locator::list_present;
 use crate::retry::Retry;
 
 /// Below this delay, scheduling noise and one seek explain a late reply.
@@ -40,19 +41,22 @@ impl SetClient {
         &self,
         request: &FetchRequest,
     ) -> Result<WindowShards, StoreError> {
-        let mut shards = self.fetch_shards(request, false).await?;
+        let mut shards = self.fetch_shards(request, WindowShards::default(), false).await?;
         request.window.reconstruct_missing(&mut shards);
         Ok(shards)
     }
 
     /// Returns verified shards from which the window can be decoded. If there are more than 8, all
-    /// of them were read and not computed. With `needs_spare` it tries to get 9.
+    /// of them were read and not computed. With `needs_spare` it tries to get 9. It does not read
+    /// those in `received` again.
     pub(crate) async fn fetch_shards(
         &self,
         request: &FetchRequest,
+        received: WindowShards,
         needs_spare: bool,
     ) -> Result<WindowShards, StoreError> {
-        match self.execute_plan(request, needs_spare).await? {
+        let plan = self.create_plan(request, request.window.get_data_members(), needs_spare);
+        match self.execute_plan(request, plan, received).await? {
             Some(shards) => Ok(shards),
             None => self.fetch_stripe_by_stripe(request).await,
         }
@@ -89,7 +93,7 @@ impl SetClient {
         let required = request.window.get_data_members();
         for window in request.window.split_stripes() {
             let request = FetchRequest { window, ..request.clone() };
-            let shards = self.execute_plan(&request, false).await?;
+            let shards = self.fetch_from_members(&request, required).await?;
             let mut shards = shards.expect("one stripe is not split further");
             request.window.reconstruct_missing(&mut shards);
             required.iter().for_each(|member| blocks[member].extend(shards[member].take()));
@@ -97,14 +101,28 @@ impl SetClient {
         Ok(blocks.map(|blocks| (!blocks.is_empty()).then(|| blocks.concat().into())))
     }
 
-    fn create_plan(&self, request: &FetchRequest, needs_spare: bool) -> FetchPlan {
+    /// Reads the shards of `required`, or any 8. Returns `None` as [`Self::execute_plan`] does.
+    pub(crate) async fn fetch_from_members(
+        &self,
+        request: &FetchRequest,
+        required: MemberSet,
+    ) -> Result<Option<WindowShards>, StoreError> {
+        let plan = self.create_plan(request, required, false);
+        self.execute_plan(request, plan, WindowShards::default()).await
+    }
+
+    fn create_plan(
+        &self,
+        request: &FetchRequest,
+        required: MemberSet,
+        needs_spare: bool,
+    ) -> FetchPlan {
         let health = self.get_health();
         let random_bits = self.environment.generate_u64();
         let holders = match request.class {
             IoClass::Client => request.holders - self.get_rebuild_targets(),
             _ => request.holders,
         };
-        let required = request.window.get_data_members();
         let plan = FetchPlan::new(required, request.sources, holders, health, random_bits);
         if needs_spare {
             plan.with_spare(request.sources - health.failed - health.slow)
@@ -117,13 +135,13 @@ impl SetClient {
     async fn execute_plan(
         &self,
         request: &FetchRequest,
-        needs_spare: bool,
+        mut plan: FetchPlan,
+        mut shards: WindowShards,
     ) -> Result<Option<WindowShards>, StoreError> {
-        let mut plan = self.create_plan(request, needs_spare);
+        list_present(&shards).iter().for_each(|member| plan.record_success(member));
         let mut retry = Retry::new(&self.environment, "reading shards", request.retry_timeout);
         let is_divisible = request.window.get_stripes().count() > 1;
         let (mut has_damage, mut hedge_delay) = (false, MIN_HEDGE_DELAY);
-        let mut shards = WindowShards::default();
         let mut reads = FuturesUnordered::new();
         let started_at = Instant::now();
 

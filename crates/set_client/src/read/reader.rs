@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use barrow_disk::IoClass;
@@ -53,6 +54,7 @@ pub struct ObjectReader {
     check: PartCheck,
     /// Covers the current part from its start, if that part is being checked.
     hasher: Option<PartHasher>,
+    uses_cross_checksums: Arc<AtomicBool>,
 }
 
 struct WindowTask {
@@ -99,6 +101,7 @@ impl ObjectReader {
             lease_task: None,
             check,
             hasher: None,
+            uses_cross_checksums: Arc::new(AtomicBool::new(true)),
         };
         reader.start_windows(true);
         // The grace period of deletion protects a read whose windows have all started.
@@ -197,8 +200,10 @@ impl ObjectReader {
             class: IoClass::Client,
             retry_timeout: std::mem::replace(&mut self.retry_timeout, LATER_RETRY_TIMEOUT),
         };
-        let set = self.set.clone();
-        self.set.environment.spawn_scoped(async move { set.fetch_correct_data(request).await })
+        let (set, uses_cross_checksums) = (self.set.clone(), self.uses_cross_checksums.clone());
+        self.set.environment.spawn_scoped(async move {
+            set.fetch_correct_data(request, &uses_cross_checksums).await
+        })
     }
 }
 

@@ -6,15 +6,17 @@
 //! | Window | Evidence |
 //! |---|---|
 //! | A whole part that has a CRC | That CRC |
-//! | Any other | A ninth shard |
+//! | Any other | The cross-checksums that other shards store |
+//! | If those are absent or differ | A ninth shard |
 //! | Without a ninth shard | The digest of the whole part, through the CRCs of its stripes |
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use barrow_erasure::compute_crc32c;
 use barrow_protocol::StoreError;
 use barrow_types::{MemberSet, READ_QUORUM, mark_rare_branch};
 use bytes::Bytes;
-use crc_fast::{CrcAlgorithm, Digest};
 
 use super::fetch::FetchRequest;
 use super::part_hasher::{PartHasher, find_crc};
@@ -31,19 +33,37 @@ pub type StripeCrcs = Arc<[u32]>;
 
 impl SetClient {
     /// Returns the bytes of `request.window`. It reads around wrong shards, and has them repaired.
+    ///
+    /// The windows of one reader share `uses_cross_checksums`. Once those have failed, as for an
+    /// object of an earlier release, later windows request all 9 shards at once.
     pub(crate) async fn fetch_correct_data(
         &self,
         mut request: FetchRequest,
+        uses_cross_checksums: &AtomicBool,
     ) -> Result<Vec<Bytes>, StoreError> {
         let window = request.window.clone();
+        let mut received = WindowShards::default();
+        if !has_own_crc(&window) && uses_cross_checksums.load(Ordering::Relaxed) {
+            let required = window.get_cross_check_members();
+            if let Some(mut shards) = self.fetch_from_members(&request, required).await? {
+                received = shards.clone();
+                if !(required - list_present(&shards)).is_empty() {
+                    window.reconstruct_missing(&mut shards);
+                }
+                if window.matches_cross_checksums(&shards) {
+                    return Ok(window.extract_data(&shards));
+                }
+                uses_cross_checksums.store(false, Ordering::Relaxed);
+            }
+        }
         request.window = window.extend_to_stripes();
-        let mut shards = self.fetch_checked_shards(&request).await?;
+        let mut shards = self.fetch_checked_shards(&request, received).await?;
         if shards.is_none()
             && let Some(wrong) = self.find_wrong_members(&request).await?
         {
             mark_rare_branch!("a read avoids a wrong shard");
             request.sources = request.sources - wrong;
-            shards = self.fetch_checked_shards(&request).await?;
+            shards = self.fetch_checked_shards(&request, WindowShards::default()).await?;
         }
         Ok(window.extract_data(&shards.ok_or_else(|| create_undecodable_error(&window.part))?))
     }
@@ -52,10 +72,11 @@ impl SetClient {
     async fn fetch_checked_shards(
         &self,
         request: &FetchRequest,
+        received: WindowShards,
     ) -> Result<Option<WindowShards>, StoreError> {
         let window @ Window { part, .. } = &request.window;
-        let needs_spare = !window.is_whole_part() || find_crc(part).is_none();
-        let mut shards = self.fetch_shards(request, needs_spare).await?;
+        let needs_spare = !has_own_crc(window);
+        let mut shards = self.fetch_shards(request, received, needs_spare).await?;
         let has_spare = needs_spare && list_present(&shards).len() > READ_QUORUM;
         if has_spare && !window.is_codeword(&shards) {
             return Ok(None);
@@ -121,12 +142,11 @@ impl SetClient {
     }
 }
 
+fn has_own_crc(window: &Window) -> bool {
+    window.is_whole_part() && find_crc(&window.part).is_some()
+}
+
 /// The polynomial differs from that of the block checksums, so no error is invisible to both.
 fn compute_stripe_crcs(window: &Window, shards: &WindowShards) -> Vec<u32> {
-    let compute_crc = |blocks: &[Bytes]| {
-        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        blocks.iter().for_each(|block| digest.update(block));
-        digest.finalize() as u32
-    };
-    window.extract_data(shards).chunks(READ_QUORUM).map(compute_crc).collect()
+    window.extract_data(shards).chunks(READ_QUORUM).map(compute_crc32c).collect()
 }

@@ -4,7 +4,8 @@ use std::array;
 use std::ops::Range;
 
 use barrow_erasure::{
-    PartIdentity, PartLayout, STORED_BLOCK_SIZE, STRIPE_SIZE, is_codeword, reconstruct_shards,
+    PartIdentity, PartLayout, STORED_BLOCK_SIZE, STRIPE_SIZE, get_verifying_shard, is_codeword,
+    matches_cross_checksums, reconstruct_shards,
 };
 use barrow_rpc::MAX_PAYLOAD_SIZE;
 use barrow_types::{MemberSet, PartInfo, READ_QUORUM, SET_SIZE, UploadRef};
@@ -118,6 +119,25 @@ impl Window {
         extents.map(|extent| self.part.version.get_member(extent.shard_index)).collect()
     }
 
+    /// Returns the members that store the window's bytes unencoded, or their cross-checksums.
+    pub(crate) fn get_cross_check_members(&self) -> MemberSet {
+        let extents = self.get_layout().get_data_extents(self.range.clone());
+        let indexes = extents.flat_map(|it| [it.shard_index, get_verifying_shard(it.shard_index)]);
+        indexes.map(|index| self.part.version.get_member(index)).collect()
+    }
+
+    /// Returns whether the cross-checksums in `shards` confirm every byte of the window.
+    pub(crate) fn matches_cross_checksums(&self, shards: &WindowShards) -> bool {
+        self.split_stripes().enumerate().all(|(position, stripe)| {
+            let blocks = array::from_fn(|index| {
+                let shard = shards[self.part.version.get_member(index)].as_ref()?;
+                Some(&shard[position * STORED_BLOCK_SIZE..][..stripe.get_shard_length()])
+            });
+            let extents = self.get_layout().get_data_extents(stripe.range);
+            matches_cross_checksums(blocks, extents.map(|extent| extent.shard_index))
+        })
+    }
+
     /// Returns whether there are at least 9 `shards`, and they agree.
     pub(crate) fn is_codeword(&self, shards: &WindowShards) -> bool {
         is_codeword(array::from_fn(|index| shards[self.part.version.get_member(index)].as_deref()))
@@ -133,9 +153,8 @@ impl Window {
         }
         let sources =
             array::from_fn(|index| shards[self.part.version.get_member(index)].as_deref());
-        let rebuilt =
-            reconstruct_shards(self.get_identity(), self.get_stripes().start, sources, &indexes)
-                .expect("8 verified shards of the window's length are present");
+        let rebuilt = reconstruct_shards(sources, &indexes)
+            .expect("8 verified shards of the window's length are present");
         for (index, shard) in indexes.into_iter().zip(rebuilt) {
             shards[self.part.version.get_member(index)] = Some(shard);
         }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use barrow_disk::IoClass;
-use barrow_erasure::{STORED_BLOCK_SIZE, ShardSegment};
+use barrow_erasure::{CHECKSUM_SIZE, STORED_BLOCK_SIZE, ShardSegment};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiscardWrongShard, ExpectedBlock};
 use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef, mark_rare_branch};
@@ -121,7 +121,7 @@ impl SetClient {
         excluded: MemberSet,
         class: IoClass,
     ) -> Result<Comparison, StoreError> {
-        let mut recoder = PartRecoder::new(&self.environment, upload, part);
+        let mut recoder = PartRecoder::new(self, upload, part);
         let mut comparison = Comparison::default();
         let mut reachable = !self.get_health().failed;
         for window in Window::split_range(upload, part.clone(), 0..part.size) {
@@ -171,15 +171,17 @@ pub(crate) fn create_undecodable_error(part: &PartInfo) -> StoreError {
 }
 
 /// Returns the first block in which the `stored` bytes of a shard differ from `expected`.
+/// It ignores the checksums, which depend on the cluster version that wrote the shard.
 fn find_difference(
     window: &Window,
     stored: &[u8],
     expected: &ShardSegment,
 ) -> Option<ExpectedBlock> {
     let expected = expected.concat();
-    let pairs = stored.chunks(STORED_BLOCK_SIZE).zip(expected.chunks(STORED_BLOCK_SIZE));
+    let blocks = expected.chunks(STORED_BLOCK_SIZE).map(|it| &it[..it.len() - CHECKSUM_SIZE]);
+    let pairs = stored.chunks(STORED_BLOCK_SIZE).zip(blocks);
     let (index, (_, block)) =
-        pairs.enumerate().find(|(_, (stored, expected))| stored != expected)?;
+        pairs.enumerate().find(|(_, (stored, expected))| !stored.starts_with(expected))?;
     let start = window.get_shard_range().start + (index * STORED_BLOCK_SIZE) as u64;
     Some(ExpectedBlock {
         range: start..start + block.len() as u64,

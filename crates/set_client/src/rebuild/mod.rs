@@ -107,7 +107,7 @@ impl SetClient {
                 set.fetch_window(&request).await.map(|shards| (request.window, shards, reservation))
             }))
         });
-        let mut recoder = PartRecoder::new(&self.environment, upload, part);
+        let mut recoder = PartRecoder::new(self, upload, part);
         let mut next_fetch = fetches.next();
         while let Some(fetch) = next_fetch {
             if writers.iter().all(RebuiltShardWriter::has_failed) {

@@ -1,9 +1,9 @@
 //! Encodes a decoded part again, and checks it against the MD5 that its upload recorded.
 
 use barrow_erasure::{DataCrc, PartEncoder, PartIdentity, ShardSegments};
-use barrow_runtime::Environment;
 use barrow_types::{Md5Digest, PartInfo, UploadRef};
 
+use crate::client::SetClient;
 use crate::read::part_hasher::Md5Hasher;
 use crate::read::window::{Window, WindowShards};
 
@@ -19,12 +19,12 @@ pub struct PartRecoder {
 }
 
 impl PartRecoder {
-    pub fn new(environment: &Environment, upload: UploadRef, part: &PartInfo) -> Self {
+    pub fn new(set: &SetClient, upload: UploadRef, part: &PartInfo) -> Self {
         let identity = PartIdentity::new(upload.id, part.number, part.version);
         Self {
-            encoder: Some(PartEncoder::new(identity)),
+            encoder: Some(PartEncoder::new(identity).with_cluster_version(set.get_write_version())),
             data_crc: DataCrc::default(),
-            hasher: Md5Hasher::new(environment),
+            hasher: Md5Hasher::new(&set.environment),
             expected_md5: part.md5,
         }
     }

@@ -37,7 +37,7 @@ impl SetClient {
         let call = WriteRebuiltShard { upload, part: part.clone(), class: IoClass::Repair };
         let open_stream = |member| RebuiltShardWriter::open_stream(self, member, call.clone());
         let mut writers = join_all(targets.iter().map(open_stream)).await;
-        let mut recoder = PartRecoder::new(&self.environment, upload, part);
+        let mut recoder = PartRecoder::new(self, upload, part);
         let (mut intact, mut unsent) = (MemberSet::ALL, Vec::new());
         let mut remainder = Some(Window { upload, part: part.clone(), range: 0..part.size });
         while let Some(mut window) = remainder.filter(|window| !window.range.is_empty()) {

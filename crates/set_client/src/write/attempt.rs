@@ -223,7 +223,8 @@ impl SetClient {
         body: &mut dyn Body,
     ) -> Result<(PartInfo, ShardSegments), StoreError> {
         let ShardTarget { upload, number, version, signed_at, .. } = fanout.states.target;
-        let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, number, version));
+        let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, number, version))
+            .with_cluster_version(self.get_write_version());
         let mut size = 0;
         while let Some(chunk) = fanout.run_alongside(body.read_chunk()).await?? {
             size += chunk.len() as u64;
