@@ -1,6 +1,7 @@
 //! Compares a claim of redundancy with the drives, for everything acknowledged before it was made.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use barrow_disk::UploadFile;
@@ -54,11 +55,16 @@ impl<'a> RedundancyCheck<'a> {
         for body in &self.bodies {
             let attempts =
                 index.get(&body.md5).into_iter().flatten().map(|((set, path), files)| {
-                    (self.find_countable_members(body, *set, *files, stopping_nodes), path.as_str())
+                    let shards = files.shards | self.find_replaced_shards(body, *set, path);
+                    let files = AttemptFiles { shards, ..*files };
+                    (self.find_countable_members(body, *set, files, stopping_nodes), path.as_str())
                 });
             let best = attempts.max_by_key(|(holders, _)| holders.len());
             deficits
                 .extend(best.filter(|(holders, _)| holders.len() < min_count).map(|it| (body, it)));
+        }
+        if !stopping_nodes.is_empty() {
+            deficits.retain(|&(body, (_, path))| !self.belongs_to_lost_object(&index, body, path));
         }
         // Searching the registers is slow, and the latest write is the most likely to be missing.
         if let Some(body) = self.bodies.iter().rfind(|it| it.is_inline && stopping_nodes.is_empty())
@@ -75,6 +81,28 @@ impl<'a> RedundancyCheck<'a> {
             ensure!(!is_current, "only the members {holders:?} hold {path} of {}", body.key);
         }
         Ok(())
+    }
+
+    /// Returns the members whose durable shard of the attempt at `path` has become garbage, because
+    /// Complete has published a repetition of `body`. The command does not cover such a later write.
+    fn find_replaced_shards(&self, body: &StoredBody, id: SetId, path: &str) -> MemberSet {
+        if !self.workload.contents.is_repeated_after(body, self.start) {
+            return MemberSet::EMPTY;
+        }
+        let (set, path) = (&self.workload.world.sets[id.0 as usize], format!("{path}shard"));
+        (0..SET_SIZE).filter(|&it| set.drives[it].has_deleted_since(&path, self.start)).collect()
+    }
+
+    /// Returns whether `body`, which is stored at `path`, is published with an unreadable part.
+    fn belongs_to_lost_object(&self, index: &AttemptIndex, body: &StoredBody, path: &str) -> bool {
+        let is_lost_sibling = |other: &StoredBody| {
+            let attempts = index.get(&other.md5).into_iter().flatten();
+            let siblings =
+                attempts.filter(|((_, it), _)| Path::new(it).parent() == Path::new(path).parent());
+            siblings.map(|(_, files)| files.shards.len()).max().is_some_and(|it| it < READ_QUORUM)
+        };
+        let mut published = self.bodies.iter().filter(|it| it.key == body.key && it.part.is_none());
+        published.any(is_lost_sibling)
     }
 
     /// Returns all members if the command promises nothing about `body`.

@@ -1,6 +1,7 @@
 //! The bytes that clients have sent, and which of them the cluster has acknowledged.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use barrow_linearizability::ContentId;
@@ -49,6 +50,8 @@ pub struct Contents {
     objects: RefCell<Vec<Content>>,
     /// Includes those that have been deleted since, but no part that its client is replacing.
     pub stored_bodies: RefCell<Vec<StoredBody>>,
+    /// The bodies whose latest UploadPart is running or has failed.
+    unacknowledged_parts: RefCell<BTreeSet<Md5Digest>>,
 }
 
 impl Contents {
@@ -79,6 +82,17 @@ impl Contents {
         let is_kept =
             |body: &StoredBody| body.part != Some((id, number)) || Some(body.md5) == repeated;
         self.stored_bodies.borrow_mut().retain(is_kept);
+        self.unacknowledged_parts.borrow_mut().extend(repeated);
+    }
+
+    /// Returns whether a repetition of the part `body` can have replaced its attempt after `time`.
+    pub fn is_repeated_after(&self, body: &StoredBody, time: Instant) -> bool {
+        let is_repetition = |it: &StoredBody| {
+            (it.md5, it.part) == (body.md5, body.part) && it.acknowledgement_time > time
+        };
+        body.part.is_some()
+            && (self.unacknowledged_parts.borrow().contains(&body.md5)
+                || self.stored_bodies.borrow().iter().any(is_repetition))
     }
 
     pub fn record_acknowledgement(
@@ -91,5 +105,6 @@ impl Contents {
         let (key, acknowledgement_time) = (key.clone(), Instant::now());
         let body = StoredBody { key, md5: payload.md5, part, is_inline, acknowledgement_time };
         self.stored_bodies.borrow_mut().push(body);
+        self.unacknowledged_parts.borrow_mut().remove(&payload.md5);
     }
 }

@@ -56,6 +56,8 @@ pub(super) struct DriveState {
     synced_paths: BTreeSet<String>,
     /// What `synced_paths` was at each state loss, and the time of that.
     lost_states: Vec<(Instant, BTreeSet<String>)>,
+    /// When a process deleted each intact shard.
+    pub deletion_times: BTreeMap<String, Instant>,
 }
 
 #[derive(Clone)]
@@ -111,6 +113,7 @@ impl Drive {
             has_been_full: false,
             synced_paths: BTreeSet::new(),
             lost_states: Vec::new(),
+            deletion_times: BTreeMap::new(),
         };
         Self { random, sync_time, state: Arc::new(Mutex::new(state)) }
     }
@@ -155,6 +158,12 @@ impl Drive {
     /// Returns whether the file at `path` has been durable since the drive last lost state.
     pub fn has_synced_since_state_loss(&self, path: &str) -> bool {
         self.state.lock().synced_paths.contains(path)
+    }
+
+    /// Returns whether the shard at `path` was durable until a process deleted it at `time` or later.
+    pub fn has_deleted_since(&self, path: &str, time: Instant) -> bool {
+        self.has_synced_since_state_loss(path)
+            && self.state.lock().deletion_times.get(path) >= Some(&time)
     }
 
     /// Shares the files as a running process sees them, without faults or random numbers.

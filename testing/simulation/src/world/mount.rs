@@ -196,6 +196,9 @@ impl FileSystem for Mount {
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
         let (parent, name) = self.resolve_parent(path)?;
+        if path.ends_with(".shard") && self.drive.has_intact_file(path) {
+            self.drive.state.lock().deletion_times.insert(path.to_owned(), Instant::now());
+        }
         let entries = &mut parent.lock().current;
         match entries.get(name).ok_or(ErrorKind::NotFound)? {
             Inode::Directory(directory) if !directory.lock().current.is_empty() => {
