@@ -103,7 +103,8 @@ struct Entry {
     rebuild_due_at: Option<Instant>,
     failure_count: u32,
     repair_error: Option<String>,
-    /// Whether an examination has found the upload completed or aborted.
+    /// Whether the latest examination has found the upload completed or aborted. An end whose
+    /// request failed can disappear again.
     has_ended: bool,
 }
 
@@ -363,7 +364,7 @@ impl Tracker {
         };
         entry.parts = parts.iter().map(track_part).collect();
         entry.key.get_or_insert_with(|| Arc::new(key.clone()));
-        entry.respondents = respondents | retained;
+        (entry.respondents, entry.has_ended) = (respondents | retained, false);
         (entry.examined_poll, entry.examined_at) = (poll, Some(started_at));
         entry.changed_since = (entry.changed_poll > poll).then_some(started_at);
 

@@ -234,3 +234,11 @@ async fn report_waits_for_the_examination_that_an_overlapping_first_poll_require
     assert!(!tracker.is_examining(started_at));
     assert_eq!(get_counts(&tracker), (12, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn upload_whose_end_has_disappeared_counts_again() {
+    let mut tracker = create_tracker();
+    tracker.record_end(UPLOAD);
+    examine_upload(&mut tracker, &[8]);
+    assert_eq!(get_counts(&tracker), (8, 0));
+}
