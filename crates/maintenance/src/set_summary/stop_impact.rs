@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use barrow_disk::DiskResult;
 use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
-use barrow_protocol::reports::{convert_report, v2};
+use barrow_protocol::reports::{Availability, convert_report, v2};
 use barrow_replica::DiskHandler;
-use barrow_types::{MemberSet, READ_QUORUM, UploadId};
-use tokio::time::{Instant, sleep};
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::PROGRESS_POLL_INTERVAL;
 use crate::maintained::MaintainedReplica;
@@ -19,16 +21,13 @@ use crate::upload_tracker::Copies;
 /// A busy set always has new parts with 9 shards, so the check waits this long for those that
 /// precede it, and ignores later ones.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
+const LOSS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOSS_CHECK_CONCURRENCY: usize = 16;
 
 /// Returns whether the stop leaves too few of `holders`. One that takes none of them lowers nothing.
 fn is_affected(call: &AssessStop, holders: MemberSet) -> bool {
     let remaining = holders - call.stopping;
     remaining.len() < if remaining == holders { READ_QUORUM } else { call.min_holders }
-}
-
-/// A stop changes nothing for an object that repair cannot read either.
-fn is_unreadable(scan: &SetScan, missing: &MissingHolders) -> bool {
-    (scan.live - missing.lacking).len() < READ_QUORUM && missing.repair_error.is_some()
 }
 
 /// Returns the objects that lack holders. Of those in progress, it includes only `awaited`.
@@ -39,12 +38,38 @@ fn list_object_copies(scan: &SetScan, awaited: &BTreeSet<UploadId>) -> Vec<Copie
             let is_awaited = !missing.recent_uploads.is_disjoint(awaited);
             return is_awaited.then_some(Copies { durable, expected: scan.audited });
         }
-        (!is_unreadable(scan, missing)).then_some(Copies { durable, expected: durable })
+        Some(Copies { durable, expected: durable })
     };
     scan.missing_holders.values().filter_map(find_copies).collect()
 }
 
-/// It reads only the repair queues and the open uploads, so it is fast for any number of objects.
+impl MaintainedReplica {
+    /// A stop changes nothing for a lost object. The search ends at the first one with too few
+    /// holders that may not be lost, because that prevents the stop.
+    async fn remove_lost_objects(&self, scan: &mut SetScan) {
+        let mut registers = Vec::from_iter(scan.missing_holders.keys().copied());
+        registers.retain(|&register| scan.get_sources(register).len() < READ_QUORUM);
+        let mut losses = stream::iter(registers)
+            .map(
+                |register| async move { self.are_objects_lost(register).await.then_some(register) },
+            )
+            .buffer_unordered(LOSS_CHECK_CONCURRENCY);
+        let deadline = Instant::now() + LOSS_CHECK_TIMEOUT;
+        while let Ok(Some(Some(register))) = timeout_at(deadline, losses.next()).await {
+            scan.missing_holders.remove(&register);
+        }
+    }
+
+    /// Too few holders prove no loss: others may return, or each lack another part.
+    async fn are_objects_lost(&self, register: RegisterId) -> bool {
+        let Ok((held, unflushed)) = self.read_local_objects(register).await else { return false };
+        let objects = held.iter().chain(&unflushed);
+        let checks = objects.map(|it| self.set.check_availability(it.upload.register, &it.object));
+        join_all(checks).await.into_iter().min() == Some(Availability::Lost)
+    }
+}
+
+/// It scans no index, so it is fast for any number of objects.
 impl DiskHandler<AssessStop> for MaintainedReplica {
     async fn handle_call(self: &Arc<Self>, call: AssessStop) -> DiskResult<StopImpact> {
         let (barrier, mut previous) = (Instant::now(), None);
@@ -55,7 +80,8 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
         let has_too_few = |copies: &Copies| is_affected(&call, copies.durable);
         loop {
             let scan = self.scan_uploads_and_objects(call.members, Some(barrier), describe_uploads);
-            let ((uploads, has_all_uploads), scan) = scan.await?;
+            let ((uploads, has_all_uploads), mut scan) = scan.await?;
+            self.remove_lost_objects(&mut scan).await;
             let has_all_keys = has_all_uploads && scan.has_recent_objects(self.member);
             let mut awaited = scan.list_recent_uploads(previous.as_ref());
             let objects = list_object_copies(&scan, &awaited);

@@ -14,8 +14,8 @@ pub struct Copies {
 }
 
 impl Tracker {
-    /// Returns the copies of each upload's parts that may precede `barrier` and may be readable. The
-    /// examined members stand for any such part that the tracker lacks.
+    /// Returns the copies of each upload's parts that may precede `barrier` and are not provably lost.
+    /// The examined members stand for any such part that the tracker lacks.
     pub(crate) fn list_part_copies(
         &self,
         live: MemberSet,
@@ -28,7 +28,10 @@ impl Tracker {
                 expected: (part.holders | part.pending | !examined) & live,
             };
             let parts = entry.parts.iter().filter(|part| part.may_precede(barrier));
-            let copies = parts.map(get_copies).filter(|it| it.expected.len() >= READ_QUORUM);
+            // A member that is not live may return with its shard.
+            let may_be_readable =
+                |part: &&Part| (part.holders | part.pending | !examined).len() >= READ_QUORUM;
+            let copies = parts.filter(may_be_readable).map(get_copies);
             let mut copies: Vec<_> =
                 copies.chain([Copies { durable: examined, expected: live }]).collect();
             copies.dedup();
