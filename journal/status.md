@@ -40,6 +40,28 @@ successor, so it needs no rule for recovery.
   shard, and is the likely cause of one `at risk` in 34 commands.
 - The first pass compared the sizes of objects' shards only. Random seeds found truncated shards of open uploads.
 
+## What 21,900 seeds found
+
+12 of 21,900 seeds of a81ea16, and one earlier seed, failed on a verdict or on convergence. They had six causes.
+
+| Seeds | Fault of | Cause | Change |
+|---|---|---|---|
+| 3 | Product | `can-stop` ignored a part with under 8 *live* holders as unreadable. With 7 live and one restarting, it approved the stop, and so the replacement, of one of the 7 | Only a proven loss is ignored. A member that is down counts as a possible holder |
+| 1 | Product | If all calls for a summary were lost, status asked for that of 0.2.0, which has no barrier. `can-stop` likewise fell back to 8 holders | The nodes' programs select the report, and failures do not |
+| 1 | Product | A disk discarded truncated shards after the barrier, and then reported itself as checked. The tracker ignores changes after the barrier | A set's barrier is the time at which its 12 disks were reported as checked |
+| 3 | Product | A disk committed a shard that another file's failed fsync had dropped from the write cache. Status and backfill believed the disk | Belongs to the disk's tracking of failed fsyncs |
+| 3 | Check | A part had 12 shards. During the command its client repeated it, and Complete deleted the first attempt | Shards that were deleted during the command count for such a part |
+| 2 | Check | It required holders for the intact parts of a lost object | An object with a lost part is skipped |
+
+Objects had the first defect too: 5 lacking members and any repair error made one "unreadable", although each member may
+lack another part. `can-stop` now uses the proof of `at-risk`. Each of the first three causes has a written schedule that failed before its fix.
+
+For the repeated part, Complete could prefer the attempt with the most shards. That was rejected: Complete does not wait for
+slow members, so it cannot know which attempt that is, and repair restores the shards either way.
+
+The tracker also never forgot that it had seen an upload end. An Abort that got 500 can be read and then disappear, and
+the dashboard would have omitted that upload from then on. Each examination now decides it again.
+
 ## Figures
 
 12 nodes of one disk at 0.7 MB/s, 12 clients, parts of 512 KiB, no injected fault. The build was unoptimized, and shared 32

@@ -23,6 +23,7 @@ impl Node {
                 .filter_map(|slot| slot.get_set().get_uncounted_seconds())
                 .max_by_key(|seconds| seconds.unsigned_abs()),
             workers: self.cluster.workers.list_statuses(),
+            has_only_v2_reports: false,
         }
     }
 

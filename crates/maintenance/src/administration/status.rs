@@ -50,13 +50,14 @@ impl Administration {
 
     async fn get_map_status(&self, map: &ClusterMap, barrier: Option<Instant>) -> ClusterStatus {
         let sets: Vec<_> = map.list_sets().map(|id| self.cluster.get_set(id)).collect();
-        let mut summaries = Vec::new();
+        let (mut summaries, mut intact_times) = (Vec::new(), vec![None; sets.len()]);
         loop {
             let nodes = join_all(map.list_nodes().map(|node| self.get_node_status(node)));
             let (nodes, configuration) = futures::join!(nodes, self.get_configuration_status());
             let mut previous = summaries.into_iter();
-            let updates =
-                sets.iter().map(|set| update_summary(set, &nodes, barrier, previous.next()));
+            let updates = sets.iter().zip(&mut intact_times).map(|(set, intact_since)| {
+                update_summary(set, &nodes, barrier, intact_since, previous.next())
+            });
             summaries = join_all(updates).await;
 
             let is_impaired =
@@ -109,7 +110,7 @@ impl Administration {
                     disk.is_behind = disk.lagging_registers > 0;
                     disk.is_unchecked = disk.repair.is_auditing;
                 }
-                Ok(NodeStatus { disks, ..NodeStatus::default() })
+                Ok(NodeStatus { disks, has_only_v2_reports: true, ..NodeStatus::default() })
             }
             reply => Ok(reply?.decode_report()?),
         }
@@ -166,11 +167,12 @@ fn combine_repair_statuses<'a>(disks: impl Iterator<Item = &'a DiskStatus>) -> R
 }
 
 /// Summarizes `set`, unless the `previous` summary has the evidence for `barrier` and its disks
-/// have stayed in service.
+/// have stayed in service. `intact_since` records since when all of them are reported as checked.
 async fn update_summary(
     set: &SetClient,
     nodes: &[NodeStatus],
     barrier: Option<Instant>,
+    intact_since: &mut Option<Instant>,
     previous: Option<SetSummary>,
 ) -> SetSummary {
     let disks = set.disks.map(|id| {
@@ -178,6 +180,10 @@ async fn update_summary(
         (node, &node.disks[usize::from(id.index)])
     });
     let is_intact = disks.iter().all(|(_, disk)| disk.is_working() && !disk.is_unchecked);
+    // A check that has ended before the nodes answered may have discarded a shard whose damage
+    // precedes the command. The summary may miss a change after its barrier, so that is later.
+    *intact_since = is_intact.then(|| intact_since.unwrap_or_else(Instant::now));
+    let barrier = barrier.map(|time| intact_since.unwrap_or(time));
     let awaited_uploads = match previous {
         Some(summary) if summary.status.health == Health::Healthy && is_intact => return summary,
         summary => summary.and_then(|summary| summary.awaited_uploads),
@@ -191,7 +197,7 @@ async fn update_summary(
         SummarizeSet { members, barrier }
     };
     let reporters = Reporters { expected_count, ..Reporters::new(set, states) };
-    let mut summary = fetch_summary(reporters, create_call).await;
+    let mut summary = fetch_summary(reporters, nodes, create_call).await;
     if !is_intact {
         // A check that has ended since may have discarded a shard that the summary counts.
         summary.status.health = summary.status.health.max(Health::Degraded);
@@ -201,6 +207,7 @@ async fn update_summary(
 
 async fn fetch_summary(
     reporters: Reporters<'_>,
+    nodes: &[NodeStatus],
     create_call: impl Fn(MemberSet) -> SummarizeSet,
 ) -> SetSummary {
     let decode_summary = |reply: JsonReport<SetSummary>| {
@@ -209,16 +216,19 @@ async fn fetch_summary(
             if summary.is_view_complete { summary.status.live_disk_count } else { 0 };
         Some((summary, member_count))
     };
-    if let Some((summary, _)) = reporters.request_report(create_call, decode_summary).await {
-        return summary;
-    }
+    let convert_status = |status: SetStatus| {
+        let expected_health = status.health;
+        SetSummary { status, expected_health, awaited_uploads: None, is_view_complete: false }
+    };
     let decode_status = |reply: v2::SetStatus| {
         let status: SetStatus = convert_report(&reply);
         let member_count = status.live_disk_count;
-        Some((status, member_count))
+        Some((convert_status(status), member_count))
     };
-    let report = reporters.request_report(|members| v2::SummarizeSet { members }, decode_status);
-    let status = report.await.map_or_else(|| create_set_status(reporters.set), |report| report.0);
-    let expected_health = status.health;
-    SetSummary { status, expected_health, awaited_uploads: None, is_view_complete: false }
+    let report = if reporters.needs_v2_report(nodes) {
+        reporters.request_report(|members| v2::SummarizeSet { members }, decode_status).await
+    } else {
+        reporters.request_report(create_call, decode_summary).await
+    };
+    report.map_or_else(|| convert_status(create_set_status(reporters.set)), |report| report.0)
 }

@@ -2,7 +2,7 @@
 
 use barrow_disk::DiskState;
 use barrow_protocol::messages::{AssessStop, StopImpact};
-use barrow_protocol::reports::{DiskStatus, convert_report, v2};
+use barrow_protocol::reports::{DiskStatus, NodeStatus, convert_report, v2};
 use barrow_set_client::SetClient;
 use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
 use futures::future::join_all;
@@ -16,8 +16,8 @@ pub struct StopCheck {
     pub can_stop: bool,
     /// The fewest serving disks that a set of the nodes would keep.
     pub remaining_disk_count: usize,
-    /// The fewest live holders that a readable object or part would keep. `None` if a set did not
-    /// tell, which one of cluster version 2 never does.
+    /// The fewest live holders that an object or part would keep, unless it is lost. `None` if a set
+    /// did not tell, which one of cluster version 2 never does.
     pub fewest_holders: Option<usize>,
     /// Why the nodes cannot stop.
     pub reasons: Vec<String>,
@@ -34,9 +34,7 @@ impl Administration {
         let checks = sets.iter().filter_map(|set| {
             let is_stopping = |&member: &usize| stopping_nodes.contains(&set.disks[member].node);
             let stopping: MemberSet = (0..SET_SIZE).filter(is_stopping).collect();
-            let disks =
-                set.disks.map(|disk| &nodes[disk.node.0 as usize].disks[usize::from(disk.index)]);
-            (!stopping.is_empty()).then(|| check_set(set, disks, stopping, min_holders))
+            (!stopping.is_empty()).then(|| check_set(set, &nodes, stopping, min_holders))
         });
         let unaffected = StopCheck {
             can_stop: true,
@@ -55,10 +53,11 @@ impl Administration {
 
 async fn check_set(
     set: &SetClient,
-    disks: [&DiskStatus; SET_SIZE],
+    nodes: &[NodeStatus],
     stopping: MemberSet,
     min_holders: usize,
 ) -> StopCheck {
+    let disks = set.disks.map(|disk| &nodes[disk.node.0 as usize].disks[usize::from(disk.index)]);
     let select_members = |is_selected: fn(&DiskStatus) -> bool| -> MemberSet {
         (0..SET_SIZE).filter(|&member| is_selected(disks[member])).collect()
     };
@@ -80,7 +79,7 @@ async fn check_set(
             select_members(|disk| disk.state != DiskState::Serving || disk.is_stalled);
         let expected_count = (serving - stopping).len();
         let reporters = Reporters { set, candidates: serving, unresponsive, expected_count };
-        match fetch_impact(reporters, stopping, min_holders).await {
+        match fetch_impact(reporters, nodes, stopping, min_holders).await {
             Some(impact) => {
                 fewest_holders = impact.fewest_holders;
                 describe_impact(impact, min_holders)
@@ -98,6 +97,7 @@ async fn check_set(
 
 async fn fetch_impact(
     reporters: Reporters<'_>,
+    nodes: &[NodeStatus],
     stopping: MemberSet,
     min_holders: usize,
 ) -> Option<StopImpact> {
@@ -105,12 +105,13 @@ async fn fetch_impact(
         let member_count = if impact.has_pending_checks { 0 } else { impact.audited_count };
         Some((impact, member_count))
     };
-    let create_call = |members| AssessStop { members, stopping, min_holders };
-    let mut report = reporters.request_report(create_call, rank_impact).await;
-    if report.is_none() {
+    let report = if reporters.needs_v2_report(nodes) {
         let create_call = |members| v2::AssessStop { members, stopping };
-        report = reporters.request_report(create_call, |it| rank_impact(convert_report(&it))).await;
-    }
+        reporters.request_report(create_call, |it| rank_impact(convert_report(&it))).await
+    } else {
+        let create_call = |members| AssessStop { members, stopping, min_holders };
+        reporters.request_report(create_call, rank_impact).await
+    };
     report.map(|(impact, _)| impact)
 }
 

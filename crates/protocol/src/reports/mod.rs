@@ -124,6 +124,9 @@ pub struct NodeStatus {
     pub pending_restart_sections: Vec<String>,
     /// The background work that belongs to no disk.
     pub workers: Vec<WorkerStatus>,
+    /// Whether the node's program makes only the reports of cluster version 2.
+    #[serde(skip)]
+    pub has_only_v2_reports: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,17 +2,22 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use barrow_gateway::{CompleteRequest, ListedPart};
-use barrow_protocol::envelope::{DiskCall, Envelope, StreamCall};
-use barrow_protocol::messages::{ClaimShard, ReadInventory, RiskCursor, WriteShard};
+use barrow_protocol::envelope::{DiskCall, Envelope, NodeCall, StreamCall};
+use barrow_protocol::messages::{
+    AssessStop, ClaimShard, GetNodeStatus, ReadInventory, RiskCursor, SummarizeSet, WriteShard,
+};
 use barrow_protocol::reports::Health;
-use barrow_types::{MemberIndex, PartNumber, SetId, UploadId};
+use barrow_types::{
+    MemberIndex, PartNumber, READ_QUORUM, SetId, UploadId, UploadRef, WRITE_QUORUM,
+};
 use tokio::time::sleep;
 
-use super::{ONE_SET, delay_calls, drop_calls, run_test};
+use super::{ONE_SET, delay_calls, delay_method, drop_calls, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
+use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -63,14 +68,27 @@ fn is_for_members_from(call: &Envelope, first_member: MemberIndex) -> bool {
     call.address.is_some_and(|address| address.member >= first_member)
 }
 
+/// Keeps uploads and rebuilds from storing shards on `first_member` and the following members.
+fn drop_shards_from(world: &World, first_member: MemberIndex) {
+    drop_calls(world, move |_, call| {
+        [WriteShard::METHOD, ClaimShard::METHOD].contains(&call.method)
+            && is_for_members_from(call, first_member)
+    });
+}
+
+async fn can_stop_node(world: &World, node_index: usize, min_holders: usize) -> Result<bool> {
+    let stopping = [world.nodes[node_index]];
+    let verdict = send_request_to(world, world.nodes[0], async move |it| {
+        Ok(it.node.administration.check_stop(&stopping, min_holders).await.can_stop)
+    });
+    Ok(verdict.await?)
+}
+
 #[test]
 fn repeating_a_part_with_nine_shards_does_not_make_the_status_healthy() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let (upload, payload) = (Upload::create(workload).await?, workload.generate_payload());
-        drop_calls(workload.world, |_, call| {
-            [WriteShard::METHOD, ClaimShard::METHOD].contains(&call.method)
-                && is_for_members_from(call, 9)
-        });
+        drop_shards_from(workload.world, 9);
         upload.send_part(1, payload.clone()).await?;
         let repetition = async { upload.send_part(1, payload).await.map(drop) };
         let health = get_health_during(workload, repetition).await?;
@@ -147,5 +165,66 @@ fn survivors_without_a_quorum_list_the_objects_that_the_first_has_missed() -> Re
         let listing = listing.await?;
         assert_eq!((listing.page.objects.len(), listing.may_omit_keys), (1, true));
         Ok(())
+    })
+}
+
+#[test]
+fn lost_requests_for_reports_do_not_select_the_reports_of_cluster_version_2() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, upload) = (workload.world, Upload::create(workload).await?);
+        workload.get_status().await?;
+        drop_shards_from(world, 9);
+        upload.send_part(1, workload.generate_payload()).await?;
+        drop_calls(world, |_, call| {
+            [SummarizeSet::METHOD, AssessStop::METHOD].contains(&call.method)
+        });
+        let health = workload.get_status().await?.health;
+        assert_eq!(
+            (health, can_stop_node(world, 1, WRITE_QUORUM).await?),
+            (Health::Unknown, false)
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn shard_that_a_check_discards_just_before_the_node_reports_does_not_count() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, upload) = (workload.world, Upload::create(workload).await?);
+        upload.send_part(1, workload.generate_payload()).await?;
+        assert_eq!(workload.get_status().await?.health, Health::Healthy);
+        drop_shards_from(world, 11);
+        let rule = delay_method(world, GetNodeStatus::METHOD, SECOND.mul_f64(1.5));
+        let end_of_check = async {
+            world.network.rules.remove_rule(rule);
+            // The poll of this second command dates the discard after the start of the first.
+            workload.get_status().await?;
+            let opening = world.get_endpoint(world.nodes[11]).node.slots[0].get_opening();
+            let disk = &opening.context("the disk is closed")?.disk;
+            let upload = UploadRef::new(&workload.keys[0].name, upload.1);
+            Ok(disk.discard_shard(upload, &disk.get_inventory(upload).await?.committed[0]).await?)
+        };
+        assert_eq!(get_health_during(workload, end_of_check).await?, Health::Degraded);
+        Ok(())
+    })
+}
+
+#[test]
+fn holder_cannot_stop_while_data_is_unreadable_only_because_others_are_down() -> Result<()> {
+    [false, true].into_iter().try_for_each(|is_completed| {
+        run_test(1, ONE_SET, async |workload| {
+            let (world, upload) = (workload.world, Upload::create(workload).await?);
+            drop_shards_from(world, 9);
+            let part = upload.send_part(1, workload.generate_payload()).await?;
+            if is_completed {
+                upload.complete(part).await?;
+            }
+            world.nodes[7..9].iter().for_each(|&node| world.kill_node(node));
+            // Repair reports its failures after this time.
+            sleep(30 * SECOND).await;
+            let can_stop = can_stop_node(world, 1, READ_QUORUM).await?;
+            ensure!(!can_stop, "one of 7 live holders can stop with is_completed={is_completed}");
+            Ok(())
+        })
     })
 }
