@@ -23,6 +23,8 @@ Block checksums now follow the parity, so the comparison covers the parity's inp
 
 ## GET
 
+New data has since got [cross-checksums](cross-checksums.md). The ninth shard remains for older data.
+
 | Option | Cost | Verdict |
 |---|---|---|
 | MD5 of each whole part, and break the connection at its end | Up to 1.6 CPU s/GB, where a read takes 1.0 | Blind for ranges. A client that resumes keeps the wrong bytes |
