@@ -41,7 +41,7 @@ With 0.25 s, no sample of 600 s was unhealthy: 791 at peak on 48 disks, and 837 
 
 ## Left
 
-Masters of a single part still fail this test, once the set has about 3,800 of them: 10 of 41 samples. The index then exceeds the
+Masters of a single part still failed this test, once the set has about 3,800 of them: 10 of 41 samples. The index then exceeds the
 database's cache of 2 MiB, each report reads all of it, and the injected bandwidth also limits reads that the page
 cache would serve. With a cache of 64 MiB it was 3 of 75, and ingest rose from 55% to 63% of the disks' bandwidth.
-That cache would cost 744 MiB more per node. Counts that are updated with each change would remove the scans.
+That cache would cost 744 MiB more per node. [Totals](index-totals.md) have since replaced the scans.
