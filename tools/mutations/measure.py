@@ -13,15 +13,20 @@ import sys
 import time
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
-from functools import cache
+from math import comb
 from pathlib import Path
 
 from mutants import SWITCH_VARIABLE, MutationError, build_program, insert_switches, load_mutations
 
 REQUIRED_PERCENTAGE = 90
 SEED_TIMEOUT_SECONDS = 90
-# One failure may come from a defect that is too rare for the unmutated seeds to show it.
-CONFIRMING_FAILURE_COUNT = 2
+# A mutation changes the schedule of a seed, which can then meet another defect by chance. It is
+# caught only if its seeds fail significantly more often than those of the unmutated program.
+CAUGHT_P_VALUE = 0.01
+# This is lower, because a search repeats the test after each failure.
+STOPPING_P_VALUE = 0.001
+# Every test uses the unmutated seeds, so there are this many for each seed of a survivor.
+UNMUTATED_SEED_RATIO = 4
 RESOURCE_FAILURE = "the seed timed out or was killed"
 UNMUTATED = "(unmutated)"
 
@@ -31,38 +36,45 @@ class Search:
     """The seeds that have run with one mutation."""
 
     name: str
-    seed_count: int = 0
+    started_count: int = 0
+    # Omits the seeds that timed out, which a loaded machine can cause.
+    finished_count: int = 0
     seconds: float = 0
     violations: dict[int, str] = field(default_factory=dict)
+    timed_out_seeds: list[int] = field(default_factory=list)
 
-    def is_confirmed(self) -> bool:
-        return len(self.violations) >= CONFIRMING_FAILURE_COUNT
+    def compute_p_value(self, unmutated: "Search") -> float:
+        """Returns the probability that a harmless mutation gets at least this share of failures.
+
+        This is Fisher's exact test, one-sided.
+        """
+        total = len(self.violations) + len(unmutated.violations)
+        outcome_count = sum(
+            comb(self.finished_count, count) * comb(unmutated.finished_count, total - count)
+            for count in range(len(self.violations), total + 1)
+        )
+        return outcome_count / comb(self.finished_count + unmutated.finished_count, total)
 
     def compute_rank(self) -> int:
-        """A mutation that has failed once gets half as many seeds as a survivor."""
-        return self.seed_count * (2 if self.violations and self.name != UNMUTATED else 1)
+        return self.started_count * (1 if self.name == UNMUTATED else UNMUTATED_SEED_RATIO)
 
-    def format_row(self) -> str:
+    def record_result(self, seed: int, violation: str | None, seconds: float) -> None:
+        self.seconds += seconds
+        if violation == RESOURCE_FAILURE:
+            self.timed_out_seeds.append(seed)
+            return
+        self.finished_count += 1
+        if violation:
+            self.violations[seed] = violation
+            print(f"{self.name}: seed {seed} failed: {violation:.240}", file=sys.stderr)
+
+    def format_row(self, unmutated: "Search") -> str:
+        counts = f"{len(self.violations):6} {self.finished_count:6} {self.seconds:7.0f}"
+        p_value = "" if self is unmutated else f"{self.compute_p_value(unmutated):.4f}"
         seed, violation = min(self.violations.items(), default=("-", ""))
-        return f"{self.name:38} {seed:>7} {self.seed_count:6} {self.seconds:7.0f}  {violation:.240}"
+        return f"{self.name:38} {counts} {p_value:>7} {seed:>7}  {violation:.240}"
 
 
-def extract_cause(violation: str) -> str:
-    """Returns the last two clauses of `violation` without its numbers and data."""
-    text = re.split(r"[\[{]", re.sub(r" ?[^\s:]*\d[^\s:]*", "", violation))[0]
-    return ": ".join(text.rstrip(": ").split(": ")[-2:])
-
-
-def remove_unmutated_causes(searches: dict[str, Search]) -> None:
-    """A mutation changes the schedule of a seed, which can then meet another defect by chance."""
-    causes = set(map(extract_cause, searches[UNMUTATED].violations.values()))
-    for search in searches.values():
-        if search.name != UNMUTATED:
-            items = search.violations.items()
-            search.violations = {seed: it for seed, it in items if extract_cause(it) not in causes}
-
-
-@cache
 def run_seed(program: Path, name: str, seed: int) -> str | None:
     """Returns the first line of the violation, or None if `seed` passes."""
     try:
@@ -86,45 +98,33 @@ def run_seed(program: Path, name: str, seed: int) -> str | None:
     return output.partition("\n")[0] or f"exit status {result.returncode}"
 
 
-def run_trial(program: Path, name: str, seed: int) -> tuple[dict[str, str], float]:
-    """Returns any violation by the name of the search that it counts for, and the seconds taken."""
-    start, violations = time.monotonic(), {}
-    if violation := run_seed(program, name, seed):
-        if unmutated := run_seed(program, UNMUTATED, seed):
-            violations = {UNMUTATED: unmutated}
-        elif violation != RESOURCE_FAILURE:
-            violations = {name: violation}
-    return violations, time.monotonic() - start
+def run_trial(program: Path, name: str, seed: int) -> tuple[int, str | None, float]:
+    """Returns `seed`, its violation, and the seconds taken."""
+    start = time.monotonic()
+    return seed, run_seed(program, name, seed), time.monotonic() - start
 
 
 def run_searches(
     program: Path, names: list[str], first_seed: int, job_count: int, deadline: float
-) -> dict[str, Search]:
-    """Gives each free CPU to the mutation of the lowest rank, until two of its seeds have failed.
+) -> tuple[Search, list[Search]]:
+    """Gives each free CPU to the undecided search of the lowest rank.
 
-    The unmutated program runs as many seeds as a survivor.
+    Returns the search of the unmutated program, and those of `names`.
     """
-    searches = {name: Search(name) for name in [UNMUTATED, *names]}
-    running: dict[Future[tuple[dict[str, str], float]], tuple[Search, int]] = {}
+    unmutated, searches = Search(UNMUTATED), [Search(name) for name in names]
+    running: dict[Future[tuple[int, str | None, float]], Search] = {}
     with ThreadPoolExecutor(job_count) as executor:
         while True:
-            unconfirmed = [searches[name] for name in names if not searches[name].is_confirmed()]
-            while unconfirmed and len(running) < job_count and time.monotonic() < deadline:
-                search = min(searches[UNMUTATED], *unconfirmed, key=Search.compute_rank)
-                seed = first_seed + search.seed_count
-                search.seed_count += 1
-                if seed in searches[UNMUTATED].violations:
-                    continue
-                running[executor.submit(run_trial, program, search.name, seed)] = (search, seed)
+            undecided = [it for it in searches if it.compute_p_value(unmutated) > STOPPING_P_VALUE]
+            while undecided and len(running) < job_count and time.monotonic() < deadline:
+                search = min(unmutated, *undecided, key=Search.compute_rank)
+                seed = first_seed + search.started_count
+                search.started_count += 1
+                running[executor.submit(run_trial, program, search.name, seed)] = search
             if not running:
-                return searches
+                return unmutated, searches
             for trial in wait(running, return_when=FIRST_COMPLETED).done:
-                (search, seed), (violations, seconds) = running.pop(trial), trial.result()
-                search.seconds += seconds
-                for name, violation in violations.items():
-                    searches[name].violations[seed] = violation
-                    print(f"{name}: seed {seed} failed: {violation:.240}", file=sys.stderr)
-                    remove_unmutated_causes(searches)
+                running.pop(trial).record_result(*trial.result())
 
 
 def parse_arguments(known_names: list[str]) -> argparse.Namespace:
@@ -152,19 +152,18 @@ def main() -> int:
     program = build_program(texts, arguments.jobs)
     print(f"built {program} in {time.monotonic() - start:.0f} s", file=sys.stderr)
     deadline = start + 60 * arguments.minutes
-    searches = run_searches(program, arguments.names, arguments.seed, arguments.jobs, deadline)
+    unmutated, searches = run_searches(
+        program, arguments.names, arguments.seed, arguments.jobs, deadline
+    )
 
-    print(f"{'Mutation':38} {'Seed':>7} {'Tried':>6} {'Seconds':>7}  Violation")
-    print("\n".join(search.format_row() for search in searches.values()), end="\n\n")
-    unmutated_failures = sorted(searches.pop(UNMUTATED).violations)
-    survivors = [name for name, search in searches.items() if not search.violations]
+    print(f"{'Mutation':38} Failed  Tried Seconds p-value    Seed  Violation")
+    print("\n".join(it.format_row(unmutated) for it in [unmutated, *searches]), end="\n\n")
+    survivors = [it.name for it in searches if it.compute_p_value(unmutated) > CAUGHT_P_VALUE]
     caught_count = len(searches) - len(survivors)
     print(f"Caught {caught_count} of {len(searches)} in {time.monotonic() - start:.0f} s")
     for name in survivors:
         print(f"Survived: {name}: {mutations[name].effect}")
-    for search in searches.values():
-        if search.violations and not search.is_confirmed():
-            print(f"Caught only once, so check that the violation fits: {search.name}")
+    unmutated_failures = sorted([*unmutated.violations, *unmutated.timed_out_seeds])
     if unmutated_failures:
         print(f"These seeds fail without a mutation: {unmutated_failures}")
     return int(bool(unmutated_failures) or 100 * caught_count < REQUIRED_PERCENTAGE * len(searches))
