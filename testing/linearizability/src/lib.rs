@@ -45,6 +45,8 @@ pub enum Effect {
     /// A refusal, such as a failed precondition, that is wrong in this state.
     Exclude(KeyState),
     Delete,
+    /// A deletion whose condition demands this content.
+    DeleteIfMatch(ContentId),
     CreateBucket,
     DeleteBucket,
 }
@@ -62,6 +64,7 @@ impl Effect {
             (Self::Write { content, required }, _) => {
                 required.is_none_or(|required| required == state).then_some(Object(content))
             }
+            (Self::DeleteIfMatch(content), _) => (state == Object(content)).then_some(NoObject),
             (Self::Delete, Object(_)) | (Self::CreateBucket, NoBucket) => Some(NoObject),
             (Self::Delete | Self::CreateBucket, _) => Some(state),
             (Self::DeleteBucket, _) => Some(NoBucket),
@@ -125,6 +128,7 @@ fn merge_unseen_writes(entries: &[Entry]) -> Vec<Entry> {
     let is_seen = |content| {
         entries.iter().any(|entry| match entry.effect {
             Effect::Read(seen) => seen == Some(content),
+            Effect::DeleteIfMatch(seen) => seen == content,
             Effect::Confirm(state) | Effect::Write { required: Some(state), .. } => {
                 state == KeyState::Object(content)
             }
@@ -277,6 +281,15 @@ mod tests {
         assert!(!is_accepted(&entries));
         entries.push((Effect::Delete, 2, UNKNOWN_OUTCOME));
         assert!(is_accepted(&entries));
+    }
+
+    #[test]
+    fn only_one_conditional_deletion_of_a_content_succeeds() {
+        let write = Effect::Write { content: 2, required: None };
+        let mut entries = vec![(write, 1, 2), (Effect::DeleteIfMatch(2), 3, 6)];
+        assert!(is_accepted(&entries));
+        entries.push((Effect::DeleteIfMatch(2), 4, 5));
+        assert!(!is_accepted(&entries));
     }
 
     #[test]

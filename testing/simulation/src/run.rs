@@ -11,12 +11,19 @@ use crate::checks::addressing::check_addressing;
 use crate::checks::convergence::{StoredObject, check_convergence};
 use crate::checks::damaged_stripes::check_damaged_stripes;
 use crate::checks::expiry::{MAX_EXPIRY_DAY, check_expiry};
+use crate::checks::failed_syncs::check_failed_syncs;
 use crate::checks::full_sets::{
     check_full_cluster, check_last_free_set, check_one_full_drive, check_repair_beside_full_drives,
 };
 use crate::checks::holders::observe_recoveries;
 use crate::checks::isolated_set::check_isolated_set;
-use crate::checks::reports::{check_reports_of_damage, check_reports_of_late_shards};
+use crate::checks::lifetimes::{
+    check_retentions, check_stalled_replacements, check_stopped_expiries,
+};
+use crate::checks::reports::{
+    check_reports_of_damage, check_reports_of_known_damage, check_reports_of_late_shards,
+    check_reports_of_returning_members, check_reports_with_late_messages,
+};
 use crate::checks::survivors::check_eight_survivors;
 use crate::checks::write_delay::check_write_delay;
 use crate::checks::wrong_shards::check_wrong_shards;
@@ -26,7 +33,7 @@ use crate::model::Key;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
 use crate::operations::expiry::start_and_stop_expiry;
-use crate::operations::membership::{expand_cluster, upgrade_nodes};
+use crate::operations::membership::{expand_cluster, race_with_expansion, upgrade_nodes};
 use crate::operations::put::put_object;
 use crate::operations::settings::{Setting, change_object_lock, change_rules, change_setting};
 use crate::operations::status::{check_status_after_faults, get_status};
@@ -121,20 +128,27 @@ async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) 
         && world.parameters.config.garbage.lifecycle_day <= MAX_EXPIRY_DAY
         && !world.may_have_wrong_set_clock();
     tracing::info!("the final check begins");
-    let key = &workload.keys[0];
-    match world.random.generate_in(..25) {
+    let (key, quiet_key) = (&workload.keys[0], &workload.keys[3]);
+    match world.random.generate_in(..37) {
         0..2 => check_full_cluster(workload, objects).await,
         2 | 3 => check_wrong_shards(workload).await,
         4 | 5 if world.sets.len() > 1 => check_last_free_set(workload, bucket).await,
         6 if world.random.generate_bool(0.5) => check_write_delay(workload, key).await,
         6 => check_one_full_drive(workload, key).await,
         7 | 8 if bucket.is_configurable => check_repair_beside_full_drives(workload, key).await,
-        9 => check_damaged_stripes(workload, objects).await,
+        9 => check_damaged_stripes(workload).await,
         10..13 => check_interrupted_parts(workload, key).await,
         13 => check_reports_of_late_shards(workload, key).await,
         14..17 => check_reports_of_damage(workload, key).await,
         17..21 => Box::pin(check_lost_sets(workload)).await,
-        21.. if can_expire => check_expiry(workload, bucket).await,
+        21..25 if can_expire => check_expiry(workload, bucket).await,
+        25 | 26 if can_expire => check_stopped_expiries(workload, quiet_key).await,
+        27 | 28 if can_expire => check_stalled_replacements(workload, quiet_key).await,
+        29 if bucket.is_configurable => check_retentions(workload, quiet_key).await,
+        30 => check_failed_syncs(workload, key).await,
+        31 | 32 => check_reports_with_late_messages(workload, key).await,
+        33 | 34 => check_reports_of_returning_members(workload, key).await,
+        35 | 36 => check_reports_of_known_damage(workload, key).await,
         _ => check_eight_survivors(workload, objects).await,
     }
 }
@@ -214,7 +228,7 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
         if fault_level > 0 { mix.run_preemptions(workload, window).await } else { Ok(()) }
     };
     let membership_changes = async {
-        expand_cluster(world, window).await;
+        futures::join!(race_with_expansion(workload, window), expand_cluster(world, window)).0?;
         upgrade_nodes(world, window).await
     };
     tracing::info!(?window, "a round begins");

@@ -1,13 +1,14 @@
 //! The state that the operations and checks of one seed share.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use barrow_linearizability::{Effect, KeyState, Tick};
 use barrow_protocol::StoreError;
-use barrow_types::ObjectKey;
+use barrow_types::{Md5Digest, ObjectKey};
 use tokio::time::sleep;
 
 use crate::client::{Payload, Reply, is_retryable};
@@ -23,6 +24,8 @@ pub struct Workload<'a> {
     /// The keys of one bucket are adjacent.
     pub keys: Vec<Key>,
     pub contents: Contents,
+    /// Of the copied ranges, and of the parts of their sources.
+    pub copied_md5s: RefCell<BTreeSet<Md5Digest>>,
     /// The access keys whose revocation has been acknowledged.
     pub revoked_keys: RefCell<Vec<String>>,
     /// If it is not 0, all further bodies have this size.
@@ -62,8 +65,9 @@ impl<'a> Workload<'a> {
     }
 
     pub fn new(world: &'a World, keys: Vec<Key>) -> Self {
-        let (contents, revoked_keys, fixed_payload_size, last_tick) = Default::default();
-        Self { world, keys, contents, revoked_keys, fixed_payload_size, last_tick }
+        let (contents, copied_md5s, revoked_keys, fixed_payload_size, last_tick) =
+            Default::default();
+        Self { world, keys, contents, copied_md5s, revoked_keys, fixed_payload_size, last_tick }
     }
 
     pub fn list_buckets(&self) -> impl Iterator<Item = &Bucket> {

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_set_client::{Body, BodyError, Crc64, VerifiedDigests};
-use barrow_types::Md5Digest;
+use barrow_protocol::StoreError;
+use barrow_set_client::{Body, BodyError, Crc64, ObjectStream, VerifiedDigests};
+use barrow_types::{ETag, Md5Digest, ObjectKey, mark_rare_branch};
 use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use md5::{Digest, Md5};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -18,9 +21,21 @@ use crate::world::Random;
 pub struct Payload {
     pub bytes: Bytes,
     pub md5: Md5Digest,
+    pub source: Option<CopySource>,
+}
+
+/// The object from which the gateway reads a payload.
+#[derive(Clone)]
+pub struct CopySource {
+    pub key: ObjectKey,
+    pub etag: ETag,
+    pub offset: u64,
 }
 
 impl Payload {
+    /// Random bytes of this size never repeat.
+    pub const MIN_SIZE: usize = 16;
+
     /// Sizes range from inline objects to several stripes.
     pub fn generate(random: &Random) -> Self {
         let max_size = match random.generate_in(..80) {
@@ -28,19 +43,47 @@ impl Payload {
             1..50 => 40_000,
             _ => 100,
         };
-        Self::generate_with_size(random, random.generate_in(16..max_size))
+        Self::generate_with_size(random, random.generate_in(Self::MIN_SIZE..max_size))
     }
 
     pub fn generate_with_size(random: &Random, size: usize) -> Self {
-        let bytes = Bytes::from(random.generate_bytes(size));
-        Self { md5: Md5::digest(&bytes).into(), bytes }
+        Self::from_bytes(random.generate_bytes(size))
+    }
+
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self { md5: Md5::digest(&bytes).into(), bytes: bytes.into(), source: None }
     }
 }
 
 impl Connection {
+    /// Runs `write` with the body of `payload`. As in the S3 API, a copy looks up its source before
+    /// it waits for a permit, and reads it afterwards. If the source is gone, the client sends the bytes.
+    pub async fn write_payload<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        payload: Payload,
+        is_valid: bool,
+        write: impl FnOnce(ClientBody) -> F,
+    ) -> F::Output {
+        let mut body = self.open_body(payload, is_valid);
+        if let Some(CopySource { key, etag, offset }) = body.payload.source.take()
+            && let Ok(object) = self.node.gateway.open_object(&key).await
+            && object.info.etag == etag
+        {
+            let range = offset..offset + body.length as u64;
+            let chunks = async move { object.read_range(range).await };
+            body.source_chunks = Some(Mutex::new(chunks.try_flatten_stream().boxed()));
+        }
+        let is_copy = body.source_chunks.is_some();
+        match write(body).await {
+            // A failed read of the source is a 503 without effect.
+            Err(StoreError::Body) if is_copy => Err(StoreError::Contended),
+            result => result,
+        }
+    }
+
     /// A body that is not `is_valid` fails its checksum after the last byte, or changes in the
     /// gateway's memory after it was hashed.
-    pub fn open_body(&self, mut payload: Payload, mut is_valid: bool) -> impl Body + use<> {
+    pub fn open_body(&self, mut payload: Payload, mut is_valid: bool) -> ClientBody {
         let crc64 = Crc64::from_bytes(&payload.bytes);
         if !is_valid && self.random.generate_bool(0.5) {
             let mut bytes = payload.bytes.to_vec();
@@ -49,11 +92,12 @@ impl Connection {
         }
         let length = payload.bytes.len();
         let (random, disconnection) = (self.random.clone(), self.disconnection.clone());
-        ClientBody { crc64, length, payload, is_valid, random, disconnection }
+        ClientBody { crc64, length, payload, is_valid, random, disconnection, source_chunks: None }
     }
 }
 
-struct ClientBody {
+pub struct ClientBody {
+    source_chunks: Option<Mutex<ObjectStream>>,
     length: usize,
     payload: Payload,
     crc64: Crc64,
@@ -72,6 +116,17 @@ impl Body for ClientBody {
         sleep(self.random.generate_delay(Duration::from_millis(100))).await;
         if self.disconnection.is_cancelled() {
             return Err(BodyError);
+        }
+        if let Some(chunks) = &mut self.source_chunks {
+            mark_rare_branch!("a copy reads its source");
+            let chunk = chunks.get_mut().try_next().await.map_err(|_| BodyError)?;
+            let expected = &mut self.payload.bytes;
+            let is_exact = match &chunk {
+                Some(chunk) => *chunk == expected.split_to(chunk.len().min(expected.len())),
+                None => expected.is_empty(),
+            };
+            assert!(is_exact, "a copy has read wrong bytes from its source");
+            return Ok(chunk);
         }
         let length = self.random.generate_in(1..=self.length).min(self.payload.bytes.len());
         Ok((length > 0).then(|| self.payload.bytes.split_to(length)))

@@ -16,7 +16,7 @@ use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-pub use self::body::Payload;
+pub use self::body::{CopySource, Payload};
 pub use self::calls::{Invocations, Reply};
 use crate::world::admission::CheckedAdmission;
 use crate::world::{Endpoint, Random, World};
@@ -74,9 +74,12 @@ impl Connection {
         request: PutRequest,
         payload: Payload,
     ) -> Result<PublishedObject, StoreError> {
-        let mut source = self.admission.create_source(self.open_body(payload, true));
-        let result = self.node.gateway.put_object(request, source.create_request(1)).await;
-        result.map_err(|error| source.convert_error(error))
+        self.write_payload(payload, true, |body| async {
+            let mut source = self.admission.create_source(body);
+            let result = self.node.gateway.put_object(request, source.create_request(1)).await;
+            result.map_err(|error| source.convert_error(error))
+        })
+        .await
     }
 }
 

@@ -7,7 +7,8 @@ use crate::world::{DamageKind, World};
 
 /// Most of the register database is unused, so damage prefers its header and first pages.
 const MAX_ROOT_FILE_OFFSETS: [usize; 3] = [256, 32 << 10, usize::MAX];
-const LATENT_DAMAGES: [DamageKind; 2] = [DamageKind::FlippedBit, DamageKind::BadSector];
+pub const PROGRESS_FILES: [&str; 3] = ["activity", "damage", "scrub"];
+pub const LATENT_DAMAGES: [DamageKind; 2] = [DamageKind::FlippedBit, DamageKind::BadSector];
 
 impl Incident<'_> {
     /// Returns a random share of the drive's shards and manifests.
@@ -50,7 +51,7 @@ pub async fn damage_root_file(incident: &Incident<'_>) {
         1 => (&["registers.redb.log"], DamageKind::FlippedBit),
         2 => (&["registers.redb"], DamageKind::FlippedBit),
         3 => (&["registers.redb"], DamageKind::LostWrite),
-        _ => (&["activity", "damage", "scrub"], random.choose_item(&LATENT_DAMAGES)),
+        _ => (&PROGRESS_FILES, random.choose_item(&LATENT_DAMAGES)),
     };
     incident.record_damage();
     tracing::info!(?paths, ?kind, "root files are damaged");

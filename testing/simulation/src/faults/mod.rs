@@ -4,7 +4,7 @@
 //! one, write that function and list it in [`FAULTS`].
 
 mod clocks;
-mod damage;
+pub mod damage;
 mod drives;
 mod network;
 mod processes;

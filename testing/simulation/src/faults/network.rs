@@ -126,7 +126,6 @@ pub(super) async fn apply_rule(
     rule: impl Fn(&Message) -> Option<Disruptions> + Send + 'static,
     duration: Duration,
 ) {
-    let id = world.network.rules.add_rule(rule);
-    sleep(duration).await;
-    world.network.rules.remove_rule(id);
+    let rules = &world.network.rules;
+    rules.remove_rule_after(rules.add_rule(rule), duration).await;
 }

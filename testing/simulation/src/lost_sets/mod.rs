@@ -21,7 +21,7 @@ use crate::faults::inject_transient_faults;
 use crate::operations::revocation::revoke_key;
 use crate::wait::wait_until;
 use crate::workload::Workload;
-use crate::world::{Drive, DriveSet, Snapshot, World};
+use crate::world::{Disruption, Drive, DriveSet, Snapshot, World};
 
 const FAULT_WINDOW: Duration = Duration::from_secs(6);
 /// Long enough for anti-entropy and backfill to reach all 12 drives.
@@ -155,7 +155,12 @@ async fn run_under_faults<F: Future<Output = Result<()>>>(
         command().await
     };
     let faults = async {
-        if random.generate_bool(0.8) {
+        if random.generate_bool(0.4) {
+            // One command overtakes another whose calls to nodes are late.
+            let (rules, delay) = (&world.network.rules, Disruption::Delay(FAULT_WINDOW));
+            let rule = rules.disrupt_methods(0.4, delay, |it| it.get_envelope().address.is_none());
+            rules.remove_rule_after(rule, random.generate_offset(2 * FAULT_WINDOW)).await;
+        } else if random.generate_bool(0.9) {
             inject_transient_faults(world, FAULT_WINDOW).await;
         }
     };

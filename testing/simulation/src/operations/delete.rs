@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use barrow_linearizability::Effect;
+use barrow_linearizability::{Effect, KeyState};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{DeleteRequest, Deletion};
+use barrow_protocol::records::{DeleteRequest, Deletion, ETagPattern};
 use barrow_types::{ObjectLock, VersionId, mark_rare_branch};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use super::get::choose_version;
+use super::get::{ReadOutcome, choose_version, head_version};
 use crate::client::{Connection, Reply};
 use crate::model::Key;
+use crate::model::contents::Content;
 use crate::model::versions::{VersionDeletion, VersionWrite};
 use crate::workload::Workload;
 
@@ -20,7 +22,38 @@ use crate::workload::Workload;
 const BUSY_KEY_CALL_COUNT: usize = 32;
 
 pub async fn delete_object(workload: &Workload<'_>, key: &Key) -> Result<Option<Deletion>> {
-    let reply = send_deletion(workload, key, DeleteRequest::default()).await?;
+    delete_current_object(workload, key, None).await
+}
+
+/// One or two clients delete the object that has just been read, with `If-Match`.
+pub async fn delete_conditionally(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let ReadOutcome::Found(object) = head_version(workload, key, None).await? else {
+        return Ok(());
+    };
+    let content = workload.contents.find_content(object.etag)?;
+    let clients = (0..workload.world.random.generate_in(1..=2)).map(async |_| {
+        workload.wait_for_race().await;
+        delete_current_object(workload, key, Some(&content)).await
+    });
+    try_join_all(clients).await.map(drop)
+}
+
+async fn delete_current_object(
+    workload: &Workload<'_>,
+    key: &Key,
+    required: Option<&Content>,
+) -> Result<Option<Deletion>> {
+    let mut request = DeleteRequest::default();
+    request.conditions.if_match = required.map(|it| ETagPattern::OneOf(vec![it.etag.to_string()]));
+    let effect = required.map_or(Effect::Delete, |it| Effect::DeleteIfMatch(it.id));
+    let reply = send_deletion(workload, key, request, effect).await?;
+    if let (Err(StoreError::PreconditionFailed | StoreError::NoSuchKey), Some(content)) =
+        (&reply.result, required)
+    {
+        mark_rare_branch!("a conditional deletion is refused");
+        key.record_effect(Effect::Exclude(KeyState::Object(content.id)), reply.interval);
+        return Ok(None);
+    }
     if let Some(interval) = reply.find_effect_interval() {
         let id = reply.result.as_ref().ok().map(|it| it.version.unwrap_or(VersionId::Null));
         let write = VersionWrite {
@@ -47,7 +80,7 @@ pub async fn delete_version(
     bypasses_governance: bool,
 ) -> Result<Option<Deletion>> {
     let request = DeleteRequest { version: Some(id), bypasses_governance, ..Default::default() };
-    let reply = send_deletion(workload, key, request).await?;
+    let reply = send_deletion(workload, key, request, Effect::Delete).await?;
     let create_deletion = |interval| VersionDeletion { interval, id, bypasses_governance };
     key.versions.borrow_mut().deletions.extend(reply.find_effect_interval().map(create_deletion));
     if reply.result == Err(StoreError::Locked) {
@@ -62,6 +95,7 @@ async fn send_deletion(
     workload: &Workload<'_>,
     key: &Key,
     request: DeleteRequest,
+    effect: Effect,
 ) -> Result<Reply<Deletion>> {
     let (name, id) = (key.name.clone(), request.version);
     let marker_flags = Arc::new(Mutex::new(BTreeSet::new()));
@@ -81,7 +115,7 @@ async fn send_deletion(
         "the answers to one deletion of {id:?} differ in is_delete_marker"
     );
     if let Some(interval) = reply.find_effect_interval() {
-        key.record_effect(Effect::Delete, interval);
+        key.record_effect(effect, interval);
     }
     Ok(reply)
 }

@@ -27,7 +27,10 @@ pub async fn start_and_stop_expiry(workload: &Workload<'_>, key: &Key) -> Result
         true => _ = put_object(workload, key).await?,
         false => _ = change(Setting::IsVersioningEnabled(true)).await?,
     }
-    change(Setting::Rules(vec![create_rule(1)])).await?;
+    // With one action, the model can tell which has removed a version.
+    let mut rule = create_rule(1);
+    rule.noncurrent_days.take_if(|_| !has_lock);
+    change(Setting::Rules(vec![rule])).await?;
     sleep_until(due_time).await;
     preempt_node(workload, key, Instant::now() + day, stop_expiry(workload, key)).await
 }

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_protocol::records::RevocationRecord;
+use barrow_protocol::records::{ExpansionPhase, ExpansionRecord, RevocationRecord};
 use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
 use barrow_types::{NodeId, mark_rare_branch};
 use tokio::time::{sleep, timeout};
 
 use crate::client::{send_request, send_request_to};
-use crate::world::World;
+use crate::workload::Workload;
+use crate::world::{Disruption, World};
 
 const REVOKED_KEY_ID: &str = "revoked-before-expansion";
+const MAX_ADDED_NODE_DELAY: Duration = Duration::from_millis(300);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(10);
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -47,6 +49,47 @@ async fn check_activated_set(world: &World, node: NodeId) {
     if let Ok(record) = read.await {
         assert!(record.key_ids.contains(REVOKED_KEY_ID), "set {} is active with {record:?}", id.0);
     }
+}
+
+/// Creates an upload as soon as the first node can know of an expansion whose nodes send slowly. A set
+/// must have stored its activation before it gets a key, or 8 of its disks could not serve that.
+pub async fn race_with_expansion(workload: &Workload<'_>, window: Duration) -> Result<()> {
+    let (world, key) = (workload.world, &workload.keys[2]);
+    let (node_count, set_count) =
+        (world.list_installed_nodes().len(), world.list_installed_sets().len());
+    if node_count == world.nodes.len() || world.random.generate_bool(0.5) {
+        return Ok(());
+    }
+    let delay = Disruption::Delay(world.random.generate_offset(MAX_ADDED_NODE_DELAY));
+    let rule = world
+        .network
+        .rules
+        .disrupt_methods(1.0, delay, move |it| it.sender.0 as usize >= node_count);
+    let learn_expansion = async {
+        while world.get_endpoint(world.nodes[0]).node.cluster.count_active_sets() <= set_count {
+            sleep(ACTIVATION_POLL_INTERVAL).await;
+            _ = send_request_to(world, world.nodes[0], async |it| {
+                it.node.cluster.refresh_map().await
+            })
+            .await;
+        }
+    };
+    _ = timeout(window + 3 * ACTIVATION_TIMEOUT, learn_expansion).await;
+    let name = key.name.clone();
+    let reply = send_request_to(world, world.nodes[0], async move |connection| {
+        let id = connection.create_upload(&name).await?;
+        let Some(set) = id.get_set().filter(|set| set.0 as usize >= set_count) else {
+            return Ok(None);
+        };
+        let (gateway, set) = (&connection.node.gateway, connection.node.cluster.get_set(set));
+        Ok(Some(gateway.read_record::<ExpansionRecord>(&set, &1).await?.phase))
+    });
+    if let Ok(Some(phase)) = reply.await {
+        mark_rare_branch!("a set gets a key right after its activation");
+        ensure!(phase >= ExpansionPhase::Active, "an added set has a key in the phase {phase:?}");
+    }
+    world.network.rules.remove_rule(rule);
+    Ok(())
 }
 
 /// Restarts the nodes with the new program in turn. Some are rolled back once, before the last.

@@ -13,7 +13,7 @@ pub mod list;
 pub mod maintenance;
 pub mod membership;
 mod null_versions;
-mod outages;
+pub mod outages;
 mod preemption;
 pub mod put;
 pub mod revocation;
@@ -73,6 +73,9 @@ const OPERATIONS: &[Group] = &[
             2 ANY upload::upload_master,
             3 ANY upload::races::move_empty_key,
             4 ANY delete::delete_object,
+            2 ANY delete::delete_conditionally,
+            2 ANY upload::copies::copy_object,
+            2 ANY upload::copies::copy_part,
             5 ANY get::get_object,
             2 ANY get::get_slowly,
             2 ANY list::list_objects,

@@ -34,11 +34,16 @@ pub async fn write_during_partition(workload: &Workload<'_>, key: &Key) -> Resul
 
 /// Runs only once clocks have been wrong, because that widens the tolerance of all checks of time.
 pub async fn delete_during_clock_jump(workload: &Workload<'_>, key: &Key) -> Result<()> {
-    let world = workload.world;
-    if world.may_have_wrong_set_clock() {
-        world.list_installed_nodes().iter().for_each(|&node| world.set_wrong_clock(node, YEAR_MS));
-        delete_any_version(workload, key).await?;
-        world.correct_clocks();
+    if workload.world.may_have_wrong_set_clock() {
+        delete_with_future_clocks(workload, key).await?;
     }
+    Ok(())
+}
+
+pub async fn delete_with_future_clocks(workload: &Workload<'_>, key: &Key) -> Result<()> {
+    let world = workload.world;
+    world.list_installed_nodes().iter().for_each(|&node| world.set_wrong_clock(node, YEAR_MS));
+    delete_any_version(workload, key).await?;
+    world.correct_clocks();
     Ok(())
 }

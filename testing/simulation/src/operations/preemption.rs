@@ -12,6 +12,8 @@ use crate::workload::Workload;
 
 /// Operations may need the paused node.
 const MAX_PAUSE: Duration = Duration::from_secs(12);
+/// Lets the pause begin a few steps after the message.
+const MAX_PAUSE_OFFSET: Duration = Duration::from_millis(25);
 /// The interrupted work has usually ended this long after the pause.
 const RESUMPTION_DURATION: Duration = Duration::from_millis(150);
 
@@ -29,6 +31,9 @@ pub async fn preempt_node(
         false => rules.wait_for_message(deadline).await,
     };
     let Some(message) = message else { return Ok(()) };
+    if world.random.generate_bool(0.5) {
+        sleep(world.random.generate_offset(MAX_PAUSE_OFFSET)).await;
+    }
     let (node, method) = (message.sender, message.get_envelope().method);
     tracing::info!(node = node.0, method, "a node is preempted");
     mark_rare_branch!("operations preempt a node");

@@ -10,7 +10,7 @@ use barrow_types::{ObjectAttributes, ObjectLock, VersionId, mark_rare_branch};
 use super::attributes::{generate_retention, has_object_lock};
 use super::get::{ReadOutcome, head_version};
 use crate::checks::redundancy::check_durability;
-use crate::client::{Connection, Reply};
+use crate::client::{Connection, Payload, Reply};
 use crate::model::Key;
 use crate::model::contents::Content;
 use crate::model::versions::VersionWrite;
@@ -66,7 +66,17 @@ pub async fn send_object(
     lock: ObjectLock,
     condition: Option<(WriteConditions, KeyState)>,
 ) -> Result<Option<PublishedObject>> {
-    let (payload, (conditions, required)) = (workload.generate_payload(), condition.unzip());
+    send_payload(workload, key, workload.generate_payload(), lock, condition).await
+}
+
+pub(super) async fn send_payload(
+    workload: &Workload<'_>,
+    key: &Key,
+    payload: Payload,
+    lock: ObjectLock,
+    condition: Option<(WriteConditions, KeyState)>,
+) -> Result<Option<PublishedObject>> {
+    let (conditions, required) = condition.unzip();
     let content = workload.contents.add_single_part(payload.clone());
     let request = PutRequest {
         key: key.name.clone(),

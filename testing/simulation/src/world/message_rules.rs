@@ -121,6 +121,26 @@ impl MessageRules {
         *last_rule_id
     }
 
+    /// Applies `request` to the messages that `is_selected`, for a random `share` of the methods.
+    pub fn disrupt_methods(
+        &self,
+        share: f64,
+        request: Disruption,
+        is_selected: impl Fn(&Message) -> bool + Send + 'static,
+    ) -> usize {
+        let seed = self.random.generate_u64();
+        self.add_rule(move |message| {
+            let is_match = Random::from_seed(seed ^ message.method_id).generate_bool(share);
+            (is_match && is_selected(message))
+                .then_some(Disruptions { request, ..Default::default() })
+        })
+    }
+
+    pub async fn remove_rule_after(&self, id: usize, delay: Duration) {
+        tokio::time::sleep(delay).await;
+        self.remove_rule(id);
+    }
+
     pub fn remove_rule(&self, id: usize) {
         self.state.lock().rules.remove(&id);
     }

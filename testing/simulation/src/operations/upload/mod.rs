@@ -1,5 +1,6 @@
 //! The steps of a multipart upload, with the checks of P1, P2 and P3.
 
+pub mod copies;
 pub mod interruptions;
 pub mod overlaps;
 pub mod races;
@@ -151,11 +152,8 @@ impl<'a> Upload<'a> {
         let body = payload.clone();
         let reply = self.workload.send_once(async move |mut connection| {
             connection.signed_at = signed_at;
-            let body = connection.open_body(body, is_valid);
-            connection
-                .upload_part(&name, (id, number), attempt, body)
-                .await
-                .map(|part| part.version)
+            let write = |body| connection.upload_part(&name, (id, number), attempt, body);
+            connection.write_payload(body, is_valid, write).await.map(|part| part.version)
         });
         let reply = reply.await;
         tracing::info!(%id, number, md5 = ?payload.md5[..2], is_valid, ?reply, "part");

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::StoreManifest;
+use barrow_protocol::reports::Health;
 use barrow_types::mark_rare_branch;
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -59,10 +60,30 @@ pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<
 
 /// While status waits for the parts, a client repeats some, and then completes only the first.
 pub async fn race_with_status(workload: &Workload<'_>, key: &Key) -> Result<()> {
-    let Some((upload, parts)) = &Upload::create_with_parts(workload, key).await? else {
-        return Ok(());
+    race_with_status_and_fault(workload, key, async {}).await.map(drop)
+}
+
+/// Starts `fault` once the parts are acknowledged, and returns the worst health of the commands.
+pub async fn race_with_status_and_fault(
+    workload: &Workload<'_>,
+    key: &Key,
+    fault: impl Future<Output = ()>,
+) -> Result<Option<Health>> {
+    let Some((upload, mut parts)) = Upload::create_with_parts(workload, key).await? else {
+        return Ok(None);
     };
     let random = &workload.world.random;
+    if random.generate_bool(0.5) {
+        // The dashboard has seen all parts but the last.
+        workload
+            .send_once(async |it| Ok(it.node.administration.sample_cluster_status().await))
+            .await;
+        parts.push(workload.generate_payload());
+        if !upload.store_parts((1..).zip(&parts).skip(parts.len() - 1)).await? {
+            return Ok(None);
+        }
+    }
+    let parts = &parts;
     let changes = async {
         if random.generate_bool(0.5) {
             workload.wait_for_race().await;
@@ -75,7 +96,8 @@ pub async fn race_with_status(workload: &Workload<'_>, key: &Key) -> Result<()> 
         workload.wait_for_race().await;
         check_status(workload, key).await
     });
-    futures::try_join!(try_join_all(commands), changes).map(drop)
+    let ((), statuses, _) = futures::try_join!(fault.map(Ok), try_join_all(commands), changes)?;
+    Ok(statuses.into_iter().flatten().map(|status| status.health).max())
 }
 
 /// Clients create and abort uploads, so that the empty key changes its set while others write it.
