@@ -30,8 +30,12 @@ the first run. Seven of status were added later, four of them before they had ru
 
 In the first full run, 40 of 73 mutations had a failing seed after 124 seeds each. Four of those failures had nothing
 to do with their mutation, although their seeds passed without it: a mutation changes the schedule, which then meets
-another defect. The unmutated program therefore runs as many seeds as a survivor, and its messages count for no
-mutation. A search also continues to a second failure, and the report names the mutations that had only one.
+another defect. Two criteria were tried against that:
+
+| Criterion | Result |
+|---|---|
+| No unmutated seed fails with the same message | It missed a mutation that failed many seeds, and counted at least three chance failures |
+| **The failure rate exceeds the unmutated one by Fisher's exact test** | Chosen. A search stops at p ≤ 0.001, and counts at p ≤ 0.01. The unmutated program runs 4 seeds for each of a survivor, so a catch takes 3 failures, and more while unmutated seeds fail |
 
 ## What the survivors lacked
 
@@ -57,7 +61,7 @@ The runs found three defects in the product:
 | Status was healthy while scrub repeated a failed read | The first error counts |
 | A corrupt shard that its object did not need was never deleted | The sweep looks for those too |
 
-## Result
+## Result with the comparison of messages
 
 On 8d9a29e, with 32 idle cores and 54 minutes, the command counted 73 of 80 as caught. Its table supports at most 71, or 89%:
 
@@ -85,11 +89,25 @@ Some failures under a mutation look unrelated to it, and may be further defects:
 P3 (`status_counts_discarded_part`, 98), a missing or returned version after a reset (`open_upload_is_not_checked`, 241, and
 `failed_read_is_not_checked`, 365), and timeouts (`expiry_reads_undecided_rule`, 35 and 97, and `upload_expiry_reads_undecided_bucket`, 806).
 
-## What some survivors need
+## Additions after that run
 
-| Mutation | What a seed would need |
-|---|---|
-| `upload_expiry_reads_undecided_bucket`, `expiry_reads_undecided_rule` | A value on exactly 8 disks that is read and then lost. A change of a bucket now rolls forward, so they may be equivalent, but that is not proven |
-| `key_precedes_activation` | A Create within the moment in which an added set lacks its activation, and the loss of all other disks before the replicator's next pass |
-| `reset_ignores_disk_lock` | A call of one reset that is delayed until a competing one has read the disk |
-| `corrupt_damage_record_is_trusted` | A stricter check: that of `can-stop` counts every damaged member as a holder |
+These too were written with the survivors in view. To save time, the counts are from seeds that were forced to select the
+addition, which 3% to 11% of random seeds do. They include only failures that fit the mutation, and are too few for the test above.
+
+| Addition | Mutation | Failed seeds |
+|---|---|---|
+| Competing commands while the calls of random methods are late | `reset_ignores_disk_lock` | 1 of 23 |
+| Repeated stops of an expiry on a quiet key, under a rule with one action. Before, the other action explained every removal | `expiry_ignores_suspension` | 2 of 23 |
+| Paused writes under a rule, beside a reader. Stalling at a random wakeup gave 0 of 23 | `version_ages_from_clock_read` | 1 of 46 |
+| Concurrent parts while fsyncs fail on all drives | `failed_flush_is_not_shared` | 3 of 10 |
+| Status with late messages may be at worst degraded. Without an earlier sample by the dashboard it gave 0 of 23 | `status_counts_discarded_part` | 2 of 42 |
+| Status while members return but get no shards | `status_ignores_repeated_part` | 1 of 45 |
+| The same | `status_ignores_returned_disk`, `status_ignores_late_checks` | 0 of 45 each |
+| `can-stop` after the restart of a disk with unrepaired damage | `corrupt_damage_record_is_trusted` | 2 of 23 |
+| A Create during a slow expansion, after which the set must have its activation | `key_precedes_activation` | 1 of 46 with an expansion. The Create then had to use another key, and 190 random seeds gave 0 |
+
+Copies and conditional deletions were added too. The simulation joins the read to the write itself, as the S3 layer does.
+It copies a random range, also for CopyObject, because the model identifies a body by its MD5.
+
+`upload_expiry_reads_undecided_bucket` and `expiry_reads_undecided_rule` need a value on exactly 8 disks that is read and
+then lost. A change of a bucket now rolls forward, so they may be equivalent, but that is not proven.
