@@ -88,6 +88,8 @@ pub enum StoreError {
     InvariantViolated { format: String, invariant: String },
     #[error("the access key {key_id} is revoked")]
     RevokedKey { key_id: String },
+    #[error("disk {disk} does not answer: {reason}")]
+    DiskUnreachable { disk: String, reason: String },
 }
 
 impl StoreError {

@@ -26,6 +26,7 @@ impl From<StoreError> for S3Error {
             StoreError::ObjectLost { .. } => ServiceUnavailable,
             StoreError::DamagedInMemory => ServiceUnavailable,
             StoreError::StorageFull { .. } => InsufficientStorage,
+            StoreError::DiskUnreachable { .. } => ServiceUnavailable,
             StoreError::RevokedKey { .. } => InvalidAccessKeyId,
             StoreError::Body => IncompleteBody,
             StoreError::NoSuchBucket => NoSuchBucket,

@@ -20,7 +20,10 @@ use serde::Serialize;
 use super::output::{escape_name, format_bytes, print_report, warn_of_failures};
 use super::{AdminClient, ReportArguments};
 
-const KEY_CONCURRENCY: usize = 4;
+/// A key with at most this many bytes to copy needs little memory, and mostly waits for fsyncs.
+const MAX_SMALL_KEY_BYTES: u64 = 4 << 20;
+const SMALL_KEY_CONCURRENCY: usize = 32;
+const LARGE_KEY_CONCURRENCY: usize = 4;
 /// A node may restart, or a client may interfere, during a copy of hours.
 const MAX_CONSECUTIVE_FAILURES: u32 = 3;
 
@@ -166,14 +169,22 @@ async fn restore_entries(
     )?;
     let (progress, mut errors) = (ProgressBar::new(total_bytes).with_style(style), Vec::new());
     for (source, entries) in plan.iter_mut().filter(|(_, entries)| has_restorable(entries)) {
-        let keys = stream::iter(entries.chunk_by_mut(|a, b| a.key == b.key));
-        let mut results = keys
-            .map(|entries| restore_key(client, source, entries, &progress))
-            .buffered(KEY_CONCURRENCY);
-        while let Some(result) = results.next().await {
-            errors.extend(result.err().map(|error| format!("{error:#}")));
+        let (small_keys, large_keys): (Vec<_>, Vec<_>) =
+            entries.chunk_by_mut(|a, b| a.key == b.key).partition(|entries| {
+                entries.iter().map(|it| it.remaining_bytes).sum::<u64>() <= MAX_SMALL_KEY_BYTES
+            });
+        for (keys, concurrency) in
+            [(small_keys, SMALL_KEY_CONCURRENCY), (large_keys, LARGE_KEY_CONCURRENCY)]
+        {
+            let mut results = stream::iter(keys)
+                .map(|entries| restore_key(client, source, entries, &progress))
+                .buffer_unordered(concurrency);
+            while let Some(result) = results.next().await {
+                errors.extend(result.err().map(|error| format!("{error:#}")));
+            }
         }
     }
+    errors.sort();
     progress.finish_and_clear();
     Ok((plan.into_iter().flat_map(|(_, entries)| entries).collect(), errors))
 }

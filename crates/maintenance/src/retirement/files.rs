@@ -18,7 +18,7 @@ use barrow_types::{
     Manifest, ManifestHash, MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef, WRITE_QUORUM,
 };
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
@@ -56,7 +56,7 @@ impl<'a> ObjectFiles<'a> {
         let mut encoded_manifest = None;
         for member in &old_set.members {
             encoded_manifest =
-                member.call_disk(|disk| ReadOldManifest { disk, upload, hash }).await.ok();
+                member.read_files(|disk| ReadOldManifest { disk, upload, hash }).await?;
             if encoded_manifest.is_some() {
                 break;
             }
@@ -74,10 +74,11 @@ impl<'a> ObjectFiles<'a> {
             return Ok(FileSearch::Complete);
         }
         let list_files = |member: &'a OldMember<'a>| async move {
-            Some((member, member.call_disk(|disk| ListOldFiles { disk, upload }).await.ok()?))
+            let inventory = member.read_files(|disk| ListOldFiles { disk, upload }).await?;
+            Ok::<_, StoreError>(inventory.map(|inventory| (member, inventory)))
         };
-        files.old =
-            join_all(old_set.members.iter().map(list_files)).await.into_iter().flatten().collect();
+        let inventories = try_join_all(old_set.members.iter().map(list_files)).await?;
+        files.old = inventories.into_iter().flatten().collect();
         let is_recoverable = files.parts.iter().all(|part| {
             let sources: MemberSet =
                 files.list_sources(part).iter().map(|it| it.disk.member).collect();
@@ -143,11 +144,9 @@ impl<'a> ObjectFiles<'a> {
         let salvaged = set.salvage_part(*upload, part, targets, read_range).await?;
         holders = holders | salvaged.committed;
         links.retain(|&member, _| salvaged.intact.contains(member));
-        let calls = Vec::from_iter(
-            links.iter().map(|(&member, call)| (member, set.call_member(member, call))),
-        );
-        for (member, call) in calls {
-            if call.await.is_ok() {
+        let replies = join_all(links.iter().map(|(&member, call)| set.call_member(member, call)));
+        for (reply, &member) in replies.await.iter().zip(links.keys()) {
+            if reply.is_ok() {
                 holders.insert(member);
             }
         }

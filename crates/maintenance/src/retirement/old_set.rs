@@ -17,7 +17,7 @@ use barrow_protocol::records::{
     VersionRecord, decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
-use barrow_set_client::{CallError, Cluster};
+use barrow_set_client::Cluster;
 use barrow_types::{Limit, MemberSet, ObjectKey, READ_QUORUM, RegisterId};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -37,11 +37,26 @@ impl OldMember<'_> {
         create_call: impl FnOnce(OldDisk) -> C,
     ) -> Result<T, StoreError> {
         let reply = self.cluster.call_node(self.disk.node, &create_call(self.disk.clone()));
-        reply.await.and_then(|result| result.map_err(CallError::from)).map_err(|error| {
-            let reason =
-                format!("the old disk {}: {error}", describe_location(self.cluster, &self.disk));
-            StoreError::UnreadableRecord { reason }
+        let describe_disk = || describe_location(self.cluster, &self.disk);
+        let result = reply.await.map_err(|error| StoreError::DiskUnreachable {
+            disk: describe_disk(),
+            reason: error.to_string(),
+        })?;
+        result.map_err(|error| StoreError::UnreadableRecord {
+            reason: format!("the old disk {}: {error}", describe_disk()),
         })
+    }
+
+    /// Returns `None` if the disk lacks the files or cannot read them. Fails if its node does not
+    /// answer, which says nothing about them.
+    pub async fn read_files<T, C: NodeCall<Reply = DiskResult<T>>>(
+        &self,
+        create_call: impl FnOnce(OldDisk) -> C,
+    ) -> Result<Option<T>, StoreError> {
+        match self.call_disk(create_call).await {
+            Err(StoreError::UnreadableRecord { .. }) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     async fn scan_page(&self, prefix: Bytes, start: Bytes) -> Result<DiskScan, StoreError> {
