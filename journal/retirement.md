@@ -85,3 +85,18 @@ Its last phase loses sets, resets and salvages them under faults, and expects ev
 | Two resets that were repeated in step took each other's locks for ever | Locking is retried with a random backoff |
 | An added set could not be reset after an older node had reset the first set without knowing of it | A configured set can always be reset |
 | One set's reset activated another successor, of which one survivor had not been retired and so stayed refused | It waits for that set's own reset |
+
+## Old disks at the start of a node
+
+3 of about 25,000 seeds read a stale or missing version from a node with a newer disk, after 11 old disks had returned.
+The check was right. The start of a node had four gaps:
+
+| Gap | Fix |
+|---|---|
+| Only the node's disks waited for its labels. Its gateway already sent the first generation to old disks elsewhere | Every call to a member waits. A late S3 listener would not have covered the workers |
+| A starting node answered peers before it had read its labels, and asked them without having done so | Both read the labels first |
+| It took the first 4 replies of 8 peers, and so usually missed a single node that knew | It waits for 16 replies, or for all peers |
+| A pause of 1 s used up the timeout (found by reading) | The timeout passes in 10 steps |
+
+Asking all nodes would make a cold start of 480 nodes all-to-all. The timeout stays, because a stalled disk must not stop
+its node. The simulation now also starts the informed node after the old disks serve, and reads from it at once.

@@ -11,6 +11,7 @@ use barrow_replica::DiskSlot;
 use barrow_set_client::{Cluster, ClusterOptions};
 use barrow_types::DiskId;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::old_disks::OldDisks;
 
@@ -23,6 +24,8 @@ pub struct Node {
     /// The sections that differed at the last reload, and that only a restart applies.
     pub pending_restart_sections: Mutex<Vec<String>>,
     pub old_disks: OldDisks,
+    /// Is set once the node has adopted the retirements in the labels of its disks.
+    pub(crate) labels_loaded: OnceCell<()>,
     /// In the order of `DiskId::index`.
     pub slots: Vec<Arc<DiskSlot<MaintainedReplica>>>,
 }
@@ -44,6 +47,7 @@ impl Node {
             config_summary: Mutex::default(),
             pending_restart_sections: Mutex::default(),
             old_disks: OldDisks::default(),
+            labels_loaded: OnceCell::new(),
             slots,
         })
     }

@@ -1,5 +1,6 @@
 //! A node's part in retiring a lost set. `barrow_maintenance::retirement` describes the protocol.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,23 +11,24 @@ use barrow_protocol::messages::{
 use barrow_replica::NodeHandler;
 use barrow_set_client::Cluster;
 use barrow_types::{NodeId, Retirements};
-use futures::StreamExt;
-use futures::future::{join, join_all};
-use futures::stream::FuturesUnordered;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest time by which a stalled disk or a silent peer delays the start of the other disks.
+/// The longest time by which stalled disks delay the start of a node, and so do silent peers.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
-/// A starting node asks this many peers, and waits for half of them.
-const STARTUP_PEER_COUNT: usize = 8;
+const STARTUP_TIMEOUT_STEP_COUNT: u32 = 10;
+/// A starting node asks its peers until this many have replied, or none remains.
+const STARTUP_PEER_COUNT: usize = 16;
 
 impl Node {
-    /// Learns the retirements in all labels of this node and on some peers. It precedes the opening
-    /// of the disks, because the label of an old disk lacks its own retirement.
+    /// Learns the retirements in all labels of this node and of its peers. It precedes the opening of
+    /// the disks and every call to a disk, because the label of an old disk lacks its own retirement.
     pub(crate) async fn load_retirements(self: Arc<Self>) {
+        self.load_labels().await;
         let cluster = &self.cluster;
         let mut peers: Vec<_> = cluster.map.list_nodes().collect();
         peers.retain(|&peer| peer != cluster.node);
@@ -35,12 +37,28 @@ impl Node {
         peers.sort_by_cached_key(|&peer| {
             (own_disks.iter().any(|disk| disk.node == peer), cluster.environment.generate_u64())
         });
-        peers.truncate(STARTUP_PEER_COUNT);
-        let exchanges: FuturesUnordered<_> =
-            peers.iter().map(|&peer| cluster.exchange_retirements(peer)).collect();
-        let replies = exchanges.filter(|result| std::future::ready(result.is_ok()));
-        let labels = join_all(self.slots.iter().map(|slot| slot.load_retirements()));
-        _ = timeout(STARTUP_TIMEOUT, join(labels, replies.take(peers.len() / 2).count())).await;
+        let exchanges = stream::iter(peers).map(|peer| cluster.exchange_retirements(peer));
+        let results = exchanges.buffer_unordered(STARTUP_PEER_COUNT);
+        let replies = results.filter(|result| std::future::ready(result.is_ok()));
+        run_with_startup_timeout(replies.take(STARTUP_PEER_COUNT).count()).await;
+        cluster.mark_retirements_loaded();
+    }
+
+    async fn load_labels(&self) {
+        let load_all = || {
+            run_with_startup_timeout(join_all(self.slots.iter().map(|it| it.load_retirements())))
+        };
+        self.labels_loaded.get_or_init(load_all).await;
+    }
+}
+
+/// The timeout passes in steps, so that a pause of the process uses only one of them.
+async fn run_with_startup_timeout(task: impl Future) {
+    let mut task = pin!(task);
+    for _ in 0..STARTUP_TIMEOUT_STEP_COUNT {
+        if timeout(STARTUP_TIMEOUT / STARTUP_TIMEOUT_STEP_COUNT, &mut task).await.is_ok() {
+            return;
+        }
     }
 }
 
@@ -58,6 +76,8 @@ pub(crate) async fn gossip_retirements(cluster: Arc<Cluster>) {
 
 impl NodeHandler<ExchangeRetirements> for Node {
     async fn handle_call(self: &Arc<Self>, call: ExchangeRetirements) -> Retirements {
+        // Nodes that start together would otherwise tell each other that no set is retired.
+        self.load_labels().await;
         let previous = self.cluster.get_retirements();
         self.cluster.adopt_retirements(&call.0);
         if self.cluster.get_retirements() != previous {

@@ -12,14 +12,15 @@ use barrow_config::StoreConfig;
 use barrow_disk::DiskReport;
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
-    DEFAULT_CALL_TIMEOUT, DiskCall, DiskOutcome, MemberAddress, StreamCall, encode_request,
+    DEFAULT_CALL_TIMEOUT, DiskCall, DiskOutcome, MemberAddress, Rejection, StreamCall,
+    encode_request,
 };
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
 use barrow_types::{DiskId, MemberIndex, MemberSet, ObjectKey, SET_SIZE, SetGeneration, SetId};
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -134,6 +135,12 @@ impl SetClient {
         self.is_retired.store(true, Ordering::SeqCst);
     }
 
+    /// Waits until this node has loaded the retirements. Fails if they include this generation.
+    async fn check_generation(&self) -> Result<(), CallError> {
+        self.resources.retirements_loaded.wait().await;
+        if self.is_retired() { Err(Rejection::DiskUnavailable.into()) } else { Ok(()) }
+    }
+
     /// Once the set is retired, no disk has this address, even on a node that does not know it yet.
     pub fn get_address(&self, member: MemberIndex) -> MemberAddress {
         let generation = if self.is_retired() { SetGeneration::INVALID } else { self.generation };
@@ -156,10 +163,25 @@ impl SetClient {
         call: &C,
     ) -> impl Future<Output = CallResult<C::Reply>> + Send + use<C> {
         let request = encode_request(C::METHOD, Some(self.get_address(member)), call);
-        let node = self.disks[member].node;
-        let response = self.nodes.send_request::<DiskOutcome<C::Reply>>(node, request, C::TIMEOUT);
-        let (set, sent_at) = (self.clone(), Instant::now());
+        let send_request = move |set: &Self| {
+            let node = set.disks[member].node;
+            let response =
+                set.nodes.send_request::<DiskOutcome<C::Reply>>(node, request, C::TIMEOUT);
+            (response, Instant::now())
+        };
+        let sending = match self.resources.retirements_loaded.initialized() {
+            true => Either::Left(send_request(self)),
+            false => Either::Right(send_request),
+        };
+        let set = self.clone();
         async move {
+            let (response, sent_at) = match sending {
+                Either::Left(sent) => sent,
+                Either::Right(send_request) => {
+                    Box::pin(set.check_generation()).await?;
+                    send_request(&set)
+                }
+            };
             let result = response.await.and_then(|(report, result)| {
                 // A call with a longer timeout, such as a rebuild, is slow on a healthy node too.
                 if C::TIMEOUT <= DEFAULT_CALL_TIMEOUT {
@@ -189,6 +211,7 @@ impl SetClient {
         call: C,
         payload: &[Bytes],
     ) -> Result<Stream, CallError> {
+        self.check_generation().await?;
         let header = encode_request(C::METHOD, Some(self.get_address(member)), &call);
         let opening = async {
             let mut stream = self.nodes.transport.open_stream(self.disks[member].node).await?;

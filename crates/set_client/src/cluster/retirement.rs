@@ -37,6 +37,11 @@ impl Cluster {
         }
     }
 
+    /// Releases the calls to disks, which wait until the starting node has adopted the retirements.
+    pub fn mark_retirements_loaded(&self) {
+        _ = self.resources.retirements_loaded.set(());
+    }
+
     /// Gives this node and `peer` the retirements of either.
     pub async fn exchange_retirements(&self, peer: NodeId) -> Result<(), CallError> {
         let reply = self.call_node(peer, &ExchangeRetirements(self.get_retirements())).await?;
@@ -76,6 +81,7 @@ impl Cluster {
             ));
         }
         reset_view.adopt_retirements(&activated);
+        reset_view.mark_retirements_loaded();
         reset_view
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use barrow_config::StoreConfig;
 use barrow_types::{DiskId, MemberSet, PartNumber, UploadRef};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 use self::manifest_cache::ManifestCache;
 use self::part_tasks::PartTasks;
@@ -23,6 +23,8 @@ use crate::read::verification::StripeCrcs;
 use crate::register::contention::BallotClock;
 
 pub struct Resources {
+    /// Until it is set, any client may be that of a retired generation, and so sends no call.
+    pub(crate) retirements_loaded: SetOnce<()>,
     pub locks: ProposerLocks,
     pub ballot_clock: BallotClock,
     pub budget: StragglerBudget,
@@ -42,6 +44,7 @@ pub struct Resources {
 impl Resources {
     pub fn new(config: &StoreConfig) -> Self {
         Self {
+            retirements_loaded: SetOnce::new(),
             locks: ProposerLocks::default(),
             ballot_clock: BallotClock::default(),
             budget: StragglerBudget::new(config.write.straggler_budget.as_u64()),

@@ -191,9 +191,14 @@ async fn return_old_drives(
     tracing::info!(set = set.id.0, ?members, "old drives return");
     let replacements = set.drives.each_ref().map(Drive::copy_files);
     exchange_drives(world, set, members, |member| old_files[member].clone());
-    // Only its labels tell it of the reset now.
-    world.restart_node(witness);
-    sleep(Duration::from_secs(2)).await;
+    // Only its labels tell it of the reset now. While it is down, the old drives may begin to serve.
+    world.kill_node(witness);
+    let delays = [Duration::ZERO, Duration::from_secs(2)];
+    sleep(world.random.choose_item(&delays)).await;
+    world.start_node(witness);
+    if world.random.generate_bool(0.5) {
+        sleep(delays[1]).await;
+    }
     keys.check_keys(Some(witness), expectation).await.context("with old drives")?;
     sleep(SETTLING_TIME).await;
     for member in members.iter() {
