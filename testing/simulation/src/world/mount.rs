@@ -130,8 +130,9 @@ impl Mount {
 }
 
 /// redb holds mutexes during its I/O.
+/// Includes the files of a retired generation, which salvage reads in a subdirectory.
 fn is_register_file(path: &str) -> bool {
-    path.starts_with("registers")
+    path.split('/').any(|name| name.starts_with("registers"))
 }
 
 impl Executor for Mount {
