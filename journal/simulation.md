@@ -103,3 +103,11 @@ Some seeds never ended and took over 10 GB. That looked like a livelock in the s
 linearizability search, twice. Each timed-out request, and each concurrent read, doubled its states.
 It now applies a request of unknown outcome only where that changes the state, applies equal ones in
 order, and skips a read that spans an equal read.
+
+## Timeouts that the simulation caused
+
+| Seeds on a81ea16 | Cause | Fix |
+|---|---|---|
+| 30356, 110351, 200819 | The removal of a lock got 500 just after full drives were freed. The check never repeated it, and waited for the version to expire | It is repeated until it has an answer |
+| 80662 | At least 25 locked versions needed as many consecutive HEADs without a failure, while 1 of 6 gateways could send nothing | Each HEAD gets 4 attempts |
+| 80771 | A job was suspended in a retired register database with the overlay's mutex, which deadlocked the seed's one thread | Register files are exempt in every directory |

@@ -27,6 +27,9 @@ use crate::operations::status::get_status;
 use crate::wait::wait_until;
 use crate::workload::Workload;
 
+/// A gateway without a quorum fails its share of the requests, which must not fail every long listing.
+const HEAD_ATTEMPT_COUNT: usize = 4;
+
 /// A version that is an object.
 pub struct StoredObject<'a> {
     pub key: &'a Key,
@@ -99,7 +102,14 @@ pub async fn list_stored_objects<'a>(
         let Some(versions) = list_versions(workload, bucket).await? else { return Ok(None) };
         for (name, version) in versions.into_iter().filter(|(_, it)| it.object.is_some()) {
             let key = workload.find_key(&ObjectKey::new(&bucket.name, name))?;
-            match head_version(workload, key, Some(version.id)).await? {
+            let mut outcome = ReadOutcome::Unavailable;
+            for _ in 0..HEAD_ATTEMPT_COUNT {
+                outcome = head_version(workload, key, Some(version.id)).await?;
+                if !matches!(outcome, ReadOutcome::Unavailable) {
+                    break;
+                }
+            }
+            match outcome {
                 ReadOutcome::Found(info) => {
                     objects.push(StoredObject { key, id: version.id, info: *info })
                 }

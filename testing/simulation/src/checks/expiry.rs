@@ -68,7 +68,8 @@ pub async fn check_expiry(workload: &Workload<'_>, bucket: &Bucket) -> Result<()
         let bypass = retention
             .map(|_| AttributeChange::Retention { retention: None, bypasses_governance: true });
         for change in release.into_iter().chain(bypass) {
-            change_attributes(workload, key, Some(id), change).await?;
+            let unlock = async || change_attributes(workload, key, Some(id), change.clone()).await;
+            wait_for_answer("the lock is removed", unlock).await?;
         }
     }
     let deletion =

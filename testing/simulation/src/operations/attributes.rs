@@ -76,12 +76,13 @@ pub async fn change_tags(workload: &Workload<'_>, key: &Key) -> Result<()> {
     head_version(workload, key, id).await.map(drop)
 }
 
+/// Returns `None` unless the call gets a final answer.
 pub async fn change_attributes(
     workload: &Workload<'_>,
     key: &Key,
     id: Option<VersionId>,
     change: AttributeChange,
-) -> Result<()> {
+) -> Result<Option<()>> {
     let (name, sent_change) = (key.name.clone(), change.clone());
     let send = move |connection: Connection, invocation| async move {
         connection.node.gateway.change_attributes(&name, id, &sent_change, invocation).await
@@ -100,7 +101,7 @@ pub async fn change_attributes(
             key.bucket.log.borrow_mut().object_lock.record_read(reply.interval, None);
         }
         _ if record_absence(workload, key, id, &reply) => {}
-        result => _ = workload.accept_result(result)?,
+        result => return workload.accept_result(result.map(drop)),
     }
-    Ok(())
+    Ok(Some(()))
 }
