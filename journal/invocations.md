@@ -70,3 +70,12 @@ read transfers the record.
 An abridged answer to a PutObject keeps 4 bytes of the MD5, and the repeat computes the rest from its body. Answers to
 retries are dropped last, because their predecessors may still arrive. The deletion of a version by its id is idempotent,
 and is recorded only while the log is short. The throughput of a hot key with a full log was not measured.
+
+## Generated ids during an upgrade
+
+A pending change of a bucket needs an invocation, because another node may finish it, so the gateway generates one for a
+request that has none. It also logged those during an upgrade, when the log has 16 entries. In one seed they displaced the
+answer of an SDK's call, whose delayed attempt then restored old lifecycle rules. Release 0.2.0 never logged such requests.
+
+Counting them in the simulation's budget of 16 calls would have hidden that regression. Only its own request can finish a
+frozen change, so it now takes the outcome from its swap, and logs nothing without a client's id.

@@ -3,6 +3,7 @@
 //! The record holds all that is needed to finish a change, so its own request, the next request and
 //! the replicator all take the same steps.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
@@ -10,7 +11,7 @@ use barrow_protocol::records::{
     BucketChange, BucketError, BucketInfo, BucketRecord, BucketSettings, Invocation,
 };
 use barrow_set_client::Retry;
-use barrow_types::mark_rare_branch;
+use barrow_types::{RegisterId, mark_rare_branch};
 
 use super::LocatedBucket;
 use crate::state::Gateway;
@@ -68,7 +69,12 @@ impl LocatedBucket<'_> {
                 match decision {
                     Err(refusal) if !is_repeatable => return Err(refusal.into()),
                     _ if must_freeze => {
-                        record = self.run_frozen_change(record, invocation, decision).await?;
+                        // The log of version 2 has 16 entries, which the calls of clients need.
+                        let logged = is_repeatable.then_some(invocation);
+                        match self.run_frozen_change(record, logged, decision).await? {
+                            Break(()) => return Ok(()),
+                            Continue(stored) => record = stored,
+                        }
                     }
                     _ => record = self.begin_change(&record, invocation, decision).await?,
                 }
@@ -83,12 +89,13 @@ impl LocatedBucket<'_> {
     }
 
     /// Like [`Self::begin_change`], but as release 0.2.0 does it, so the change ends here too.
+    /// A change without an `invocation` logs no answer, and returns `Break` once every set has it.
     async fn run_frozen_change(
         &self,
         record: BucketRecord,
-        invocation: Invocation,
+        invocation: Option<Invocation>,
         decision: Result<BucketChange, BucketError>,
-    ) -> Result<BucketRecord, StoreError> {
+    ) -> Result<ControlFlow<(), BucketRecord>, StoreError> {
         let mut frozen = record.clone();
         if let Ok(change) = &decision {
             mark_rare_branch!("a bucket is changed during an upgrade");
@@ -102,14 +109,24 @@ impl LocatedBucket<'_> {
             let stored = self.change_home(freeze).await?;
             if stored != frozen || self.gateway.commit_record(&self.name, &frozen).await? != frozen
             {
-                return Ok(stored);
+                return Ok(Continue(stored));
             }
             if change.is_deletion() && !self.fence_writers().await? {
-                return self.finish_change(frozen).await;
+                return self.finish_change(frozen).await.map(Continue);
             }
         }
-        self.change_home(|it| it.end_frozen_change(frozen.get_revision(), invocation, &decision))
-            .await
+        let end_change = |it: &mut BucketRecord| {
+            Ok((it.end_frozen_change(frozen.get_revision(), invocation, &decision), it.clone()))
+        };
+        let (has_ended, record) =
+            self.home.change_register(RegisterId::for_bucket(&self.name), end_change).await?;
+        if !has_ended || invocation.is_some() {
+            return Ok(Continue(record));
+        }
+        match self.gateway.commit_record(&self.name, &record).await {
+            Ok(it) if it.get_home_generation() == record.get_home_generation() => Ok(Break(())),
+            _ => Err(StoreError::OutcomeUnknown),
+        }
     }
 
     /// Commits `decision`, unless the home has advanced beyond `record`. Returns the home's record.

@@ -9,13 +9,15 @@ use barrow_gateway::Gateway;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{Propose, ReadVote};
-use barrow_protocol::records::{BucketChange, BucketCopy, BucketRecord, VersioningStatus};
+use barrow_protocol::records::{
+    BucketChange, BucketCopy, BucketRecord, Invocation, VersioningStatus,
+};
 use barrow_types::{ObjectKey, RegisterId, SET_SIZE, SetId};
 use tokio::time::{sleep, timeout};
 
 use super::pause::put_object;
-use super::{delay_calls, drop_calls, run_test};
-use crate::world::World;
+use super::{delay_calls, drop_calls, run_test, run_test_with_parameters};
+use crate::world::{Parameters, World};
 
 /// More than the phases of consensus that any change needs in a cluster of 3 sets.
 const MAX_PHASE_COUNT: usize = 24;
@@ -183,6 +185,33 @@ fn late_sets_do_not_multiply_the_reads_of_a_bucket() -> Result<()> {
             sleep(Duration::from_millis(250)).await;
             let call_count = call_count.load(Ordering::Relaxed);
             ensure!(call_count <= max_read_count * SET_SIZE, "{name}: call_count={call_count}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn changes_without_an_invocation_displace_no_answer_during_an_upgrade() -> Result<()> {
+    let use_old_programs = |it: &mut Parameters| it.has_old_programs = true;
+    run_test_with_parameters(1, &[(12, 2)], use_old_programs, async |workload| {
+        let (gateway, name) = (get_gateway(workload.world), &workload.keys[0].bucket.name);
+        let set_versioning = |invocation, is_enabled| {
+            gateway
+                .change_bucket_settings(name, invocation, move |it| it.set_versioning(is_enabled))
+        };
+        let invocation = Some(Invocation::from_identity(&1));
+        set_versioning(invocation, false).await?;
+        for _ in 0..20 {
+            set_versioning(None, true).await?;
+        }
+        set_versioning(invocation, false).await?;
+        for set in &workload.world.sets {
+            let record = read_record(workload.world, set.id, name).await?;
+            let status = record.get_bucket().map(|bucket| bucket.settings.versioning.status);
+            ensure!(
+                record.is_current_copy() && status == Some(VersioningStatus::Enabled),
+                "{record:?}"
+            );
         }
         Ok(())
     })

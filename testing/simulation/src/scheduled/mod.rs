@@ -40,6 +40,15 @@ fn run_test<T>(
     layouts: &[Layout],
     test: impl AsyncFnOnce(&Workload<'_>) -> Result<T>,
 ) -> Result<T> {
+    run_test_with_parameters(seed, layouts, |_| {}, test)
+}
+
+fn run_test_with_parameters<T>(
+    seed: u64,
+    layouts: &[Layout],
+    change_parameters: impl FnOnce(&mut Parameters),
+    test: impl AsyncFnOnce(&Workload<'_>) -> Result<T>,
+) -> Result<T> {
     let adjust = |parameters: &mut Parameters| {
         parameters.map = Parameters::build_map(layouts[0], layouts.get(1).copied());
         parameters.config = Default::default();
@@ -47,6 +56,7 @@ fn run_test<T>(
         parameters.config.garbage.lifecycle_day = LIFECYCLE_DAY;
         (parameters.limit_mask, parameters.sync_time, parameters.has_old_programs) =
             Default::default();
+        change_parameters(parameters);
     };
     run_in_world(seed, adjust, async |world| {
         let bucket = Bucket { name: "masters".into(), is_configurable: true, ..Default::default() };

@@ -22,29 +22,33 @@ impl BucketRecord {
         }
     }
 
-    /// Applies and logs `decision`, if the record is still at `revision`. Unless it is a refusal,
-    /// every set must have had that revision, frozen.
+    /// Applies `decision` and logs it for `invocation`, or returns false if the record has advanced
+    /// beyond `revision`. Unless it is a refusal, every set must have had that revision, frozen.
     pub fn end_frozen_change(
         &mut self,
         revision: BucketRevision,
-        invocation: Invocation,
+        invocation: Option<Invocation>,
         decision: &Result<BucketChange, BucketError>,
-    ) {
+    ) -> bool {
         if self.revision != revision {
-            return;
+            return false;
         }
         match (decision, &mut self.bucket) {
             (Ok(BucketChange::Settings(settings)), Some(it)) => it.settings.clone_from(settings),
             (Ok(_), bucket) => *bucket = None,
             (Err(_), _) => {}
         }
-        let invocation = match decision {
-            Err(refusal) if LATER_REFUSALS.contains(refusal) => invocation.with_detail(refusal),
-            _ => invocation,
-        };
-        let answer = decision.as_ref().map(drop).or(Err(BucketError::ObjectLockNeedsVersioning));
-        self.invocations.add_entry(invocation, answer);
+        if let Some(invocation) = invocation {
+            let invocation = match decision {
+                Err(refusal) if LATER_REFUSALS.contains(refusal) => invocation.with_detail(refusal),
+                _ => invocation,
+            };
+            let answer =
+                decision.as_ref().map(drop).or(Err(BucketError::ObjectLockNeedsVersioning));
+            self.invocations.add_entry(invocation, answer);
+        }
         (self.revision, self.pending) = (revision + 1, None);
+        true
     }
 
     pub(super) fn find_version_2_refusal(&self, invocation: Invocation) -> Option<BucketError> {

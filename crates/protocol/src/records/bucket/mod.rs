@@ -142,6 +142,10 @@ impl BucketRecord {
         Some(bucket)
     }
 
+    pub fn get_home_generation(&self) -> SetGeneration {
+        self.home_generation
+    }
+
     pub fn get_revision(&self) -> BucketRevision {
         self.revision
     }
