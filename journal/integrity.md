@@ -78,3 +78,11 @@ shards locate the wrong ones, which are discarded and repaired.
 | 8 | None. The part is reported, and nothing is rebuilt or discarded |
 
 A GET and scrub check only the block checksums.
+
+## Concurrent fsyncs
+
+Random seeds failed P1 and P3 while fsyncs were failing. One fsync dropped the device's cache, and that of a
+damaged shard succeeded before the first had returned its error. A successful fsync of a file now waits for the
+fsyncs that are running on its disk, and fails if one of them does. Running them one at a time would also be
+correct, but a group's files would no longer share a journal write. A stuck fsync now delays the others of its
+disk. The effect on speed was not measured.

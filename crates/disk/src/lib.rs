@@ -36,5 +36,5 @@ pub use report::{
     DiskLoad, DiskReport, DiskState, STALL_THRESHOLD, ServiceRate, Space, WriteEstimate,
 };
 pub use volume::{
-    Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, Volume,
+    Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, RunningSyncs, Volume,
 };

@@ -23,6 +23,7 @@ use thread_pool::ThreadPool;
 use crate::report::Space;
 
 pub use faults::{FaultChange, Faults};
+pub use flushes::RunningSyncs;
 
 /// What a file of [`OpenMode::ReadWrite`] keeps allocated beyond its end, at least.
 const PREALLOCATED_BYTES: u64 = 512 << 10;
@@ -76,6 +77,11 @@ pub trait File: Send + Sync + 'static {
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
 
+    /// Blocks the job until `syncs` have finished. The simulation's jobs have no thread to block.
+    fn wait_for_syncs(&self, syncs: &RunningSyncs) {
+        syncs.block_until_finished();
+    }
+
     /// Frees the blocks that the file keeps allocated beyond its end, until it is opened or resized
     /// again. Nothing may change the size of the file meanwhile.
     fn release_preallocation(&self) -> io::Result<()> {
@@ -103,7 +109,7 @@ pub trait File: Send + Sync + 'static {
 
 pub type Job = Box<dyn FnOnce() + Send>;
 
-/// Runs blocking jobs. The caller bounds how many run at once, and no job waits for another.
+/// Runs blocking jobs. The caller bounds how many run at once, and no job waits for a queued one.
 pub trait Executor: Send + Sync + 'static {
     /// Returns at once, and runs `job` later.
     fn spawn_job(&self, job: Job);

@@ -13,19 +13,19 @@ use barrow_buffer::FileBytes;
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use super::flushes::{FlushFailures, UnsyncedWrites};
+use super::flushes::{Flushes, UnsyncedWrites};
 use crate::{File, FileSystem, OpenMode, RootLock, Space};
 
 const ATTEMPT_COUNT: usize = 3;
 
 pub struct Retrying {
     device: Arc<dyn FileSystem>,
-    flush_failures: FlushFailures,
+    flushes: Arc<Flushes>,
 }
 
 impl Retrying {
     pub fn new(device: Arc<dyn FileSystem>) -> Self {
-        Self { device, flush_failures: FlushFailures::default() }
+        Self { device, flushes: Arc::default() }
     }
 }
 
@@ -54,7 +54,7 @@ fn retry_operation<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::Resul
 impl FileSystem for Retrying {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let file = add_path(path, retry_operation(|| self.device.open_file(path, mode)))?;
-        let unsynced = self.flush_failures.track_file();
+        let unsynced = self.flushes.track_file();
         Ok(Box::new(RetryingFile { file, path: path.to_owned(), unsynced }))
     }
 
@@ -83,7 +83,7 @@ impl FileSystem for Retrying {
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.flush_failures.record_result(self.device.sync_directory(path)))
+        add_path(path, self.flushes.run_sync(|| self.device.sync_directory(path)))
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
@@ -139,7 +139,7 @@ impl File for RetryingFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        add_path(&self.path, self.unsynced.sync_writes(|| self.file.sync_data()))
+        add_path(&self.path, self.unsynced.sync_writes(&*self.file))
     }
 }
 

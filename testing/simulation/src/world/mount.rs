@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use barrow_disk::{Executor, File, FileSystem, Job, OpenMode, RootLock, Space, Volume};
+use barrow_disk::{
+    Executor, File, FileSystem, Job, OpenMode, RootLock, RunningSyncs, Space, Volume,
+};
 use barrow_runtime::Host;
 use barrow_types::mark_rare_branch;
 use futures::FutureExt;
@@ -18,6 +20,7 @@ use super::jobs::{run_job, suspend_job};
 use super::{CAPACITY_BYTES, Drive, Process, RegisterFile};
 
 const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(6);
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const EIO: i32 = 5;
 const ENOSPC: i32 = 28;
 
@@ -338,5 +341,13 @@ impl File for OpenFile {
             result
         };
         if self.is_register { sync() } else { self.mount.run_sync(sync) }
+    }
+
+    /// A job cannot be suspended in a register file, whose cached writes are never dropped.
+    fn wait_for_syncs(&self, syncs: &RunningSyncs) {
+        let start = Instant::now();
+        while !self.is_register && !syncs.have_finished() {
+            suspend_job(SYNC_POLL_INTERVAL.max(start.elapsed() / 8));
+        }
     }
 }
