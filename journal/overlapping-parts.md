@@ -31,6 +31,14 @@ disks answer from their cache. Their effect on goodput was not measured by itsel
 
 That read only replaces a refusal: such a request is acknowledged if it can mark the later one, and never wins itself.
 
+## A correct signature that looked like a wrong clock
+
+In 3 of 21,900 seeds, a request that was delayed by under 2 s replaced a body with a later signature. A timely request
+ignores a predecessor that was signed in the future, and "future" had no tolerance. In all three, that body had been signed
+under 0.2 s before the request arrived, and a reading of the set's clock lags by the latency of its replies. That cause comes
+from the logs' times and the code. The comparison now adds the duration of the reading and 2 s. A client whose clock is ahead
+by less than that can cost another client one 503.
+
 ## What remains
 
 - A first attempt is visible from 8 commits on. So ListParts can show B, then A, then B while both run.

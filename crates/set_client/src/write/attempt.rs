@@ -16,7 +16,7 @@ use barrow_types::{
     MemberSet, PartInfo, PartVersion, Timestamp, UploadRef, WRITE_QUORUM, mark_rare_branch,
 };
 use metrics::counter;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::body::{Body, VerifiedDigests, report_memory_error};
 use super::commit::{Commit, finish_commit};
@@ -32,8 +32,9 @@ const FRAME_SIZE: usize = 256 << 10;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long an attempt waits for the commit of an overlapping one, whose gateway may have died.
 const OVERLAP_TIMEOUT: Duration = Duration::from_secs(5);
-/// Covers the truncation of a signing time to seconds, and the transmission of the headers.
-const CLOCK_TOLERANCE_MS: u64 = 2000;
+/// Covers the truncation of a signing time to seconds, the transmission of the headers, and the lag
+/// of a cached reading of the set's clock.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 /// How long the refusal of a stale request waits. Its retry is then signed in a later second, and
 /// an abandoned request is cancelled before it can make another one look like a retry.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
@@ -107,10 +108,14 @@ impl SetClient {
         if !opening.is_stale(part, Timestamp(u64::MAX)) {
             return Ok(false);
         }
+        let requested_at = Instant::now();
         let now = self.read_clock().await?;
+        // The reading is as old as its replies, which can precede a predecessor's correct signature.
+        let latest = now.add_duration(requested_at.elapsed() + CLOCK_TOLERANCE);
         let arrival_ms = now.0.saturating_sub(permit.get_request_age().as_millis() as u64);
-        Ok(arrival_ms.abs_diff(part.modified.0) >= CLOCK_TOLERANCE_MS
-            || opening.is_stale(part, now))
+        let is_delayed =
+            Duration::from_millis(arrival_ms.abs_diff(part.modified.0)) >= CLOCK_TOLERANCE;
+        Ok(is_delayed || opening.is_stale(part, latest))
     }
 
     /// Returns the result of [`choose_marker`], or `own` if that stays open for too long.

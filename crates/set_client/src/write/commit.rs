@@ -48,9 +48,9 @@ impl SetClient {
             let result = finish_commit(fanout).await;
             drop((permit, drain_guard));
             let has_failed = result.is_err();
-if sender.send(result).is_err() {
- mark_rare_branch!("a part commits after its client has left");
-}
+            if sender.send(result).is_err() {
+                mark_rare_branch!("a part commits after its client has left");
+            }
             if has_failed && let Err(error) = set.record_abandonment(target).await {
                 tracing::warn!(%error, part = target.number, "cannot record that a part has failed");
             }
