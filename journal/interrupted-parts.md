@@ -31,3 +31,12 @@ The model `part_versions/crashes.rs` has 848 states, and catches each of its 5 r
 
 After a power failure, a disk could turn the temporary files of first attempts into refusals. That is unsound: a disk that
 is rolled back has such files of parts that were acknowledged later, and 4 of those would hide a real loss.
+
+## A listed part with 8 shards
+
+In 1 of 21,900 seeds, a part got 500, ListParts showed it, and Complete answered `InvalidPart` after it had found one of its
+shards damaged. The simulation excused `InvalidPart` only after two losses, which is right for an acknowledged part with 9 shards.
+It now also excuses a part that was never acknowledged, if a member had a loss and the drives have under 8 of its shards.
+
+ListParts could first rebuild a ninth shard instead. That was not built: it cannot work while only 8 disks serve, and backfill
+already does it at the clients' priority.
