@@ -31,6 +31,12 @@ const LONG_PASS_DURATION: Limit<Duration> =
 const LONG_PASS_SHARD_COUNT: u64 = 100_000;
 /// In a long pass, each of the concurrent checks is followed by this multiple of its duration.
 const REST_FACTOR: u32 = 15;
+/// The same for any periodic pass while the disk's write delay is at least [`SATURATED_DELAY`]. The
+/// pass then takes 3% of the disk, as scrub does. With over 13%, uploads would skip the disk as slow.
+const SATURATED_REST_FACTOR: u32 = 127;
+const SATURATED_DELAY: Duration = Duration::from_millis(500);
+/// Bounds the rest after a check that has waited behind clients' shards.
+const MAX_SATURATED_REST: Duration = Duration::from_secs(5);
 /// The pause after a pass is at least this multiple of its duration, which keeps passes to 0.5% of
 /// the time however many files the disk has.
 const PAUSE_FACTOR: u32 = 200;
@@ -158,8 +164,12 @@ impl Pass<'_> {
                 queue.schedule_file_check(register);
             }
         }
-        let is_urgent = self.is_requested && !is_serving_clients(&self.replica.disk.get_report());
-        if is_long && queue.is_complete() && !is_urgent {
+        let report = self.replica.disk.get_report();
+        let is_urgent = self.is_requested && !is_serving_clients(&report);
+        let is_awaited = queue.is_pass_requested(queue.get_next_pass());
+        if !is_awaited && report.writes.delay >= SATURATED_DELAY {
+            sleep((started_at.elapsed() * SATURATED_REST_FACTOR).min(MAX_SATURATED_REST)).await;
+        } else if is_long && queue.is_complete() && !is_urgent {
             sleep(started_at.elapsed() * REST_FACTOR).await;
         }
     }
