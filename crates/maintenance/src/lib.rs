@@ -15,6 +15,7 @@ mod opening;
 mod repair;
 mod repair_queue;
 mod retirement;
+mod scan_pace;
 mod scrub;
 mod scrub_state;
 mod set_scan;

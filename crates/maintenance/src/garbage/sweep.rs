@@ -38,7 +38,7 @@ impl MaintainedReplica {
     async fn sweep_files(&self, worker: &Worker) -> Result<(), SweepError> {
         let (mut after, mut result) = (None, Ok(()));
         loop {
-            let started = Instant::now();
+            let mut started = Instant::now();
             let uploads =
                 worker.track_step(self.disk.list_uploads(after, PAGE_LENGTH.get())).await?;
             for &upload in &uploads {
@@ -47,6 +47,10 @@ impl MaintainedReplica {
                         return Err(error);
                     }
                     upload_result => result = result.and(upload_result),
+                }
+                if let Some(pause) = self.compute_scan_pause(started, 1) {
+                    sleep(pause).await;
+                    started = Instant::now();
                 }
             }
             if uploads.len() < PAGE_LENGTH.get() {

@@ -16,6 +16,7 @@ use barrow_set_client::Worker;
 use barrow_types::{Limit, RegisterId, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inventory::{BATCH_DELAY, CHECK_CONCURRENCY, check_register, discard_damaged_shards};
@@ -31,12 +32,6 @@ const LONG_PASS_DURATION: Limit<Duration> =
 const LONG_PASS_SHARD_COUNT: u64 = 100_000;
 /// In a long pass, each of the concurrent checks is followed by this multiple of its duration.
 const REST_FACTOR: u32 = 15;
-/// The same for any periodic pass while the disk's write delay is at least [`SATURATED_DELAY`]. The
-/// pass then takes 3% of the disk, as scrub does. With over 13%, uploads would skip the disk as slow.
-const SATURATED_REST_FACTOR: u32 = 127;
-const SATURATED_DELAY: Duration = Duration::from_millis(500);
-/// Bounds the rest after a check that has waited behind clients' shards.
-const MAX_SATURATED_REST: Duration = Duration::from_secs(5);
 /// The pause after a pass is at least this multiple of its duration, which keeps passes to 0.5% of
 /// the time however many files the disk has.
 const PAUSE_FACTOR: u32 = 200;
@@ -58,6 +53,7 @@ pub(super) async fn run_passes(replica: &MaintainedReplica) {
             is_requested: queue.is_pass_requested(number),
             number,
             started_at: Instant::now(),
+            paused_time: Mutex::default(),
             object_count: AtomicU64::new(0),
             shard_count: AtomicU64::new(0),
             has_found_damage: AtomicBool::new(false),
@@ -68,7 +64,7 @@ pub(super) async fn run_passes(replica: &MaintainedReplica) {
             continue;
         }
         queue.finish_pass(pass.number);
-        let duration = pass.started_at.elapsed();
+        let duration = pass.get_duration();
         let earlier_duration = std::mem::replace(&mut last_duration, duration);
         // One pass of a small disk that met a stall must not postpone the next for hours.
         let typical =
@@ -90,6 +86,8 @@ struct Pass<'a> {
     is_requested: bool,
     number: u64,
     started_at: Instant,
+    /// The time for which the pass has yielded to uploads.
+    paused_time: Mutex<Duration>,
     object_count: AtomicU64,
     /// Of the objects checked so far.
     shard_count: AtomicU64,
@@ -98,6 +96,10 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
+    fn get_duration(&self) -> Duration {
+        self.started_at.elapsed().saturating_sub(*self.paused_time.lock())
+    }
+
     fn has_many_shards(&self) -> bool {
         self.shard_count.load(Relaxed) > LONG_PASS_SHARD_COUNT
     }
@@ -150,8 +152,7 @@ impl Pass<'_> {
     async fn check_files(&self, register: RegisterId) {
         let (queue, started_at) = (&self.replica.repair_queue, Instant::now());
         self.object_count.fetch_add(1, Relaxed);
-        let is_long =
-            self.has_many_shards() || self.started_at.elapsed() > LONG_PASS_DURATION.get();
+        let is_long = self.has_many_shards() || self.get_duration() > LONG_PASS_DURATION.get();
         let check = if is_long && !self.is_requested { Check::Names } else { Check::Files };
         let result = check_register(self.replica, register, check, &self.shard_count);
         match self.worker.track_step(result).await {
@@ -164,11 +165,12 @@ impl Pass<'_> {
                 queue.schedule_file_check(register);
             }
         }
-        let report = self.replica.disk.get_report();
-        let is_urgent = self.is_requested && !is_serving_clients(&report);
-        let is_awaited = queue.is_pass_requested(queue.get_next_pass());
-        if !is_awaited && report.writes.delay >= SATURATED_DELAY {
-            sleep((started_at.elapsed() * SATURATED_REST_FACTOR).min(MAX_SATURATED_REST)).await;
+        let is_urgent = self.is_requested && !is_serving_clients(&self.replica.disk.get_report());
+        if !queue.is_pass_requested(queue.get_next_pass())
+            && let Some(pause) = self.replica.compute_scan_pause(started_at, CHECK_CONCURRENCY)
+        {
+            *self.paused_time.lock() += pause / CHECK_CONCURRENCY as u32;
+            sleep(pause).await;
         } else if is_long && queue.is_complete() && !is_urgent {
             sleep(started_at.elapsed() * REST_FACTOR).await;
         }
