@@ -45,3 +45,9 @@ One run each, on 12 tmpfs disks of 32 MiB with 48 clients. All nodes were killed
 A PutObject also fails if two disks had no room for its shards. The register database keeps 512 KiB
 allocated beyond its end, in case another program fills the file system. It reuses the space of
 deleted inline objects, but rarely returns it to the file system.
+
+## A label that cannot be updated
+
+In one seed, the disks filled up during an upgrade, and their nodes restarted. An opening wrote the node's newer cluster version into
+the label, found no free block, and failed, so the sets lost their read quorum. Such a disk now opens with its stored label, and the
+`cluster-version` worker repeats the update, as it does for a disk that was open all along.

@@ -100,3 +100,7 @@ The check was right. The start of a node had four gaps:
 
 Asking all nodes would make a cold start of 480 nodes all-to-all. The timeout stays, because a stalled disk must not stop
 its node. The simulation now also starts the informed node after the old disks serve, and reads from it at once.
+
+After those fixes, 1 of about 26,500 seeds still failed in the same way. The only newer disk was slow, and took over 1 s to give its
+label. The timeout for labels is now 10 s, with which that seed passes. It remains a limit: without a timeout, one stalled disk
+would keep its node's other 11 out of service.

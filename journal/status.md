@@ -81,3 +81,17 @@ shards really were late. Most were on the node that also made the reports.
 That can feed itself. Repair takes 12.5% of a saturated disk, and a disk is slow below 87% of its peers' rate, so repair
 can make uploads skip it again. Crediting a disk with that share gave 2 of 37, 3 of 95 and 4 of 175 beside the last row, but
 93 skipped shards. One noisy pair proves nothing, and the credit makes a set wait longer for such a disk, so it was not adopted.
+
+## A repair that a crash interrupts
+
+1 of about 26,500 later seeds still had a healthy status with 11 durable holders. A rolled-back disk, which its objects still
+record as a holder, had renamed a manifest and crashed before the directory's fsync. After the restart, the check saw every file.
+
+| Option | Verdict |
+|---|---|
+| `syncfs` at each opening | Not built. It waits for all other writers of a shared file system |
+| Fsync every object's directory in the first pass | Not built. Two flushes per object after every start |
+| Fsync while the object has a repair task, or the previous opening's checks were unfinished | The seed still failed: a restored damage record creates no task |
+| **The same, and for the objects in that record** | Chosen |
+
+A crash in the moment between the start of a repair and the storing of the damage record is not covered.

@@ -18,8 +18,11 @@ use tokio::time::{sleep, timeout};
 use crate::node::Node;
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest time by which stalled disks delay the start of a node, and so do silent peers.
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest time by which a stalled disk delays the start of a node. It covers a slow disk, whose
+/// label may be the only one that has a retirement.
+const LABEL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for silent peers.
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const STARTUP_TIMEOUT_STEP_COUNT: u32 = 10;
 /// A starting node asks its peers until this many have replied, or none remains.
 const STARTUP_PEER_COUNT: usize = 16;
@@ -40,23 +43,24 @@ impl Node {
         let exchanges = stream::iter(peers).map(|peer| cluster.exchange_retirements(peer));
         let results = exchanges.buffer_unordered(STARTUP_PEER_COUNT);
         let replies = results.filter(|result| std::future::ready(result.is_ok()));
-        run_with_startup_timeout(replies.take(STARTUP_PEER_COUNT).count()).await;
+        run_with_startup_timeout(PEER_TIMEOUT, replies.take(STARTUP_PEER_COUNT).count()).await;
         cluster.mark_retirements_loaded();
     }
 
     async fn load_labels(&self) {
         let load_all = || {
-            run_with_startup_timeout(join_all(self.slots.iter().map(|it| it.load_retirements())))
+            let loads = join_all(self.slots.iter().map(|slot| slot.load_retirements()));
+            run_with_startup_timeout(LABEL_TIMEOUT, loads)
         };
         self.labels_loaded.get_or_init(load_all).await;
     }
 }
 
 /// The timeout passes in steps, so that a pause of the process uses only one of them.
-async fn run_with_startup_timeout(task: impl Future) {
+async fn run_with_startup_timeout(duration: Duration, task: impl Future) {
     let mut task = pin!(task);
     for _ in 0..STARTUP_TIMEOUT_STEP_COUNT {
-        if timeout(STARTUP_TIMEOUT / STARTUP_TIMEOUT_STEP_COUNT, &mut task).await.is_ok() {
+        if timeout(duration / STARTUP_TIMEOUT_STEP_COUNT, &mut task).await.is_ok() {
             return;
         }
     }

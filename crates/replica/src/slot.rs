@@ -197,7 +197,7 @@ impl<O: Opening> DiskSlot<O> {
     async fn open_disk(&self) -> Result<(Disk, SetClient), ClosedDisk> {
         let Cluster { environment, versions, .. } = &*self.cluster;
         let contents = self.io.inspect_volume().await?;
-        let mut label = self.choose_label(contents.clone())?;
+        let label = self.choose_label(contents.clone())?;
         self.detect_retired_data().await?;
         let set = self.get_set();
         if label.generation != set.generation {
@@ -207,11 +207,20 @@ impl<O: Opening> DiskSlot<O> {
                 ..ClosedDisk::new(DiskState::Foreign, reason)
             });
         }
-        label.cluster_version = versions.get_cluster_version();
-        label.retirements = self.cluster.get_retirements();
-        let disk =
-            Disk::open(self.io.clone(), environment.clone(), label, &contents, classify_entry);
-        Ok((disk.await?, set))
+        let open_with = |label| {
+            Disk::open(self.io.clone(), environment.clone(), label, &contents, classify_entry)
+        };
+        let updated_label = Label {
+            cluster_version: versions.get_cluster_version(),
+            retirements: self.cluster.get_retirements(),
+            ..label.clone()
+        };
+        let disk = match open_with(updated_label).await {
+            // The update then stays pending, as on a disk that was open when it became full.
+            Err(DiskError::Full) => open_with(label).await,
+            result => result,
+        };
+        Ok((disk?, set))
     }
 
     async fn detect_retired_data(&self) -> DiskResult<()> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use barrow_consensus::StartVector;
 use barrow_disk::registers::DigestGroup;
-use barrow_types::{PartNumber, SET_SIZE, Timestamp, UploadRef};
+use barrow_types::{PartNumber, RegisterId, SET_SIZE, Timestamp, UploadRef};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -29,6 +29,8 @@ pub struct Backlog {
     /// Whether the checks of the previous opening were finished. `None` until the disk has cleared
     /// its checked flag, which precedes its first vote.
     pub was_checked: Option<bool>,
+    /// The objects whose repair the end of the previous opening may have interrupted.
+    pub damaged_at_opening: BTreeSet<RegisterId>,
     /// The starts that the disk knew when it chose its own start number.
     pub start: StartVector,
     /// Whether it has stored `start` on enough peers, and merged them, to count in a write quorum.

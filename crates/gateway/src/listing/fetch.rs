@@ -58,6 +58,9 @@ impl Gateway {
         let mut batches = BTreeMap::<NodeId, (Vec<SetId>, Vec<DiskScanRequest>)>::new();
         for SetScanRequest { set, start, limit } in requests {
             let client = self.cluster.get_set(*set);
+            if client.check_generation().await.is_err() {
+                continue;
+            }
             for (member, disk) in client.disks.iter().enumerate() {
                 let (sets, scans) = batches.entry(disk.node).or_default();
                 sets.push(*set);

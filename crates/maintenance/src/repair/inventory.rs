@@ -59,6 +59,7 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
             None => sleep(BATCH_DELAY).await,
         }
     };
+    replica.backlog.lock().damaged_at_opening = damaged_objects.iter().copied().collect();
     replica.repair_queue.restore_damage(damaged_objects);
     loop {
         let batch_is_due = async {
@@ -184,6 +185,10 @@ async fn check_object(
         };
         // Files that cannot be checked do not count. Repair rewrites only what is really missing.
         is_holder = audit.unwrap_or(false);
+        if is_holder && may_have_unsynced_files(replica, register) {
+            let inventory = replica.disk.get_inventory_for_catch_up(upload).await;
+            is_holder = inventory.is_ok_and(|synced| synced.manifests.contains(&manifest));
+        }
         if is_holder {
             checked_objects.record_check(manifest);
         }
@@ -199,6 +204,17 @@ async fn check_object(
         is_damaged: is_recorded && !is_holder,
     };
     Ok((!lacking.is_empty()).then_some(result))
+}
+
+/// An audit also sees files whose directory is not fsynced. A recorded holder has those only during
+/// a repair, or after a crash that has interrupted one.
+fn may_have_unsynced_files(replica: &MaintainedReplica, register: RegisterId) -> bool {
+    let may_have_been_damaged = || {
+        let backlog = replica.backlog.lock();
+        backlog.was_checked != Some(true) || backlog.damaged_at_opening.contains(&register)
+    };
+    let queue = &replica.repair_queue;
+    queue.has_task(register) || !queue.has_finished_pass() && may_have_been_damaged()
 }
 
 /// Discards those shards of `parts` that have the wrong size or footer, or cannot be read.

@@ -136,7 +136,7 @@ impl SetClient {
     }
 
     /// Waits until this node has loaded the retirements. Fails if they include this generation.
-    async fn check_generation(&self) -> Result<(), CallError> {
+    pub async fn check_generation(&self) -> Result<(), CallError> {
         self.resources.retirements_loaded.wait().await;
         if self.is_retired() { Err(Rejection::DiskUnavailable.into()) } else { Ok(()) }
     }

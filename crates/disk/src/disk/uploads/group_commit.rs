@@ -5,8 +5,9 @@
 //! by then. So written files wait for each other, and transfers pause while the group is fsynced
 //! and committed, which keeps the head at the journal.
 //!
-//! Every wait is limited to a multiple of the previous group's fsync time, so one stuck operation
-//! does not stop the disk. A device with a quick fsync gains nothing from groups, and gets none.
+//! Every wait for a group is limited to a multiple of the previous group's fsync time, so one stuck
+//! write does not stop the disk. A stuck fsync does, because later ones need its result.
+//! A device with a quick fsync gains nothing from groups, and gets none.
 
 #[cfg(test)]
 mod tests;
