@@ -56,8 +56,15 @@ fn check_blocks(input: &[u8]) {
     let is_accepted = PartIdentity::new(UPLOAD_ID, 1, VERSION).verify_blocks(0, 0, input).is_ok();
     if is_accepted && !input.is_empty() {
         let [shard, ..] = encode_shards();
-        assert_eq!(input[..input.len() - CHECKSUM_SIZE], shard[..shard.len() - CHECKSUM_SIZE]);
+        assert_eq!(fold_checksum(input), fold_checksum(&shard));
     }
+}
+
+/// Returns the data of `stored_block`, and the XOR of the two halves of its checksum.
+fn fold_checksum(stored_block: &[u8]) -> Option<(&[u8], u32)> {
+    let (data, checksum) = stored_block.split_last_chunk::<CHECKSUM_SIZE>()?;
+    let checksum = u64::from_le_bytes(*checksum);
+    Some((data, (checksum ^ checksum >> u32::BITS) as u32))
 }
 
 /// A damaged footer is refused, never decoded as another.

@@ -23,12 +23,14 @@ pub(super) const BATCH_DELAY: Duration = Duration::from_secs(1);
 pub(super) const CHECK_CONCURRENCY: usize = 4;
 
 pub(crate) async fn collect_changes(replica: &MaintainedReplica) {
+    let worker = replica.workers.register_worker("record-changes");
     let mut changes = replica.disk.get_registers().subscribe_to_changes();
     let queue = &replica.repair_queue;
     while let Some(register) = queue.receive_change(&mut changes, || replica.is_serving()).await {
         if !(queue.is_clear(register) && is_known_healthy(replica, register)) {
             queue.add_check(register, Check::Record);
         }
+        worker.record_success();
     }
 }
 
@@ -82,17 +84,20 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
 /// The flag is set again after [`run_pending_checks`] has cleared it.
 pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
     let queue = &replica.repair_queue;
+    let worker = replica.workers.register_worker("checked-flag");
     loop {
         sleep(BATCH_DELAY).await;
         if !queue.is_complete() {
             continue;
         }
-        replica.check_interrupted_uploads().await;
+        worker.track_step(replica.check_interrupted_uploads()).await;
         if !replica.backlog.lock().interrupted_uploads.is_empty() {
             continue;
         }
-        queue.flush_checks().await;
-        if queue.has_stored_all_results() && replica.disk.set_checked_flag().await.is_ok() {
+        worker.track_step(queue.flush_checks()).await;
+        if queue.has_stored_all_results()
+            && worker.track_run(replica.disk.set_checked_flag()).await.is_some()
+        {
             queue.flag_cleared.notified().await;
         }
     }

@@ -172,7 +172,7 @@ pub(crate) fn create_undecodable_error(part: &PartInfo) -> StoreError {
 
 /// Returns the first block in which the `stored` bytes of a shard differ from `expected`.
 /// It ignores the checksums, which depend on the cluster version that wrote the shard.
-fn find_difference(
+pub(super) fn find_difference(
     window: &Window,
     stored: &[u8],
     expected: &ShardSegment,

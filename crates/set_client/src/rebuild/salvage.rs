@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use super::LARGE_WINDOW_BYTES;
-use super::diagnosis::create_undecodable_error;
+use super::diagnosis::{create_undecodable_error, find_difference};
 use super::recoder::PartRecoder;
 use super::shard_call::RebuiltShardWriter;
 use crate::client::SetClient;
@@ -57,8 +57,11 @@ impl SetClient {
                 stripe.reconstruct_missing(&mut data_blocks);
                 let segments = recoder.recode_window(&stripe, &data_blocks).await;
                 let get_segment = |member| &segments[part.version.get_shard_index(member)];
-                let is_correct =
-                    |&it: &MemberIndex| blocks[it].as_deref() == Some(&get_segment(it).concat());
+                let is_correct = |&member: &MemberIndex| {
+                    blocks[member].as_ref().is_some_and(|block| {
+                        find_difference(&stripe, block, get_segment(member)).is_none()
+                    })
+                };
                 intact = intact.iter().filter(is_correct).collect();
                 unsent = targets.iter().map(|member| get_segment(member).clone()).collect();
             }
