@@ -33,10 +33,15 @@ Masters of one part of 512 KiB on 12 disks of 2 MB/s. The three runs were concur
 | Totals | 330 | 6,360 | 1 of 60, 0 of 132, 0 of 162 | 317 s |
 | Totals | 600 | 8,993 | 44 of 95, 62 of 204, 78 of 296 | 365 s |
 
-## Left
+## Periodic scans
 
-The test of 10 minutes still fails with such masters. The first disks to fall behind were then not the reporting one.
-The suspect is the periodic inventory pass. It must visit every object to find lost files, and for its first 15 s it
-runs 4 checks at a time without a pause. With passes an hour apart, two runs of 110 s that went from over 7,000 to
-about 9,700 objects had no unhealthy sample. The concurrent run with default passes printed none either, but hit its
-time limit, so neither this cause nor the machine's load is proven. Pausing from the start of a periodic pass is untried.
+With totals, the test of 10 minutes still failed with such masters. The periodic inventory pass must visit every object, and ran 4
+checks at a time without a pause for its first 15 s. One run of 600 s each, beside builds:
+
+| Passes | Unhealthy samples: status, dashboard, metrics | Skipped shards |
+|---|---|---|
+| Unpaced | 34 of 91, 45 of 200, 89 of 297 | 632 |
+| An hour apart | 1 of 92, 0 of 243, 0 of 297 | 31 |
+| 3% of the disk while its write delay is 0.5 s or more | 14 of 89, 20 of 248, 25 of 297 | 25 |
+
+So passes are the main cause, but not the only one. Passes and sweeps now take 3% each whenever clients write.

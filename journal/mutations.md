@@ -73,21 +73,28 @@ On 8d9a29e, with 32 idle cores and 54 minutes, the command counted 73 of 80 as c
 The other survivors are `reset_ignores_disk_lock`, `key_precedes_activation`, `expiry_ignores_suspension`,
 `corrupt_damage_record_is_trusted`, `status_ignores_repeated_part` and `status_ignores_returned_disk`.
 
-11 of 4,075 seeds failed without a mutation. Except for the first row, nobody has yet found out whether the product or the check is wrong.
-They replay on 8d9a29e. On 848b1ec, seeds 2926, 3523, 3791 and 4073 still fail, 3043 was not run, and the others pass.
+On 3bfa977, with 87 mutations, 32 idle cores and 49 minutes, the test of failure rates counted **66, or 76%**. None of the 2,633
+unmutated seeds failed. Each survivor got only about 659 seeds of 2.4 s, and a catch takes 3 failures, so the run shows only defects that
+fail about 1 seed in 200. Counting any failure would give 77, or 89%. Both miss the target of 90%.
 
-| Seeds | Failure |
+| Failed seeds | Survivors |
 |---|---|
-| 718, 2969, 3196, 3277, 3459 | Status is `Unknown` without a fault. b6e7f1a later fixed one cause of that |
-| 4073 | Status is healthy, but only 11 members hold a file of an upload |
-| 3523 | An object is unreadable while no drive has a free byte |
-| 2926, 3958 | With old drives after a reset, a `null` version is missing, or has another size |
-| 3791 | A read of a bucket's lifecycle rules gets an unexpected value |
-| 3043 | The seed exceeds 120 s |
+| 2 | `key_precedes_activation`, `null_absence_is_not_confirmed`, `corrupt_damage_record_is_trusted`, `object_is_dated_by_gateway` |
+| 1 | `commit_skips_map_refresh`, `can_stop_counts_running_writers`, `fsync_ignores_running_fsyncs`, `part_loses_to_predecessor`, `starting_node_calls_retired_disks`, `status_ignores_repeated_part`, `status_counts_discarded_part` |
+| 0 | `reset_ignores_disk_lock`, `upload_expiry_reads_undecided_bucket`, `status_ignores_late_checks`, `version_ages_from_clock_read`, `expiry_reads_undecided_rule`, `status_ignores_returned_disk` |
+| 0, but random seeds had found the original defect | `clock_reading_has_no_tolerance`, `frozen_change_displaces_answers`, `can_stop_ignores_unavailable_part`, `status_misses_discard_after_barrier` |
 
-Some failures under a mutation look unrelated to it, and may be further defects: P1 (`upload_expiry_reads_undecided_bucket`, seed 511),
-P3 (`status_counts_discarded_part`, 98), a missing or returned version after a reset (`open_upload_is_not_checked`, 241, and
-`failed_read_is_not_checked`, 365), and timeouts (`expiry_reads_undecided_rule`, 35 and 97, and `upload_expiry_reads_undecided_bucket`, 806).
+Cheaper seeds would help every row. They were not profiled for this run.
+
+## Seeds that fail without a mutation
+
+| Commit | Failed seeds | Causes |
+|---|---|---|
+| 8d9a29e | 11 of 4,075 | Four still failed on a81ea16, and were diagnosed there. The timeout of seed 3043 was not replayed |
+| a81ea16 | 23 of about 21,900, and one hang | [Status and `can-stop`](status.md), [concurrent fsyncs](integrity.md), [old disks](retirement.md), [delayed parts](overlapping-parts.md), [bucket answers](invocations.md), [full disks](full-disks.md), and [wrong checks](simulation.md) |
+| 3bfa977 | 2 of about 26,500 | [An interrupted repair](status.md#a-repair-that-a-crash-interrupts) and [a slow label](retirement.md#old-disks-at-the-start-of-a-node) |
+
+A fix changes the schedule of its seed. The last two were therefore checked with the fix enabled only shortly before the failure.
 
 ## Additions after that run
 
