@@ -49,6 +49,15 @@ impl Flushes {
         result
     }
 
+    /// Lets a new opening work while an fsync of the previous one is stuck. Its failure still counts.
+    pub fn forget_running_syncs(&self) {
+        let mut state = self.state.lock();
+        // The fsyncs that wait for those results must not succeed without them.
+        state.failure_count += u64::from(!state.running_ids.is_empty());
+        state.running_ids.clear();
+        self.finished.notify_all();
+    }
+
     pub fn track_file(self: &Arc<Self>) -> UnsyncedWrites {
         UnsyncedWrites { flushes: self.clone(), count_at_first_write: Mutex::default() }
     }

@@ -99,7 +99,7 @@ impl FileSystem for Retrying {
     }
 
     fn lock_root(&self) -> io::Result<RootLock> {
-        self.device.lock_root()
+        self.device.lock_root().inspect(|_| self.flushes.forget_running_syncs())
     }
 }
 

@@ -228,7 +228,16 @@ fn can_stop_counts_no_shard_whose_failed_read_awaits_its_check() -> Result<()> {
             let repeat_failed_read = async {
                 loop {
                     disk.add_failed_read(FailedRead { upload, shard: Some(shard.clone()) });
-                    disk.wait_until_failed_reads_checked().await;
+                    // The checks run in sequence, so these leave no moment without a pending one.
+                    for offset in 1..=32 {
+                        let mut other = upload;
+                        other.id.nonce += offset;
+                        disk.add_failed_read(FailedRead {
+                            upload: other,
+                            shard: Some(shard.clone()),
+                        });
+                    }
+                    sleep(Duration::from_millis(1)).await;
                 }
             };
             let can_stop = tokio::select! {
