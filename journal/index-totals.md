@@ -45,3 +45,5 @@ checks at a time without a pause for its first 15 s. One run of 600 s each, besi
 | 3% of the disk while its write delay is 0.5 s or more | 14 of 89, 20 of 248, 25 of 297 | 25 |
 
 So passes are the main cause, but not the only one. Passes and sweeps now take 3% each whenever clients write.
+With that (ea86777), two runs of 600 s had no unhealthy sample among 1,207, and skipped 3 and 4 shards. Disks were still
+briefly excluded 12 and 5 times.

@@ -93,8 +93,9 @@ Cheaper seeds would help every row. They were not profiled for this run.
 | 8d9a29e | 11 of 4,075 | Four still failed on a81ea16, and were diagnosed there. The timeout of seed 3043 was not replayed |
 | a81ea16 | 23 of about 21,900, and one hang | [Status and `can-stop`](status.md), [concurrent fsyncs](integrity.md), [old disks](retirement.md), [delayed parts](overlapping-parts.md), [bucket answers](invocations.md), [full disks](full-disks.md), and [wrong checks](simulation.md) |
 | 3bfa977 | 2 of about 26,500 | [An interrupted repair](status.md#a-repair-that-a-crash-interrupts) and [a slow label](retirement.md#old-disks-at-the-start-of-a-node) |
+| ea86777 | 1 of 2,838 | Not diagnosed: in seed 2001442, a damaged shard remains after the faults |
 
-A fix changes the schedule of its seed. The last two were therefore checked with the fix enabled only shortly before the failure.
+A fix changes the schedule of its seed. The two of 3bfa977 were therefore checked with the fix enabled only shortly before the failure.
 
 ## Additions after that run
 

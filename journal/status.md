@@ -95,3 +95,9 @@ record as a holder, had renamed a manifest and crashed before the directory's fs
 | **The same, and for the objects in that record** | Chosen |
 
 A crash in the moment between the start of a repair and the storing of the damage record is not covered.
+
+## Open: `can-stop` counts a shard that awaits its check
+
+ea86777 stopped counting a disk on which a failed read awaits its check. Its test failed: `can-stop` approved the stop, perhaps because
+a poll fell between two checks. With checks pending throughout (ff0d332), the command gave no answer instead. Neither failure was
+diagnosed, so the change and its test were withdrawn, and the defect remains.

@@ -39,8 +39,6 @@ pub struct SetScan {
     pub audited: MemberSet,
     /// The live members whose reports may omit objects that have changed recently.
     pub checking: MemberSet,
-    /// The live members on which a failed read or reported damage awaits its check.
-    pub suspected: MemberSet,
     /// The live members that have not finished their first inventory pass.
     pub unchecked: MemberSet,
     /// The live members that may lack a record from before the barrier, or its check.
@@ -122,7 +120,6 @@ impl MaintainedReplica {
                 (&mut scan.live, true),
                 (&mut scan.audited, page.is_audited),
                 (&mut scan.checking, page.has_pending_checks),
-                (&mut scan.suspected, page.has_suspected_damage),
                 (&mut scan.unchecked, !page.has_finished_pass),
                 (&mut scan.unconfirmed, !page.is_confirmed),
                 (&mut scan.behind, page.is_behind),
@@ -223,7 +220,6 @@ impl DiskHandler<ListMissingHolders> for MaintainedReplica {
         let (queue, mut page) = (&self.repair_queue, MissingHoldersPage::default());
         if call.after.is_none() {
             let barrier = get_past_instant(call.confirmation_age);
-            page.has_suspected_damage = self.disk.has_failed_reads() || queue.has_damage_checks();
             // The repair queue is in memory, and would answer for a disk that has just died.
             self.disk.check_volume().await?;
             let (is_flushed, is_checked, confirmation) = tokio::join!(

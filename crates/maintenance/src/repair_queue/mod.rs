@@ -99,8 +99,6 @@ struct RepairQueueState {
     entries: BTreeMap<RegisterId, Entry>,
     checks: PendingChecks,
     has_running_checks: bool,
-    /// Whether [`Self::has_queued_damage_checks`] was true of the running checks.
-    has_running_damage_checks: bool,
     /// Whether the last batch of checks has left some to be repeated.
     has_failed_checks: bool,
     /// Inventory passes are numbered by the request that they answer.
@@ -121,16 +119,6 @@ struct RepairQueueState {
 }
 
 impl RepairQueueState {
-    fn has_task(&self, register: RegisterId) -> bool {
-        self.entries.get(&register).is_some_and(|entry| entry.task.is_some())
-    }
-
-    /// Returns whether files that still count as intact await a check for damage.
-    fn has_queued_damage_checks(&self) -> bool {
-        let mut checks = self.checks.registers.iter();
-        checks.any(|(&register, &check)| check == Check::Files && !self.has_task(register))
-    }
-
     fn is_auditing(&self) -> bool {
         self.finished_pass < self.requested_pass
     }
@@ -186,19 +174,12 @@ impl RepairQueue {
     pub(crate) fn take_checks(&self) -> PendingChecks {
         let mut state = self.state.lock();
         state.has_running_checks = true;
-        state.has_running_damage_checks = state.has_queued_damage_checks();
         std::mem::take(&mut state.checks)
     }
 
     pub(crate) fn finish_checks(&self, has_failed: bool) {
         let mut state = self.state.lock();
         (state.has_running_checks, state.has_failed_checks) = (false, has_failed);
-        state.has_running_damage_checks = false;
-    }
-
-    pub(crate) fn has_damage_checks(&self) -> bool {
-        let state = self.state.lock();
-        state.has_running_damage_checks || state.has_queued_damage_checks()
     }
 
     /// Returns whether `register` has no entry, and no running check can add one for an older value.
@@ -317,7 +298,7 @@ impl RepairQueue {
     }
 
     pub(crate) fn has_task(&self, register: RegisterId) -> bool {
-        self.state.lock().has_task(register)
+        self.state.lock().entries.get(&register).is_some_and(|entry| entry.task.is_some())
     }
 
     pub(crate) fn record_check_result(

@@ -77,32 +77,26 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
             let tracker = self.backfill.tracker.lock();
             (tracker.list_part_copies(live, barrier), tracker.has_uploads_before(barrier))
         };
+        let has_too_few = |copies: &Copies| is_affected(&call, copies.durable);
         loop {
             let scan = self.scan_uploads_and_objects(call.members, Some(barrier), describe_uploads);
             let ((uploads, has_all_uploads), mut scan) = scan.await?;
             self.remove_lost_objects(&mut scan).await;
             let has_all_keys = has_all_uploads && scan.has_recent_objects(self.member);
-            // Any shard of these members may be the damaged one, so none counts before the check.
-            let suspected = scan.suspected - call.stopping;
-            let has_too_few = |copies: &Copies| is_affected(&call, copies.durable - suspected);
-            let count_remaining = |holders: MemberSet| (holders - suspected - call.stopping).len();
-            let audited_count = count_remaining(scan.audited);
-            let awaits_checks = audited_count < call.min_holders
-                && (scan.audited - call.stopping).len() >= call.min_holders;
             let mut awaited = scan.list_recent_uploads(previous.as_ref());
             let objects = list_object_copies(&scan, &awaited);
             let parts = uploads.iter().flat_map(|(_, parts)| parts);
             let copies: Vec<_> = parts.chain(&objects).copied().collect();
-            let is_decided = !(awaits_checks || copies.iter().any(has_too_few))
+            let is_decided = !copies.iter().any(has_too_few)
                 || copies.iter().any(|it| is_affected(&call, it.expected));
             if is_decided || !has_all_keys || barrier.elapsed() >= PROGRESS_TIMEOUT {
                 let holders = copies.iter().map(|it| it.durable).chain([scan.audited]);
                 return Ok(StopImpact {
-                    audited_count,
+                    audited_count: (scan.audited - call.stopping).len(),
                     has_pending_checks: !has_all_keys,
                     object_count: objects.into_iter().filter(has_too_few).count(),
                     upload_count: uploads.iter().filter(|it| it.1.iter().any(has_too_few)).count(),
-                    fewest_holders: holders.map(count_remaining).min(),
+                    fewest_holders: holders.map(|it| (it - call.stopping).len()).min(),
                 });
             }
             // An upload may be published before its shards are durable.

@@ -94,8 +94,6 @@ pub struct MissingHoldersPage {
     pub has_finished_pass: bool,
     /// Whether the disk has yet to check objects that it knew of before the call.
     pub has_pending_checks: bool,
-    /// Whether a failed read or reported damage still awaited its check when the call arrived.
-    pub has_suspected_damage: bool,
     /// Whether it has stored and checked every record of `confirmation_age`.
     pub is_confirmed: bool,
     /// Whether its confirmation is overdue.

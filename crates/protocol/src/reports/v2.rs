@@ -101,7 +101,6 @@ impl From<MissingHoldersPage> for messages::MissingHoldersPage {
             is_audited: page.is_audited,
             has_finished_pass: page.is_audited,
             has_pending_checks: page.has_pending_checks,
-            has_suspected_damage: false,
             is_confirmed: !page.has_pending_checks,
             is_behind: false,
             missing_holders: entries.collect(),

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use barrow_disk::FailedRead;
 use barrow_gateway::{CompleteRequest, ListedPart};
 use barrow_protocol::envelope::{DiskCall, Envelope, NodeCall, StreamCall};
 use barrow_protocol::messages::{
@@ -207,48 +206,6 @@ fn shard_that_a_check_discards_just_before_the_node_reports_does_not_count() -> 
         };
         assert_eq!(get_health_during(workload, end_of_check).await?, Health::Degraded);
         Ok(())
-    })
-}
-
-#[test]
-fn can_stop_counts_no_shard_whose_failed_read_awaits_its_check() -> Result<()> {
-    [false, true].into_iter().try_for_each(|is_completed| {
-        run_test(1, ONE_SET, async |workload| {
-            let (world, upload) = (workload.world, Upload::create(workload).await?);
-            drop_shards_from(world, 10);
-            let part = upload.send_part(1, workload.generate_payload()).await?;
-            if is_completed {
-                upload.complete(part).await?;
-            }
-            sleep(10 * SECOND).await;
-            let opening = world.get_endpoint(world.nodes[2]).node.slots[0].get_opening();
-            let disk = &opening.context("the disk is closed")?.disk;
-            let upload = UploadRef::new(&workload.keys[0].name, upload.1);
-            let shard = disk.get_inventory(upload).await?.committed[0].clone();
-            let repeat_failed_read = async {
-                loop {
-                    disk.add_failed_read(FailedRead { upload, shard: Some(shard.clone()) });
-                    // The checks run in sequence, so these leave no moment without a pending one.
-                    for offset in 1..=32 {
-                        let mut other = upload;
-                        other.id.nonce += offset;
-                        disk.add_failed_read(FailedRead {
-                            upload: other,
-                            shard: Some(shard.clone()),
-                        });
-                    }
-                    sleep(Duration::from_millis(1)).await;
-                }
-            };
-            let can_stop = tokio::select! {
-                biased;
-                never = repeat_failed_read => never,
-                can_stop = can_stop_node(world, 1, WRITE_QUORUM) => can_stop?,
-            };
-            ensure!(!can_stop, "an unchecked shard counts with is_completed={is_completed}");
-            ensure!(can_stop_node(world, 1, WRITE_QUORUM).await?, "an intact shard does not count");
-            Ok(())
-        })
     })
 }
 

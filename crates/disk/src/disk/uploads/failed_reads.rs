@@ -77,10 +77,6 @@ impl Disk {
         self.0.uploads.failed_reads.send_if_modified(|reads| reads.remove(read));
     }
 
-    pub fn has_failed_reads(&self) -> bool {
-        !self.0.uploads.failed_reads.borrow().is_empty()
-    }
-
     /// Waits until every read that has failed so far is checked.
     pub async fn wait_until_failed_reads_checked(&self) {
         let mut receiver = self.0.uploads.failed_reads.subscribe();
