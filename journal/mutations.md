@@ -73,6 +73,31 @@ On 8d9a29e, with 32 idle cores and 54 minutes, the command counted 73 of 80 as c
 The other survivors are `reset_ignores_disk_lock`, `key_precedes_activation`, `expiry_ignores_suspension`,
 `corrupt_damage_record_is_trusted`, `status_ignores_repeated_part` and `status_ignores_returned_disk`.
 
+## Additions after that run
+
+These too were written with the survivors in view. To save time, the counts are from seeds that were forced to select the
+addition, which 3% to 11% of random seeds do. They include only failures that fit the mutation, and are too few for the test above.
+
+| Addition | Mutation | Failed seeds |
+|---|---|---|
+| Competing commands while the calls of random methods are late | `reset_ignores_disk_lock` | 1 of 23 |
+| Repeated stops of an expiry on a quiet key, under a rule with one action. Before, the other action explained every removal | `expiry_ignores_suspension` | 2 of 23 |
+| Paused writes under a rule, beside a reader. Stalling at a random wakeup gave 0 of 23 | `version_ages_from_clock_read` | 1 of 46 |
+| Concurrent parts while fsyncs fail on all drives | `failed_flush_is_not_shared` | 3 of 10 |
+| Status with late messages may be at worst degraded. Without an earlier sample by the dashboard it gave 0 of 23 | `status_counts_discarded_part` | 2 of 42 |
+| Status while members return but get no shards | `status_ignores_repeated_part` | 1 of 45 |
+| The same | `status_ignores_returned_disk`, `status_ignores_late_checks` | 0 of 45 each |
+| `can-stop` after the restart of a disk with unrepaired damage | `corrupt_damage_record_is_trusted` | 2 of 23 |
+| A Create during a slow expansion, after which the set must have its activation | `key_precedes_activation` | 1 of 46 with an expansion. The Create then had to use another key, and 190 random seeds gave 0 |
+
+Copies and conditional deletions were added too. The simulation joins the read to the write itself, as the S3 layer does.
+It copies a random range, also for CopyObject, because the model identifies a body by its MD5.
+
+`upload_expiry_reads_undecided_bucket` and `expiry_reads_undecided_rule` need a value on exactly 8 disks that is read and
+then lost. A change of a bucket now rolls forward, so they may be equivalent, but that is not proven.
+
+## Result with those additions and the test of failure rates
+
 On 3bfa977, with 87 mutations, 32 idle cores and 49 minutes, the test of failure rates counted **66, or 76%**. None of the 2,633
 unmutated seeds failed. Each survivor got only about 659 seeds of 2.4 s, and a catch takes 3 failures, so the run shows only defects that
 fail about 1 seed in 200. Counting any failure would give 77, or 89%. Both miss the target of 90%.
@@ -96,26 +121,3 @@ Cheaper seeds would help every row. They were not profiled for this run.
 | ea86777 | 1 of 2,838 | Not diagnosed: in seed 2001442, a damaged shard remains after the faults |
 
 A fix changes the schedule of its seed. The two of 3bfa977 were therefore checked with the fix enabled only shortly before the failure.
-
-## Additions after that run
-
-These too were written with the survivors in view. To save time, the counts are from seeds that were forced to select the
-addition, which 3% to 11% of random seeds do. They include only failures that fit the mutation, and are too few for the test above.
-
-| Addition | Mutation | Failed seeds |
-|---|---|---|
-| Competing commands while the calls of random methods are late | `reset_ignores_disk_lock` | 1 of 23 |
-| Repeated stops of an expiry on a quiet key, under a rule with one action. Before, the other action explained every removal | `expiry_ignores_suspension` | 2 of 23 |
-| Paused writes under a rule, beside a reader. Stalling at a random wakeup gave 0 of 23 | `version_ages_from_clock_read` | 1 of 46 |
-| Concurrent parts while fsyncs fail on all drives | `failed_flush_is_not_shared` | 3 of 10 |
-| Status with late messages may be at worst degraded. Without an earlier sample by the dashboard it gave 0 of 23 | `status_counts_discarded_part` | 2 of 42 |
-| Status while members return but get no shards | `status_ignores_repeated_part` | 1 of 45 |
-| The same | `status_ignores_returned_disk`, `status_ignores_late_checks` | 0 of 45 each |
-| `can-stop` after the restart of a disk with unrepaired damage | `corrupt_damage_record_is_trusted` | 2 of 23 |
-| A Create during a slow expansion, after which the set must have its activation | `key_precedes_activation` | 1 of 46 with an expansion. The Create then had to use another key, and 190 random seeds gave 0 |
-
-Copies and conditional deletions were added too. The simulation joins the read to the write itself, as the S3 layer does.
-It copies a random range, also for CopyObject, because the model identifies a body by its MD5.
-
-`upload_expiry_reads_undecided_bucket` and `expiry_reads_undecided_rule` need a value on exactly 8 disks that is read and
-then lost. A change of a bucket now rolls forward, so they may be equivalent, but that is not proven.

@@ -14,7 +14,6 @@
 //! | `rebuild` | Shards from 8 others |
 //! | `resources` | The memory budgets, caches and locks that all sets of a node share |
 //! | `retry` | The backoff and the deadline of retry loops |
-//! | `workers` | The named background work of a node or disk, for status |
 
 mod client;
 mod clock;
