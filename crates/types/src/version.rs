@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 /// The oldest version that this program can write and speak. It reads stored data of version 1.
 pub const OLDEST_VERSION: u16 = 2;
-pub const NEWEST_VERSION: u16 = 3;
+pub const NEWEST_VERSION: u16 = 4;
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

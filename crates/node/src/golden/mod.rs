@@ -17,11 +17,11 @@ use barrow_protocol::envelope::{
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
     BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, CLOCK_REGISTER, ClockRecord,
-    ExpansionRecord, KeyRecord, KeyRecordV2, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER,
-    RegisterRecord, RevocationRecord, VersionRecord, encode_record,
+    ExpansionRecord, KeyRecord, KeyRecordV2, KeyRecordV3, RETIREMENTS_REGISTER,
+    REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
-use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
+use barrow_types::version::NEWEST_VERSION;
 use barrow_types::{Manifest, RegisterId, Retirements, SetGeneration, SetId, UploadRef};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -71,10 +71,12 @@ impl Digests {
         self.add_format(format!("register {} {}", R::FORMAT_NAME, R::FORMAT_VERSION), encode);
     }
 
-    /// Covers what `R` reads as `Released` and writes again before the cluster version has risen.
-    fn add_released_register<Released: Versioned + Clone + Into<R>, R: RegisterRecord>(&mut self) {
-        let encode =
-            |it: &Released| encode_value(&it.clone().into().encode_payload(OLDEST_VERSION));
+    /// Covers what `R` reads as `Released` and writes again while `write_version` applies.
+    fn add_released_register<Released: Versioned + Clone + Into<R>, R: RegisterRecord>(
+        &mut self,
+        write_version: u16,
+    ) {
+        let encode = |it: &Released| encode_value(&it.clone().into().encode_payload(write_version));
         self.add_format(
             format!("register {} {}", R::FORMAT_NAME, Released::FORMAT_VERSION),
             encode,
@@ -123,12 +125,13 @@ fn formats_match_the_golden_file() {
 
     digests.add_register::<BucketCopy>();
     digests.add_register::<BucketRecord>();
-    digests.add_released_register::<BucketCopyV1, BucketCopy>();
-    digests.add_released_register::<BucketRecordV2, BucketRecord>();
+    digests.add_released_register::<BucketCopyV1, BucketCopy>(2);
+    digests.add_released_register::<BucketRecordV2, BucketRecord>(2);
     digests.add_register::<ClockRecord>();
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<KeyRecord>();
-    digests.add_released_register::<KeyRecordV2, KeyRecord>();
+    digests.add_released_register::<KeyRecordV2, KeyRecord>(2);
+    digests.add_released_register::<KeyRecordV3, KeyRecord>(3);
     digests.add_register::<Retirements>();
     digests.add_register::<RevocationRecord>();
     digests.add_register::<VersionRecord>();
@@ -145,10 +148,12 @@ fn formats_match_the_golden_file() {
     let lines = digests.0.iter().map(|(name, digest)| format!("{digest}  {name}\n"));
     let text = format!("cluster version {NEWEST_VERSION}\n{}", String::from_iter(lines));
     // A released format may be removed, but one that keeps its name must keep its bytes.
-    for line in include_str!("version-2.txt").lines().skip(1) {
-        let (released_digest, name) = line.split_once("  ").unwrap();
-        let is_unchanged = digests.0.get(name).is_none_or(|digest| digest == released_digest);
-        assert!(is_unchanged, "`{name}` differs from cluster version 2; see docs/versions.md");
+    for released in [include_str!("version-2.txt"), include_str!("version-3.txt")] {
+        let (version, lines) = released.split_once('\n').unwrap();
+        for (released_digest, name) in lines.lines().map(|line| line.split_once("  ").unwrap()) {
+            let is_unchanged = digests.0.get(name).is_none_or(|digest| digest == released_digest);
+            assert!(is_unchanged, "`{name}` differs from {version}; see docs/versions.md");
+        }
     }
     expect_test::expect_file!["formats.txt"].assert_eq(&text);
 }

@@ -12,6 +12,7 @@
 
 use barrow_consensus::{IndexEntry, Payload};
 use barrow_types::encoding::Versioned;
+use barrow_types::version::OLDEST_VERSION;
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ETag, ObjectInfo, ObjectKey, SetId, Timestamp, UploadId,
 };
@@ -120,7 +121,14 @@ impl RegisterRecord for KeyRecord {
         self.check_invariants(previous)
     }
 
+    fn get_required_version(&self) -> u16 {
+        if self.has_extension() { 4 } else { OLDEST_VERSION }
+    }
+
     fn encode_payload(&self, write_version: u16) -> Payload {
+        if write_version < 4 && self.has_extension() {
+            return self.strip_extension().encode_payload(write_version);
+        }
         if write_version < 3
             && let Some(record) = self.to_v2()
         {

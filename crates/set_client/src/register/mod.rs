@@ -206,5 +206,7 @@ fn apply_change<R: RegisterRecord, T>(
             invariant: invariant.into(),
         });
     }
+    // A node that learns late of the write version must not drop the fields that others have stored.
+    let write_version = write_version.max(current.get_required_version());
     Ok((Some(record.encode_payload(write_version)), outcome))
 }

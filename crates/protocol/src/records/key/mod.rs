@@ -13,6 +13,7 @@ mod change_log;
 mod completions;
 mod dates;
 mod deletion;
+mod extension;
 mod history;
 mod invariants;
 mod ownership;
@@ -21,15 +22,17 @@ mod unflushed;
 mod upload;
 mod v1;
 mod v2;
+mod v3;
 mod versions;
 
 use std::mem::discriminant;
 
-use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
+use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
 use barrow_types::{
     Holders, ManifestHash, NodeId, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId,
     VersionId, mark_rare_branch,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::change_log::ChangeLog;
@@ -37,6 +40,7 @@ pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
 pub use self::dates::compute_visible_date;
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
+use self::extension::Extension;
 pub use self::history::ArchiveView;
 use self::history::History;
 use self::ownership::Placement;
@@ -45,6 +49,7 @@ pub use self::restoration::{RetiredVersion, VersionPresence};
 use self::unflushed::CommitTime;
 pub use self::upload::*;
 pub use self::v2::KeyRecord as KeyRecordV2;
+pub use self::v3::KeyRecord as KeyRecordV3;
 pub use self::versions::AttributeChange;
 use super::conditions::WriteConditions;
 use super::invocations::{Answer, ContentDigest, Effect, Invocation, InvocationLog};
@@ -140,14 +145,27 @@ pub struct KeyRecord {
     changes: Option<Box<ChangeLog>>,
     /// How many versions of retired sets this record has taken.
     restoration_count: u64,
+    /// Without it, the other fields are the body of version 3.
+    #[serde(skip_serializing_if = "Extension::is_empty")]
+    extension: Extension,
 }
 
 impl Versioned for KeyRecord {
     const FORMAT_NAME: &str = "key record";
-    const FORMAT_VERSION: u8 = 3;
+    const FORMAT_VERSION: u8 = 4;
+
+    fn to_bytes(&self) -> Bytes {
+        let version =
+            if self.has_extension() { Self::FORMAT_VERSION } else { KeyRecordV3::FORMAT_VERSION };
+        encode_value(&(version, self))
+    }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
-        migrate_from::<v2::KeyRecord, _>(bytes)
+        if bytes.first() == Some(&KeyRecordV3::FORMAT_VERSION) {
+            migrate_from::<KeyRecordV3, _>(bytes)
+        } else {
+            migrate_from::<KeyRecordV2, _>(bytes)
+        }
     }
 }
 

@@ -1,0 +1,27 @@
+//! The fields that version 4 appends to the key record.
+//!
+//! Any change may set them. They are stored only once the cluster writes version 4, so a reader
+//! must accept their default values in a record of any age.
+
+use serde::{Deserialize, Serialize};
+
+use super::KeyRecord;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Extension {}
+
+impl Extension {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl KeyRecord {
+    pub(in crate::records) fn has_extension(&self) -> bool {
+        !self.extension.is_empty()
+    }
+
+    pub(in crate::records) fn strip_extension(&self) -> Self {
+        Self { extension: Extension::default(), ..self.clone() }
+    }
+}
