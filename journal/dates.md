@@ -1,5 +1,7 @@
 # The date of a replacement
 
+The chosen option was replaced in 0.4.0, because [clients skip objects with future dates](bugs/s5cmd_skips_overwritten_object.md).
+
 ## Problem
 
 `LastModified` was the start of the upload by its gateway's clock, but not before the date of the replaced object.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Invocation, KeyError, PublishedObject, Version};
 use barrow_set_client::{ObjectStream, PartCheck};
-use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey, VersionId};
+use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey, Timestamp, VersionId};
 use futures::future::RemoteHandle;
 
 use crate::located_key::LocatedKey;
@@ -43,7 +43,10 @@ impl Gateway {
         let info = object.ok_or(StoreError::DeleteMarker { version, is_named: id.is_some() })?;
         let _lease = matches!(info.data, ObjectData::Sharded { .. })
             .then(|| key.set.hold_deferred_lease(key.get_upload_ref(info.upload_id)));
-        Ok(OpenObject { key, info, version: record.has_history().then_some(version), _lease })
+        let previous_date =
+            record.get_previous_date().filter(|_| id.is_none_or(|id| id == VersionId::Null));
+        let version = record.has_history().then_some(version);
+        Ok(OpenObject { key, info, version, previous_date, _lease })
     }
 
     /// Returns the object that an attempt of `invocation` has published, if the key remembers one.
@@ -73,6 +76,8 @@ pub struct OpenObject {
     pub info: ObjectInfo,
     /// `None` if the key has no history.
     pub version: Option<VersionId>,
+    /// The latest date of the other objects that the same lookup may have returned earlier.
+    pub previous_date: Option<Timestamp>,
     _lease: Option<RemoteHandle<()>>,
 }
 

@@ -48,6 +48,7 @@ struct Put {
     key: LocatedKey,
     request: PutRequest,
     attempt: PutAttempt,
+    /// When the request got its last permit.
     started_at: Instant,
     /// The upload and its first epoch. A request that returns to the queue keeps them.
     unpublished_upload: Option<(UploadId, CompletionEpoch)>,
@@ -194,7 +195,7 @@ impl Put {
         mut object: ObjectInfo,
         receipts: Option<&ManifestReceipts>,
     ) -> Result<PublishedObject, StoreError> {
-        object.modified = policy.get_time(self.started_at);
+        object.modified = policy.get_time(self.request.arrival);
         let Self { gateway, key, request, unpublished_upload, .. } = self;
         let id = object.upload_id;
         let mut retry =

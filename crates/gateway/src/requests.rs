@@ -5,6 +5,7 @@ use barrow_types::{
     Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest, ObjectAttributes, ObjectKey, PartInfo,
     PartNumber, UploadId,
 };
+use tokio::time::Instant;
 
 #[derive(Clone, Debug)]
 pub struct PutRequest {
@@ -12,9 +13,25 @@ pub struct PutRequest {
     pub attributes: ObjectAttributes,
     pub conditions: WriteConditions,
     pub invocation: Option<Invocation>,
+    /// When the request reached this node. It becomes the object's date.
+    pub arrival: Instant,
     /// If `conditions` fail but the current object has the same content and attributes, the request
     /// succeeds without a change.
     pub accepts_identical_object: bool,
+}
+
+impl PutRequest {
+    /// Returns a request that arrives now, without attributes, conditions or an invocation.
+    pub fn new(key: ObjectKey) -> Self {
+        Self {
+            key,
+            attributes: ObjectAttributes::default(),
+            conditions: WriteConditions::default(),
+            invocation: None,
+            arrival: Instant::now(),
+            accepts_identical_object: false,
+        }
+    }
 }
 
 /// One entry of the part list of a Complete.

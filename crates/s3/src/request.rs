@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use barrow_config::{AccessKey, Right};
 use barrow_gateway::{Gateway, OpenObject};
-use barrow_protocol::records::{BucketInfo, BucketSettings, compute_visible_date};
+use barrow_protocol::records::{BucketInfo, BucketSettings};
 use barrow_set_client::SetClient;
-use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, SetId, Timestamp, UploadId, VersionId};
+use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, SetId, UploadId, VersionId};
 use http::request::Parts;
 use tokio::time::Instant;
 
@@ -66,14 +66,6 @@ impl Request {
 
     pub async fn get_bucket(&self) -> Result<BucketInfo> {
         Ok(self.get_gateway().get_bucket(&self.target.bucket).await?)
-    }
-
-    /// Returns what clients see as the `LastModified` of an object that is dated `modified`.
-    pub fn get_visible_date(&self, modified: Timestamp) -> Timestamp {
-        compute_visible_date(
-            modified,
-            self.get_gateway().cluster.peer_clocks.compare_clocks().median,
-        )
     }
 
     pub fn get_version_id(&self) -> Result<Option<VersionId>> {

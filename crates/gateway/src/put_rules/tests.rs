@@ -11,14 +11,11 @@ use crate::requests::PutRequest;
 
 fn create_request(invocation: Option<u64>) -> PutRequest {
     PutRequest {
-        key: ObjectKey::new("bucket", "key"),
-        attributes: Default::default(),
-        conditions: WriteConditions::default(),
         invocation: invocation.map(|id| Invocation {
             attempt: Some(Attempt::new(None, Timestamp(0), 0)),
             ..Invocation::from_identity(&id)
         }),
-        accepts_identical_object: false,
+        ..PutRequest::new(ObjectKey::new("bucket", "key"))
     }
 }
 

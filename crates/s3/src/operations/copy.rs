@@ -27,7 +27,7 @@ use crate::protocol::conditions::{
 use crate::protocol::invocation::compute_invocation;
 use crate::protocol::range::resolve_copy_range;
 use crate::protocol::target::parse_path;
-use crate::protocol::time::format_iso_date;
+use crate::protocol::time::{format_iso_date, format_precise_date};
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version, parse_version_id};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
@@ -84,7 +84,7 @@ async fn run_object_copy(request: Request, signals: &CopySignals) -> Result<Docu
         (result, _) => result?,
     };
     let mut xml = XmlWriter::new("CopyObjectResult");
-    xml.add_element("LastModified", format_iso_date(request.get_visible_date(object.modified)));
+    xml.add_element("LastModified", format_precise_date(object.modified));
     xml.add_element("ETag", format_etag(object.etag));
     ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);
     let version = omit_null_version(object.version);
@@ -183,7 +183,7 @@ async fn find_source(
     id: Option<VersionId>,
 ) -> Result<Arc<OpenObject>> {
     let source = look_up_source(request, key, id).await?;
-    match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source.info)? {
+    match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source)? {
         ReadDecision::Proceed => Ok(Arc::new(source)),
         ReadDecision::NotModified => {
             Err(ErrorCode::PreconditionFailed.with_message("The source has not been modified."))

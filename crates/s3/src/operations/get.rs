@@ -53,10 +53,10 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     let object = &opened.info;
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
-    response.set_header(LAST_MODIFIED, format_http_date(request.get_visible_date(object.modified)));
+    response.set_header(LAST_MODIFIED, format_http_date(object.modified));
     response.set_optional_header(VERSION_HEADER, opened.version);
     add_stored_headers(&object.attributes.headers, &request.query, response.headers_mut())?;
-    if evaluate_read_conditions(&request.head.headers, "", object)? == ReadDecision::NotModified {
+    if evaluate_read_conditions(&request.head.headers, "", &opened)? == ReadDecision::NotModified {
         *response.status_mut() = StatusCode::NOT_MODIFIED;
         return Ok(response);
     }
@@ -131,7 +131,7 @@ async fn select_bytes(request: &Request, opened: &OpenObject) -> Result<Selectio
             let message = "A request cannot have both Range and partNumber.";
             return Err(ErrorCode::InvalidRequest.with_message(message));
         }
-        (Some(header), false) if is_range_current(&request.head.headers, object)? => {
+        (Some(header), false) if is_range_current(&request.head.headers, opened)? => {
             resolve_range(header, object.size)?
         }
         _ => None,
@@ -168,7 +168,7 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
     let page = PartPage::parse(|name| request.get_header(&format!("x-amz-{name}")))?;
     let opened = request.open_target().await?;
     let object = &opened.info;
-    if evaluate_read_conditions(&request.head.headers, "", object)? == ReadDecision::NotModified {
+    if evaluate_read_conditions(&request.head.headers, "", &opened)? == ReadDecision::NotModified {
         return Ok(respond_with_status(StatusCode::NOT_MODIFIED));
     }
     let names = request.get_header(NAMES_HEADER)?.unwrap_or_default().to_ascii_lowercase();
@@ -199,7 +199,7 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
         }
     }
     let mut response = respond_with_xml(xml);
-    response.set_header(LAST_MODIFIED, format_http_date(request.get_visible_date(object.modified)));
+    response.set_header(LAST_MODIFIED, format_http_date(object.modified));
     response.set_optional_header(VERSION_HEADER, opened.version);
     Ok(response)
 }

@@ -40,7 +40,7 @@ pub async fn list_objects(request: &Request) -> Result<Response> {
         &page,
         |_| "Contents",
         |xml, object| {
-            add_object_elements(request, xml, object);
+            add_object_elements(xml, object);
             xml.add_account("Owner");
         },
     );
@@ -75,7 +75,7 @@ pub async fn list_objects_v2(request: &Request) -> Result<Response> {
         &page,
         |_| "Contents",
         |xml, object| {
-            add_object_elements(request, xml, object);
+            add_object_elements(xml, object);
             if includes_owner {
                 xml.add_account("Owner");
             }
@@ -111,7 +111,6 @@ pub async fn list_object_versions(request: &Request) -> Result<Response> {
     listing.add_page(&mut xml, &page, get_element, |xml, version| {
         xml.add_element("VersionId", version.id);
         xml.add_element("IsLatest", version.is_latest);
-        // rclone names each version after this time.
         xml.add_element("LastModified", format_precise_date(version.modified));
         if let Some(object) = &version.object {
             add_content_elements(xml, object);
@@ -219,8 +218,8 @@ fn get_continuation_entry<T>(page: &ListPage<T>) -> Option<&ListEntry<T>> {
     page.entries.last().filter(|_| page.is_truncated)
 }
 
-fn add_object_elements(request: &Request, xml: &mut XmlWriter, object: &ObjectSummary) {
-    xml.add_element("LastModified", format_iso_date(request.get_visible_date(object.modified)));
+fn add_object_elements(xml: &mut XmlWriter, object: &ObjectSummary) {
+    xml.add_element("LastModified", format_precise_date(object.modified));
     add_content_elements(xml, object);
 }
 

@@ -80,7 +80,9 @@ pub async fn store_object(
     let invocation = compute_invocation(request, None);
     // A key that cannot overwrite or read has no other way to learn that its first attempt succeeded.
     let accepts_identical_object = guard.denial.is_some() && conditions.if_match.is_none();
-    let put = PutRequest { key, attributes, conditions, invocation, accepts_identical_object };
+    let arrival = request.arrival;
+    let put =
+        PutRequest { key, attributes, conditions, invocation, arrival, accepts_identical_object };
     let body = request.create_body_request(&mut source).await;
     let result = request.get_gateway().put_object(put, body).await;
     let object = result.map_err(|error| guard.explain_error(source.explain_error(error)))?;

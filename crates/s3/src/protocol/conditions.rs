@@ -2,8 +2,9 @@
 
 use std::time::SystemTime;
 
+use barrow_gateway::OpenObject;
 use barrow_protocol::records::{ETagPattern, WriteConditions};
-use barrow_types::{ETag, ObjectInfo, PartInfo, Timestamp};
+use barrow_types::{ETag, PartInfo, Timestamp};
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
@@ -61,14 +62,16 @@ pub enum ReadDecision {
 pub fn evaluate_read_conditions(
     headers: &HeaderMap,
     prefix: &str,
-    object: &ObjectInfo,
+    opened: &OpenObject,
 ) -> Result<ReadDecision> {
+    let (object, modified) = (&opened.info, truncate_to_second(opened.info.modified));
     let get_header = |name: &str| headers.get_text(&format!("{prefix}{name}"));
-    let is_modified_since = |text| Some(get_modified_second(object) > parse_date(text)?);
+    let get_date = |name: &str| get_header(name).map(|text| text.and_then(parse_date));
 
     let is_violated = match get_header("if-match")? {
         Some(pattern) => !parse_etag_pattern(pattern).matches(&object.etag),
-        None => get_header("if-unmodified-since")?.and_then(is_modified_since) == Some(true),
+        // An ambiguous date passes. The object's own date would otherwise fail permanently.
+        None => get_date("if-unmodified-since")?.is_some_and(|date| modified > date),
     };
     if is_violated {
         let message = format!("{prefix}if-match or {prefix}if-unmodified-since does not hold.");
@@ -76,20 +79,27 @@ pub fn evaluate_read_conditions(
     }
     let is_unchanged = match get_header("if-none-match")? {
         Some(pattern) => parse_weak_etag_pattern(pattern).matches(&object.etag),
-        None => get_header("if-modified-since")?.and_then(is_modified_since) == Some(false),
+        None => get_date("if-modified-since")?
+            .is_some_and(|date| modified <= date && !is_date_ambiguous(opened, date)),
     };
     Ok(if is_unchanged { ReadDecision::NotModified } else { ReadDecision::Proceed })
 }
 
 /// Returns whether `Range` applies: `If-Range` is absent or names this version of the object.
-pub fn is_range_current(headers: &HeaderMap, object: &ObjectInfo) -> Result<bool> {
+pub fn is_range_current(headers: &HeaderMap, opened: &OpenObject) -> Result<bool> {
+    let modified = truncate_to_second(opened.info.modified);
     Ok(headers.get_text("if-range")?.is_none_or(|validator| {
-        unquote_etag(validator) == object.etag.to_string()
-            || parse_date(validator) == Some(get_modified_second(object))
+        unquote_etag(validator) == opened.info.etag.to_string()
+            || (parse_date(validator) == Some(modified) && !is_date_ambiguous(opened, modified))
     }))
 }
 
-/// Returns the modification time with the precision of an HTTP date.
-fn get_modified_second(object: &ObjectInfo) -> SystemTime {
-    Timestamp(object.modified.0 / 1000 * 1000).to_system_time()
+/// Returns whether a client can have got `date` as the `Last-Modified` of another object.
+fn is_date_ambiguous(opened: &OpenObject, date: SystemTime) -> bool {
+    opened.previous_date.is_some_and(|previous| date <= previous.to_system_time())
+}
+
+/// Returns `time` with the precision of an HTTP date.
+fn truncate_to_second(time: Timestamp) -> SystemTime {
+    Timestamp(time.0 / 1000 * 1000).to_system_time()
 }

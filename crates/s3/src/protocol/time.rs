@@ -13,7 +13,7 @@ pub fn format_http_date(time: Timestamp) -> impl Display {
     convert_timestamp(time).strftime("%a, %d %b %Y %H:%M:%S GMT")
 }
 
-/// Formats `time` as `2027-01-08T02:13:23.000Z`, in whole seconds so that it equals the HTTP date.
+/// Formats `time` as `2027-01-08T02:13:23.000Z`, in whole seconds.
 pub fn format_iso_date(time: Timestamp) -> impl Display {
     convert_timestamp(time).strftime("%Y-%m-%dT%H:%M:%S.000Z")
 }

@@ -74,6 +74,7 @@ impl Connection {
         request: PutRequest,
         payload: Payload,
     ) -> Result<PublishedObject, StoreError> {
+        let request = PutRequest { arrival: tokio::time::Instant::now(), ..request };
         self.write_payload(payload, true, |body| async {
             let mut source = self.admission.create_source(body);
             let result = self.node.gateway.put_object(request, source.create_request(1)).await;

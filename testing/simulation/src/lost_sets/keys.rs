@@ -139,13 +139,8 @@ impl TrackedKey {
         let (kind, id, bytes, is_held) = match random.generate_in(..10) {
             0..3 => {
                 let lock = ObjectLock { legal_hold: is_held.then_some(true), retention: None };
-                let request = PutRequest {
-                    key,
-                    attributes: ObjectAttributes { lock, ..Default::default() },
-                    conditions: Default::default(),
-                    invocation: None,
-                    accepts_identical_object: false,
-                };
+                let attributes = ObjectAttributes { lock, ..Default::default() };
+                let request = PutRequest { attributes, ..PutRequest::new(key) };
                 let object = send_request(world, async |it| it.put_object(request, payload).await);
                 ("put", object.await?.version, bytes, is_held)
             }

@@ -22,7 +22,7 @@ use crate::world::World;
 const MAX_READER_PAUSE: Duration = Duration::from_secs(4);
 
 const MAX_DATE_LAG: Duration = Duration::from_millis(1100);
-const MAX_DATE_LEAD: Duration = Duration::from_secs(6);
+const MAX_DATE_LEAD: Duration = Duration::from_millis(100);
 
 pub enum ReadOutcome {
     Unavailable,

@@ -30,7 +30,7 @@ pub async fn put_conditionally(
     workload: &Workload<'_>,
     key: &Key,
 ) -> Result<Option<PublishedObject>> {
-    let (mut conditions, start) = (WriteConditions::default(), workload.world.get_timestamp());
+    let mut conditions = WriteConditions::default();
     let previous = head_version(workload, key, None).await?;
     let required = match &previous {
         ReadOutcome::Found(object) => {
@@ -51,10 +51,8 @@ pub async fn put_conditionally(
         && current.etag == published.etag
         && !workload.world.may_have_wrong_set_clock()
     {
-        // A hot key's date stops advancing by seconds once it is 4 s ahead.
-        let unit_ms = if previous.modified.0 < start.0 + 2500 { 1000 } else { 1 };
         let (previous, current) = (previous.modified, current.modified);
-        ensure!(current.0 / unit_ms > previous.0 / unit_ms, "{current:?} replaces {previous:?}");
+        ensure!(current > previous, "{current:?} replaces {previous:?}");
     }
     Ok(published)
 }
@@ -79,11 +77,9 @@ pub(super) async fn send_payload(
     let (conditions, required) = condition.unzip();
     let content = workload.contents.add_single_part(payload.clone());
     let request = PutRequest {
-        key: key.name.clone(),
         attributes: ObjectAttributes { lock, ..Default::default() },
         conditions: conditions.unwrap_or_default(),
-        invocation: None,
-        accepts_identical_object: false,
+        ..PutRequest::new(key.name.clone())
     };
     let send = move |connection: Connection, invocation| async move {
         connection.put_object(PutRequest { invocation, ..request }, payload).await

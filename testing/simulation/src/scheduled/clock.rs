@@ -24,13 +24,7 @@ fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()>
         let endpoint = world.get_endpoint(node);
         let gateway = &endpoint.node.gateway;
         let put_object = async |name: &str| {
-            let request = PutRequest {
-                key: ObjectKey::new(bucket, name),
-                attributes: Default::default(),
-                conditions: Default::default(),
-                invocation: None,
-                accepts_identical_object: false,
-            };
+            let request = PutRequest::new(ObjectKey::new(bucket, name));
             let payload = Payload::generate(&world.random);
             let put = async || {
                 let (request, payload) = (request.clone(), payload.clone());

@@ -20,13 +20,7 @@ const PAUSE_OFFSETS_MS: std::ops::Range<u64> = 0..12;
 
 /// Stores an object through the last node, which no test pauses.
 pub(super) async fn put_object(world: &World, key: &ObjectKey) -> Result<()> {
-    let request = PutRequest {
-        key: key.clone(),
-        attributes: Default::default(),
-        conditions: Default::default(),
-        invocation: None,
-        accepts_identical_object: false,
-    };
+    let request = PutRequest::new(key.clone());
     let send_attempt = async |_| {
         let (request, payload) = (request.clone(), Payload::generate(&world.random));
         let node = world.nodes[world.nodes.len() - 1];

@@ -1,19 +1,52 @@
 //! `LastModified`, as sync tools and caches use it.
 
-use anyhow::Result;
-use barrow_client::{Client, Method};
-use barrow_testkit::wait_until;
+use std::time::Duration;
 
+use anyhow::{Context, Result};
+use barrow_client::{Client, Method, Response};
+use barrow_testkit::wait_until;
+use jiff::Timestamp;
+
+use super::privileges::build_copy;
+use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, start_small_cluster};
 use crate::BUCKET;
 
-/// Returns `Last-Modified`, after checking that a listing shows the same time.
-async fn get_modification_time(client: &Client, key: &str) -> Result<jiff::Timestamp> {
+/// Returns the first `LastModified` in the document of `response`.
+fn parse_document_date(response: &Response) -> Result<Timestamp> {
+    let text = response.get_text();
+    let date = text.split(['<', '>']).skip_while(|it| *it != "LastModified").nth(1);
+    Ok(date.context("the document has no LastModified")?.parse()?)
+}
+
+/// Returns the date in a listing, after checking that `Last-Modified` has its second.
+async fn get_modification_time(client: &Client, key: &str) -> Result<Timestamp> {
     let head = client.send(&build_request(Method::HEAD, key)).await?;
     let time = jiff::fmt::rfc2822::parse(head.get_header("last-modified").unwrap())?.timestamp();
     let listing = client.send(&build_request(Method::GET, "").with_query("prefix", key)).await?;
-    assert!(listing.get_text().contains(&format!("<LastModified>{time:.3}<")), "{listing:?}");
-    Ok(time)
+    let listed_time = parse_document_date(&listing)?;
+    assert_eq!(listed_time.as_second(), time.as_second());
+    Ok(listed_time)
+}
+
+/// Returns the status and the body of a GET with `headers`.
+async fn read_conditionally(
+    client: &Client,
+    key: &str,
+    headers: &[(&str, &str)],
+) -> Result<(u16, String)> {
+    let request = build_request(Method::GET, key);
+    let request = headers.iter().fold(request, |it, (name, value)| it.with_header(name, value));
+    match client.send(&request).await {
+        Ok(response) => Ok((response.status.as_u16(), response.get_text())),
+        Err(barrow_client::Error::Service { status, .. }) => Ok((status.as_u16(), String::new())),
+        Err(error) => Err(error.into()),
+    }
+}
+
+async fn get_http_date(client: &Client, key: &str) -> Result<String> {
+    let head = client.send(&build_request(Method::HEAD, key)).await?;
+    Ok(head.get_header("last-modified").unwrap().to_owned())
 }
 
 #[tokio::test]
@@ -21,8 +54,8 @@ async fn last_modified_is_the_initiation_time_unless_the_replaced_object_is_newe
     let (_cluster, client) = start_small_cluster(&[]).await?;
     let new_key = client.create_upload(BUCKET, "new").await?;
     let replacing = client.create_upload(BUCKET, "replaced").await?;
-    let initiated = jiff::Timestamp::now();
-    wait_until("an object has a later second", || async {
+    let initiated = Timestamp::now();
+    wait_until("an object has a later date", || async {
         client.put_object(BUCKET, "replaced", "earlier").await?;
         Ok(get_modification_time(&client, "replaced").await? > initiated)
     })
@@ -39,24 +72,97 @@ async fn last_modified_is_the_initiation_time_unless_the_replaced_object_is_newe
 }
 
 #[tokio::test]
-async fn rapid_replacements_are_all_noticed_and_keep_the_date_near_the_clock() -> Result<()> {
+async fn rapid_replacements_have_rising_dates_that_are_never_in_the_future() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.put_object(BUCKET, "source", "content").await?;
+    let mut previous = Timestamp::UNIX_EPOCH;
+    for index in 0..30 {
+        match index % 3 {
+            0 if index == 15 => client.set_versioning(BUCKET, "Enabled").await?,
+            1 => client.delete_object(BUCKET, "hot").await?,
+            _ => {}
+        }
+        let date = parse_document_date(&client.send(&build_copy("source", "hot")).await?)?;
+        assert!(previous < date && date <= Timestamp::now(), "{date} follows {previous}");
+        assert_eq!(get_modification_time(&client, "hot").await?, date);
+        previous = date;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn date_of_a_replaced_object_validates_nothing() -> Result<()> {
     let (_cluster, client) = start_small_cluster(&[]).await?;
     client.put_object(BUCKET, "hot", "first").await?;
-    let mut seen_date = String::new();
-    for index in 0..30 {
-        let head = client.send(&build_request(Method::HEAD, "hot")).await?;
-        seen_date = head.get_header("last-modified").unwrap().to_owned();
+    let mut seen_date = get_http_date(&client, "hot").await?;
+    for index in 10..40 {
         client.put_object(BUCKET, "hot", index.to_string()).await?;
-        let get = build_request(Method::GET, "hot").with_header("if-modified-since", &seen_date);
-        assert_eq!(client.send(&get).await?.get_text(), index.to_string());
+        for headers in [
+            &[("if-modified-since", &*seen_date)][..],
+            &[("if-range", &seen_date), ("range", "bytes=1-")],
+        ] {
+            assert_eq!(
+                read_conditionally(&client, "hot", headers).await?,
+                (200, index.to_string())
+            );
+        }
+        seen_date = get_http_date(&client, "hot").await?;
+        let headers = [("if-unmodified-since", &*seen_date)];
+        assert_eq!(read_conditionally(&client, "hot", &headers).await?.0, 200);
     }
-    let seen_time = jiff::fmt::rfc2822::parse(&seen_date)?.timestamp();
-    assert!(seen_time.as_second() <= jiff::Timestamp::now().as_second() + 5);
-    wait_until("the last replacement has a new date", || async {
-        let head = client.send(&build_request(Method::HEAD, "hot")).await?;
-        Ok(head.get_header("last-modified") != Some(&seen_date))
+
+    wait_until("an object has a second of its own", || async {
+        let previous_date = get_http_date(&client, "hot").await?;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        client.put_object(BUCKET, "hot", "last").await?;
+        Ok(get_http_date(&client, "hot").await? != previous_date)
     })
     .await?;
-    assert!(get_modification_time(&client, "hot").await? > seen_time);
+    let date = &*get_http_date(&client, "hot").await?;
+    for (headers, expected) in [
+        (&[("if-modified-since", date)][..], 304),
+        (&[("if-range", date), ("range", "bytes=1-")], 206),
+        (&[("if-unmodified-since", &seen_date)], 412),
+    ] {
+        assert_eq!(read_conditionally(&client, "hot", headers).await?.0, expected, "{headers:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn date_of_a_deleted_version_does_not_validate_its_predecessor() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.put_version(BUCKET, "object", "older").await?;
+    let newer = client.put_version(BUCKET, "object", "newer").await?;
+    let headers = [("if-modified-since", &*get_http_date(&client, "object").await?)];
+    client.delete_version(BUCKET, "object", &newer).await?;
+    assert_eq!(read_conditionally(&client, "object", &headers).await?, (200, "older".into()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn queued_put_is_dated_at_its_arrival() -> Result<()> {
+    let (cluster, client) =
+        start_small_cluster(&[("admission.permits", "1"), ("s3.max_body_lag", "1h")]).await?;
+    let headers = [("content-length", "1"), ("expect", "100-continue")];
+    let mut holder =
+        RawConnection::open(&cluster, &sign_head(&cluster, "PUT /masters/other", &headers)?)
+            .await?;
+    holder.expect_response(CONTINUE).await?;
+    let request = sign_head(&cluster, "PUT /masters/queued", &headers[..1])? + "1";
+    let mut queued = RawConnection::open(&cluster, &request).await?;
+    wait_until("the request waits", || async {
+        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_admission_queue_depth") == 1.0)
+    })
+    .await?;
+    let latest_date = Timestamp::now() + Duration::from_millis(10);
+    wait_until("a second has passed", || async {
+        Ok(Timestamp::now() > latest_date + Duration::from_secs(1))
+    })
+    .await?;
+    drop(holder);
+    queued.expect_response("200 OK").await?;
+    assert!(get_modification_time(&client, "queued").await? <= latest_date);
     Ok(())
 }

@@ -38,7 +38,6 @@ use serde::{Deserialize, Serialize};
 use self::change_log::ChangeLog;
 pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
-pub use self::dates::compute_visible_date;
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
 use self::extension::Extension;
 pub use self::history::ArchiveView;
@@ -137,7 +136,7 @@ pub struct KeyRecord {
     last_forgotten_number: u64,
     invocations: InvocationLog,
     placement: Placement,
-    /// The date of the latest version, once that is deleted. The next version must be later.
+    /// The latest date of the versions that have stopped being current.
     removed_modified: Option<Timestamp>,
     /// Of the updates whose flush has failed, in ascending revision.
     commit_times: Vec<CommitTime>,

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use barrow_types::{ObjectInfo, ObjectLock, Retention, Timestamp, UploadId, VersionId};
 use serde::Serialize;
 
-use super::dates::compute_date;
 use super::history::{ArchiveView, History};
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
@@ -193,10 +192,8 @@ impl KeyRecord {
         policy: &WritePolicy,
     ) -> VersionLabel {
         let is_null = self.adopt_policy(policy) != VersioningStatus::Enabled;
+        let modified = self.assign_date(initiated, policy.now);
         let previous = self.take_current();
-        let previous_date = previous.as_ref().map(|version| version.label.modified);
-        let previous_date = previous_date.max(self.removed_modified.take());
-        let modified = compute_date(initiated, previous_date, policy.now);
         let (sequence, published) =
             (self.compute_min_sequence(policy.now), policy.get_latest_time());
         let mut label = VersionLabel { upload, sequence, is_null, modified, published };
