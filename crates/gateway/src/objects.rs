@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{Invocation, KeyError, PublishedObject, Version};
+use barrow_protocol::records::{Answer, Invocation, KeyError, KeyRecord, PublishedObject, Version};
 use barrow_set_client::{ObjectStream, PartCheck};
 use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey, Timestamp, VersionId};
 use futures::future::RemoteHandle;
@@ -62,10 +62,32 @@ impl Gateway {
         } else {
             self.change_key(key, |record| record.find_answer(Some(invocation))).await?.1
         };
-        match answer {
-            Some(Err(abridged @ KeyError::AlreadyPublished(_))) => Err(abridged.into()),
-            answer => Ok(answer.and_then(|answer| answer.ok()?.into_published())),
+        convert_answer(answer)
+    }
+
+    /// Records `refusal` as the answer to `invocation`, so that no other attempt publishes later.
+    /// Returns the object if one has done so already.
+    pub async fn refuse_publication(
+        &self,
+        key: &ObjectKey,
+        invocation: Invocation,
+        refusal: KeyError,
+    ) -> Result<Option<PublishedObject>, StoreError> {
+        match self.check_bucket_known(&key.bucket).await {
+            Err(StoreError::NoSuchBucket) => {
+                return self.find_published_object(key, invocation).await;
+            }
+            result => result?,
         }
+        let refuse = |record: &mut KeyRecord| record.apply_once(Some(invocation), |_| Err(refusal));
+        convert_answer(Some(self.change_key_idempotently(key, refuse).await?.1))
+    }
+}
+
+fn convert_answer(answer: Option<Answer>) -> Result<Option<PublishedObject>, StoreError> {
+    match answer {
+        Some(Err(abridged @ KeyError::AlreadyPublished(_))) => Err(abridged.into()),
+        answer => Ok(answer.and_then(|answer| answer.ok()?.into_published())),
     }
 }
 

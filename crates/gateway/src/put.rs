@@ -20,7 +20,7 @@ use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey, repeat_until_outcome_kn
 use crate::manifests::StoredManifest;
 use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
 use crate::policy::PolicyReading;
-use crate::put_rules::PutAttempt;
+use crate::put_rules::{PutAttempt, PutView};
 use crate::requests::PutRequest;
 use crate::state::Gateway;
 
@@ -197,7 +197,7 @@ impl Put {
     ) -> Result<PublishedObject, StoreError> {
         object.modified = policy.get_time(self.request.arrival);
         let Self { gateway, key, request, unpublished_upload, .. } = self;
-        let id = object.upload_id;
+        let (id, mut view) = (object.upload_id, PutView::default());
         let mut retry =
             Retry::new(&gateway.environment, "publishing the object", CONTENTION_TIMEOUT);
         loop {
@@ -206,7 +206,8 @@ impl Put {
                 if let Some(receipts) = receipts.filter(|_| record.find_upload(id).is_some()) {
                     object.data = receipts.build_object_data(starts)?;
                 }
-                let result = request.publish_attempt(record, epoch, &object, &policy.get_policy());
+                let result =
+                    request.publish_attempt(record, epoch, object, &policy.get_policy(), &view);
                 // The upload remains after a refusal, and after the answer of another attempt.
                 Ok::<_, StoreError>((result, record.find_upload(id).is_some()))
             };
@@ -215,10 +216,13 @@ impl Put {
             let (result, is_unfinished) =
                 repeat_until_outcome_known(&gateway.environment, commit_change).await??;
             *unpublished_upload = unpublished_upload.filter(|_| is_unfinished);
-            if result != Err(KeyError::EpochEnded) {
+            if !matches!(result, Err(KeyError::EpochEnded | KeyError::ViewOutdated)) {
                 return result.map_err(convert_error);
             }
             retry.wait_for_next_attempt(StoreError::Contended).await?;
+            if result == Err(KeyError::ViewOutdated) {
+                view = Box::pin(PutView::read_view(key, request, &object)).await?;
+            }
             // Only the publication evaluates the conditions, since it records the answer.
             let begin = |record: &mut KeyRecord| {
                 record.begin_completion(id, PartListDigest::default(), &WriteConditions::default())

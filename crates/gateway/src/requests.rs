@@ -3,7 +3,7 @@
 use barrow_protocol::records::{Invocation, WriteConditions};
 use barrow_types::{
     Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest, ObjectAttributes, ObjectKey, PartInfo,
-    PartNumber, UploadId,
+    PartNumber, UploadId, VersionId,
 };
 use tokio::time::Instant;
 
@@ -15,9 +15,21 @@ pub struct PutRequest {
     pub invocation: Option<Invocation>,
     /// When the request reached this node. It becomes the object's date.
     pub arrival: Instant,
-    /// If `conditions` fail but the current object has the same content and attributes, the request
-    /// succeeds without a change.
-    pub accepts_identical_object: bool,
+    /// Whether `conditions` do not apply to a current object with the same bytes and attributes.
+    pub replaces_identical_object: bool,
+    /// Present if the body is a copy of a version of `key` itself.
+    pub source: Option<SourceVersion>,
+}
+
+/// The version that a copy reads from its own target key. The copy takes effect at its publication,
+/// so that fails with `Contended` unless `id` still names this version.
+#[derive(Clone, Copy, Debug)]
+pub struct SourceVersion {
+    /// `None` for the current version.
+    pub id: Option<VersionId>,
+    pub upload: UploadId,
+    /// Whether the copy gets the tags that the version has at the publication.
+    pub copies_tags: bool,
 }
 
 impl PutRequest {
@@ -29,7 +41,8 @@ impl PutRequest {
             conditions: WriteConditions::default(),
             invocation: None,
             arrival: Instant::now(),
-            accepts_identical_object: false,
+            replaces_identical_object: false,
+            source: None,
         }
     }
 }

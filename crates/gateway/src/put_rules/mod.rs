@@ -5,7 +5,8 @@
 mod tests;
 
 use barrow_protocol::records::{
-    CompletionEpoch, Effect, KeyError, KeyRecord, PartListDigest, PublishedObject, WritePolicy,
+    ArchiveView, CompletionEpoch, Effect, KeyError, KeyRecord, PartListDigest, PublishedObject,
+    WriteConditions, WritePolicy,
 };
 use barrow_types::{NodeId, ObjectInfo, Timestamp, UploadId};
 
@@ -20,9 +21,18 @@ pub struct PutAttempt {
     pub size: u64,
 }
 
+/// What a publication needs besides the key's record. [`KeyError::ViewOutdated`] asks for a new one.
+#[derive(Default)]
+pub(crate) struct PutView {
+    /// Has the version that [`PutRequest::source`] names.
+    pub archive: ArchiveView,
+    /// The upload of an object that has been compared with the body, and whether all bytes are equal.
+    pub comparison: Option<(UploadId, bool)>,
+}
+
 impl PutRequest {
-    /// Returns the attempt's upload and its running epoch, or `None` if the request seems to be
-    /// stored already. Then its body is needed only for [`Self::confirm_repeat`].
+    /// Returns the attempt's upload and its running epoch, or `None` if another attempt has stored
+    /// the request. Then its body is needed only for [`Self::confirm_repeat`].
     pub(crate) fn begin_attempt(
         &self,
         record: &mut KeyRecord,
@@ -36,11 +46,9 @@ impl PutRequest {
             Some(Err(refusal)) => return Err(refusal),
             None => {}
         }
-        match record.begin_put(&self.key, nonce, initiated, gateway, &self.conditions) {
+        let conditions = self.select_conditions(self.find_similar(record, size).is_some());
+        match record.begin_put(&self.key, nonce, initiated, gateway, &conditions) {
             Ok(upload) => Ok(Some(upload)),
-            Err(KeyError::PreconditionFailed) if self.find_similar(record, size).is_some() => {
-                Ok(None)
-            }
             Err(error) => record.apply_once(self.invocation, |_| Err(error)).map(|_| None),
         }
     }
@@ -51,10 +59,7 @@ impl PutRequest {
         record: &mut KeyRecord,
         body: &PublishedObject,
     ) -> Result<PublishedObject, KeyError> {
-        // If the conditions hold, the key has changed meanwhile, and the client must retry.
-        self.decide_answer(record, body, |record| {
-            record.check_conditions(&self.conditions).and(Err(KeyError::EpochEnded))
-        })
+        self.decide_answer(record, body, |_| Err(KeyError::OutcomeForgotten))
     }
 
     /// Makes `object` current, unless the request has been answered before.
@@ -62,21 +67,64 @@ impl PutRequest {
         &self,
         record: &mut KeyRecord,
         epoch: CompletionEpoch,
-        object: &ObjectInfo,
+        mut object: ObjectInfo,
         policy: &WritePolicy,
+        view: &PutView,
     ) -> Result<PublishedObject, KeyError> {
-        let id = object.upload_id;
-        self.decide_answer(record, &object.into(), |record| {
+        let (id, body) = (object.upload_id, &PublishedObject::from(&object));
+        self.decide_answer(record, body, |record| {
             if record.was_put_published(id) {
                 let is_current = record.get_object().is_some_and(|it| it.upload_id == id);
                 // The record no longer has the version id of a replaced object.
-                let replaced = (!record.has_history()).then(|| object.into());
+                let replaced = (!record.has_history()).then(|| body.clone());
                 let published = record.describe_object().filter(|_| is_current).or(replaced);
                 return published.ok_or(KeyError::OutcomeForgotten);
             }
-            let digest = PartListDigest::default();
-            record.publish_version(epoch, digest, object.clone(), &self.conditions, policy)
+            let mut is_identical = false;
+            // `publish_version` reports the outcome of an upload that has ended.
+            if record.find_upload(id).is_some() {
+                self.apply_source(record, &mut object, &view.archive)?;
+                if let Some(current) = self.find_equal_digests(record, body) {
+                    let comparison = view.comparison.filter(|it| it.0 == current.upload_id);
+                    is_identical = comparison.ok_or(KeyError::ViewOutdated)?.1;
+                }
+            }
+            let conditions = &self.select_conditions(is_identical);
+            record.publish_version(epoch, PartListDigest::default(), object, conditions, policy)
         })
+    }
+
+    /// Returns the current object if the request may replace it, provided that it has the bytes of
+    /// `body`. An MD5 does not prove that, because a client can construct collisions.
+    pub(crate) fn find_equal_digests<'a>(
+        &self,
+        record: &'a KeyRecord,
+        body: &PublishedObject,
+    ) -> Option<&'a ObjectInfo> {
+        self.find_similar(record, body.size).filter(|&it| has_same_content(&it.into(), body))
+    }
+
+    /// Fails unless the source of a copy within the key is unchanged, except for its tags.
+    fn apply_source(
+        &self,
+        record: &KeyRecord,
+        copy: &mut ObjectInfo,
+        archive: &ArchiveView,
+    ) -> Result<(), KeyError> {
+        let Some(source) = self.source else { return Ok(()) };
+        let object = record.find_version(source.id, archive)?.and_then(|version| version.object);
+        let object =
+            object.filter(|it| it.upload_id == source.upload).ok_or(KeyError::SourceChanged)?;
+        if source.copies_tags {
+            copy.attributes.tags = object.attributes.tags;
+        }
+        Ok(())
+    }
+
+    fn select_conditions(&self, is_identical: bool) -> WriteConditions {
+        let mut conditions = self.conditions.clone();
+        conditions.if_none_match.take_if(|_| is_identical);
+        conditions
     }
 
     /// Success always describes an object with the content of `body`.
@@ -86,36 +134,27 @@ impl PutRequest {
         body: &PublishedObject,
         publish: impl FnOnce(&mut KeyRecord) -> Result<PublishedObject, KeyError>,
     ) -> Result<PublishedObject, KeyError> {
-        let keep_if_equal = |object: Option<PublishedObject>| {
-            object.filter(|object| has_same_content(object, body))
-        };
-        let answer = record.apply_once(self.invocation, |record| match publish(record) {
-            Err(error @ KeyError::PreconditionFailed) => {
-                keep_if_equal(self.find_similar(record, body.size))
-                    .map(Effect::Published)
-                    .ok_or(error)
-            }
-            result => result.map(Effect::Published),
-        });
+        let answer =
+            record.apply_once(self.invocation, |record| publish(record).map(Effect::Published));
         let published = match answer {
             Err(KeyError::AlreadyPublished(content)) => {
                 (content == body.etag.into()).then(|| body.clone())
             }
-            answer => keep_if_equal(answer?.into_published()),
+            answer => answer?.into_published().filter(|object| has_same_content(object, body)),
         };
         published.ok_or(KeyError::InvocationReused)
     }
 
-    /// Returns the current object if the request accepts it, provided that the contents are equal.
-    fn find_similar(&self, record: &KeyRecord, size: u64) -> Option<PublishedObject> {
-        let object = record.get_object().filter(|_| self.accepts_identical_object)?;
+    /// Like [`Self::find_equal_digests`], before the body of `size` bytes has been read.
+    fn find_similar<'a>(&self, record: &'a KeyRecord, size: u64) -> Option<&'a ObjectInfo> {
+        let object = record.get_object().filter(|_| self.replaces_identical_object)?;
         // The object may have got its retention from the bucket's default.
         let mut attributes = self.attributes.clone();
         attributes.lock.retention = attributes.lock.retention.or(object.attributes.lock.retention);
         let is_similar = object.size == size
             && object.etag.part_count.is_none()
             && object.attributes == attributes;
-        record.describe_object().filter(|_| is_similar)
+        is_similar.then_some(object)
     }
 }
 

@@ -6,7 +6,7 @@ use barrow_protocol::records::{
 };
 use barrow_types::{ETag, NodeId, ObjectData, ObjectKey, Timestamp, UploadId};
 
-use super::PutAttempt;
+use super::{PutAttempt, PutView};
 use crate::requests::PutRequest;
 
 fn create_request(invocation: Option<u64>) -> PutRequest {
@@ -25,6 +25,7 @@ fn require_absence(mut request: PutRequest) -> PutRequest {
 }
 
 /// An attempt between its two swaps.
+#[derive(Clone)]
 struct StartedPut {
     request: PutRequest,
     body: PublishedObject,
@@ -51,16 +52,20 @@ fn begin_put(
 }
 
 fn finish_put(record: &mut KeyRecord, put: StartedPut) -> Result<PublishedObject, KeyError> {
+    finish_put_with_view(record, put, &PutView::default())
+}
+
+fn finish_put_with_view(
+    record: &mut KeyRecord,
+    put: StartedPut,
+    view: &PutView,
+) -> Result<PublishedObject, KeyError> {
     let StartedPut { request, body, upload } = put;
     let Some((id, epoch)) = upload else { return request.confirm_repeat(record, &body) };
     let data = ObjectData::Inline(Default::default());
     let object = body.into_info(id, request.attributes.clone(), data);
-    request.publish_attempt(
-        record,
-        epoch,
-        &object,
-        &WritePolicy { now: Timestamp(60_000), ..Default::default() },
-    )
+    let policy = &WritePolicy { now: Timestamp(60_000), ..Default::default() };
+    request.publish_attempt(record, epoch, object, policy, view)
 }
 
 fn run_put(
@@ -129,19 +134,23 @@ fn other_content_under_a_used_id_is_neither_stored_nor_acknowledged() -> Result<
 }
 
 #[test]
-fn identical_object_is_accepted_only_while_it_is_current() -> Result<(), KeyError> {
+fn object_is_replaced_as_identical_only_after_a_comparison_with_it() -> Result<(), KeyError> {
     let record = &mut KeyRecord::default();
     let request =
-        &PutRequest { accepts_identical_object: true, ..require_absence(create_request(None)) };
+        &PutRequest { replaces_identical_object: true, ..require_absence(create_request(None)) };
     let concurrent = begin_put(record, request, 1, 10)?;
-    let answer = run_put(record, request, 1, 11)?;
-    assert_eq!(finish_put(record, concurrent), Ok(answer.clone()));
-    assert_eq!(run_put(record, request, 1, 12), Ok(answer));
-    assert_eq!(run_put(record, request, 2, 13), Err(KeyError::PreconditionFailed));
+    let first = run_put(record, request, 1, 11)?;
+    assert_eq!(run_put(record, request, 2, 12), Err(KeyError::PreconditionFailed));
+    assert_eq!(finish_put(record, concurrent.clone()), Err(KeyError::ViewOutdated));
 
-    let repeat = begin_put(record, request, 1, 14)?;
-    record.delete_object(&WriteConditions::default())?;
-    assert_eq!(finish_put(record, repeat), Err(KeyError::EpochEnded));
+    let compared = record.get_object().unwrap().upload_id;
+    let [different, equal] = [false, true]
+        .map(|is_equal| PutView { comparison: Some((compared, is_equal)), ..Default::default() });
+    let repeat = begin_put(record, request, 1, 13)?;
+    let result = finish_put_with_view(record, concurrent.clone(), &different);
+    assert_eq!(result, Err(KeyError::PreconditionFailed));
+    assert!(finish_put_with_view(record, concurrent, &equal)?.modified > first.modified);
+    assert_eq!(finish_put_with_view(record, repeat, &equal), Err(KeyError::ViewOutdated));
     Ok(())
 }
 

@@ -3,11 +3,13 @@
 use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_config::Right;
-use barrow_gateway::OpenObject;
+use barrow_gateway::{OpenObject, SourceVersion, WriteError};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{ETagPattern, PublishedObject};
+use barrow_protocol::records::{Invocation, KeyError, PublishedObject};
+use barrow_set_client::Retry;
 use barrow_types::{ChecksumAlgorithm, MAX_PART_SIZE, ObjectKey, ObjectLock, VersionId};
 use futures::{StreamExt, TryFutureExt};
 use tokio::sync::SetOnce;
@@ -34,6 +36,8 @@ use crate::request::Request;
 use crate::response::{Response, ResponseExt};
 
 const SOURCE_VERSION_HEADER: &str = "x-amz-copy-source-version-id";
+/// No repetition of a copy whose key keeps changing starts after this long, except for the first.
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The signals between a copy and its response.
 #[derive(Clone, Default)]
@@ -75,11 +79,9 @@ pub async fn copy_part(request: Request) -> Result<Response> {
 
 async fn run_object_copy(request: Request, signals: &CopySignals) -> Result<Document> {
     let invocation = compute_invocation(&request, None);
-    let (object, source_version) = match (copy_source(&request, signals).await, invocation) {
-        // The source may have changed or gone since an earlier attempt copied it.
+    let (object, source_version) = match (repeat_copy(&request, signals).await, invocation) {
         (Err(error), Some(invocation)) if error.get_status().is_client_error() => {
-            let gateway = request.get_gateway();
-            (gateway.find_published_object(&request.target, invocation).await?.ok_or(error)?, None)
+            (settle_refusal(&request, invocation, error).await?, None)
         }
         (result, _) => result?,
     };
@@ -92,14 +94,49 @@ async fn run_object_copy(request: Request, signals: &CopySignals) -> Result<Docu
     Ok(Document { xml, versions })
 }
 
+/// Returns the object of an earlier attempt, since which the source may have changed or gone.
+/// Otherwise it fails with `error`, and records that if it depends on the state of the source.
+async fn settle_refusal(
+    request: &Request,
+    invocation: Invocation,
+    error: S3Error,
+) -> Result<PublishedObject> {
+    let (gateway, key) = (request.get_gateway(), &request.target);
+    let refusal = match error.code {
+        ErrorCode::PreconditionFailed => KeyError::PreconditionFailed,
+        ErrorCode::NoSuchVersion => KeyError::NoSuchVersion,
+        ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket | ErrorCode::InvalidRequest => {
+            KeyError::NoSuchKey
+        }
+        _ => return gateway.find_published_object(key, invocation).await?.ok_or(error),
+    };
+    gateway.refuse_publication(key, invocation, refusal).await?.ok_or(error)
+}
+
 /// Returns the copy, and the version id of its source.
-async fn copy_source(
+async fn repeat_copy(
     request: &Request,
     signals: &CopySignals,
 ) -> Result<(PublishedObject, Option<VersionId>)> {
+    let environment = &request.get_gateway().environment;
+    let mut retry =
+        Retry::new(environment, "copying the object", CONFLICT_TIMEOUT).with_min_attempts(2);
+    loop {
+        if let Some(copy) = copy_source(request, signals).await? {
+            return Ok(copy);
+        }
+        retry.wait_for_next_attempt(StoreError::Contended).await?;
+    }
+}
+
+/// Returns `None` if a copy within one key has lost a race against another change of that key.
+async fn copy_source(
+    request: &Request,
+    signals: &CopySignals,
+) -> Result<Option<(PublishedObject, Option<VersionId>)>> {
     let headers = &request.head.headers;
     let (source_key, source_id) = parse_source(request)?;
-    let mut guard = WriteGuard::from_request(request)?;
+    let guard = WriteGuard::from_request(request)?;
     let mut attributes = parse_attributes(headers, parse_lock_headers(request).await?)?;
     let algorithm = parse_algorithm_header(headers, ALGORITHM_HEADER)?;
     let replaces_headers = parse_directive(request, "x-amz-metadata-directive")?;
@@ -122,20 +159,22 @@ async fn copy_source(
     if !replaces_tags {
         attributes.tags = source.info.attributes.tags.clone();
     }
-    if is_in_place {
-        // A change of metadata must not bring back content that was overwritten meanwhile.
-        guard
-            .conditions
-            .if_match
-            .get_or_insert(ETagPattern::OneOf(vec![source.info.etag.to_string()]));
-    }
+    let own_version = (source_key == request.target).then(|| SourceVersion {
+        id: source_id,
+        upload: source.info.upload_id,
+        copies_tags: !replaces_tags,
+    });
     let algorithm =
         algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
-    let body = UploadSource::new(
+    let mut body = UploadSource::new(
         request,
         create_copy_body(&source, 0..source.info.size, algorithm, signals)?,
     );
-    Ok((store_object(request, attributes, &guard, body).await?, source.version))
+    match store_object(request, attributes, &guard, own_version, &mut body).await {
+        Ok(object) => Ok(Some((object, source.version))),
+        Err(WriteError::Failed(StoreError::Contended)) if own_version.is_some() => Ok(None),
+        Err(error) => Err(guard.explain_error(body.explain_error(error))),
+    }
 }
 
 async fn run_part_copy(request: Request, signals: CopySignals) -> Result<Document> {

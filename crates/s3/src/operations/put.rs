@@ -1,7 +1,7 @@
 //! PutObject, and the conditions that every operation which publishes an object shares.
 
 use barrow_config::Right;
-use barrow_gateway::PutRequest;
+use barrow_gateway::{PutRequest, SourceVersion, WriteError};
 use barrow_protocol::records::{ETagPattern, PublishedObject, WriteConditions};
 use barrow_types::{ObjectAttributes, ObjectKey};
 use http::header::ETAG;
@@ -60,8 +60,9 @@ pub fn authorize_conditions(
 pub async fn put_object(request: &Request, payload: Payload) -> Result<Response> {
     let attributes = parse_attributes(&request.head.headers, parse_lock_headers(request).await?)?;
     let guard = WriteGuard::from_request(request)?;
-    let object =
-        store_object(request, attributes, &guard, payload.prepare_upload(request)?).await?;
+    let mut body = payload.prepare_upload(request)?;
+    let result = store_object(request, attributes, &guard, None, &mut body).await;
+    let object = result.map_err(|error| guard.explain_error(body.explain_error(error)))?;
 
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
@@ -74,18 +75,23 @@ pub async fn store_object(
     request: &Request,
     attributes: ObjectAttributes,
     guard: &WriteGuard,
-    mut source: UploadSource<'_>,
-) -> Result<PublishedObject> {
-    let (key, conditions) = (request.target.clone(), guard.conditions.clone());
-    let invocation = compute_invocation(request, None);
-    // A key that cannot overwrite or read has no other way to learn that its first attempt succeeded.
-    let accepts_identical_object = guard.denial.is_some() && conditions.if_match.is_none();
-    let arrival = request.arrival;
-    let put =
-        PutRequest { key, attributes, conditions, invocation, arrival, accepts_identical_object };
-    let body = request.create_body_request(&mut source).await;
-    let result = request.get_gateway().put_object(put, body).await;
-    let object = result.map_err(|error| guard.explain_error(source.explain_error(error)))?;
+    source: Option<SourceVersion>,
+    body: &mut UploadSource<'_>,
+) -> Result<PublishedObject, WriteError> {
+    let has_condition =
+        ["if-match", "if-none-match"].iter().any(|&name| request.head.headers.contains_key(name));
+    let put = PutRequest {
+        key: request.target.clone(),
+        attributes,
+        conditions: guard.conditions.clone(),
+        invocation: compute_invocation(request, None),
+        arrival: request.arrival,
+        // Without this, a client that sends no invocation id could not repeat a write.
+        replaces_identical_object: guard.denial.is_some() && !has_condition && source.is_none(),
+        source,
+    };
+    let object =
+        request.get_gateway().put_object(put, request.create_body_request(body).await).await?;
     request.audit.lock_fields().set_published_object(&object);
     Ok(object)
 }

@@ -8,12 +8,11 @@ use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
+use super::repeats::SDK_AGENT;
 use super::start_small_cluster;
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use crate::flow_control::throttle_quorum_disk;
 use crate::{BUCKET, MIB, start_cluster};
-
-const SDK_AGENT: &str = "Botocore/1.45";
 
 async fn start_copy(cluster: &Cluster, user_agent: &str) -> Result<RawConnection> {
     let headers = [("x-amz-copy-source", "masters/source"), ("user-agent", user_agent)];

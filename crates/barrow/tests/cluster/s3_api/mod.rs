@@ -11,6 +11,8 @@ mod connections;
 mod copies;
 mod dates;
 mod health;
+mod identical_puts;
+mod in_place_copies;
 mod limits;
 mod part_attempts;
 mod privileges;

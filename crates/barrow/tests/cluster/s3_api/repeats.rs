@@ -6,10 +6,12 @@ use anyhow::Result;
 use barrow_client::{Content, Method, Request};
 
 use super::access::add_render_key;
+use super::privileges::build_copy;
 use super::{build_request, get_code, start_small_cluster};
 use crate::{BUCKET, KIB};
 
 pub(super) const INVOCATION_HEADER: &str = "amz-sdk-invocation-id";
+pub(super) const SDK_AGENT: &str = "Botocore/1.45";
 /// Of an inline object and of a sharded one.
 const OBJECT_SIZES: [u64; 2] = [100, 300 * KIB];
 
@@ -188,6 +190,34 @@ async fn refused_release_of_a_legal_hold_is_not_applied_by_a_later_attempt() -> 
         client.set_legal_hold(BUCKET, key, &id, true).await?;
         assert_eq!(get_code(client.send(&release).await), refusal.get_code(), "{key}");
         assert_eq!(get_code(client.delete_version(BUCKET, key, &id).await), "AccessDenied");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn copy_that_its_source_has_refused_is_not_applied_by_a_delayed_attempt() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    let later = Content::new(1, KIB);
+    client.put_object(BUCKET, "changed", "first").await?;
+    let etag = client.put_object(BUCKET, "template", "second").await?;
+    for (index, (copy, expected)) in [
+        (build_copy("absent", "target"), "NoSuchKey"),
+        (
+            build_copy("changed", "target").with_header("x-amz-copy-source-if-match", etag),
+            "PreconditionFailed",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let copy = copy.with_header(INVOCATION_HEADER, index).with_header("user-agent", SDK_AGENT);
+        let build_attempt = |text| copy.clone().with_header("amz-sdk-request", text);
+        let delayed = build_attempt("attempt=1").with_signing_time(SystemTime::now());
+        assert_eq!(get_code(client.send(&build_attempt("attempt=2")).await), expected);
+        client.put_object(BUCKET, ["absent", "changed"][index], "second").await?;
+        client.put_object(BUCKET, "target", later).await?;
+        assert_eq!(get_code(client.send(&delayed).await), expected);
+        client.verify_object(BUCKET, "target", later).await?;
     }
     Ok(())
 }

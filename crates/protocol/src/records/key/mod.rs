@@ -90,6 +90,8 @@ pub enum KeyError {
     ViewOutdated,
     /// The caller must begin an upload and confirm the bucket first.
     BucketUnconfirmed,
+    /// The version that a copy has read from this key has been replaced or deleted since.
+    SourceChanged,
 }
 
 /// The result of [`KeyRecord::begin_completion`].
@@ -434,7 +436,9 @@ impl From<KeyError> for StoreError {
             }
             KeyError::Locked => Self::Locked,
             KeyError::ObjectLockDisabled => Self::ObjectLockDisabled,
-            KeyError::ViewOutdated | KeyError::BucketUnconfirmed => Self::Contended,
+            KeyError::ViewOutdated | KeyError::BucketUnconfirmed | KeyError::SourceChanged => {
+                Self::Contended
+            }
             KeyError::NullVersionProtected => Self::NullVersionProtected,
             KeyError::OutcomeForgotten | KeyError::AlreadyPublished(_) => Self::OutcomeUnknown,
         }
