@@ -1,5 +1,6 @@
 //! Entity tags and the `If-*` headers.
 
+use std::cmp::Ordering;
 use std::time::SystemTime;
 
 use barrow_gateway::OpenObject;
@@ -70,8 +71,11 @@ pub fn evaluate_read_conditions(
 
     let is_violated = match get_header("if-match")? {
         Some(pattern) => !parse_etag_pattern(pattern).matches(&object.etag),
-        // An ambiguous date passes. The object's own date would otherwise fail permanently.
-        None => get_date("if-unmodified-since")?.is_some_and(|date| modified > date),
+        None => {
+            let has_range = headers.contains_key(format!("{prefix}range"));
+            get_date("if-unmodified-since")?
+                .is_some_and(|date| !is_unmodified_since(opened, date, has_range))
+        }
     };
     if is_violated {
         let message = format!("{prefix}if-match or {prefix}if-unmodified-since does not hold.");
@@ -92,6 +96,16 @@ pub fn is_range_current(headers: &HeaderMap, opened: &OpenObject) -> Result<bool
         unquote_etag(validator) == opened.info.etag.to_string()
             || (parse_date(validator) == Some(modified) && !is_date_ambiguous(opened, modified))
     }))
+}
+
+/// The object's own date passes, because it would otherwise fail permanently. The exception is a
+/// range of an object that shares its second with another, since the client would mix the two.
+fn is_unmodified_since(opened: &OpenObject, date: SystemTime, has_range: bool) -> bool {
+    match truncate_to_second(opened.info.modified).cmp(&date) {
+        Ordering::Less => !is_date_ambiguous(opened, date),
+        Ordering::Equal => !has_range || opened.previous_date.map(truncate_to_second) != Some(date),
+        Ordering::Greater => false,
+    }
 }
 
 /// Returns whether a client can have got `date` as the `Last-Modified` of another object.

@@ -106,6 +106,8 @@ async fn date_of_a_replaced_object_validates_nothing() -> Result<()> {
                 (200, index.to_string())
             );
         }
+        let headers = [("if-unmodified-since", &*seen_date), ("range", "bytes=1-")];
+        assert_eq!(read_conditionally(&client, "hot", &headers).await?.0, 412);
         seen_date = get_http_date(&client, "hot").await?;
         let headers = [("if-unmodified-since", &*seen_date)];
         assert_eq!(read_conditionally(&client, "hot", &headers).await?.0, 200);
@@ -122,6 +124,7 @@ async fn date_of_a_replaced_object_validates_nothing() -> Result<()> {
     for (headers, expected) in [
         (&[("if-modified-since", date)][..], 304),
         (&[("if-range", date), ("range", "bytes=1-")], 206),
+        (&[("if-unmodified-since", date), ("range", "bytes=1-")], 206),
         (&[("if-unmodified-since", &seen_date)], 412),
     ] {
         assert_eq!(read_conditionally(&client, "hot", headers).await?.0, expected, "{headers:?}");
@@ -134,10 +137,22 @@ async fn date_of_a_deleted_version_does_not_validate_its_predecessor() -> Result
     let (_cluster, client) = start_small_cluster(&[]).await?;
     client.set_versioning(BUCKET, "Enabled").await?;
     client.put_version(BUCKET, "object", "older").await?;
+    let older_date = &*get_http_date(&client, "object").await?;
+    let second = Timestamp::now().as_second();
+    wait_until("a second has passed", || async { Ok(Timestamp::now().as_second() > second + 1) })
+        .await?;
     let newer = client.put_version(BUCKET, "object", "newer").await?;
-    let headers = [("if-modified-since", &*get_http_date(&client, "object").await?)];
+    let date = &*get_http_date(&client, "object").await?;
     client.delete_version(BUCKET, "object", &newer).await?;
-    assert_eq!(read_conditionally(&client, "object", &headers).await?, (200, "older".into()));
+    for (headers, status, body) in [
+        (&[("if-modified-since", date)][..], 200, "older"),
+        (&[("if-range", date), ("range", "bytes=1-")], 200, "older"),
+        (&[("if-unmodified-since", date)], 412, ""),
+        (&[("if-unmodified-since", older_date), ("range", "bytes=1-")], 206, "lder"),
+    ] {
+        let response = read_conditionally(&client, "object", headers).await?;
+        assert_eq!(response, (status, body.into()), "{headers:?}");
+    }
     Ok(())
 }
 
