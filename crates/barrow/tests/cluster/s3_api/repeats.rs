@@ -221,3 +221,17 @@ async fn copy_that_its_source_has_refused_is_not_applied_by_a_delayed_attempt() 
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn retry_with_the_number_of_the_first_attempt_undoes_no_later_write() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    let [draft, master] = [1, 2].map(|seed| Content::new(seed, KIB));
+    for request in [build_put("object", draft), build_request(Method::DELETE, "object")] {
+        let request = request.with_header("user-agent", "aws-cli/2.36.47 CRTS3NativeClient/0.1.x");
+        client.send(&add_attempt(request.clone(), 1, SystemTime::now())).await?;
+        client.put_object(BUCKET, "object", master).await?;
+        client.send(&add_attempt(request, 1, SystemTime::now())).await?;
+        client.verify_object(BUCKET, "object", master).await?;
+    }
+    Ok(())
+}

@@ -231,7 +231,7 @@ impl BucketRecord {
             Ok(change) => {
                 self.pending = Some(PendingChange { change, invocation: Some(invocation) })
             }
-            Err(refusal) => self.invocations.add_entry(invocation, Err(refusal)),
+            Err(refusal) => self.invocations.add_version_3_entry(invocation, Err(refusal)),
         }
         (self.revision, self.changed_name) = (revision + 1, Some(name.to_owned()));
     }
@@ -257,7 +257,7 @@ impl BucketRecord {
             }
         }
         if let Some(invocation) = pending.invocation {
-            self.invocations.add_entry(invocation, Ok(()));
+            self.invocations.add_version_3_entry(invocation, Ok(()));
         }
         (self.revision, self.pending) = (revision + 1, None);
     }

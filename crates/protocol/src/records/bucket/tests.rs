@@ -54,3 +54,18 @@ fn safer_value_applies_in_both_directions_of_a_change() {
     let common = compute_effective_settings(&create_rules(&[1, 2]), &create_rules(&[2, 3]));
     assert_eq!(common, create_rules(&[2]));
 }
+
+#[test]
+fn changes_without_attempts_displace_no_answer_after_an_upgrade() {
+    let mut record = BucketRecord::default();
+    record.create_bucket("masters", "owner", Timestamp(1), &BucketSettings::default());
+    let decision = Ok(BucketChange::Settings(Box::default()));
+    let first = Invocation::from_identity(&0);
+    assert!(record.end_frozen_change(record.get_revision(), Some(first), &decision));
+    for id in 1..100 {
+        let invocation = Invocation::from_identity(&id);
+        record.begin_change("masters", record.get_revision(), invocation, decision.clone());
+        record.advance_change(record.get_revision());
+    }
+    assert_eq!(record.find_answer(first), Some(Ok(())));
+}

@@ -104,21 +104,32 @@ impl KeyAnswer {
 
 impl InvocationLog {
     pub fn find_answer(&self, invocation: Invocation) -> Option<Answer> {
-        self.find_entry(invocation).map(KeyAnswer::to_answer)
+        self.find_entry(invocation).map(KeyAnswer::to_answer).or_else(|| {
+            let entry = self.find_entry(derive_null_version_invocation(invocation));
+            entry.map(|_| Err(KeyError::NullVersionProtected))
+        })
     }
 
-    /// Records `answer` if it is final, and the write version of `invocation` can represent it.
+    /// Records `answer` if it is final.
     pub fn record_answer(&mut self, invocation: Invocation, answer: &Answer) {
-        let is_representable =
-            |it: &KeyAnswer| invocation.attempt.is_some() || it.to_v2().is_some();
-        if let Some(answer) = KeyAnswer::from_answer(answer).filter(is_representable) {
-            self.add_entry(invocation, answer);
-            self.iterate_answers_mut().skip(FULL_ANSWER_COUNT).for_each(KeyAnswer::abridge_answer);
+        match KeyAnswer::from_answer(answer) {
+            None => return,
+            Some(KeyAnswer::NullVersionProtected) if invocation.attempt.is_none() => {
+                let refusal = KeyAnswer::V2(LoggedAnswer::Locked);
+                self.add_entry(derive_null_version_invocation(invocation), refusal);
+            }
+            Some(answer) => self.add_entry(invocation, answer),
         }
+        self.iterate_answers_mut().skip(FULL_ANSWER_COUNT).for_each(KeyAnswer::abridge_answer);
     }
 
     /// Returns whether many more answers fit before any is abridged.
     pub fn has_spare_capacity(&self) -> bool {
         self.get_entry_count() < FULL_ANSWER_COUNT / 2
     }
+}
+
+/// Cluster version 2 lacks `NullVersionProtected`, so it logs another refusal under this id.
+fn derive_null_version_invocation(invocation: Invocation) -> Invocation {
+    invocation.with_detail(&"NullVersionProtected")
 }

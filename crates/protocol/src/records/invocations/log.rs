@@ -13,6 +13,8 @@ use super::{Attempt, Invocation, InvocationId, v2};
 pub const ANSWER_LIFETIME: Duration = Duration::from_mins(45);
 /// Every read and change transfers the whole record, so the log of a hot key must stay bounded.
 pub const MAX_ANSWER_COUNT: usize = 1024;
+/// The predecessor of a retry may still arrive, so this many older answers to retries are kept too.
+const MAX_OLDER_RETRY_COUNT: usize = 512;
 
 /// The request that got an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,17 +69,28 @@ impl<A> InvocationLog<A> {
         self.0.iter().rfind(|(caller, _)| caller.is_same_call(invocation)).map(|(_, answer)| answer)
     }
 
-    pub fn add_entry(&mut self, Invocation { id, attempt, .. }: Invocation, answer: A) {
+    /// Keeps the length of cluster version 2 until an entry has an attempt.
+    pub fn add_entry(&mut self, invocation: Invocation, answer: A) {
+        let is_version_2_log = self.0.len() <= v2::LOG_LENGTH
+            && invocation.attempt.is_none()
+            && self.0.iter().all(|(caller, _)| caller.get_attempt().is_none());
+        self.add_version_3_entry(invocation, answer);
+        if is_version_2_log && self.0.len() > v2::LOG_LENGTH {
+            self.0.pop_front();
+        }
+    }
+
+    /// Like [`Self::add_entry`], for a record that is never stored in cluster version 2.
+    pub fn add_version_3_entry(&mut self, Invocation { id, attempt, .. }: Invocation, answer: A) {
         if let Some(attempt) = attempt {
             self.remove_expired_entries(attempt);
         }
         self.0.push_back((attempt.map_or(Caller::Id(id), |it| Caller::new(id, it)), answer));
-        let has_attempts = self.0.iter().any(|(caller, _)| caller.get_attempt().is_some());
-        if self.0.len() > if has_attempts { MAX_ANSWER_COUNT } else { v2::LOG_LENGTH } {
-            // The predecessor of a retry may still arrive, so the answer to a retry is dropped last.
-            let is_retry = |caller: &Caller| caller.get_attempt().is_some_and(|it| it.number > 1);
-            let mut older = self.0.iter().take(self.0.len() / 2);
-            self.0.remove(older.position(|(caller, _)| !is_retry(caller)).unwrap_or(0));
+        let is_retry = |caller: &Caller| caller.get_attempt().is_some_and(|it| it.number > 1);
+        let older_count = self.0.len().saturating_sub(MAX_ANSWER_COUNT);
+        let index = self.0.iter().take(older_count).position(|(caller, _)| !is_retry(caller));
+        if let Some(index) = index.or((older_count > MAX_OLDER_RETRY_COUNT).then_some(0)) {
+            self.0.remove(index);
         }
     }
 

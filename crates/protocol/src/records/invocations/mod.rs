@@ -3,9 +3,8 @@
 //! An SDK sends the same `amz-sdk-invocation-id` with every attempt of one call. Without this log,
 //! an attempt that a proxy has delayed would undo what the client did after the retry succeeded.
 //!
-//! Forked processes can draw equal ids, so an equal id alone does not prove that a request is a
-//! repeat: its attempt number and signing time must fit too. Where they fit both explanations, the
-//! request is a new call, because dropping a new call is worse than repeating an old one.
+//! Forked processes can draw equal ids. Unless the SDK is known to avoid that, an equal id does not
+//! prove that a request is a repeat: its attempt number and signing time must fit too.
 
 mod answers;
 mod log;
@@ -78,16 +77,14 @@ impl Attempt {
         match (self.number, logged.number) {
             _ if self == logged => true,
             _ if logged.is_expired(self) => false,
+            // The CRT client repeats the number of the first attempt in its retries.
+            _ if has_random_id => true,
             (0, _) => true,
-            (number, 0) => number > 1 || has_random_id,
-            // A retry is not signed before its predecessor, unless its client's clock was corrected.
-            (number, other) if number > other => {
-                has_random_id || self.signed_second >= logged.signed_second
-            }
+            (number, 0) => number > 1,
+            // A retry is not signed before its predecessor.
+            (number, other) if number > other => self.signed_second >= logged.signed_second,
             // A delayed attempt, unless a new call can have begun in the second of the retry.
-            (number, other) if number < other => {
-                self.signed_second < logged.signed_second + u64::from(has_random_id)
-            }
+            (number, other) if number < other => self.signed_second < logged.signed_second,
             // A call sends each attempt once.
             _ => false,
         }

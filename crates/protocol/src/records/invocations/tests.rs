@@ -4,7 +4,9 @@ use barrow_types::encoding::encode_value;
 use barrow_types::{ETag, Timestamp};
 
 use super::answers::FULL_ANSWER_COUNT;
-use super::{ANSWER_LIFETIME, Attempt, Effect, Invocation, InvocationLog, MAX_ANSWER_COUNT};
+use super::{
+    ANSWER_LIFETIME, Attempt, Effect, Invocation, InvocationLog, KeyAnswer, MAX_ANSWER_COUNT,
+};
 use crate::records::key::{KeyError, PublishedObject};
 
 const START_SECOND: u64 = 1_800_000_000;
@@ -23,12 +25,15 @@ fn equal_id_is_a_repeat_only_if_attempt_number_and_signing_time_fit() {
         ((2, 5), (1, 4), false, true),
         ((2, 5), (1, 5), true, true),
         ((0, 5), (0, 9), false, true),
-        ((1, 5), (1, 5), true, false),
+        ((1, 5), (1, 5), true, true),
+        ((1, 5), (1, 9), true, true),
+        ((2, 5), (1, 6), true, true),
+        ((1, 5), (1, 5), false, false),
         ((1, 5), (1, 6), false, false),
         ((1, 5), (2, 4), false, false),
         ((2, 5), (2, 5), false, false),
         ((2, 5), (1, 5), false, false),
-        ((2, 5), (1, 6), true, false),
+        ((2, 5), (1, 6), false, false),
         ((0, 5), (1, 5), false, false),
         ((1, 5), (2, 6 + ANSWER_LIFETIME.as_secs()), false, false),
     ] {
@@ -69,4 +74,24 @@ fn log_of_a_hot_key_is_bounded_and_keeps_the_answers_to_retries() {
     assert_eq!(find_answer(FULL_ANSWER_COUNT - 1), Some(answer));
     assert_eq!(find_answer(1000), abridged);
     assert_eq!(log.find_answer(create_request(0, (1, 0), 1)), abridged);
+}
+
+#[test]
+fn answers_to_retries_displace_none_of_the_newest_answers() {
+    let mut log = InvocationLog::default();
+    let first_id = 2 * MAX_ANSWER_COUNT;
+    (0..first_id).for_each(|id| log.add_entry(create_request(id, (2, 0), 0), ()));
+    let mut newest_ids = first_id..first_id + MAX_ANSWER_COUNT;
+    newest_ids.clone().for_each(|id| log.add_entry(create_request(id, (1, 0), 0), ()));
+    assert!(newest_ids.all(|id| log.find_entry(create_request(id, (2, 1), 1)).is_some()));
+    assert_eq!(log.get_entry_count(), MAX_ANSWER_COUNT * 3 / 2);
+}
+
+#[test]
+fn refusal_for_a_null_version_survives_the_format_of_version_2() {
+    let (mut log, refusal) = (InvocationLog::default(), Err(KeyError::NullVersionProtected));
+    log.record_answer(Invocation::from_identity(&0_usize), &refusal);
+    let log = InvocationLog::from_v2(log.to_v2(KeyAnswer::to_v2).unwrap(), KeyAnswer::V2);
+    assert_eq!(log.find_answer(Invocation::from_identity(&0_usize)), Some(refusal.clone()));
+    assert_eq!(log.find_answer(create_request(0, (2, 0), 0)), Some(refusal));
 }
