@@ -166,7 +166,7 @@ pub async fn prepare_cluster(workload: &Workload<'_>) -> Result<()> {
             .await?;
     }
     check_convergence(workload).await?;
-    if !world.parameters.has_old_programs {
+    if world.parameters.get_initial_version() >= 3 {
         // The clocks must be right until a set stores its time, which an idle one does in a minute.
         let cluster = world.get_endpoint(world.nodes[0]).node.cluster.clone();
         for set in cluster.get_map().list_sets().map(|id| cluster.get_set(id)) {

@@ -44,7 +44,7 @@ impl Calendar {
     pub fn new(world: &World) -> Self {
         // A set counts time from its first use under cluster version 3, when clocks may be wrong.
         let starts_counting_late =
-            world.parameters.has_old_programs || world.parameters.map.epoch > 1;
+            world.parameters.get_initial_version() < 3 || world.parameters.map.epoch > 1;
         let tolerance = match world.may_have_wrong_set_clock() {
             true => Some(WRONG_CLOCK_TOLERANCE).filter(|_| !starts_counting_late),
             false => Some(CLOCK_TOLERANCE),

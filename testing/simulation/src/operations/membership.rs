@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_protocol::records::{ExpansionPhase, ExpansionRecord, RevocationRecord};
-use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
+use barrow_types::version::NEWEST_VERSION;
 use barrow_types::{NodeId, mark_rare_branch};
 use tokio::time::{sleep, timeout};
 
@@ -98,7 +98,7 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
     let max_pause = window * 2 / world.nodes.len() as u32;
     while let Some(node) = pending.pop() {
         sleep(world.random.generate_offset(max_pause)).await;
-        check_write_versions(world, OLDEST_VERSION)?;
+        check_write_versions(world, world.parameters.old_version)?;
         tracing::info!(node = node.0, "a node is upgraded");
         world.has_had_faults.set(true);
         world.old_programs.borrow_mut().remove(&node);
@@ -133,5 +133,8 @@ pub fn check_membership(world: &World) -> Result<()> {
         );
     }
     let is_upgraded = world.old_programs.borrow().is_empty();
-    check_write_versions(world, if is_upgraded { NEWEST_VERSION } else { OLDEST_VERSION })
+    check_write_versions(
+        world,
+        if is_upgraded { NEWEST_VERSION } else { world.parameters.old_version },
+    )
 }

@@ -23,7 +23,7 @@ use barrow_placement::{AddedNode, Expansion};
 use barrow_protocol::reports::DiskStatus;
 use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
-use barrow_types::version::{NEWEST_VERSION, NodeVersions, OLDEST_VERSION};
+use barrow_types::version::{NEWEST_VERSION, NodeVersions};
 use barrow_types::{
     DiskId, MemberIndex, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId, WRITE_QUORUM,
 };
@@ -210,8 +210,11 @@ impl World {
         process.late_start_rate = self.late_start_rate.get();
         process.set_clock_offset(self.clock_offsets.borrow().get(&node).copied().unwrap_or(0));
         let is_old = self.old_programs.borrow().contains(&node);
-        let versions =
-            NodeVersions::with_newest(if is_old { OLDEST_VERSION } else { NEWEST_VERSION });
+        let versions = NodeVersions::with_newest(if is_old {
+            self.parameters.old_version
+        } else {
+            NEWEST_VERSION
+        });
         let volumes = self.list_drives(node).map(|it| it.mount_volume(process.clone())).collect();
         let initial_map = Arc::new(self.parameters.map.get_initial_map());
         let added_nodes = &self.nodes[initial_map.list_nodes().len()..];

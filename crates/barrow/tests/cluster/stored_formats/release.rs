@@ -10,6 +10,7 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use barrow_client::{Client, Method, PayloadMode, Request, Upload};
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+use futures::future::try_join_all;
 
 use super::state::{UploadState, VisibleState};
 use super::{
@@ -22,8 +23,32 @@ pub fn get_release_binary() -> Result<String> {
     env::var("BARROW_RELEASE_BINARY").context("BARROW_RELEASE_BINARY is not set")
 }
 
-pub fn configure_release() -> Result<ClusterBuilder> {
+fn configure_release() -> Result<ClusterBuilder> {
     Ok(ClusterBuilder::new(get_release_binary()?).with_setting("s3.min_part_size", "1KiB"))
+}
+
+fn read_release_version() -> Result<String> {
+    let output = Command::new(get_release_binary()?).arg("--version").output()?;
+    Ok(str::from_utf8(&output.stdout)?.split_whitespace().nth(1).context("no version")?.into())
+}
+
+/// Release 0.N.0 has cluster version N.
+pub fn read_release_cluster_version() -> Result<u16> {
+    Ok(read_release_version()?.split('.').nth(1).context("no minor version")?.parse()?)
+}
+
+pub async fn has_write_version(cluster: &Cluster, nodes: &[usize], expected: u16) -> Result<bool> {
+    let metrics = try_join_all(nodes.iter().map(|&index| cluster.get_node_metrics(index))).await?;
+    Ok(metrics.iter().all(|it| it.sum_values("barrow_write_version") == f64::from(expected)))
+}
+
+/// Starts 12 nodes of the release, and waits until they write its newest formats.
+pub async fn start_release(disks_per_node: usize) -> Result<(Cluster, Client)> {
+    let builder = configure_release()?.with_disks_per_node(disks_per_node);
+    let (cluster, client) = start_cluster_with(builder).await?;
+    let (nodes, version) = (Vec::from_iter(0..12), read_release_cluster_version()?);
+    wait_until("the version rises", || has_write_version(&cluster, &nodes, version)).await?;
+    Ok((cluster, client))
 }
 
 fn read_files<'a>(disks: impl IntoIterator<Item = &'a Disk>) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
@@ -107,12 +132,10 @@ pub async fn write_history(client: &Client) -> Result<()> {
 #[tokio::test]
 #[ignore = "writes a new archive into the source tree"]
 async fn write_archive() -> Result<()> {
-    let output = Command::new(get_release_binary()?).arg("--version").output()?;
-    let version =
-        str::from_utf8(&output.stdout)?.split_whitespace().nth(1).context("no version")?;
+    let version = read_release_version()?;
     let archive = get_archive_directory().join(format!("two-sets/{version}.tar.gz"));
     ensure!(!archive.exists(), "{archive:?} exists");
-    let (cluster, client) = start_cluster_with(configure_release()?.with_disks_per_node(2)).await?;
+    let (cluster, client) = start_release(2).await?;
     write_objects(&client).await?;
     write_history(&client).await?;
     for key in ["open", "open", "overwritten"] {

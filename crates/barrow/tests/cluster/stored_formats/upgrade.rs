@@ -1,6 +1,6 @@
-//! The rolling upgrade from the previous release, with both real programs and under load.
+//! The rolling upgrade from an earlier release, with both real programs and under load.
 //!
-//! `scripts/test` builds that release, and runs these tests with it in `BARROW_RELEASE_BINARY`.
+//! `scripts/test` builds each such release, and runs these tests with it in `BARROW_RELEASE_BINARY`.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -10,17 +10,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use barrow_client::{Client, Content};
 use barrow_testkit::{Cluster, LoadBalancer, Network, wait_until};
-use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
+use barrow_types::version::NEWEST_VERSION;
 use futures::future::try_join_all;
 use tokio::process::Command;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::release::{
-    configure_release, get_release_binary, restart_with, wait_for_log, write_history, write_objects,
+    get_release_binary, has_write_version, read_release_cluster_version, restart_with,
+    start_release, wait_for_log, write_history, write_objects,
 };
 use super::state::VisibleState;
-use crate::{BUCKET, KIB, start_cluster_with};
+use crate::{BUCKET, KIB};
 
 const NEW_BINARY: &str = env!("CARGO_BIN_EXE_barrow");
 const LOAD_BUCKET: &str = "load";
@@ -100,11 +101,6 @@ async fn replace_program(cluster: &mut Cluster, index: usize, binary: &str) -> R
     wait_for_success(cluster, &["can-stop", next, "--after", &name]).await
 }
 
-async fn has_write_version(cluster: &Cluster, nodes: &[usize], expected: u16) -> Result<bool> {
-    let metrics = try_join_all(nodes.iter().map(|&index| cluster.get_node_metrics(index))).await?;
-    Ok(metrics.iter().all(|it| it.sum_values("barrow_write_version") == f64::from(expected)))
-}
-
 /// Each of `clients` must see the changes of the other.
 async fn change_buckets_with_both_programs(clients: &[Client; 2]) -> Result<()> {
     for (changer, observer) in [(&clients[0], &clients[1]), (&clients[1], &clients[0])] {
@@ -121,10 +117,9 @@ async fn change_buckets_with_both_programs(clients: &[Client; 2]) -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs the executable of the previous release"]
+#[ignore = "needs the executable of a release"]
 async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<()> {
-    let builder = configure_release()?.with_disks_per_node(2);
-    let (mut cluster, client) = start_cluster_with(builder).await?;
+    let (mut cluster, client) = start_release(2).await?;
     write_objects(&client).await?;
     write_history(&client).await?;
     let load = Load::start(&cluster).await?;
@@ -140,7 +135,7 @@ async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<(
     replace_program(&mut cluster, 11, NEW_BINARY).await?;
     assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
     change_buckets_with_both_programs(&[0, 1].map(|it| cluster.create_node_client(it))).await?;
-    assert!(has_write_version(&cluster, &nodes, OLDEST_VERSION).await?);
+    assert!(has_write_version(&cluster, &nodes, read_release_cluster_version()?).await?);
 
     replace_program(&mut cluster, 0, NEW_BINARY).await?;
     wait_until("the version rises", || has_write_version(&cluster, &nodes, NEWEST_VERSION)).await?;
@@ -151,10 +146,9 @@ async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs the executable of the previous release"]
+#[ignore = "needs the executable of a release"]
 async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down() -> Result<()> {
-    let builder = configure_release()?.with_disks_per_node(2);
-    let (mut cluster, client) = start_cluster_with(builder).await?;
+    let (mut cluster, client) = start_release(2).await?;
     write_objects(&client).await?;
     cluster.kill_nodes([3, 11]).await?;
     let dead_disk = cluster.nodes[3].disks[0].path.clone();
@@ -183,9 +177,9 @@ async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs the executable of the previous release"]
+#[ignore = "needs the executable of a release"]
 async fn status_waits_for_the_records_and_shards_of_nodes_that_are_not_upgraded() -> Result<()> {
-    let (mut cluster, _) = start_cluster_with(configure_release()?).await?;
+    let (mut cluster, _) = start_release(1).await?;
     let network = Network::install_relays(&mut cluster).await?;
     restart_with(&mut cluster, 5, NEW_BINARY).await?;
     wait_for_success(&cluster, &["status"]).await?;
