@@ -14,17 +14,18 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::connection::{Connection, write_slices};
 use super::prefix::{PREFIX_SIZE, Prefix, encode_prefix};
+use super::replies::ReplyQueues;
 use crate::{MAX_MESSAGE_SIZE, RpcError, Service};
 
 /// Set in the call id of a reply that exceeds the size limit. The body is then the reply's size.
 const TOO_LARGE_FLAG: u64 = 1 << 63;
-const MAX_BATCH_LENGTH: usize = 256;
+pub(super) const MAX_BATCH_LENGTH: usize = 256;
 /// The memory that unsent requests to one peer may hold.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_SIZE;
-/// What a queued request holds besides its body.
-const REQUEST_OVERHEAD_BYTES: usize = 256;
+/// What a queued message holds besides its body.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
 
-struct Message {
+pub(super) struct Message {
     prefix: [u8; PREFIX_SIZE],
     body: Bytes,
     _queue_permit: Option<OwnedSemaphorePermit>,
@@ -41,6 +42,22 @@ impl Message {
         }
         let size = Bytes::copy_from_slice(&(reply.len() as u64).to_be_bytes());
         Self::new(call_id | TOO_LARGE_FLAG, size, None)
+    }
+
+    pub(super) fn count_bytes(&self) -> usize {
+        self.body.len() + MESSAGE_OVERHEAD_BYTES
+    }
+}
+
+/// The messages that wait for one connection.
+pub(super) trait MessageSource {
+    /// Waits for messages, and adds them to the empty `batch`. Adds none if the source has closed.
+    fn receive_batch(&mut self, batch: &mut Vec<Message>) -> impl Future<Output = ()> + Send;
+}
+
+impl MessageSource for mpsc::UnboundedReceiver<Message> {
+    async fn receive_batch(&mut self, batch: &mut Vec<Message>) {
+        self.recv_many(batch, MAX_BATCH_LENGTH).await;
     }
 }
 
@@ -79,7 +96,7 @@ impl CallQueue {
     }
 
     pub(super) fn start_call(&mut self, request: Bytes) -> Result<PendingReply, RpcError> {
-        let queued_bytes = (request.len() + REQUEST_OVERHEAD_BYTES) as u32;
+        let queued_bytes = (request.len() + MESSAGE_OVERHEAD_BYTES) as u32;
         let permit = self.queue_capacity.clone().try_acquire_many_owned(queued_bytes);
         let permit = permit.map_err(|_| RpcError::Congested)?;
         let call_id = self.next_call_id;
@@ -143,13 +160,16 @@ impl CallDriver {
 }
 
 /// Answers the calls that arrive on `connection` until it closes.
-pub(super) async fn serve_calls(connection: Connection, service: Arc<dyn Service>) {
-    // The queue needs no bound: a peer that stops reading loses the connection within seconds.
-    let (replies, mut reply_queue) = mpsc::unbounded_channel();
+pub(super) async fn serve_calls(
+    connection: Connection,
+    service: Arc<dyn Service>,
+    reply_queues: &ReplyQueues,
+) {
+    let (replies, mut reply_queue) = reply_queues.create_queue();
     _ = exchange_messages(connection, &mut reply_queue, |call_id, request| {
         let (service, replies) = (service.clone(), replies.clone());
         tokio::spawn(async move {
-            _ = replies.send(Message::for_reply(call_id, service.handle_call(request).await));
+            replies.send_reply(Message::for_reply(call_id, service.handle_call(request).await));
         });
     })
     .await;
@@ -158,7 +178,7 @@ pub(super) async fn serve_calls(connection: Connection, service: Arc<dyn Service
 /// Returns `Ok` when `outgoing` closes, and an error when the connection does.
 async fn exchange_messages(
     mut connection: Connection,
-    outgoing: &mut mpsc::UnboundedReceiver<Message>,
+    outgoing: &mut impl MessageSource,
     handle_message: impl FnMut(u64, Bytes),
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(&mut connection.socket);
@@ -187,10 +207,14 @@ pub async fn read_messages(
 
 async fn write_messages(
     mut writer: impl AsyncWrite + Unpin,
-    outgoing: &mut mpsc::UnboundedReceiver<Message>,
+    outgoing: &mut impl MessageSource,
 ) -> io::Result<()> {
     let mut batch = Vec::new();
-    while outgoing.recv_many(&mut batch, MAX_BATCH_LENGTH).await > 0 {
+    loop {
+        outgoing.receive_batch(&mut batch).await;
+        if batch.is_empty() {
+            return Ok(());
+        }
         let mut slices = Vec::with_capacity(2 * batch.len());
         for message in &batch {
             slices.extend([IoSlice::new(&message.prefix), IoSlice::new(&message.body)]);
@@ -198,5 +222,4 @@ async fn write_messages(
         write_slices(&mut writer, &mut slices).await?;
         batch.clear();
     }
-    Ok(())
 }

@@ -12,6 +12,7 @@
 //! | `resolver` | Keep a node's addresses through a resolver outage |
 //! | `server` | Accept connections |
 //! | `control` | Multiplex calls |
+//! | `replies` | Bound the memory of unsent replies |
 //! | `stream`, `half`, `frame` | Carry a stream, and release its connection for reuse |
 //! | `prefix` | Checksum messages and frame headers |
 //! | `local` | Deliver a node's calls and streams to itself |
@@ -26,6 +27,7 @@ mod handshake;
 mod local;
 mod peer;
 pub(crate) mod prefix;
+mod replies;
 mod resolver;
 mod server;
 mod stream;
@@ -49,6 +51,7 @@ use tokio::time::{Instant, sleep};
 
 use self::directory::Directory;
 use self::handshake::Authenticator;
+use self::replies::ReplyQueues;
 use crate::transport::NodeAddress;
 use crate::{MAX_MESSAGE_SIZE, RpcError, Service, Stream, TlsIdentity, Transport};
 
@@ -71,6 +74,7 @@ pub struct TcpOptions {
 pub struct TcpTransport {
     authenticator: Arc<Authenticator>,
     directory: Directory,
+    reply_queues: ReplyQueues,
     service: OnceLock<Arc<dyn Service>>,
     call_count: metrics::Counter,
     stream_count: metrics::Counter,
@@ -82,6 +86,7 @@ impl TcpTransport {
         Arc::new(Self {
             directory: Directory::new(authenticator.clone()),
             authenticator,
+            reply_queues: ReplyQueues::default(),
             service: OnceLock::new(),
             call_count: metrics::counter!("barrow_rpc_calls_total"),
             stream_count: metrics::counter!("barrow_rpc_streams_total"),

@@ -69,7 +69,8 @@ pub(super) async fn accept_connections(
             });
             match hello.kind {
                 ConnectionKind::Control => {
-                    closing.run_until_cancelled(serve_calls(connection, service)).await;
+                    let serving = serve_calls(connection, service, &transport.reply_queues);
+                    closing.run_until_cancelled(serving).await;
                 }
                 ConnectionKind::Stream => {
                     spawn_next_stream(&Handle::current(), connection, service)

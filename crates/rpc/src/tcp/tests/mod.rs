@@ -3,6 +3,7 @@
 mod authentication;
 mod calls;
 mod parsers;
+mod replies;
 mod rotation;
 mod streams;
 
