@@ -3,15 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_set_client::CLOCK_STORE_INTERVAL;
+use barrow_protocol::StoreError;
+use barrow_set_client::{CLOCK_STORE_INTERVAL, SetClient};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 /// Until a peer answers, the node cannot refuse a signature for its time.
 const SURVEY_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A set that has just begun to serve gets its counted time within this interval.
+const COUNTING_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const SOURCE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Reads the clocks of each of this node's sets in turn.
 pub(crate) async fn survey_peer_clocks(node: Arc<Node>) {
@@ -29,12 +33,31 @@ pub(crate) async fn survey_peer_clocks(node: Arc<Node>) {
 /// Keeps the counted time of this node's sets stored.
 pub(crate) async fn store_counted_times(node: Arc<Node>) {
     let worker = node.cluster.workers.register_worker("counted-time");
-    sleep(node.cluster.environment.generate_jitter(CLOCK_STORE_INTERVAL)).await;
+    let mut store_at =
+        Instant::now() + node.cluster.environment.generate_jitter(CLOCK_STORE_INTERVAL);
     loop {
+        let (is_due, retirements) = (Instant::now() >= store_at, node.cluster.get_retirements());
         let replicas = node.list_openings().filter(|replica| replica.is_serving());
-        let runs = replicas.map(|replica| async move { replica.set.store_counted_time().await });
+        // A reset gives its successor the time of the surviving disks.
+        let sets = replicas.map(|it| it.set.clone()).filter(|it| !retirements.is_pending(it.id));
+        let sets = sets.filter(|set| is_due || !set.has_counted_time());
+        let runs = sets.map(|set| store_counted_time(&node, set));
         let results = worker.track_step(join_all(runs)).await;
-        worker.record_run(results.into_iter().collect::<Result<(), _>>());
-        sleep(CLOCK_STORE_INTERVAL).await;
+        let lacks_source = results.contains(&Ok(false));
+        if is_due {
+            worker.record_run(results.into_iter().try_for_each(|result| result.map(drop)));
+            store_at = Instant::now() + CLOCK_STORE_INTERVAL;
+        }
+        sleep(if lacks_source { SOURCE_RETRY_DELAY } else { COUNTING_CHECK_INTERVAL }).await;
     }
+}
+
+/// Returns false if `set` has no source for its first counted time.
+async fn store_counted_time(node: &Node, set: SetClient) -> Result<bool, StoreError> {
+    let has_time = set.has_counted_time()
+        || node
+            .gateway
+            .initialize_counted_time(&set, &node.cluster.list_active_sets(), &[])
+            .await?;
+    set.store_counted_time().await.map(|()| has_time)
 }

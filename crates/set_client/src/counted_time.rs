@@ -1,6 +1,6 @@
 //! The counted time of a set, which protects retention and expiry even if every wall clock jumps.
 //!
-//! It starts at the time of the wall clocks. Each node advances it by its monotonic clock, and the
+//! The gateway chooses its first value. Each node advances it by its monotonic clock, and the
 //! members store it in a register. It therefore misses the time in which the whole set was down, and
 //! regains that slowly, or at once if an operator confirms the wall clocks.
 
@@ -38,34 +38,50 @@ impl CountedTime {
 
 impl SetClient {
     /// Returns the time of the wall clocks, widened to the counted time if they contradict it.
+    /// Without a counted time, the earliest bound is the epoch.
     pub async fn read_time_bounds(&self) -> Result<TimeBounds, StoreError> {
         let wall_time = self.read_clock().await?;
-        // The time of generation 0 is the epoch, to which a wall clock can be reset.
-        let is_close = |record: &ClockRecord| {
-            record.generation > 0 && record.time.get_distance(wall_time) <= TOLERANCE
+        let is_close = |time: Option<Timestamp>| {
+            time.is_some_and(|it| it.get_distance(wall_time) <= TOLERANCE)
         };
-        if is_close(&self.get_counted_time()) {
+        if is_close(self.get_counted_time().get_time()) {
             return Ok(wall_time.into());
         }
-        let mut counted = self.merge_counted_time(self.read_register(CLOCK_REGISTER).await?);
-        if counted.generation == 0 {
-            counted = self.advance_counted_time(wall_time).await?;
-        }
-        if is_close(&counted) {
+        let counted = self.read_counted_time().await?;
+        if is_close(counted) {
             return Ok(wall_time.into());
         }
         mark_rare_branch!("the wall clocks contradict the counted time");
-        Ok(TimeBounds::new(wall_time, counted.time))
+        Ok(TimeBounds::new(wall_time, counted.unwrap_or_default()))
     }
 
-    /// Stores the counted time, unless another node has just done so.
+    /// Returns whether this node has read a counted time of the set.
+    pub fn has_counted_time(&self) -> bool {
+        self.clock.lock().counted.is_some()
+    }
+
+    pub async fn read_counted_time(&self) -> Result<Option<Timestamp>, StoreError> {
+        Ok(self.merge_counted_time(self.read_register(CLOCK_REGISTER).await?).get_time())
+    }
+
+    /// Counts from `time`, unless the set has a counted time already.
+    pub async fn start_counted_time(&self, time: Timestamp) -> Result<(), StoreError> {
+        let start = |counted: ClockRecord, _| match counted.generation {
+            0 => ClockRecord { generation: 1, time },
+            _ => counted,
+        };
+        self.change_counted_time(start).await.map(drop)
+    }
+
+    /// Stores the counted time, unless there is none or another node has just done so.
     pub async fn store_counted_time(&self) -> Result<(), StoreError> {
         let stored: ClockRecord = self.read_register(CLOCK_REGISTER).await?;
         let wall_time = self.read_clock().await?;
         let mut counted = self.merge_counted_time(stored);
-        if stored.generation == 0
-            || counted.time.duration_since(stored.time) >= CLOCK_STORE_INTERVAL / 2
-        {
+        if counted.generation == 0 {
+            return Ok(());
+        }
+        if counted.time.duration_since(stored.time) >= CLOCK_STORE_INTERVAL / 2 {
             counted = self.advance_counted_time(wall_time).await?;
         }
         self.clock.lock().uncounted_seconds = Some(wall_time.count_seconds_since(counted.time));
@@ -94,9 +110,6 @@ impl SetClient {
 
     async fn advance_counted_time(&self, wall_time: Timestamp) -> Result<ClockRecord, StoreError> {
         self.change_counted_time(|counted, stored_time| {
-            if counted.generation == 0 {
-                return ClockRecord { generation: 1, time: wall_time };
-            }
             let slew = counted.time.duration_since(stored_time) / SLEW_DIVISOR;
             let time = counted.time.add_duration(slew.min(wall_time.duration_since(counted.time)));
             ClockRecord { time, ..counted }

@@ -166,13 +166,14 @@ pub async fn prepare_cluster(workload: &Workload<'_>) -> Result<()> {
             .await?;
     }
     check_convergence(workload).await?;
-    if world.parameters.get_initial_version() >= 3 {
-        // The clocks must be right until a set stores its time, which an idle one does in a minute.
-        let cluster = world.get_endpoint(world.nodes[0]).node.cluster.clone();
-        for set in cluster.get_map().list_sets().map(|id| cluster.get_set(id)) {
-            let store_time = async || Ok(set.store_counted_time().await.map_err(Into::into));
-            wait_until("the set has stored its counted time", store_time).await?;
-        }
+    // The clocks of a new cluster must be right until it has a counted time.
+    let cluster = world.get_endpoint(world.nodes[0]).node.cluster.clone();
+    for set in cluster.get_map().list_sets().map(|id| cluster.get_set(id)) {
+        let read_time = async || {
+            let time = set.read_counted_time().await.map_err(Into::into);
+            Ok(time.and_then(|it| it.context("it has none")))
+        };
+        wait_until("the set has a counted time", read_time).await?;
     }
     world.has_had_faults.set(false);
     Ok(())

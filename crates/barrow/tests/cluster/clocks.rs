@@ -1,5 +1,7 @@
 //! Wrong wall clocks cost only time. The nodes run under libfaketime.
 
+mod first_counted_time;
+
 use std::fs;
 use std::time::{Duration, SystemTime};
 
@@ -18,7 +20,15 @@ async fn start_cluster_with_clocks() -> Result<(Cluster, Client)> {
     let builder = builder.with_setting("garbage.sweep_interval", "1s");
     let (mut cluster, client) = start_cluster_with(builder).await?;
     cluster.kill_nodes(0..NODE_COUNT).await?;
-    for index in 0..NODE_COUNT {
+    install_clock_files(&mut cluster)?;
+    cluster.start_nodes(0..NODE_COUNT).await?;
+    cluster.wait_until_healthy().await?;
+    Ok((cluster, client))
+}
+
+/// Makes the nodes follow [`set_clock_offset`] from their next start.
+pub fn install_clock_files(cluster: &mut Cluster) -> Result<()> {
+    for index in 0..cluster.nodes.len() {
         let path = cluster.get_directory().join(format!("clock{index}"));
         fs::write(&path, "+0")?;
         let prefix = [
@@ -30,19 +40,31 @@ async fn start_cluster_with_clocks() -> Result<(Cluster, Client)> {
         ];
         cluster.nodes[index].command.splice(..0, prefix.map(str::to_owned));
     }
-    cluster.start_nodes(0..NODE_COUNT).await?;
-    cluster.wait_until_healthy().await?;
-    Ok((cluster, client))
+    Ok(())
+}
+
+/// Gives new versions a COMPLIANCE retention of 90 days.
+pub async fn enable_default_retention(client: &Client) -> Result<()> {
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let lock = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+                <DefaultRetention><Mode>COMPLIANCE</Mode><Days>90</Days></DefaultRetention>\
+                </Rule></ObjectLockConfiguration>";
+    Ok(client.configure_bucket(BUCKET, "object-lock", lock).await?)
+}
+
+pub async fn assert_locked(client: &Client, version: &str) {
+    let error = client.delete_version(BUCKET, "master", version).await.unwrap_err();
+    assert!(error.to_string().contains("lock protects"), "{error}");
 }
 
 /// `offset` has a sign and a unit, as in `+2h`.
-fn set_clock_offset(cluster: &Cluster, index: usize, offset: &str) -> Result<()> {
+pub fn set_clock_offset(cluster: &Cluster, index: usize, offset: &str) -> Result<()> {
     let path = cluster.get_directory().join(format!("clock{index}"));
     fs::write(path.with_extension("new"), offset)?;
     Ok(fs::rename(path.with_extension("new"), path)?)
 }
 
-async fn wait_for_status_text(cluster: &Cluster, text: &str) -> Result<()> {
+pub async fn wait_for_status_text(cluster: &Cluster, text: &str) -> Result<()> {
     wait_until(&format!("status says {text:?}"), || async {
         let output = cluster.try_command(&["admin", "status"]).await?;
         Ok(String::from_utf8(output.stdout)?.contains(text))
@@ -103,11 +125,7 @@ async fn node_without_peers_does_not_call_a_presigned_url_expired() -> Result<()
 async fn jump_of_most_clocks_ends_no_retention_even_across_a_restart() -> Result<()> {
     let (cluster, _) = start_cluster_with_clocks().await?;
     let client = cluster.create_node_client(0).with_options(|options| options.max_attempts = 3)?;
-    client.set_versioning(BUCKET, "Enabled").await?;
-    let lock = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
-                <DefaultRetention><Mode>COMPLIANCE</Mode><Days>90</Days></DefaultRetention>\
-                </Rule></ObjectLockConfiguration>";
-    client.configure_bucket(BUCKET, "object-lock", lock).await?;
+    enable_default_retention(&client).await?;
     let mut versions = vec![client.put_version(BUCKET, "master", "before the jumps").await?];
 
     for (offset, direction) in [("-1y", "ahead of"), ("+1y", "behind")] {
@@ -126,8 +144,7 @@ async fn jump_of_most_clocks_ends_no_retention_even_across_a_restart() -> Result
             assert_current_time(fields.nth(1).unwrap().parse()?);
         }
         for version in &versions {
-            let error = client.delete_version(BUCKET, "master", version).await.unwrap_err();
-            assert!(error.to_string().contains("lock protects"), "{error}");
+            assert_locked(&client, version).await;
         }
     }
     wait_for_status_text(&cluster, "wall clocks: unconfirmed").await?;

@@ -18,7 +18,8 @@ const BATCH_LENGTH: Limit<usize> = Limit::new(8, 1);
 
 impl Gateway {
     /// Merges into `targets` every record of `live_sets`, of the `survivors` of lost sets, and of
-    /// this node's memory. It can be repeated, and a delayed call is harmless.
+    /// this node's memory, and gives them a counted time. It can be repeated, and a delayed call is
+    /// harmless.
     ///
     /// Every live set must already have committed that the targets are in the map. A concurrent
     /// change then either includes the targets, or has reached the live sets before this reads them.
@@ -30,6 +31,9 @@ impl Gateway {
     ) -> Result<(), StoreError> {
         for kind in KINDS {
             kind.copy_records(&Transfer { gateway: self, targets, live_sets, survivors }).await?;
+        }
+        for target in targets {
+            self.initialize_counted_time(target, live_sets, survivors).await?;
         }
         Ok(())
     }

@@ -8,11 +8,13 @@
 //! | `storage` | Reads and merges a record on one set, or on every set |
 //! | `replicator` | Repairs differences between sets, and finishes interrupted changes |
 //! | `joining` | Gives all records to an added set, or to the successor of a retired one |
+//! | `counted_time` | Gives a set its first counted time |
 //! | `salvage` | Restores the records that only old disks have |
 //! | `disks` | Reads the records of a single disk |
 //!
 //! A further kind of record implements [`ClusterRecord`] and gets an entry in [`KINDS`].
 
+mod counted_time;
 mod disks;
 mod joining;
 mod map;

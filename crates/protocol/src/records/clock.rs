@@ -10,12 +10,19 @@ use super::register::RegisterRecord;
 /// The id is not a hash, so no bucket or object key has it.
 pub const CLOCK_REGISTER: RegisterId = RegisterId(*b"..the counted time of the set...");
 
-/// Starts at the wall-clock time, and then advances by monotonic time. Later values compare greater.
+/// Advances by monotonic time. Later values compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClockRecord {
-    /// How often `time` was set from the wall clocks: once at first, and then only by an operator.
+    /// How often `time` was set: once at first, and then only by an operator.
     pub generation: u64,
     pub time: Timestamp,
+}
+
+impl ClockRecord {
+    /// Returns `None` if the register was never written.
+    pub fn get_time(&self) -> Option<Timestamp> {
+        (self.generation > 0).then_some(self.time)
+    }
 }
 
 impl Versioned for ClockRecord {

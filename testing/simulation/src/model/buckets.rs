@@ -36,25 +36,22 @@ pub struct BucketLog {
 #[derive(Clone, Copy)]
 pub struct Calendar {
     day: Tick,
-    /// By how much a time may pass early. `None` if the promises do not limit that.
-    pub tolerance: Option<Duration>,
+    /// By how much a time may pass early.
+    pub tolerance: Duration,
 }
 
 impl Calendar {
     pub fn new(world: &World) -> Self {
-        // A set counts time from its first use under cluster version 3, when clocks may be wrong.
-        let starts_counting_late =
-            world.parameters.get_initial_version() < 3 || world.parameters.map.epoch > 1;
         let tolerance = match world.may_have_wrong_set_clock() {
-            true => Some(WRONG_CLOCK_TOLERANCE).filter(|_| !starts_counting_late),
-            false => Some(CLOCK_TOLERANCE),
+            true => WRONG_CLOCK_TOLERANCE,
+            false => CLOCK_TOLERANCE,
         };
         Self { day: to_ticks(world.parameters.config.garbage.lifecycle_day), tolerance }
     }
 
     /// Returns the calendar for dates that a client has chosen.
     pub fn with_date_tolerance(self) -> Self {
-        Self { tolerance: self.tolerance.map(|it| it.min(MAX_DATE_TOLERANCE)), ..self }
+        Self { tolerance: self.tolerance.min(MAX_DATE_TOLERANCE), ..self }
     }
 
     fn add_days(self, start: Tick, days: u32) -> Tick {
@@ -66,7 +63,7 @@ impl Calendar {
     }
 
     fn subtract_tolerance(self, tick: Tick) -> Tick {
-        self.tolerance.map_or(0, |tolerance| tick - to_ticks(tolerance))
+        tick - to_ticks(self.tolerance)
     }
 }
 

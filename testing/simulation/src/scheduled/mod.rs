@@ -1,5 +1,6 @@
 //! Tests with a written schedule, for interleavings that too few random seeds reach.
 
+mod added_clocks;
 mod buckets;
 mod clock;
 mod expansion;

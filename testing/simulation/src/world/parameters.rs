@@ -62,11 +62,6 @@ impl Parameters {
         }
     }
 
-    /// Returns the cluster version that the nodes write before any upgrade.
-    pub fn get_initial_version(&self) -> u16 {
-        if self.has_old_programs { self.old_version } else { NEWEST_VERSION }
-    }
-
     pub fn build_map(initial: Layout, added: Option<Layout>) -> Arc<ClusterMap> {
         let list_nodes = |prefix: &str, (node_count, disk_count): Layout| {
             let names = (0..node_count).map(|index| format!("{prefix}{index}"));

@@ -21,6 +21,10 @@ use super::release::{
     start_release, wait_for_log, write_history, write_objects,
 };
 use super::state::VisibleState;
+use crate::clocks::{
+    assert_locked, enable_default_retention, install_clock_files, set_clock_offset,
+    wait_for_status_text,
+};
 use crate::{BUCKET, KIB};
 
 const NEW_BINARY: &str = env!("CARGO_BIN_EXE_barrow");
@@ -198,4 +202,23 @@ async fn status_waits_for_the_records_and_shards_of_nodes_that_are_not_upgraded(
     assert!(status.is_err(), "the status is healthy although a disk lacks a record");
     network.set_blocked_links([]);
     wait_for_success(&cluster, &["status"]).await
+}
+
+#[tokio::test]
+#[ignore = "needs the executable of a release"]
+async fn restart_into_the_upgrade_with_wrong_clocks_ends_no_retention() -> Result<()> {
+    let (mut cluster, client) = start_release(1).await?;
+    enable_default_retention(&client).await?;
+    let version = client.put_version(BUCKET, "master", "locked").await?;
+    cluster.kill_nodes(0..12).await?;
+    cluster.nodes.iter_mut().for_each(|node| node.command[0] = NEW_BINARY.into());
+    install_clock_files(&mut cluster)?;
+    (1..12).try_for_each(|index| set_clock_offset(&cluster, index, "+1y"))?;
+    cluster.start_nodes(0..12).await?;
+    cluster.wait_until_healthy().await?;
+    let client = cluster.create_node_client(0);
+    assert_locked(&client, &version).await;
+    wait_for_status_text(&cluster, "wall clocks: unconfirmed").await?;
+    assert_locked(&client, &version).await;
+    Ok(())
 }

@@ -35,8 +35,8 @@ impl Attributes {
                 || log.changes.iter().any(|(_, _, change)| {
                     matches!(change, AttributeChange::Retention { retention: it, .. } if *it == Some(retention))
                 });
-            let is_default = !is_requested
-                && calendar.tolerance.is_none_or(|it| until.duration_since(retention.until) <= it);
+            let is_default =
+                !is_requested && until.duration_since(retention.until) <= calendar.tolerance;
             if is_default { Retention { until, ..retention } } else { retention }
         };
         let retentions =
