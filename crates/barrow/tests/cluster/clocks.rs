@@ -64,7 +64,7 @@ pub fn set_clock_offset(cluster: &Cluster, index: usize, offset: &str) -> Result
     Ok(fs::rename(path.with_extension("new"), path)?)
 }
 
-pub async fn wait_for_status_text(cluster: &Cluster, text: &str) -> Result<()> {
+async fn wait_for_status_text(cluster: &Cluster, text: &str) -> Result<()> {
     wait_until(&format!("status says {text:?}"), || async {
         let output = cluster.try_command(&["admin", "status"]).await?;
         Ok(String::from_utf8(output.stdout)?.contains(text))

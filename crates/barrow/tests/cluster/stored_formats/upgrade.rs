@@ -2,6 +2,7 @@
 //!
 //! `scripts/test` builds each such release, and runs these tests with it in `BARROW_RELEASE_BINARY`.
 
+use std::process::Output;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,7 +24,6 @@ use super::release::{
 use super::state::VisibleState;
 use crate::clocks::{
     assert_locked, enable_default_retention, install_clock_files, set_clock_offset,
-    wait_for_status_text,
 };
 use crate::{BUCKET, KIB};
 
@@ -82,13 +82,17 @@ async fn run_client(client: Client, index: u64, is_stopping: Arc<AtomicBool>) ->
     Ok(masters)
 }
 
+async fn run_admin(cluster: &Cluster, binary: &str, arguments: &[&str]) -> Result<Output> {
+    let mut command = Command::new(binary);
+    command.arg("admin").args(arguments).arg("--config").arg(&cluster.config_path);
+    Ok(command.output().await?)
+}
+
 /// Waits until `barrow admin ARGUMENTS` exits with 0, in both programs.
 async fn wait_for_success(cluster: &Cluster, arguments: &[&str]) -> Result<()> {
     for binary in [&get_release_binary()?, NEW_BINARY] {
         wait_until(&format!("{binary} admin {arguments:?} succeeds"), || async {
-            let mut command = Command::new(binary);
-            command.arg("admin").args(arguments).arg("--config").arg(&cluster.config_path);
-            let output = command.output().await?;
+            let output = run_admin(cluster, binary, arguments).await?;
             ensure!(output.status.success(), "{output:?}");
             Ok(true)
         })
@@ -218,7 +222,11 @@ async fn restart_into_the_upgrade_with_wrong_clocks_ends_no_retention() -> Resul
     cluster.wait_until_healthy().await?;
     let client = cluster.create_node_client(0);
     assert_locked(&client, &version).await;
-    wait_for_status_text(&cluster, "wall clocks: unconfirmed").await?;
+    wait_until("the set has a counted time", || async {
+        let output = run_admin(&cluster, NEW_BINARY, &["status"]).await?;
+        Ok(String::from_utf8(output.stdout)?.contains("wall clocks: unconfirmed"))
+    })
+    .await?;
     assert_locked(&client, &version).await;
     Ok(())
 }
