@@ -23,7 +23,7 @@ pub struct Inventory {
 
 impl Inventory {
     /// Returns the entries of part `number`.
-    pub(crate) fn select_part(&self, number: PartNumber) -> Self {
+    pub fn select_part(&self, number: PartNumber) -> Self {
         let select = |parts: &[PartInfo]| {
             let start = parts.partition_point(|part| part.number < number);
             parts[start..].iter().take_while(|part| part.number == number).cloned().collect()

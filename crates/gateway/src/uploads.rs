@@ -1,18 +1,15 @@
 //! The life of a multipart upload, except for its completion.
 
-use std::convert::Infallible;
-use std::future::pending;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
-use barrow_protocol::versions::OpeningStates;
 use barrow_set_client::{Body, PartRequest, Retry};
 use barrow_types::{
-    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, PartNumber, TimeBounds,
-    Timestamp, UploadId, mark_rare_branch,
+    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, TimeBounds, UploadId,
+    mark_rare_branch,
 };
 use tokio::time::Instant;
 
@@ -30,7 +27,7 @@ const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A multipart upload that was open when a request looked it up.
 pub struct OpenUpload {
     key: LocatedKey,
-    checksum: Option<UploadChecksum>,
+    settings: MultipartSettings,
 }
 
 /// One running UploadPart.
@@ -40,17 +37,18 @@ struct PartWrite<'a> {
     key: LocatedKey,
     id: UploadId,
     request: PartRequest,
-    earliest_states: &'a OnceLock<OpeningStates>,
+    required_creator: Option<&'a str>,
 }
 
 impl BodyWrite for PartWrite<'_> {
     type Output = PartInfo;
 
     async fn open_target(&mut self) -> Result<Option<UploadChecksum>, StoreError> {
-        let OpenUpload { key, checksum } =
+        let OpenUpload { key, settings } =
             self.gateway.open_upload(&self.key.name, self.id).await?;
+        check_creator(&settings, self.required_creator)?;
         self.key = key;
-        Ok(checksum)
+        Ok(settings.checksum)
     }
 
     async fn write_body(
@@ -58,15 +56,17 @@ impl BodyWrite for PartWrite<'_> {
         permit: &Arc<Permit>,
         body: &mut dyn Body,
     ) -> Result<PartInfo, StoreError> {
-        let Self { gateway, ref key, id, request, earliest_states } = *self;
+        let Self { gateway, ref key, id, request, .. } = *self;
         let write = async {
-            let part = key
-                .set
-                .write_part(key.get_upload_ref(id), request, earliest_states, permit, body)
-                .await?;
-            // An epoch that begins after this read takes its inventory after the part has won.
-            gateway.wait_until_open(key, id).await?;
-            Ok(part)
+            let mut attempt =
+                key.set.write_part(key.get_upload_ref(id), request, permit, body).await?;
+            loop {
+                // An epoch that begins after this read takes its inventory after the part has won.
+                gateway.wait_until_open(key, id).await?;
+                if let Some(part) = attempt.confirm_winner().await? {
+                    return Ok(part);
+                }
+            }
         };
         write.await.map_err(|error| match error {
             StoreError::NoSuchUpload | StoreError::NoSuchBucket => error,
@@ -117,34 +117,19 @@ impl Gateway {
 
     /// Stores one part. Success means that every later Complete sees this attempt or a newer one.
     /// After any error but [`StoreError::OutcomeUnknown`], the attempt never changes an open upload.
-    /// `signed_at` is the client's time when it sent the request, if the signature states it.
+    /// If `required_creator` is present, that access key must have created the upload.
     pub async fn upload_part(
         &self,
         key: &ObjectKey,
-        (id, number): (UploadId, PartNumber),
-        signed_at: Option<Timestamp>,
+        id: UploadId,
+        request: PartRequest,
+        required_creator: Option<&str>,
         body: BodyRequest<'_>,
     ) -> Result<PartInfo, WriteError> {
-        let earliest_states = &OnceLock::new();
-        let read_while_queued = async {
-            if signed_at.is_some()
-                && let Ok(owner) = self.locate_upload(key, id).await
-            {
-                owner
-                    .set
-                    .read_earliest_states(owner.get_upload_ref(id), number, earliest_states)
-                    .await;
-            }
-            pending::<Infallible>().await
-        };
         let key = self.guess_owner(key, Some(id));
-        let (set, request) = (key.set.clone(), PartRequest { number, signed_at });
-        let write = PartWrite { gateway: self, key, id, request, earliest_states };
-        tokio::select! {
-            biased;
-            result = self.write_with_permit(set, Some((id, number)), body, write) => result,
-            never = read_while_queued => match never {},
-        }
+        let set = key.set.clone();
+        let write = PartWrite { gateway: self, key, id, request, required_creator };
+        self.write_with_permit(set, Some((id, request.number)), body, write).await
     }
 
     /// Returns the upload once it is open.
@@ -164,18 +149,25 @@ impl Gateway {
         let key = &self.locate_upload(key, id).await?;
         let parts = key.set.list_readable_parts(key.get_upload_ref(id)).await;
         // Read last: an upload that still exists had lost no file to garbage collection above.
-        let (bucket, upload) = futures::join!(self.get_key_bucket(key), self.read_upload(key, id));
-        let (generation, (settings, _)) = (bucket?.generation, upload?);
-        if settings.bucket_generation != generation {
-            return Err(StoreError::NoSuchUpload);
-        }
+        let (settings, _) = self.read_live_upload(key, id).await?;
         Ok(UploadParts { checksum: settings.checksum, parts: parts? })
     }
 
     /// Success means that the upload will never be published.
     pub async fn abort_upload(&self, key: &ObjectKey, id: UploadId) -> Result<(), StoreError> {
+        self.abort_upload_of_creator(key, id, None).await
+    }
+
+    /// Like [`Self::abort_upload`]. If `required_creator` is present, that access key must have
+    /// created the upload.
+    pub async fn abort_upload_of_creator(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+        required_creator: Option<&str>,
+    ) -> Result<(), StoreError> {
         let key = &self.locate_upload(key, id).await?;
-        self.read_upload(key, id).await?;
+        check_creator(&self.read_upload(key, id).await?.0, required_creator)?;
         Ok(key.change_record(|record| record.abort_upload(id)).await??)
     }
 
@@ -204,13 +196,27 @@ impl Gateway {
         key: &LocatedKey,
         id: UploadId,
     ) -> Result<OpenUpload, StoreError> {
-        let (settings, running_epoch) = self.read_upload(key, id).await?;
+        let (settings, running_epoch) = self.read_live_upload(key, id).await?;
         if let Some(epoch) = running_epoch {
             self.wait_for_epoch_end(key, id, epoch).await?;
             // An upload that outlives an epoch has been reopened.
-            self.read_upload(key, id).await?;
+            self.read_live_upload(key, id).await?;
         }
-        Ok(OpenUpload { key: key.clone(), checksum: settings.checksum })
+        Ok(OpenUpload { key: key.clone(), settings })
+    }
+
+    /// Like [`Self::read_upload`], but fails for an upload that has outlived its bucket.
+    async fn read_live_upload(
+        &self,
+        key: &LocatedKey,
+        id: UploadId,
+    ) -> Result<(MultipartSettings, Option<CompletionEpoch>), StoreError> {
+        let (bucket, upload) = futures::join!(self.get_key_bucket(key), self.read_upload(key, id));
+        let (generation, upload) = (bucket?.generation, upload?);
+        if upload.0.bucket_generation != generation {
+            return Err(StoreError::NoSuchUpload);
+        }
+        Ok(upload)
     }
 
     /// Returns the settings and the running epoch of a multipart upload.
@@ -225,5 +231,16 @@ impl Gateway {
             return Ok((settings.clone(), upload.get_running_epoch()));
         }
         Err(self.explain_absence(&key.name.bucket, StoreError::NoSuchUpload).await)
+    }
+}
+
+/// Fails if another access key than `required` has created the upload with `settings`.
+pub(crate) fn check_creator(
+    settings: &MultipartSettings,
+    required: Option<&str>,
+) -> Result<(), StoreError> {
+    match (required, &settings.creator) {
+        (Some(required), Some(creator)) if required != creator => Err(StoreError::OtherCreator),
+        _ => Ok(()),
     }
 }

@@ -24,7 +24,9 @@ pub enum StoreError {
     Contended,
     #[error("the change was proposed, but its outcome is unknown")]
     OutcomeUnknown,
-    #[error("part {number} has other content from a request that was signed later; sign it again")]
+    #[error(
+        "part {number} has other content from a request that may be newer; send this one again"
+    )]
     StalePart { number: PartNumber },
     #[error("too many disks of set {} are full", set.0)]
     StorageFull { set: SetId },

@@ -45,5 +45,6 @@ pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use retry::{Retry, extend_deadline, inherit_deadline, run_with_deadline};
 pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};
+pub use write::ordering::StoredAttempt;
 pub use write::request::PartRequest;
 pub use write::resolve::ResolvedParts;

@@ -225,9 +225,11 @@ async fn delayed_part_is_refused_but_a_retry_with_a_wrong_clock_is_accepted() ->
     let other_client = cluster.create_node_client(7);
     assert_eq!(send_signed_at(&other_client, &upload, other, retry_time).await?, StatusCode::OK);
     assert_ne!(client.list_parts(&upload).await?, parts);
-    // Neither equal content nor an equal second is stale.
+    // Equal content is never stale, and an equal second is if the request arrives late.
     assert_eq!(send_signed_at(&client, &upload, other, past).await?, StatusCode::OK);
-    assert_eq!(send_signed_at(&client, &upload, current, retry_time).await?, StatusCode::OK);
-    assert_eq!(client.list_parts(&upload).await?, parts);
+    let status = send_signed_at(&client, &upload, current, retry_time).await?;
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
+    client.upload_part(&upload, 1, current).await?;
+    assert_eq!(get_listed_part(&client, &upload).await?.etag, parts[0].etag);
     Ok(())
 }

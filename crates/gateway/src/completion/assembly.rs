@@ -24,13 +24,6 @@ impl CompleteRequest {
         }
     }
 
-    pub(crate) fn check_creator(&self, settings: &MultipartSettings) -> Result<(), StoreError> {
-        match (&self.required_creator, &settings.creator) {
-            (Some(required), Some(creator)) if required != creator => Err(StoreError::OtherCreator),
-            _ => Ok(()),
-        }
-    }
-
     pub fn compute_digest(&self) -> PartListDigest {
         let hasher = self.parts.iter().fold(Sha256::new(), |hasher, part| {
             // Without checksums, this is the digest that key records of version 1 contain.

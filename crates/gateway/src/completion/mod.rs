@@ -25,6 +25,7 @@ use crate::manifests::StoredManifest;
 use crate::policy::PolicyReading;
 use crate::requests::CompleteRequest;
 use crate::state::Gateway;
+use crate::uploads::check_creator;
 
 /// How many epochs one request may run or wait for, however long their rebuilds take.
 const MIN_EPOCH_ATTEMPTS: u32 = 6;
@@ -63,7 +64,7 @@ impl Completion {
         let record = key.read_durable_record().await?;
         let settings = record.find_upload(*upload_id).and_then(Upload::get_settings);
         let object = if let Some(settings) = settings {
-            self.request.check_creator(settings)?;
+            check_creator(settings, self.request.required_creator.as_deref())?;
             self.run_epochs().await?
         } else if let Ok(object) = record.get_outcome(*upload_id, self.digest) {
             object

@@ -52,8 +52,9 @@ pub enum Progress {
         delay: Duration,
     },
     Staged,
-    /// `is_overtaken` tells whether the disk has a higher version with other content. `starts` is
-    /// read after the commit, so a catch-up that it does not reveal has seen the commit.
+    /// `is_overtaken` tells whether the disk has a higher version with other content, for gateways
+    /// before 0.4.0. `starts` is read after the commit, so a catch-up that it does not reveal has
+    /// seen the commit.
     Committed {
         is_overtaken: bool,
         starts: StartVector,

@@ -1,20 +1,94 @@
-//! The rules that keep a delayed request from undoing one that was signed later.
+//! The rules that let the last acknowledged body win, and keep a delayed request from being that.
 //!
-//! A *predecessor* of an attempt is one that may have won before the attempt opened its streams. An
-//! acknowledged attempt must outrank its predecessors, so it is refused if it is *stale*. Every
-//! other attempt *overlaps* it. Either order of those is correct, so both are acknowledged, and the
-//! one that was signed later wins. The `modified` of a signed attempt is its signing time.
+//! An attempt is acknowledged only while no other content has won above it. So it must outrank
+//! every *rival*, which is a current attempt with other content, or else be refused. A refusal is
+//! always safe: a client that still waits sends its body again, and one that has left does not.
+//!
+//! A *predecessor* is a rival that may have won before the attempt opened its streams. Every other
+//! rival *overlaps* it. The `modified` of an attempt is the signing time in its headers, or else
+//! the end of its body.
+
+use std::time::Duration;
 
 use barrow_disk::Inventory;
-use barrow_types::{
-    MemberIndex, MemberSet, PartInfo, PartVersion, READ_QUORUM, Timestamp, WRITE_QUORUM,
-};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, PartVersion, READ_QUORUM, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Attempts, Evidence, collect_evidence, find_silent, get_next_counter, has_same_content,
-    needs_markers,
+    iterate_durable,
 };
+
+/// Covers the truncation of a signing time to seconds, the transmission of the headers, and the lag
+/// of a cached reading of the set's clock.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
+/// No stock client abandons a request sooner.
+const MIN_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The leading bits of an attempt id that hold a URL's signing second. They span the 7 days for
+/// which a URL can be valid.
+const URL_TIME_BITS: u32 = 20;
+
+/// What the signature of a request says about the time at which its client sent it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SigningTime {
+    /// The client signs each attempt when it sends it.
+    Header(Timestamp),
+    /// A presigned URL can be used much later, and for several bodies.
+    Url(Timestamp),
+    Unknown,
+}
+
+impl SigningTime {
+    pub fn get_header_time(self) -> Option<Timestamp> {
+        match self {
+            Self::Header(time) => Some(time),
+            Self::Url(_) | Self::Unknown => None,
+        }
+    }
+
+    /// Returns an attempt id by which a later request can tell that it uses a URL of the same second.
+    pub fn build_attempt_id(self, random: u64) -> u64 {
+        let Self::Url(time) = self else { return random };
+        (time.0 / 1000) << (u64::BITS - URL_TIME_BITS) | (random & (u64::MAX >> URL_TIME_BITS))
+    }
+}
+
+/// The times of a request, by the set's clock.
+#[derive(Clone, Copy)]
+pub struct RequestTiming {
+    pub signing_time: SigningTime,
+    pub arrival: Timestamp,
+    /// The time since `arrival`, without any wait for [`Precedence::AfterDelay`].
+    pub age: Duration,
+    /// The latest time at which a client with a correct clock can have signed a stored attempt.
+    pub max_signing_time: Timestamp,
+}
+
+impl RequestTiming {
+    fn get_sending_time(&self) -> Timestamp {
+        self.signing_time.get_header_time().unwrap_or(self.arrival)
+    }
+
+    fn get_transit_time(&self) -> Duration {
+        self.arrival.duration_since(self.get_sending_time())
+    }
+
+    /// A request whose own time is right can tell that one in the future is from a wrong clock.
+    fn trusts_time_of(&self, rival: &PartInfo) -> bool {
+        rival.modified <= self.max_signing_time
+            || self.arrival.get_distance(self.get_sending_time()) >= CLOCK_TOLERANCE
+    }
+}
+
+/// Whether an attempt may outrank its rivals, in ascending order of caution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Precedence {
+    Immediate,
+    /// Its client may have left, which a closing connection would show within seconds.
+    AfterDelay,
+    /// Its client has probably given up on it, and sent a rival.
+    Stale,
+}
 
 /// What a member knows about a part when a stream opens.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,8 +98,7 @@ pub struct PartState {
     pub signing_times: Vec<(PartVersion, Timestamp)>,
 }
 
-/// The states of a part on the 9 or more members that answered an attempt's first opening, or
-/// the read that its request made in the queue.
+/// The states of a part on the 9 or more members that answered an attempt's first opening.
 #[derive(Clone, Default)]
 pub struct OpeningStates(pub Vec<(MemberIndex, PartState)>);
 
@@ -42,40 +115,33 @@ impl OpeningStates {
         collect_evidence(&inventories).into_iter().rfind(is_predecessor).map(|it| it.info.version)
     }
 
-    /// Returns whether `part` would undo a predecessor that was signed later, but not after
-    /// `max_signing_time`.
-    ///
-    /// A request that follows the refusal of the same content, and was signed after that one, is
-    /// not stale: its client is still sending, and has a wrong clock.
-    pub fn is_stale(&self, part: &PartInfo, max_signing_time: Timestamp) -> bool {
-        let inventories = self.list_inventories();
-        let evidence = collect_evidence(&inventories);
-        let last_predecessor = self.find_last_predecessor();
-        let count = evidence.partition_point(|it| Some(it.info.version) <= last_predecessor);
-        let predecessors = Attempts { all: &evidence[..count], silent: find_silent(&inventories) };
-        let last_refusal = (inventories.iter().flat_map(|(_, inventory)| &inventory.refusals))
-            .filter(|it| {
-                has_same_content(it, part) && is_earlier_second(it.modified, part.modified)
-            })
-            .map(|refusal| refusal.version)
-            .max();
-        predecessors.iterate_current().any(|other| {
-            !has_same_content(other, part)
-                && is_earlier_second(part.modified, other.modified)
-                && other.modified <= max_signing_time
-                && last_refusal < Some(other.version)
-        })
-    }
-
-    /// Returns whether an attempt that overlaps `part` was signed later.
-    pub fn has_later_overlap(&self, part: &PartInfo) -> bool {
-        let last_predecessor = self.find_last_predecessor();
-        let mut attempts = self.0.iter().flat_map(|(_, state)| {
-            let committed = state.inventory.committed.iter().map(|it| (it.version, it.modified));
-            let committed = committed.filter(|&(version, _)| Some(version) > last_predecessor);
-            committed.chain(state.signing_times.iter().copied())
-        });
-        attempts.any(|(_, signed_at)| is_earlier_second(part.modified, signed_at))
+    /// Decides whether `part` may replace its predecessors.
+    pub fn compare_with_predecessors(&self, part: &PartInfo, timing: &RequestTiming) -> Precedence {
+        let (inventories, last_predecessor) =
+            (self.list_inventories(), self.find_last_predecessor());
+        let mut evidence = collect_evidence(&inventories);
+        evidence.retain(|it| Some(it.info.version) <= last_predecessor);
+        let is_late = timing.get_transit_time() >= CLOCK_TOLERANCE;
+        let compare = |rival: &PartInfo| match timing.signing_time {
+            SigningTime::Header(time) if is_earlier_second(time, rival.modified) => {
+                Precedence::Stale
+            }
+            SigningTime::Header(time) if is_late && !is_earlier_second(rival.modified, time) => {
+                Precedence::Stale
+            }
+            SigningTime::Header(time) if !is_late && time <= timing.arrival => {
+                Precedence::Immediate
+            }
+            url @ SigningTime::Url(time)
+                if is_earlier_second(time, rival.modified)
+                    && url.build_attempt_id(rival.version.attempt_id)
+                        != rival.version.attempt_id =>
+            {
+                Precedence::Stale
+            }
+            _ => Precedence::AfterDelay,
+        };
+        compare_with_rivals(part, timing, &evidence, &inventories, compare)
     }
 
     /// Returns the members on which the client's request `version` has a stream.
@@ -84,46 +150,108 @@ impl OpeningStates {
         self.0.iter().filter(|(_, state)| has_stream(state)).map(|&(member, _)| member).collect()
     }
 
-    fn list_inventories(&self) -> Vec<(MemberIndex, &Inventory)> {
+    pub fn list_inventories(&self) -> Vec<(MemberIndex, &Inventory)> {
         self.0.iter().map(|(member, state)| (*member, &state.inventory)).collect()
     }
 }
 
-/// Returns the marker that the signed attempt `own` stores after its 9 commits, given `inventories`
-/// from after them. That is the marker of an overlapping attempt that has won and was signed later,
-/// or else its own, under a higher version if only earlier requests have overtaken it.
-///
-/// Returns `None` while a later request is committing, because that may not have noticed `own`.
-pub fn choose_marker(
-    own: &PartInfo,
+/// Decides whether `part` may outrank the overlapping attempts in the `inventories` of its number.
+pub fn compare_with_overlaps(
+    part: &PartInfo,
+    timing: &RequestTiming,
     last_predecessor: Option<PartVersion>,
     inventories: &[(MemberIndex, &Inventory)],
-) -> Option<PartInfo> {
-    let mut others = collect_evidence(inventories);
-    others.retain(|Evidence { info, .. }| {
-        info.number == own.number
-            && Some(info.version) > last_predecessor
-            && !has_same_content(info, own)
-    });
-    let (lower, higher) =
-        others.split_at(others.partition_point(|it| it.info.version < own.version));
-    if higher.iter().any(|it| !is_earlier_second(it.info.modified, own.modified)) {
-        return Some(own.clone());
-    }
-    for later in lower.iter().rev().filter(|it| is_earlier_second(own.modified, it.info.modified)) {
-        let votes = if needs_markers(later.info.version) { later.markers } else { later.holders };
-        if votes.len() >= WRITE_QUORUM {
-            return Some(later.info.clone());
-        } else if (later.holders | later.pending | find_silent(inventories)).len() >= WRITE_QUORUM {
-            return None;
+) -> Precedence {
+    let sending_time = timing.get_sending_time();
+    let may_have_timed_out = timing.get_transit_time() + timing.age >= MIN_CLIENT_TIMEOUT;
+    let compare = |rival: &PartInfo| {
+        if Some(rival.version) <= last_predecessor
+            || is_earlier_second(rival.modified, sending_time)
+        {
+            Precedence::Immediate
+        } else if may_have_timed_out && is_earlier_second(sending_time, rival.modified) {
+            Precedence::Stale
+        } else {
+            Precedence::AfterDelay
         }
+    };
+    compare_with_rivals(part, timing, &collect_evidence(inventories), inventories, compare)
+}
+
+/// Returns the most cautious result of `compare` for the rivals of `part` in `evidence`.
+///
+/// A request that follows the refusal of the same content, in a later second, is not stale: its
+/// client is still sending.
+fn compare_with_rivals(
+    part: &PartInfo,
+    timing: &RequestTiming,
+    evidence: &[Evidence],
+    inventories: &[(MemberIndex, &Inventory)],
+    compare: impl Fn(&PartInfo) -> Precedence,
+) -> Precedence {
+    let last_refusal = (inventories.iter().flat_map(|(_, inventory)| &inventory.refusals))
+        .filter(|it| has_same_content(it, part) && is_earlier_second(it.modified, part.modified))
+        .map(|refusal| refusal.version)
+        .max();
+    let attempts = Attempts { all: evidence, silent: find_silent(inventories) };
+    let rivals = attempts.iterate_current().filter(|other| !has_same_content(other, part));
+    let results = rivals.map(|rival| {
+        let may_be_stale = last_refusal < Some(rival.version) && timing.trusts_time_of(rival);
+        compare(rival).min(if may_be_stale { Precedence::Stale } else { Precedence::AfterDelay })
+    });
+    results.max().unwrap_or(Precedence::Immediate)
+}
+
+/// Returns whether `inventories` have an attempt whose content differs from that of `part`.
+pub fn has_other_content(part: &PartInfo, inventories: &[(MemberIndex, &Inventory)]) -> bool {
+    let mut attempts = inventories.iter().flat_map(|(_, inventory)| iterate_durable(inventory));
+    attempts.any(|other| !has_same_content(other, part))
+}
+
+/// Where an attempt that has its votes stands among the others of its part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rank {
+    /// No other content can have been acknowledged above it.
+    Highest,
+    /// It needs a marker above this version.
+    Below(PartVersion),
+    /// A request that may be its client's next one has won.
+    Superseded,
+}
+
+/// Ranks `marker`, which is an attempt or its latest marker, by the `inventories` of its number.
+///
+/// It may outrank the attempts that began before its body ended, whose counters are at most
+/// `max_overlap_counter`, and those that were signed earlier. A client may have sent any other one
+/// after it had given up waiting for this one's response.
+pub fn rank_attempt(
+    marker: &PartInfo,
+    signing_time: SigningTime,
+    max_overlap_counter: u32,
+    inventories: &[(MemberIndex, &Inventory)],
+) -> Rank {
+    let mut higher = collect_evidence(inventories);
+    higher.retain(|it| it.info.version > marker.version && !has_same_content(it.info, marker));
+    let (earlier, later): (Vec<_>, Vec<_>) =
+        higher.iter().partition(|Evidence { info, .. }| {
+            info.version.counter <= max_overlap_counter
+                || signing_time
+                    .get_header_time()
+                    .is_some_and(|it| is_earlier_second(info.modified, it))
+        });
+    if later.iter().any(|attempt| !attempt.markers.is_empty()) {
+        return Rank::Superseded;
     }
-    let mut marker = own.clone();
-    if let Some(highest) = higher.last() {
-        // Readers find the shards under their original version, as those of any equal attempt.
-        marker.version.counter = get_next_counter(Some(highest.info.version));
+    earlier.last().map_or(Rank::Highest, |attempt| Rank::Below(attempt.info.version))
+}
+
+/// Returns a unique version above `version`. It keeps the counter, so that a marker that arrives
+/// late stays below every attempt that has opened its streams in the meantime.
+pub fn build_version_above(version: PartVersion, random: u64) -> PartVersion {
+    match version.attempt_id.checked_add((random >> 28) + 1) {
+        Some(attempt_id) => PartVersion { attempt_id, ..version },
+        None => PartVersion { counter: get_next_counter(Some(version)), attempt_id: random },
     }
-    Some(marker)
 }
 
 /// Signatures state whole seconds, so two requests of the same second have no order.

@@ -1,9 +1,12 @@
 use std::ops::Range;
+use std::time::Duration;
 
 use barrow_disk::Inventory;
 use barrow_types::{MemberIndex, PartInfo, PartVersion, SET_SIZE, Timestamp};
 
-use super::ordering::{OpeningStates, PartState};
+use super::ordering::{
+    OpeningStates, PartState, Precedence, RequestTiming, SigningTime, compare_with_overlaps,
+};
 use super::{
     FIRST_COUNTER, MIN_REPLACEMENT_COUNTER, Resolution, find_highest_other, get_next_counter,
     is_overtaken, may_commit, resolve_versions, select_markers,
@@ -36,9 +39,16 @@ impl Set {
         self.0.iter().cloned().map(create_part_state).enumerate().take(9).collect()
     }
 
+    /// The request arrives in the second in which it was signed.
     fn is_stale(&self, content: u8, second: u64) -> bool {
-        OpeningStates(self.list_part_states())
-            .is_stale(&create_replacement(99, content, second), MAX_SIGNING_TIME)
+        let timing = create_timing(SigningTime::Header(Timestamp(second * 1000)), second, 0);
+        self.compare_with_predecessors(content, &timing) == Precedence::Stale
+    }
+
+    fn compare_with_predecessors(&self, content: u8, timing: &RequestTiming) -> Precedence {
+        let modified = timing.signing_time.get_header_time().unwrap_or(timing.arrival);
+        let part = PartInfo { modified, ..create_replacement(99, content, 0) };
+        OpeningStates(self.list_part_states()).compare_with_predecessors(&part, timing)
     }
 
     fn list_inventories(&self, members: Range<usize>) -> Vec<(MemberIndex, &Inventory)> {
@@ -58,6 +68,19 @@ impl Set {
     fn catch_up_member(&mut self, member: MemberIndex, peers: Range<usize>) {
         let (markers, _) = select_markers(&self.list_inventories(peers), &self.0[member]);
         self.0[member].markers.extend(markers);
+    }
+}
+
+fn create_timing(
+    signing_time: SigningTime,
+    arrival_second: u64,
+    age_seconds: u64,
+) -> RequestTiming {
+    RequestTiming {
+        signing_time,
+        arrival: Timestamp(arrival_second * 1000),
+        age: Duration::from_secs(age_seconds),
+        max_signing_time: MAX_SIGNING_TIME,
     }
 }
 
@@ -171,13 +194,40 @@ fn refusal_admits_only_its_own_later_retry_and_only_until_the_next_winner() {
 }
 
 #[test]
-fn request_signed_before_one_in_progress_overlaps_it_and_is_not_stale() {
-    let mut part_states = Set::default().list_part_states();
-    let running = create_replacement(0, b'a', 10);
-    part_states[0].1.signing_times.push((running.version, running.modified));
-    let (states, earlier) = (OpeningStates(part_states), create_replacement(1, b'b', 9));
-    assert!(states.has_later_overlap(&earlier) && !states.is_stale(&earlier, MAX_SIGNING_TIME));
-    assert!(!states.has_later_overlap(&create_replacement(1, b'b', 11)));
+fn replacement_is_immediate_only_if_its_signature_shows_that_it_was_not_delayed() {
+    let mut set = Set::default();
+    set.commit_replacement(0, b'a', 10, 0..12);
+    let get_time = |second: u64| Timestamp(second * 1000);
+    for (signing_time, arrival_second, expected) in [
+        (SigningTime::Header(get_time(10)), 11, Precedence::Immediate),
+        (SigningTime::Header(get_time(10)), 12, Precedence::Stale),
+        (SigningTime::Header(get_time(11)), 13, Precedence::AfterDelay),
+        (SigningTime::Header(get_time(14)), 13, Precedence::AfterDelay),
+        (SigningTime::Url(get_time(9)), 11, Precedence::Stale),
+        (SigningTime::Url(get_time(10)), 60, Precedence::AfterDelay),
+        (SigningTime::Unknown, 11, Precedence::AfterDelay),
+    ] {
+        let timing = create_timing(signing_time, arrival_second, 0);
+        assert_eq!(set.compare_with_predecessors(b'b', &timing), expected, "{signing_time:?}");
+        assert_eq!(set.compare_with_predecessors(b'a', &timing), Precedence::Immediate);
+    }
+}
+
+#[test]
+fn request_that_may_have_timed_out_is_stale_beside_a_later_signature() {
+    let mut set = Set::default();
+    set.commit_replacement(1, b'a', 10, 0..0);
+    for (second, age_seconds, expected) in [
+        (9, 4, Precedence::AfterDelay),
+        (9, 5, Precedence::Stale),
+        (10, 60, Precedence::AfterDelay),
+        (11, 60, Precedence::Immediate),
+    ] {
+        let part = create_replacement(0, b'b', second);
+        let timing = create_timing(SigningTime::Header(part.modified), second, age_seconds);
+        let inventories = set.list_inventories(0..8);
+        assert_eq!(compare_with_overlaps(&part, &timing, None, &inventories), expected);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use barrow_set_client::Retry;
 use barrow_types::ChecksumAlgorithm;
 use http::HeaderMap;
 
+use super::multipart::find_required_creator;
 use super::put::WriteGuard;
 use crate::deadlines::LONG_REQUEST_TIMEOUT;
 use crate::error::Result;
@@ -34,7 +35,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         parse_checksum(algorithm, text.trim_end_matches(&format!("-{}", parts.len())))
     };
     // Completing another key's upload early would publish a truncated object instead of the whole.
-    let can_overwrite = request.require_right(&request.target, Right::Overwrite).is_ok();
+    let required_creator = find_required_creator(&request, &[Right::Overwrite]).map(str::to_owned);
     let completion = CompleteRequest {
         key: request.target.clone(),
         upload_id,
@@ -43,7 +44,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         expected_checksum_type: parse_type_header(&request.head.headers)?,
         conditions: guard.conditions.clone(),
         signer: Some(request.access_key.id.clone()),
-        required_creator: (!can_overwrite).then(|| request.access_key.id.clone()),
+        required_creator,
         min_part_size: request.service.config.min_part_size.as_u64(),
         parts,
     };

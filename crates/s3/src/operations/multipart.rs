@@ -1,6 +1,9 @@
 //! CreateMultipartUpload, UploadPart, ListParts and AbortMultipartUpload.
 
+use barrow_config::Right;
 use barrow_protocol::StoreError;
+use barrow_protocol::versions::SigningTime;
+use barrow_set_client::PartRequest;
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp, UploadId};
 use http::StatusCode;
 use http::header::ETAG;
@@ -16,7 +19,7 @@ use crate::protocol::checksum::{
 };
 use crate::protocol::conditions::format_part_etag;
 use crate::protocol::query::{parse_count, parse_page_size};
-use crate::protocol::time::format_iso_date;
+use crate::protocol::time::{format_iso_date, parse_date};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
@@ -66,13 +69,29 @@ pub async fn upload_part(request: &Request, payload: Payload) -> Result<Response
 
 pub async fn store_part(
     request: &Request,
-    part: (UploadId, PartNumber),
+    (id, number): (UploadId, PartNumber),
     mut source: UploadSource<'_>,
 ) -> Result<PartInfo> {
-    let signed_at = find_signing_time(&request.head.headers).map(Timestamp::from_system_time);
+    let part = PartRequest { number, signing_time: describe_signing_time(request) };
+    let creator = find_required_creator(request, &[Right::Overwrite]);
     let body = request.create_body_request(&mut source).await;
-    let result = request.get_gateway().upload_part(&request.target, part, signed_at, body).await;
+    let result = request.get_gateway().upload_part(&request.target, id, part, creator, body).await;
     result.map_err(|error| source.explain_error(error))
+}
+
+fn describe_signing_time(request: &Request) -> SigningTime {
+    let url_time = request.query.get_value("X-Amz-Date").and_then(parse_date);
+    match (find_signing_time(&request.head.headers), url_time) {
+        (Some(time), _) => SigningTime::Header(Timestamp::from_system_time(time)),
+        (None, Some(time)) => SigningTime::Url(Timestamp::from_system_time(time)),
+        (None, None) => SigningTime::Unknown,
+    }
+}
+
+/// Returns the request's access key, unless one of `rights` lets it change the uploads of others.
+pub fn find_required_creator<'a>(request: &'a Request, rights: &[Right]) -> Option<&'a str> {
+    let has_right = |&right: &Right| request.require_right(&request.target, right).is_ok();
+    (!rights.iter().any(has_right)).then_some(&request.access_key.id)
 }
 
 pub async fn list_parts(request: &Request) -> Result<Response> {
@@ -92,7 +111,9 @@ pub async fn list_parts(request: &Request) -> Result<Response> {
 }
 
 pub async fn abort_upload(request: &Request) -> Result<Response> {
-    request.get_gateway().abort_upload(&request.target, request.get_upload_id()?).await?;
+    let id = request.get_upload_id()?;
+    let creator = find_required_creator(request, &[Right::Overwrite, Right::Delete]);
+    request.get_gateway().abort_upload_of_creator(&request.target, id, creator).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 

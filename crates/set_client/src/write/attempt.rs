@@ -1,26 +1,25 @@
 //! The gateway's steps for one attempt to write a part.
 
 use std::mem::take;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegments};
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{Command, Record, ShardTarget};
+use barrow_protocol::messages::{Command, ShardTarget};
 use barrow_protocol::versions::{
-    OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, choose_marker, get_next_counter, may_commit,
+    OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, SigningTime, get_next_counter, may_commit,
     needs_markers,
 };
-use barrow_types::{
-    MemberSet, PartInfo, PartVersion, Timestamp, UploadRef, WRITE_QUORUM, mark_rare_branch,
-};
+use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef};
 use metrics::counter;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::body::{Body, VerifiedDigests, report_memory_error};
 use super::commit::{Commit, finish_commit};
 use super::fanout::Fanout;
+use super::ordering::{AttemptOrdering, StoredAttempt};
 use super::request::PartRequest;
 use crate::client::SetClient;
 use crate::retry::Retry;
@@ -30,111 +29,61 @@ use crate::retry::Retry;
 const FRAME_SIZE: usize = 256 << 10;
 /// How long an attempt races against others of the same part for the highest version.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long an attempt waits for the commit of an overlapping one, whose gateway may have died.
-const OVERLAP_TIMEOUT: Duration = Duration::from_secs(5);
-/// Covers the truncation of a signing time to seconds, the transmission of the headers, and the lag
-/// of a cached reading of the set's clock.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
-/// How long the refusal of a stale request waits. Its retry is then signed in a later second, and
-/// an abandoned request is cancelled before it can make another one look like a retry.
-const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// A first attempt whose body arrives within this time does not look for overlapping attempts
+/// before its commit.
+const SHORT_BODY_DURATION: Duration = Duration::from_millis(250);
 
 impl SetClient {
-    /// Stores `body` as a new attempt, and returns once 9 members have it, and it or an attempt that
-    /// overlaps it has won. The caller checks the upload's state before and after.
-    /// `earliest_states` holds the first states of the part that were read since `request` arrived.
+    /// Stores `body` as a new attempt, and returns once 9 members have it and its vote. The caller
+    /// checks the upload's state before, and before each [`StoredAttempt::confirm_winner`].
     pub async fn write_part(
         &self,
         upload: UploadRef,
         request: PartRequest,
-        earliest_states: &OnceLock<OpeningStates>,
         permit: &Arc<Permit>,
         body: &mut dyn Body,
-    ) -> Result<PartInfo, StoreError> {
-        let (mut fanout, opening) =
-            self.open_attempt(self.create_target(upload, request, body)).await?;
-        let earliest = earliest_states.get_or_init(|| opening.clone());
+    ) -> Result<StoredAttempt, StoreError> {
+        let PartRequest { number, signing_time } = request;
+        let target = self.create_target(upload, request, body);
+        let (mut fanout, opening) = self.open_attempt(target, signing_time).await?;
         fanout.confirm_permit(permit)?;
-        let (info, segments) = self.send_body(&mut fanout, body).await?;
-        // A stale attempt never wins. It is refused unless it became stale in the queue.
-        let is_stale =
-            request.signed_at.is_some() && self.is_stale(&info, &opening, permit).await?;
-        let commit = if !needs_markers(info.version) {
-            permit.record_commit();
-            fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
-            self.finish_first_commit(fanout, permit.clone()).await?
-        } else if is_stale && earliest.is_stale(&info, Timestamp(u64::MAX)) {
+        let (opened_at, is_replacement) =
+            (Instant::now(), needs_markers(fanout.states.target.version));
+        let encoder = self.send_chunks(&mut fanout, body).await?;
+        let mut at_body_end = None;
+        if is_replacement || opened_at.elapsed() >= SHORT_BODY_DURATION {
+            let read = self.read_part_inventories(upload, number);
+            at_body_end = Some(fanout.run_alongside(read).await??);
+        }
+        let (part, segments) = self.finish_body(&mut fanout, body, encoder).await?;
+        let mut ordering = AttemptOrdering {
+            set: self.clone(),
+            upload,
+            part: part.clone(),
+            signing_time,
+            permit: permit.clone(),
+            opening,
+            highest_known: (at_body_end.as_ref())
+                .map_or(part.version, |it| it.find_highest_version(&part)),
+            delay: Duration::ZERO,
+        };
+        if !fanout.run_alongside(ordering.check_before_commit(at_body_end.as_ref())).await?? {
             drop((fanout, segments));
-            sleep(REFUSAL_DELAY).await;
-            self.store_record(upload, Record::Refusal(info), WRITE_QUORUM, None).await?;
-            return Err(StoreError::StalePart { number: request.number });
-        } else {
+            return Err(ordering.refuse_attempt().await);
+        }
+        let commit = if is_replacement {
             // Until 9 shards are staged, a failure is still definite.
-            fanout.queue_frames(Command::Stage(info.clone()), segments);
+            fanout.queue_frames(Command::Stage(part), segments);
             fanout.wait_for_quorum(|fanout| fanout.states.staged).await?;
             permit.record_commit();
             fanout.queue_frames(Command::Commit, ShardSegments::default());
             finish_commit(fanout).await?
+        } else {
+            permit.record_commit();
+            fanout.queue_frames(Command::StageAndCommit(part), segments);
+            self.finish_first_commit(fanout, permit.clone()).await?
         };
-        let has_overlap = request.signed_at.is_some()
-            && (commit.is_overtaken || opening.has_later_overlap(&info));
-        let marker = match has_overlap {
-            _ if is_stale => self.order_overlapping_attempts(upload, &info, earliest).await?,
-            true => self.order_overlapping_attempts(upload, &info, &opening).await?,
-            false => info.clone(),
-        };
-        if marker.version < info.version {
-            mark_rare_branch!("a part is ordered before an overlapping one that was signed later");
-        } else if is_stale {
-            return Err(StoreError::StalePart { number: request.number });
-        } else if marker.version > info.version {
-            mark_rare_branch!("a part outranks an overlapping one that was signed earlier");
-        }
-        if needs_markers(info.version) || marker != info {
-            let markers = Record::Markers(vec![marker]);
-            self.store_record(upload, markers, WRITE_QUORUM, Some(commit.receipts)).await?;
-        }
-        Ok(info)
-    }
-
-    /// Returns whether the signed `part` is stale. If its signing time agrees with the set's clock,
-    /// then it was not delayed, and a predecessor's time in the future is from a wrong client clock.
-    async fn is_stale(
-        &self,
-        part: &PartInfo,
-        opening: &OpeningStates,
-        permit: &Permit,
-    ) -> Result<bool, StoreError> {
-        if !opening.is_stale(part, Timestamp(u64::MAX)) {
-            return Ok(false);
-        }
-        let requested_at = Instant::now();
-        let now = self.read_clock().await?;
-        // The reading is as old as its replies, which can precede a predecessor's correct signature.
-        let latest = now.add_duration(requested_at.elapsed() + CLOCK_TOLERANCE);
-        let arrival_ms = now.0.saturating_sub(permit.get_request_age().as_millis() as u64);
-        let is_delayed =
-            Duration::from_millis(arrival_ms.abs_diff(part.modified.0)) >= CLOCK_TOLERANCE;
-        Ok(is_delayed || opening.is_stale(part, latest))
-    }
-
-    /// Returns the result of [`choose_marker`], or `own` if that stays open for too long.
-    async fn order_overlapping_attempts(
-        &self,
-        upload: UploadRef,
-        own: &PartInfo,
-        opening: &OpeningStates,
-    ) -> Result<PartInfo, StoreError> {
-        let mut retry = Retry::new(&self.environment, "ordering the attempts", OVERLAP_TIMEOUT);
-        loop {
-            let inventories = self.read_inventories(upload, true).await?;
-            let marker =
-                choose_marker(own, opening.find_last_predecessor(), &inventories.list_replies());
-            if marker.is_some() || retry.wait_for_next_attempt(StoreError::Contended).await.is_err()
-            {
-                return Ok(marker.unwrap_or_else(|| own.clone()));
-            }
-        }
+        ordering.mark_attempt(commit.receipts).await
     }
 
     /// Stores `body` as part 1 of an upload that no other request writes to. There is no version
@@ -145,20 +94,21 @@ impl SetClient {
         permit: &Permit,
         body: &mut dyn Body,
     ) -> Result<ResolvedPart, StoreError> {
-        let mut target =
-            self.create_target(upload, PartRequest { number: 1, signed_at: None }, body);
+        let signing_time = SigningTime::Unknown;
+        let mut target = self.create_target(upload, PartRequest { number: 1, signing_time }, body);
         target.version.counter = PUT_OBJECT_COUNTER;
         let mut fanout = if target.length > FRAME_SIZE as u64 {
-            let (mut fanout, _) = self.open_attempt(target).await?;
+            let (mut fanout, _) = self.open_attempt(target, signing_time).await?;
             fanout.confirm_permit(permit)?;
             fanout
         } else {
             permit.record_announcement();
             Fanout::new(self, target, self.select_members(upload))
         };
-        let (info, segments) = self.send_body(&mut fanout, body).await?;
+        let encoder = self.send_chunks(&mut fanout, body).await?;
+        let (info, segments) = self.finish_body(&mut fanout, body, encoder).await?;
         fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
-        let Commit { receipts, pending, .. } = finish_commit(fanout).await?;
+        let Commit { receipts, pending } = finish_commit(fanout).await?;
         Ok(ResolvedPart { info, holders: receipts.members, pending })
     }
 
@@ -168,11 +118,11 @@ impl SetClient {
         request: PartRequest,
         body: &dyn Body,
     ) -> ShardTarget {
-        let PartRequest { number, signed_at } = request;
-        let counter = get_next_counter(None);
-        let version = PartVersion { counter, attempt_id: self.environment.generate_u64() };
+        let PartRequest { number, signing_time } = request;
+        let attempt_id = signing_time.build_attempt_id(self.environment.generate_u64());
+        let version = PartVersion { counter: get_next_counter(None), attempt_id };
         let length = PartLayout::new(body.get_length()).get_shard_length();
-        ShardTarget { upload, number, version, length, signed_at }
+        ShardTarget { upload, number, version, length, signed_at: signing_time.get_header_time() }
     }
 
     fn select_members(&self, upload: UploadRef) -> MemberSet {
@@ -193,6 +143,7 @@ impl SetClient {
     async fn open_attempt(
         &self,
         mut target: ShardTarget,
+        signing_time: SigningTime,
     ) -> Result<(Fanout, OpeningStates), StoreError> {
         let (mut members, mut first_states) = (self.select_members(target.upload), None);
         let mut retry = Retry::new(&self.environment, "choosing the part's version", OPEN_TIMEOUT);
@@ -214,20 +165,21 @@ impl SetClient {
                 // failed may store a refusal of this version, so the next round has another.
                 Err(_) if members != MemberSet::ALL => {
                     members = MemberSet::ALL;
-                    target.version.attempt_id = self.environment.generate_u64();
+                    target.version.attempt_id =
+                        signing_time.build_attempt_id(self.environment.generate_u64());
                 }
                 Err(error) => return Err(error),
             }
         }
     }
 
-    /// Sends and verifies `body`, and returns the last segments, which go with the next command.
-    async fn send_body(
+    /// Sends `body` except for the last segments, which remain in the returned encoder.
+    async fn send_chunks(
         &self,
         fanout: &mut Fanout,
         body: &mut dyn Body,
-    ) -> Result<(PartInfo, ShardSegments), StoreError> {
-        let ShardTarget { upload, number, version, signed_at, .. } = fanout.states.target;
+    ) -> Result<PartEncoder, StoreError> {
+        let ShardTarget { upload, number, version, .. } = fanout.states.target;
         let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, number, version))
             .with_cluster_version(self.get_write_version());
         let mut size = 0;
@@ -239,6 +191,18 @@ impl SetClient {
                 fanout.wait_for_capacity().await?;
             }
         }
+        Ok(encoder)
+    }
+
+    /// Verifies `body`, and returns the last segments, which go with the next command.
+    async fn finish_body(
+        &self,
+        fanout: &mut Fanout,
+        body: &mut dyn Body,
+        encoder: PartEncoder,
+    ) -> Result<(PartInfo, ShardSegments), StoreError> {
+        let ShardTarget { number, version, signed_at, .. } = fanout.states.target;
+        let size = body.get_length();
         let VerifiedDigests { md5, checksum, crc64 } =
             fanout.run_alongside(body.finish()).await??;
         let (segments, data_crc) = encoder.finish_with_crc();

@@ -21,16 +21,14 @@ pub(super) struct Commit {
     pub receipts: CommitReceipts,
     /// The members that still write their shard.
     pub pending: MemberSet,
-    /// Whether a member had a higher version with other content.
-    pub is_overtaken: bool,
 }
 
 /// Waits for 9 commits, and lets the other streams finish in the background.
 pub(super) async fn finish_commit(mut fanout: Fanout) -> Result<Commit, StoreError> {
     fanout.wait_for_quorum(|fanout| fanout.states.committed).await?;
-    let (starts, is_overtaken) = (fanout.states.starts.clone(), fanout.states.is_overtaken);
+    let starts = fanout.states.starts.clone();
     let (members, pending) = fanout.release_stragglers().await;
-    Ok(Commit { receipts: CommitReceipts { members, starts }, pending, is_overtaken })
+    Ok(Commit { receipts: CommitReceipts { members, starts }, pending })
 }
 
 impl SetClient {

@@ -15,13 +15,13 @@
 //!   request, and waits for 9 answers. Each disk writes the rest and the footer, and fsyncs the
 //!   file with its group.
 //! - **Commit.** The gateway waits for 9 answers. Each disk renames the file into the upload's
-//!   directory and fsyncs the directory. It reports whether it has a higher version with other
-//!   content. The gateway of an attempt that overlaps another then decides which of them to mark.
+//!   directory and fsyncs the directory.
 //! - **Mark.** The gateway waits for 9 answers. Each disk stores an empty marker file, which says
 //!   that the attempt has won. It refuses if under 9 of the disks that committed are still in the
 //!   same start.
-//! - **Acknowledge.** The gateway reads the key's register, and succeeds if the upload is still
-//!   open.
+//! - **Acknowledge.** The gateway reads the key's register, which must show the upload open, and
+//!   then the part's inventories. If other content has overtaken the attempt, it stores a higher
+//!   marker and repeats this step, or refuses the request.
 //!
 //! A request that fails before Commit is sent never takes effect, and gets 503, 507 or a 4xx. A
 //! later failure gets 500, or `NoSuchUpload` if the upload has ended, and that attempt may win.
@@ -39,15 +39,15 @@
 //! # Stale requests
 //!
 //! The gateway holds a stale request for 1 s, stores a refusal on 9 disks, and answers 503. A
-//! request with the refused content and a later signature is accepted, so a wrong client clock
-//! costs one retry. A request whose connection closes within that second leaves no refusal. A
-//! presigned URL does not say when it was sent, so it is never stale.
+//! request with the refused content from a later second is accepted, so a wrong client clock
+//! costs one retry. A request whose connection closes within that second leaves no refusal.
+//! `ordering` has these steps.
 
 pub(crate) mod attempt;
 pub(crate) mod body;
 pub(crate) mod commit;
 pub(crate) mod fanout;
-pub(crate) mod queued;
+pub(crate) mod ordering;
 pub(crate) mod records;
 pub(crate) mod request;
 pub(crate) mod resolve;

@@ -7,11 +7,13 @@ use std::time::Duration;
 use barrow_disk::Inventory;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{ReadInventory, Record};
-use barrow_protocol::versions::{PartListing, Resolution, ResolvedPart, resolve_versions};
+use barrow_protocol::messages::{ReadInventory, ReadPartInventory, Record};
+use barrow_protocol::versions::{
+    PartListing, Resolution, ResolvedPart, find_highest_other, resolve_versions,
+};
 use barrow_types::{
-    Holders, MemberIndex, MemberSet, PartInfo, PartNumber, READ_QUORUM, SET_SIZE, SetId, UploadRef,
-    WRITE_QUORUM,
+    Holders, MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
+    SetId, UploadRef, WRITE_QUORUM,
 };
 use futures::StreamExt;
 use tokio::time::timeout;
@@ -65,14 +67,31 @@ impl ResolvedParts {
 }
 
 /// The replies of at least 8 members.
+#[derive(Default)]
 pub(super) struct Inventories {
     respondents: Holders,
     replies: Vec<(MemberIndex, Inventory)>,
 }
 
 impl Inventories {
+    fn require_quorum(self, set: SetId) -> Result<Self, StoreError> {
+        match self.replies.len() {
+            READ_QUORUM.. => Ok(self),
+            available_count => {
+                Err(StoreError::NoQuorum { set, available_count, required_count: READ_QUORUM })
+            }
+        }
+    }
+
     pub fn list_replies(&self) -> Vec<(MemberIndex, &Inventory)> {
         self.replies.iter().map(|(member, inventory)| (*member, inventory)).collect()
+    }
+
+    /// Returns the highest version among `own` and the other attempts of its part.
+    pub fn find_highest_version(&self, own: &PartInfo) -> PartVersion {
+        let others =
+            self.replies.iter().map(|it| find_highest_other(&it.1, own.number, own.version));
+        others.flatten().fold(own.version, Ord::max)
     }
 }
 
@@ -143,17 +162,38 @@ impl SetClient {
         Ok((inventories.respondents, resolution))
     }
 
-    pub(super) async fn read_inventories(
+    /// Returns the entries of part `number` from the first 8 members that answer.
+    pub(super) async fn read_part_inventories(
+        &self,
+        upload: UploadRef,
+        number: PartNumber,
+    ) -> Result<Inventories, StoreError> {
+        let mut replies = match self.get_write_version() {
+            3.. => self.call_members(MemberSet::ALL, &ReadPartInventory { upload, number }),
+            _ => self.call_members(MemberSet::ALL, &ReadInventory(upload)),
+        };
+        let mut inventories = Inventories::default();
+        while inventories.replies.len() < READ_QUORUM
+            && let Some((member, result)) = replies.next().await
+        {
+            if let Ok(reply) = result {
+                inventories.respondents.0[member] = Some(reply.report.incarnation);
+                inventories.replies.push((member, reply.value.select_part(number)));
+            }
+        }
+        inventories.require_quorum(self.id)
+    }
+
+    async fn read_inventories(
         &self,
         upload: UploadRef,
         skips_late_members: bool,
     ) -> Result<Inventories, StoreError> {
         let mut replies = self.call_members(MemberSet::ALL, &ReadInventory(upload));
-        let (mut respondents, mut outstanding) = (Holders::default(), MemberSet::ALL);
-        let mut inventories = Vec::new();
+        let (mut inventories, mut outstanding) = (Inventories::default(), MemberSet::ALL);
         loop {
             let health = self.get_health();
-            let wait = if !skips_late_members || inventories.len() < WRITE_QUORUM {
+            let wait = if !skips_late_members || inventories.replies.len() < WRITE_QUORUM {
                 ReadInventory::TIMEOUT
             } else if (outstanding - health.slow - health.failed).is_empty() {
                 UNHEALTHY_MEMBER_TIMEOUT
@@ -163,20 +203,12 @@ impl SetClient {
             let Ok(Some((member, result))) = timeout(wait, replies.next()).await else { break };
             outstanding.remove(member);
             if let Ok(reply) = result {
-                respondents.0[member] = Some(reply.report.incarnation);
-                inventories.push((member, reply.value));
+                inventories.respondents.0[member] = Some(reply.report.incarnation);
+                inventories.replies.push((member, reply.value));
             }
         }
         self.refresh_reports(outstanding);
-        if inventories.len() < READ_QUORUM {
-            let available_count = inventories.len();
-            return Err(StoreError::NoQuorum {
-                set: self.id,
-                available_count,
-                required_count: READ_QUORUM,
-            });
-        }
-        Ok(Inventories { respondents, replies: inventories })
+        inventories.require_quorum(self.id)
     }
 }
 

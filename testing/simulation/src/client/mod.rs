@@ -10,7 +10,8 @@ use barrow_gateway::PutRequest;
 use barrow_node::Node;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
-use barrow_set_client::Body;
+use barrow_protocol::versions::SigningTime;
+use barrow_set_client::{Body, PartRequest};
 use barrow_types::{NodeId, ObjectKey, PartInfo, PartNumber, Timestamp, UploadId};
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
@@ -65,7 +66,9 @@ impl Connection {
     ) -> Result<PartInfo, StoreError> {
         let mut source = self.admission.create_source(body);
         let body = source.create_request(attempt);
-        let result = self.node.gateway.upload_part(key, (id, number), self.signed_at, body).await;
+        let signing_time = self.signed_at.map_or(SigningTime::Unknown, SigningTime::Header);
+        let request = PartRequest { number, signing_time };
+        let result = self.node.gateway.upload_part(key, id, request, None, body).await;
         result.map_err(|error| source.convert_error(error))
     }
 

@@ -14,6 +14,7 @@ mod health;
 mod identical_puts;
 mod in_place_copies;
 mod limits;
+mod part_access;
 mod part_attempts;
 mod privileges;
 mod repeats;

@@ -3,21 +3,24 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
-use barrow_client::{Content, Part, Upload};
+use anyhow::{Result, ensure};
+use barrow_client::{Content, Method, Part, Upload};
 use barrow_testkit::{Cluster, wait_until};
-use tokio::time::sleep;
 
 use super::wire::{CONTINUE, RawConnection, sign_head_at};
 use super::{get_code, start_small_cluster};
 use crate::{BUCKET, KIB, start_cluster};
 
-/// Sends the headers of part 1, of one byte and signed `age_seconds` ago.
-async fn send_head(cluster: &Cluster, upload: &Upload, age_seconds: u64) -> Result<RawConnection> {
+/// Returns the headers of part 1, of one byte.
+fn sign_part(cluster: &Cluster, upload: &Upload, signed_at: SystemTime) -> Result<String> {
     let line = format!("PUT /masters/master?partNumber=1&uploadId={}", upload.id);
-    let headers = [("content-length", "1"), ("expect", "100-continue")];
+    sign_head_at(cluster, &line, &[("content-length", "1"), ("expect", "100-continue")], signed_at)
+}
+
+/// Sends the headers of part 1, signed `age_seconds` ago.
+async fn send_head(cluster: &Cluster, upload: &Upload, age_seconds: u64) -> Result<RawConnection> {
     let signed_at = SystemTime::now() - Duration::from_secs(age_seconds);
-    RawConnection::open(cluster, &sign_head_at(cluster, &line, &headers, signed_at)?).await
+    RawConnection::open(cluster, &sign_part(cluster, upload, signed_at)?).await
 }
 
 /// Like [`send_head`], and returns once the part has opened its streams.
@@ -90,48 +93,117 @@ async fn unreadable_part_of_a_dead_gateway_is_neither_listed_nor_at_risk() -> Re
     Ok(client.verify_object(BUCKET, "master", Content::new(1, KIB)).await?)
 }
 
+/// Sends the only byte of a part, and returns whether it was acknowledged or refused for a retry.
+async fn finish_part(connection: &mut RawConnection, byte: u8) -> Result<bool> {
+    connection.send_bytes(&[byte]).await?;
+    let response = connection.read_response().await?;
+    let is_acknowledged = response.starts_with("HTTP/1.1 200");
+    ensure!(is_acknowledged || response.starts_with("HTTP/1.1 50"), "unexpected {response:?}");
+    Ok(is_acknowledged)
+}
+
 #[tokio::test]
-async fn overlapping_attempts_succeed_and_the_later_signature_wins() -> Result<()> {
+async fn last_acknowledged_of_two_overlapping_attempts_wins() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[]).await?;
-    for ages in [[0, 60], [60, 0]] {
+    for ages in [[0, 60], [60, 0], [1, 0]] {
         for finishing_order in [[0, 1], [1, 0]] {
             let upload = client.create_upload(BUCKET, "master").await?;
             let mut connections = Vec::new();
             for age_seconds in ages {
                 connections.push(start_part(&cluster, &upload, age_seconds).await?);
             }
+            let mut expected = Vec::new();
             for index in finishing_order {
-                connections[index].send_bytes(&[ages[index] as u8]).await?;
-                connections[index].expect_response("200 OK").await?;
+                if finish_part(&mut connections[index], index as u8).await? {
+                    expected = vec![index as u8];
+                } else {
+                    assert!(ages[index] > 0, "the later signature was refused, of ages {ages:?}");
+                }
             }
-            let winner_age = complete_listed_parts(&cluster, &upload).await?;
-            assert_eq!(winner_age, [0], "ages {ages:?}, finishing order {finishing_order:?}");
+            let winner = complete_listed_parts(&cluster, &upload).await?;
+            assert_eq!(winner, expected, "ages {ages:?}, finishing order {finishing_order:?}");
         }
     }
     Ok(())
 }
 
 #[tokio::test]
-async fn queued_part_is_refused_only_if_the_later_signature_won_before_it_arrived() -> Result<()> {
+async fn attempt_that_ends_last_outranks_one_that_was_signed_in_the_same_second() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let head = sign_part(&cluster, &upload, SystemTime::now())?;
+    let mut connections = Vec::new();
+    for _ in 0..3 {
+        connections.push(RawConnection::open(&cluster, &head).await?);
+        connections.last_mut().unwrap().expect_response(CONTINUE).await?;
+    }
+    for (index, connection) in connections.iter_mut().enumerate().rev() {
+        assert!(finish_part(connection, index as u8).await?, "attempt {index} was refused");
+    }
+    assert_eq!(complete_listed_parts(&cluster, &upload).await?, [0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn attempt_that_may_have_timed_out_is_refused_and_its_retry_wins() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let mut stalled = start_part(&cluster, &upload, 60).await?;
+    client.upload_part(&upload, 1, "b").await?;
+    let parts = client.list_parts(&upload).await?;
+    assert!(!finish_part(&mut stalled, b'a').await?);
+    assert_eq!(client.list_parts(&upload).await?, parts);
+
+    assert!(finish_part(&mut start_part(&cluster, &upload, 60).await?, b'a').await?);
+    assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"a");
+    Ok(())
+}
+
+#[tokio::test]
+async fn queued_part_is_refused_if_a_later_signature_wins_while_it_waits() -> Result<()> {
     let (cluster, _) =
         start_small_cluster(&[("admission.permits", "1"), ("s3.max_body_lag", "1h")]).await?;
     let client = cluster.create_node_client(1);
-    for (is_overlapping, expected_status) in [(true, "HTTP/1.1 200"), (false, "HTTP/1.1 503")] {
-        let holder =
-            start_part(&cluster, &client.create_upload(BUCKET, "master").await?, 0).await?;
-        let upload = client.create_upload(BUCKET, "master").await?;
-        if !is_overlapping {
-            client.upload_part(&upload, 1, "b").await?;
-        }
-        let mut queued = send_head(&cluster, &upload, 60).await?;
-        // Nothing shows when the queued request has read the part.
-        sleep(Duration::from_secs(2)).await;
-        client.upload_part(&upload, 1, "b").await?;
-        drop(holder);
-        queued.expect_response(CONTINUE).await?;
-        queued.send_bytes(b"a").await?;
-        queued.expect_response(expected_status).await?;
-        assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"b");
+    let holder = start_part(&cluster, &client.create_upload(BUCKET, "master").await?, 0).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let mut queued = send_head(&cluster, &upload, 60).await?;
+    client.upload_part(&upload, 1, "b").await?;
+    drop(holder);
+    queued.expect_response(CONTINUE).await?;
+    queued.send_bytes(b"a").await?;
+    queued.expect_response("HTTP/1.1 503").await?;
+    assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"b");
+    Ok(())
+}
+
+/// Sends part 1 with a URL that was presigned at `time`, and returns whether it was acknowledged.
+async fn send_presigned_part(
+    cluster: &Cluster,
+    upload: &Upload,
+    time: SystemTime,
+    byte: u8,
+) -> Result<bool> {
+    let uri = format!("http://localhost/masters/master?partNumber=1&uploadId={}", upload.id);
+    let lifetime = Duration::from_hours(1);
+    let uri = cluster.credentials.presign_uri(&Method::PUT, &uri.parse()?, time, lifetime)?;
+    let path = uri.path_and_query().unwrap();
+    let head = format!("PUT {path} HTTP/1.1\r\nhost: localhost\r\ncontent-length: 1\r\n\r\n");
+    finish_part(&mut RawConnection::open(cluster, &head).await?, byte).await
+}
+
+#[tokio::test]
+async fn presigned_part_is_refused_once_if_another_url_has_stored_a_body_since() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let [earlier, later] = [60, 30].map(|age| SystemTime::now() - Duration::from_secs(age));
+    for byte in *b"ab" {
+        assert!(send_presigned_part(&cluster, &upload, later, byte).await?);
     }
+    let parts = client.list_parts(&upload).await?;
+    assert!(!send_presigned_part(&cluster, &upload, earlier, b'c').await?);
+    assert_eq!(client.list_parts(&upload).await?, parts);
+
+    assert!(send_presigned_part(&cluster, &upload, earlier, b'c').await?);
+    assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"c");
     Ok(())
 }

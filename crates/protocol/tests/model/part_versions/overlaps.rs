@@ -1,63 +1,64 @@
-//! Three connected clients send one part, with different bodies and every order of signing times.
+//! Three clients send one part, with different bodies and several orders of signing times.
 //!
 //! Each step reaches 9 disks at once; the parent module checks partial steps. An attempt that takes
-//! no further step is one whose gateway has died. The first client's request waits in the queue.
+//! no further step is one whose gateway has died. No request is refused as stale, which is the
+//! worst case for the order of the markers.
 
 use std::array;
 
 use barrow_protocol::versions::{
-    OpeningStates, PartListing, PartState, choose_marker, is_overtaken,
+    PartListing, Rank, SigningTime, build_version_above, rank_attempt,
 };
 
 use super::*;
 
 const ATTEMPT_COUNT: usize = 3;
+/// Bounds how often one attempt outranks the others.
+const MAX_OUTRANK_COUNT: usize = 2;
 
 #[test]
-fn overlapping_attempts_are_acknowledged_and_others_keep_their_order() {
+fn last_acknowledged_attempt_wins_and_none_outranks_its_retry() {
     assert_safe(run_checker(Safeguards::All));
-    assert_caught(run_checker(Safeguards::PredecessorsCountAsOverlapping));
-    assert_caught(run_checker(Safeguards::SigningTimesAreIgnored));
-    assert_caught(run_checker(Safeguards::QueuedRequestAssumesNoPredecessor));
+    assert_caught(run_checker(Safeguards::RankIsNotConfirmed));
+    assert_caught(run_checker(Safeguards::LaterAttemptsAreOutranked));
+    assert_caught(run_checker(Safeguards::MarkerTakesNextCounter));
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Safeguards {
     All,
-    PredecessorsCountAsOverlapping,
-    SigningTimesAreIgnored,
-    QueuedRequestAssumesNoPredecessor,
+    RankIsNotConfirmed,
+    LaterAttemptsAreOutranked,
+    MarkerTakesNextCounter,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Phase {
     #[default]
     Unsent,
-    Queued,
     Opening,
     Opened,
+    BodyEnded,
     Committed,
-    Ordered,
+    Marking,
     Marked,
+    Refused,
     Acknowledged,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Request {
     signing_second: u64,
     phase: Phase,
     counter: u32,
-    /// By attempt, whether it was acknowledged before this one was sent.
+    max_overlap_counter: u32,
+    /// By attempt, whether its body had ended before this one was sent.
     follows: [bool; ATTEMPT_COUNT],
-    last_predecessor: Option<PartVersion>,
-    has_overlap: bool,
-    /// Whether the request was not stale in the queue, and has not opened without being stale.
-    is_fresh_in_queue: bool,
-    /// A stale request continues here, as its retry would.
-    is_stale: bool,
-    /// Whether it was stale although no attempt had a vote.
-    is_refused_needlessly: bool,
-    marker: Option<PartVersion>,
+    /// By attempt, whether it was acknowledged before this one was.
+    is_acknowledged_after: [bool; ATTEMPT_COUNT],
+    /// While `Marking`, the last one is not stored yet.
+    markers: Vec<PartVersion>,
+    outrank_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,122 +66,122 @@ struct Requests([Request; ATTEMPT_COUNT]);
 
 impl Requests {
     fn get_version(&self, index: usize) -> PartVersion {
-        PartVersion { counter: self.0[index].counter, attempt_id: index as u64 }
+        PartVersion { counter: self.0[index].counter, attempt_id: (index as u64) << 32 }
     }
 
-    fn describe_part(&self, version: PartVersion) -> PartInfo {
-        let modified = Timestamp(self.0[version.attempt_id as usize].signing_second * 1000);
-        PartInfo { modified, ..create_part(version) }
+    fn describe_part(&self, index: usize, version: PartVersion) -> PartInfo {
+        let modified = Timestamp(self.0[index].signing_second * 1000);
+        PartInfo { modified, md5: [index as u8; 16], ..create_part(version) }
     }
 
-    fn read_state(&self) -> PartState {
-        let mut state = PartState::default();
+    fn read_inventory(&self) -> Inventory {
+        let mut inventory = Inventory::default();
         for (index, request) in self.0.iter().enumerate() {
-            let part = self.describe_part(self.get_version(index));
-            if request.phase == Phase::Opened {
-                state.inventory.in_progress.push((PART, part.version));
-                state.signing_times.push((part.version, part.modified));
-            } else if request.phase >= Phase::Committed {
-                state.inventory.committed.push(part);
+            let version = self.get_version(index);
+            if request.phase >= Phase::Committed {
+                inventory.committed.push(self.describe_part(index, version));
+            } else if request.phase >= Phase::Opened {
+                inventory.in_progress.push((PART, version));
             }
-            let marker = request.marker.filter(|_| request.phase >= Phase::Marked);
-            state.inventory.markers.extend(marker.map(|version| self.describe_part(version)));
+            let stored =
+                request.markers.iter().rev().skip((request.phase == Phase::Marking).into());
+            inventory.markers.extend(stored.map(|&it| self.describe_part(index, it)));
         }
-        state
+        inventory
     }
 
     fn advance_request(&self, safeguards: Safeguards, index: usize) -> Option<Request> {
-        let (mut request, state) = (self.0[index], self.read_state());
-        let own = self.describe_part(self.get_version(index));
-        let read_states =
-            || OpeningStates((0..WRITE_QUORUM).map(|it| (it, state.clone())).collect());
+        let (mut request, inventory) = (self.0[index].clone(), self.read_inventory());
+        let version = self.get_version(index);
+        let highest_other = find_highest_other(&inventory, PART, version);
         if request.phase == Phase::Unsent {
-            request.follows = self.0.map(|other| other.phase == Phase::Acknowledged);
+            request.follows = array::from_fn(|other| self.0[other].phase >= Phase::BodyEnded);
         }
         request.phase = match request.phase {
-            Phase::Unsent if index == 0 => {
-                let earliest = match safeguards {
-                    Safeguards::QueuedRequestAssumesNoPredecessor => OpeningStates::default(),
-                    _ => read_states(),
-                };
-                request.last_predecessor = earliest.find_last_predecessor();
-                request.is_fresh_in_queue = !earliest.is_stale(&own, Timestamp(u64::MAX));
-                Phase::Queued
-            }
-            Phase::Unsent | Phase::Queued | Phase::Opening => {
-                if request.phase != Phase::Opening {
-                    let opening = read_states();
-                    let is_stale = opening.is_stale(&own, Timestamp(u64::MAX));
-                    request.is_fresh_in_queue &= is_stale;
-                    if !request.is_fresh_in_queue {
-                        request.last_predecessor = opening.find_last_predecessor();
-                        request.is_stale = is_stale;
-                    }
-                    request.has_overlap =
-                        request.is_fresh_in_queue || opening.has_later_overlap(&own);
-                    request.is_refused_needlessly =
-                        request.is_stale && self.find_winner().is_none();
-                }
-                let highest_other = find_highest_other(&state.inventory, PART, own.version);
-                if may_commit(own.version, highest_other) {
-                    Phase::Opened
-                } else {
-                    request.counter = get_next_counter(highest_other);
-                    Phase::Opening
-                }
+            Phase::Unsent | Phase::Opening if may_commit(version, highest_other) => Phase::Opened,
+            Phase::Unsent | Phase::Opening => {
+                request.counter = get_next_counter(highest_other);
+                Phase::Opening
             }
             Phase::Opened => {
-                request.has_overlap |= is_overtaken(&state.inventory, &own);
-                Phase::Committed
-            }
-            Phase::Committed => {
-                let replies = Vec::from_iter((0..WRITE_QUORUM).map(|it| (it, &state.inventory)));
-                let marker = match safeguards {
-                    Safeguards::PredecessorsCountAsOverlapping => {
-                        choose_marker(&own, None, &replies)?
-                    }
-                    Safeguards::All if request.has_overlap => {
-                        choose_marker(&own, request.last_predecessor, &replies)?
-                    }
-                    _ => own.clone(),
+                request.max_overlap_counter = match safeguards {
+                    Safeguards::LaterAttemptsAreOutranked => u32::MAX,
+                    _ => highest_other.map_or(version, |it| it.max(version)).counter,
                 };
-                request.is_stale |= request.is_fresh_in_queue && marker.version >= own.version;
-                request.marker =
-                    (needs_markers(own.version) || marker != own).then_some(marker.version);
-                Phase::Ordered
+                Phase::BodyEnded
             }
-            Phase::Ordered => Phase::Marked,
-            Phase::Marked => Phase::Acknowledged,
-            Phase::Acknowledged => return None,
+            Phase::BodyEnded => Phase::Committed,
+            Phase::Committed if needs_markers(version) => {
+                request.markers.push(version);
+                Phase::Marking
+            }
+            Phase::Committed | Phase::Marking => Phase::Marked,
+            Phase::Marked => self.confirm_winner(safeguards, index, &mut request)?,
+            Phase::Refused | Phase::Acknowledged => return None,
         };
         Some(request)
     }
 
+    fn confirm_winner(
+        &self,
+        safeguards: Safeguards,
+        index: usize,
+        request: &mut Request,
+    ) -> Option<Phase> {
+        let inventory = self.read_inventory();
+        let replies = Vec::from_iter((0..WRITE_QUORUM).map(|member| (member, &inventory)));
+        let version = request.markers.last().copied().unwrap_or(self.get_version(index));
+        let marker = self.describe_part(index, version);
+        let signing_time = SigningTime::Header(marker.modified);
+        let rank = match safeguards {
+            Safeguards::RankIsNotConfirmed => Rank::Highest,
+            _ => rank_attempt(&marker, signing_time, request.max_overlap_counter, &replies),
+        };
+        match rank {
+            Rank::Highest => {
+                request.is_acknowledged_after =
+                    array::from_fn(|other| self.0[other].phase == Phase::Acknowledged);
+                Some(Phase::Acknowledged)
+            }
+            Rank::Superseded => Some(Phase::Refused),
+            Rank::Below(_) if request.outrank_count == MAX_OUTRANK_COUNT => None,
+            Rank::Below(other) => {
+                // Distinct powers of two stand for the random numbers.
+                let offset = 2u64 << (index * MAX_OUTRANK_COUNT + request.outrank_count);
+                let mut version = build_version_above(other, (offset - 1) << 28);
+                if safeguards == Safeguards::MarkerTakesNextCounter {
+                    version.counter = get_next_counter(Some(other));
+                }
+                request.markers.push(version);
+                request.outrank_count += 1;
+                Some(Phase::Marking)
+            }
+        }
+    }
+
     /// Returns the attempt that ListParts shows.
     fn find_winner(&self) -> Option<usize> {
-        let inventory = self.read_state().inventory;
+        let inventory = self.read_inventory();
         let replies = Vec::from_iter((0..WRITE_QUORUM).map(|member| (member, &inventory)));
         match resolve_versions(&replies).list_part(PART) {
-            PartListing::Listed(part) => Some(part.version.attempt_id as usize),
+            PartListing::Listed(part) => Some(part.md5[0].into()),
             _ => None,
         }
     }
 
-    /// An acknowledged body never loses to one that was acknowledged before it was sent. Of two
-    /// requests, the one that was signed later loses only to the retry of a refusal.
+    /// An acknowledged body never loses to one that was acknowledged before it. With correct clocks,
+    /// it does not lose to a request whose response its client may have given up on either.
     fn is_safe(&self) -> bool {
         let winner = self.find_winner();
-        let is_pair = self.0.iter().any(|request| request.phase == Phase::Unsent);
+        let has_correct_clocks = self.0.iter().all(|request| {
+            let mut earlier = self.0.iter().zip(request.follows).filter(|it| it.1);
+            earlier.all(|(other, _)| other.signing_second <= request.signing_second)
+        });
         let may_lose_to = |request: &Request, index: usize| {
-            let Request { signing_second, is_stale, .. } = self.0[index];
-            !request.follows[index]
-                && (!is_pair || is_stale || request.signing_second <= signing_second)
+            !(request.is_acknowledged_after[index] || has_correct_clocks && request.follows[index])
         };
-        self.0.iter().all(|request| {
-            !request.is_refused_needlessly
-                && (request.phase != Phase::Acknowledged
-                    || winner.is_some_and(|it| may_lose_to(request, it)))
-        })
+        let mut acknowledged = self.0.iter().filter(|it| it.phase == Phase::Acknowledged);
+        acknowledged.all(|request| winner.is_some_and(|index| may_lose_to(request, index)))
     }
 }
 
@@ -199,21 +200,17 @@ impl Model for Safeguards {
     }
 
     fn next_state(&self, requests: &Requests, index: usize) -> Option<Requests> {
-        let advanced = requests.advance_request(*self, index)?;
-        Some(Requests(array::from_fn(|it| if it == index { advanced } else { requests.0[it] })))
+        let mut next = requests.clone();
+        next.0[index] = requests.advance_request(*self, index)?;
+        Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFETY, |_, requests: &Requests| requests.is_safe()),
-            Property::sometimes("a queued request is overtaken", |_, requests: &Requests| {
-                let Request { phase, is_fresh_in_queue, is_stale, .. } = requests.0[0];
-                phase == Phase::Acknowledged && is_fresh_in_queue && !is_stale
-            }),
-            Property::sometimes("all overlap and are acknowledged", |_, requests: &Requests| {
-                requests.0.iter().all(|it| {
-                    it.phase == Phase::Acknowledged && !it.is_stale && !it.follows.contains(&true)
-                })
+            Property::sometimes("all are acknowledged after outranking", |_, it: &Requests| {
+                it.0.iter().all(|request| request.phase == Phase::Acknowledged)
+                    && it.0.iter().filter(|request| request.outrank_count > 0).count() > 1
             }),
         ]
     }

@@ -48,7 +48,6 @@ pub struct StreamStates {
     pub starts: StartVector,
     /// The highest other version that the members in `opened` have.
     pub highest_other: Option<PartVersion>,
-    pub is_overtaken: bool,
     commit_replies: Tally<()>,
     /// The members that have reported a commit, whether or not the report still counts.
     reported: MemberSet,
@@ -77,7 +76,6 @@ impl StreamStates {
             committed: MemberSet::EMPTY,
             starts: StartVector::default(),
             highest_other: None,
-            is_overtaken: false,
             commit_replies: Tally::default(),
             reported: MemberSet::EMPTY,
             reopened: MemberSet::EMPTY,
@@ -132,7 +130,7 @@ impl StreamStates {
                 self.record_opening(member, *part_state);
             }
             Progress::Staged => self.staged.insert(member),
-            Progress::Committed { is_overtaken, starts } => {
+            Progress::Committed { starts, .. } => {
                 if self.committed.len() < WRITE_QUORUM {
                     // A member that has started again since its commit may have lost the shard, and
                     // caught up too early to store a marker for it.
@@ -143,7 +141,6 @@ impl StreamStates {
                     self.committed.insert(member);
                 }
                 self.reported.insert(member);
-                self.is_overtaken |= is_overtaken;
                 self.unfinished.remove(member);
                 if self.committed.len() >= WRITE_QUORUM {
                     self.drop_streams(self.standby);

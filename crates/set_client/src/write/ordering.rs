@@ -1,0 +1,173 @@
+//! Orders an attempt among the others of its part, by the rules of [`barrow_protocol::versions`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_admission::Permit;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{CommitReceipts, Record};
+use barrow_protocol::versions::{
+    CLOCK_TOLERANCE, OpeningStates, Precedence, Rank, RequestTiming, SigningTime,
+    build_version_above, compare_with_overlaps, has_other_content, needs_markers, rank_attempt,
+};
+use barrow_types::{PartInfo, PartVersion, UploadRef, WRITE_QUORUM, mark_rare_branch};
+use tokio::time::{Instant, sleep};
+
+use super::resolve::Inventories;
+use crate::client::SetClient;
+use crate::retry::Retry;
+
+/// How long an attempt competes with overlapping ones for the highest marker.
+const OVERLAP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the refusal of a stale request waits. Its retry is then signed in a later second, and
+/// an abandoned request is cancelled before it can make another one look like a retry.
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// How long a request that may have been abandoned waits before it replaces other content. The
+/// close of its connection follows its last byte, and cancels it.
+const DISCONNECT_DELAY: Duration = Duration::from_secs(2);
+
+/// An attempt whose body has been verified.
+pub(super) struct AttemptOrdering {
+    pub set: SetClient,
+    pub upload: UploadRef,
+    pub part: PartInfo,
+    pub signing_time: SigningTime,
+    pub permit: Arc<Permit>,
+    pub opening: OpeningStates,
+    /// The highest version that existed before the body ended, including that of `part`.
+    pub highest_known: PartVersion,
+    /// The time that the attempt has waited for a disconnect.
+    pub delay: Duration,
+}
+
+impl AttemptOrdering {
+    /// Returns false if the attempt is stale. `at_body_end` is `None` if the opening is recent.
+    pub async fn check_before_commit(
+        &mut self,
+        at_body_end: Option<&Inventories>,
+    ) -> Result<bool, StoreError> {
+        let mut precedence = Precedence::Immediate;
+        if has_other_content(&self.part, &self.opening.list_inventories()) {
+            let timing = self.read_timing().await?;
+            precedence = self.opening.compare_with_predecessors(&self.part, &timing);
+        }
+        if let Some(inventories) = at_body_end {
+            precedence = precedence.max(self.compare_with_overlaps(inventories).await?);
+        }
+        Ok(self.wait_for_precedence(precedence).await)
+    }
+
+    /// Lets the attempt win after its 9 `commits`.
+    pub async fn mark_attempt(
+        mut self,
+        commits: CommitReceipts,
+    ) -> Result<StoredAttempt, StoreError> {
+        if needs_markers(self.part.version) {
+            // Of two attempts that read after their commits, at least one sees the other.
+            self.check_overlaps(&self.read_inventories().await?).await?;
+            self.store_marker(self.part.clone(), &commits).await?;
+        }
+        let retry = Retry::new(&self.set.environment, "ordering the attempts", OVERLAP_TIMEOUT);
+        Ok(StoredAttempt { marker: self.part.clone(), ordering: self, commits, retry })
+    }
+
+    /// Records the refusal, which admits the client's retry, and returns the error for it.
+    pub async fn refuse_attempt(&self) -> StoreError {
+        sleep(REFUSAL_DELAY).await;
+        let store_refusal = async {
+            let highest = self.read_inventories().await?.find_highest_version(&self.part);
+            let version = build_version_above(highest, self.set.environment.generate_u64());
+            let refusal = Record::Refusal(PartInfo { version, ..self.part.clone() });
+            self.set.store_record(self.upload, refusal, WRITE_QUORUM, None).await
+        };
+        store_refusal.await.err().unwrap_or(StoreError::StalePart { number: self.part.number })
+    }
+
+    async fn check_overlaps(&mut self, inventories: &Inventories) -> Result<(), StoreError> {
+        let precedence = self.compare_with_overlaps(inventories).await?;
+        match self.wait_for_precedence(precedence).await {
+            true => Ok(()),
+            false => Err(self.refuse_attempt().await),
+        }
+    }
+
+    async fn compare_with_overlaps(
+        &self,
+        inventories: &Inventories,
+    ) -> Result<Precedence, StoreError> {
+        let replies = inventories.list_replies();
+        if !has_other_content(&self.part, &replies) {
+            return Ok(Precedence::Immediate);
+        }
+        let (timing, last_predecessor) =
+            (self.read_timing().await?, self.opening.find_last_predecessor());
+        Ok(compare_with_overlaps(&self.part, &timing, last_predecessor, &replies))
+    }
+
+    /// Returns false if the attempt is stale.
+    async fn wait_for_precedence(&mut self, precedence: Precedence) -> bool {
+        if precedence == Precedence::AfterDelay && self.delay.is_zero() {
+            self.delay = DISCONNECT_DELAY;
+            sleep(self.delay).await;
+        }
+        precedence != Precedence::Stale
+    }
+
+    async fn read_timing(&self) -> Result<RequestTiming, StoreError> {
+        let requested_at = Instant::now();
+        let now = self.set.read_clock().await?;
+        // The reading is as old as its replies, which can precede a rival's correct signature.
+        let max_signing_time = now.add_duration(requested_at.elapsed() + CLOCK_TOLERANCE);
+        let age = self.permit.get_request_age();
+        Ok(RequestTiming {
+            signing_time: self.signing_time,
+            arrival: now.subtract_duration(age),
+            age: age.saturating_sub(self.delay),
+            max_signing_time,
+        })
+    }
+
+    async fn read_inventories(&self) -> Result<Inventories, StoreError> {
+        self.set.read_part_inventories(self.upload, self.part.number).await
+    }
+
+    async fn store_marker(
+        &self,
+        marker: PartInfo,
+        commits: &CommitReceipts,
+    ) -> Result<(), StoreError> {
+        let markers = Record::Markers(vec![marker]);
+        self.set.store_record(self.upload, markers, WRITE_QUORUM, Some(commits.clone())).await
+    }
+}
+
+/// An attempt with 9 shards and 9 votes, which an overlapping one may have overtaken.
+pub struct StoredAttempt {
+    ordering: AttemptOrdering,
+    /// Readers find its shards under their original version, as those of any equal attempt.
+    marker: PartInfo,
+    commits: CommitReceipts,
+    retry: Retry,
+}
+
+impl StoredAttempt {
+    /// Returns the part if it is the winner, which must be the last step before its acknowledgement.
+    /// Otherwise it stores a higher marker and returns `None`, and the caller repeats its own checks.
+    pub async fn confirm_winner(&mut self) -> Result<Option<PartInfo>, StoreError> {
+        let Self { ordering, marker, commits, retry } = self;
+        let inventories = ordering.read_inventories().await?;
+        let (signing_time, counter) = (ordering.signing_time, ordering.highest_known.counter);
+        match rank_attempt(marker, signing_time, counter, &inventories.list_replies()) {
+            Rank::Highest => Ok(Some(ordering.part.clone())),
+            Rank::Superseded => Err(ordering.refuse_attempt().await),
+            Rank::Below(version) => {
+                mark_rare_branch!("a part outranks an overlapping one");
+                ordering.check_overlaps(&inventories).await?;
+                retry.wait_for_next_attempt(StoreError::Contended).await?;
+                let random = ordering.set.environment.generate_u64();
+                marker.version = build_version_above(version, random);
+                ordering.store_marker(marker.clone(), commits).await.map(|()| None)
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+# The last acknowledged body of a part lost
+
+**Found by** the history tester, a model, in a recorded history without faults.
+
+**How it showed.** Attempt A was half sent when B was sent and acknowledged. A then ended and got 200, but ListParts showed B,
+and Complete with A's ETag got `InvalidPart`.
+
+**Cause.** [Overlapping attempts](../overlapping-parts.md) were all acknowledged, and ordered by signature or arrival.
+
+**Fix.** The last step before a 200 reads the part from 8 disks. If other content is above the attempt, the attempt stores a
+higher marker and reads again, or it is refused. Letting it always win would let an abandoned request undo its client's next
+one, so it is refused in two cases:
+
+- It was signed in an earlier second than the other, and at least 5 s ago. A client may have timed out by then.
+- The other began after its body had ended. A client that has lost the response sends such a request.
+
+The higher marker keeps the counter of the version that it outranks. With the next counter, a marker that a pause has delayed
+could outrank a later retry. The read of a queued request is gone: it only served to acknowledge a body that lost.
+
+**Cost.** One more round of 12 small calls before each acknowledgement, a second for a body that takes over 250 ms, and two
+more for a replacement. Overlapping attempts with different bodies can wait 2 s, or get 503 or 500. No format changes. A
+gateway of an earlier release keeps the old order until it is upgraded.
+
+**Tests.** `s3_api::part_attempts`, above all `last_acknowledged_of_two_overlapping_attempts_wins`, and the model
+`part_versions/overlaps.rs`. They replace tests and a model that required the later signature to win.
