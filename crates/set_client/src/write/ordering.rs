@@ -19,6 +19,8 @@ use crate::retry::Retry;
 
 /// How long an attempt competes with overlapping ones for the highest marker.
 const OVERLAP_TIMEOUT: Duration = Duration::from_secs(20);
+/// The last read before an acknowledgement is repeated if it takes longer, as when the node is paused.
+const MAX_INVENTORY_AGE: Duration = Duration::from_secs(1);
 /// How long the refusal of a stale request waits. Its retry is then signed in a later second, and
 /// an abandoned request is cancelled before it can make another one look like a retry.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
@@ -155,7 +157,11 @@ impl StoredAttempt {
     /// Otherwise it stores a higher marker and returns `None`, and the caller repeats its own checks.
     pub async fn confirm_winner(&mut self) -> Result<Option<PartInfo>, StoreError> {
         let Self { ordering, marker, commits, retry } = self;
-        let inventories = ordering.read_inventories().await?;
+        let requested_at = Instant::now();
+        let mut inventories = ordering.read_inventories().await?;
+        if requested_at.elapsed() > MAX_INVENTORY_AGE {
+            inventories = ordering.read_inventories().await?;
+        }
         let (signing_time, counter) = (ordering.signing_time, ordering.highest_known.counter);
         match rank_attempt(marker, signing_time, counter, &inventories.list_replies()) {
             Rank::Highest => Ok(Some(ordering.part.clone())),

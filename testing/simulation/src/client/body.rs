@@ -1,5 +1,6 @@
 //! The bodies that clients send.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::Connection;
@@ -22,6 +23,8 @@ pub struct Payload {
     pub bytes: Bytes,
     pub md5: Md5Digest,
     pub source: Option<CopySource>,
+    /// When a gateway last verified this payload or a clone of it.
+    pub verified_at: Arc<Mutex<Option<Instant>>>,
 }
 
 /// The object from which the gateway reads a payload.
@@ -51,7 +54,12 @@ impl Payload {
     }
 
     pub fn from_bytes(bytes: Vec<u8>) -> Self {
-        Self { md5: Md5::digest(&bytes).into(), bytes: bytes.into(), source: None }
+        Self {
+            md5: Md5::digest(&bytes).into(),
+            bytes: bytes.into(),
+            source: None,
+            verified_at: Arc::default(),
+        }
     }
 }
 
@@ -136,6 +144,7 @@ impl Body for ClientBody {
         if self.disconnection.is_cancelled() || !self.is_valid {
             return Err(BodyError);
         }
+        *self.payload.verified_at.lock() = Some(Instant::now());
         Ok(VerifiedDigests { md5: self.payload.md5, checksum: None, crc64: self.crc64 })
     }
 }

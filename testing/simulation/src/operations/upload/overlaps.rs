@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::{PartAttempt, Upload, list_parts};
 use crate::client::retry_request;
-use crate::model::{Interval, Key, Timeline};
+use crate::model::{Interval, Key, Timeline, to_ticks};
 use crate::workload::Workload;
 
 const MAX_START_DELAY: Duration = Duration::from_millis(400);
@@ -39,7 +39,12 @@ pub async fn send_overlapping_parts(workload: &Workload<'_>, key: &Key) -> Resul
             // Another body may be about to replace this one.
             workload.contents.forget_part(upload.id, 1, None);
             match result {
-                Ok(()) => interval.end = workload.advance_tick(),
+                // It must win over every body that was acknowledged before its own had ended.
+                Ok(()) => {
+                    let body_end = payload.verified_at.lock().expect("the body was read");
+                    interval.start = interval.start.max(to_ticks(body_end - world.start));
+                    interval.end = workload.advance_tick();
+                }
                 Err(StoreError::OutcomeUnknown) => {}
                 Err(_) => return result,
             }
