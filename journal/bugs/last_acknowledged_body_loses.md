@@ -15,7 +15,8 @@ one, so it is refused in two cases:
 - The other began after its body had ended. A client that has lost the response sends such a request.
 
 The higher marker keeps the counter of the version that it outranks. With the next counter, a marker that a pause has delayed
-could outrank a later retry. The read of a queued request is gone: it only served to acknowledge a body that lost.
+could outrank a later retry. A draft also outranked every earlier signature, and the model showed that this can pass a retry too.
+The read of a queued request is gone: it only served to acknowledge a body that lost.
 
 **Cost.** One more round of 12 small calls before each acknowledgement, a second for a body that takes over 250 ms, and two
 more for a replacement. Overlapping attempts with different bodies can wait 2 s, or get 503 or 500. No format changes. A

@@ -215,15 +215,15 @@ pub enum Rank {
     Highest,
     /// It needs a marker above this version.
     Below(PartVersion),
-    /// A request that may be its client's next one has won.
+    /// A request that it must not outrank has won, or may be about to.
     Superseded,
 }
 
 /// Ranks `marker`, which is an attempt or its latest marker, by the `inventories` of its number.
 ///
 /// It may outrank the attempts that began before its body ended, whose counters are at most
-/// `max_overlap_counter`, and those that were signed earlier. A client may have sent any other one
-/// after it had given up waiting for this one's response.
+/// `max_overlap_counter`. A client may have sent any other one after it had given up waiting for
+/// this one's response.
 pub fn rank_attempt(
     marker: &PartInfo,
     signing_time: SigningTime,
@@ -232,14 +232,14 @@ pub fn rank_attempt(
 ) -> Rank {
     let mut higher = collect_evidence(inventories);
     higher.retain(|it| it.info.version > marker.version && !has_same_content(it.info, marker));
-    let (earlier, later): (Vec<_>, Vec<_>) =
-        higher.iter().partition(|Evidence { info, .. }| {
-            info.version.counter <= max_overlap_counter
-                || signing_time
-                    .get_header_time()
-                    .is_some_and(|it| is_earlier_second(info.modified, it))
-        });
-    if later.iter().any(|attempt| !attempt.markers.is_empty()) {
+    let (earlier, later): (Vec<_>, Vec<_>) = higher
+        .iter()
+        .partition(|Evidence { info, .. }| info.version.counter <= max_overlap_counter);
+    // A delayed request may have missed this attempt's commit, and be about to store its markers.
+    let is_delayed = |other: &PartInfo| {
+        signing_time.get_header_time().is_some_and(|it| is_earlier_second(other.modified, it))
+    };
+    if later.iter().any(|attempt| !attempt.markers.is_empty() || is_delayed(attempt.info)) {
         return Rank::Superseded;
     }
     earlier.last().map_or(Rank::Highest, |attempt| Rank::Below(attempt.info.version))

@@ -169,16 +169,12 @@ impl Requests {
         }
     }
 
-    /// An acknowledged body never loses to one that was acknowledged before it. With correct clocks,
-    /// it does not lose to a request whose response its client may have given up on either.
+    /// An acknowledged body never loses to one that was acknowledged before it, nor to a request
+    /// whose response its client may have given up on.
     fn is_safe(&self) -> bool {
         let winner = self.find_winner();
-        let has_correct_clocks = self.0.iter().all(|request| {
-            let mut earlier = self.0.iter().zip(request.follows).filter(|it| it.1);
-            earlier.all(|(other, _)| other.signing_second <= request.signing_second)
-        });
         let may_lose_to = |request: &Request, index: usize| {
-            !(request.is_acknowledged_after[index] || has_correct_clocks && request.follows[index])
+            !(request.is_acknowledged_after[index] || request.follows[index])
         };
         let mut acknowledged = self.0.iter().filter(|it| it.phase == Phase::Acknowledged);
         acknowledged.all(|request| winner.is_some_and(|index| may_lose_to(request, index)))
