@@ -155,7 +155,7 @@ impl Service {
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
         let (isolation, audit) = (self.isolation.start_watch(), exchange.audit.clone());
-        let request = Request {
+        let mut request = Request {
             id,
             arrival,
             client: requester.client,
@@ -186,7 +186,9 @@ impl Service {
         if exchange.connection.slot.is_reserve_in_use() {
             return Err(ErrorCode::SlowDown.with_message("The node has too many connections."));
         }
-        let permit = request.acquire_pool_permit(operation).await?;
+        let permit = Arc::new(request.acquire_pool_permit(operation).await?);
+        // An operation that continues after its client has left owns the request, and so the permit.
+        request.head.extensions.insert(permit.clone());
         let response = run_operation(operation, request, payload).await?;
         Ok(response.hold_until_sent(permit))
     }

@@ -6,6 +6,7 @@ mod bench;
 mod catch_up;
 mod clocks;
 mod completion;
+mod completion_rebuilds;
 mod credentials;
 mod devices;
 mod disks;

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::{DiskCall, StreamCall};
 use crate::versions::PartState;
 
+/// While the sender of a shard waits for its next bytes, it sends empty frames this often.
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// The shard that a stream carries.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ShardTarget {
@@ -33,7 +36,7 @@ pub struct WriteShard {
 pub enum Command {
     /// Answered by [`Progress::Opened`].
     Open,
-    /// Appends the frame's payload. It has no answer.
+    /// Appends the frame's payload, which may be empty. It has no answer.
     Append,
     /// Appends the last payload and fsyncs the file. Answered by [`Progress::Staged`].
     Stage(PartInfo),

@@ -20,16 +20,18 @@ use barrow_types::{PartVersion, WRITE_QUORUM, mark_rare_branch};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::hedge::HedgedWriter;
 use crate::handler::{DiskHandler, StreamHandler};
 use crate::replica::Replica;
 use crate::state::IncomingShard;
 
-/// Ends the stream of a gateway that is paused or cut off. It is long because a frame waits for
-/// 2 MiB of a body that may arrive slowly.
+/// Ends the stream of a gateway that is paused or cut off. It is long because its part can
+/// still succeed afterwards.
 const FRAME_TIMEOUT: Duration = Duration::from_mins(5);
+/// A stream that is silent for this long ends if its shard can be rebuilt instead.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl DiskHandler<CancelShard> for Replica {
     async fn handle_call(self: &Arc<Self>, call: CancelShard) -> DiskResult<()> {
@@ -116,7 +118,9 @@ impl ShardReceiver<'_> {
             }
         }
         while let Command::Append = command {
-            append_chunk(&mut writer, &meter, payload).await?;
+            if !payload.is_empty() {
+                append_chunk(&mut writer, &meter, payload).await?;
+            }
             (command, payload) = self.receive_command().await?;
         }
         let (Command::Stage(part) | Command::StageAndCommit(part)) = &command else {
@@ -184,10 +188,16 @@ impl ShardReceiver<'_> {
     }
 
     async fn receive_command(&mut self) -> Result<(Command, Bytes), CallError> {
-        let frame = match timeout(FRAME_TIMEOUT, self.stream.receiver.receive_frame()).await {
-            Ok(Ok(frame)) => frame.ok_or(RpcError::Disconnected)?,
-            Ok(Err(error)) => return Err(self.record_lost_gateway(error.into()).await),
-            Err(_) => return Err(self.record_lost_gateway(CallError::Timeout).await),
+        let result = tokio::select! {
+            biased;
+            result = self.stream.receiver.receive_frame() => result.map_err(CallError::from),
+            _ = timeout(FRAME_TIMEOUT, wait_until_rebuildable(self.replica, &self.target)) => {
+                Err(CallError::Timeout)
+            }
+        };
+        let frame = match result {
+            Ok(frame) => frame.ok_or(RpcError::Disconnected)?,
+            Err(error) => return Err(self.record_lost_gateway(error).await),
         };
         Ok((decode_value("shard command", &frame.header)?, frame.payload))
     }
@@ -208,6 +218,18 @@ impl ShardReceiver<'_> {
     async fn send_reply(&mut self, result: Result<Progress, DiskError>) -> Result<(), CallError> {
         let reply: ShardReply = (self.replica.disk.get_report(), result);
         Ok(self.stream.sender.send_frame(encode_value(&reply), &[]).await?)
+    }
+}
+
+/// Returns once 8 members have committed the attempt `target`, but not before [`SILENCE_TIMEOUT`].
+/// Its gateway then has every frame, and an open stream would only keep others from rebuilding.
+async fn wait_until_rebuildable(replica: &Replica, target: &ShardTarget) {
+    loop {
+        sleep(SILENCE_TIMEOUT).await;
+        if Box::pin(replica.set.is_committed(target)).await {
+            mark_rare_branch!("a disk ends the stream of a silent gateway to admit a rebuild");
+            return;
+        }
     }
 }
 

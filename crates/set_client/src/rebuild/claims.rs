@@ -72,6 +72,11 @@ impl SetClient {
         rebuild: Rebuild<'_>,
     ) -> Result<RebuildOutcome, StoreError> {
         let Rebuild { upload, part, sources, targets, optional_targets, class } = rebuild;
+        if targets.is_empty() {
+            return Ok(RebuildOutcome::default());
+        }
+        // A claim would expire during this wait.
+        let _memory = self.resources.rebuild_budget.reserve_memory(self.id, class, part.size).await;
         let call = ClaimShard { upload, part: part.clone() };
         let (mut outcome, mut granted) = (RebuildOutcome::default(), MemberSet::EMPTY);
         let mut replies = self.call_members(targets, &call);

@@ -4,6 +4,7 @@ pub(crate) mod manifest_cache;
 pub(crate) mod part_tasks;
 pub(crate) mod proposer_locks;
 pub(crate) mod read_budget;
+pub(crate) mod rebuild_budget;
 pub(crate) mod straggler_budget;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use self::manifest_cache::ManifestCache;
 use self::part_tasks::PartTasks;
 use self::proposer_locks::ProposerLocks;
 use self::read_budget::ReadBudget;
+use self::rebuild_budget::RebuildBudget;
 use self::straggler_budget::StragglerBudget;
 use crate::read::verification::StripeCrcs;
 use crate::register::contention::BallotClock;
@@ -32,6 +34,7 @@ pub struct Resources {
     pub background_writes: watch::Sender<()>,
     pub manifests: Mutex<ManifestCache>,
     pub read_budget: ReadBudget,
+    pub rebuild_budget: RebuildBudget,
     pub stripe_crcs: PartTasks<StripeCrcs>,
     /// The searches for the members whose shard of a part is wrong.
     pub diagnoses: PartTasks<MemberSet>,
@@ -51,6 +54,7 @@ impl Resources {
             background_writes: watch::Sender::new(()),
             manifests: Mutex::default(),
             read_budget: ReadBudget::default(),
+            rebuild_budget: RebuildBudget::default(),
             stripe_crcs: PartTasks::default(),
             diagnoses: PartTasks::default(),
             typical_latency: Mutex::default(),

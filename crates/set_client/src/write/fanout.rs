@@ -174,6 +174,7 @@ impl Fanout {
         while self.review_timer.as_mut().poll(context).is_ready() {
             self.review_timer.as_mut().reset(Instant::now() + REVIEW_INTERVAL);
             self.review_streams(step)?;
+            self.senders.iter_mut().flatten().for_each(ShardSender::queue_keep_alive);
             // The review may have started a standby stream.
             self.poll_senders(context);
         }

@@ -1,13 +1,14 @@
 //! Reads the members' inventories of an upload, for Complete, ListParts and backfill.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::mem::take;
 use std::time::Duration;
 
 use barrow_disk::Inventory;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{ReadInventory, ReadPartInventory, Record};
+use barrow_protocol::messages::{ReadInventory, ReadPartInventory, Record, ShardTarget};
 use barrow_protocol::versions::{
     PartListing, Resolution, ResolvedPart, find_highest_other, resolve_versions,
 };
@@ -18,7 +19,7 @@ use barrow_types::{
 use futures::StreamExt;
 use tokio::time::timeout;
 
-use crate::client::SetClient;
+use crate::client::{MemberReplies, SetClient};
 use crate::retry::Retry;
 
 /// How long to wait for another inventory after 9. A member that is left out can cost a rebuild.
@@ -162,16 +163,35 @@ impl SetClient {
         Ok((inventories.respondents, resolution))
     }
 
+    /// Returns whether 8 members have committed their shard of the attempt `target`.
+    pub async fn is_committed(&self, target: &ShardTarget) -> bool {
+        let replies = self.request_part_inventories(target.upload, target.number);
+        let holders = replies.filter(|(_, result)| {
+            let mut parts = result.iter().flat_map(|reply| &reply.value.committed);
+            ready(parts.any(|part| part.version == target.version))
+        });
+        holders.take(READ_QUORUM).count().await == READ_QUORUM
+    }
+
+    /// In cluster version 2, the replies also have the other parts of `upload`.
+    fn request_part_inventories(
+        &self,
+        upload: UploadRef,
+        number: PartNumber,
+    ) -> MemberReplies<Inventory> {
+        match self.get_write_version() {
+            3.. => self.call_members(MemberSet::ALL, &ReadPartInventory { upload, number }),
+            _ => self.call_members(MemberSet::ALL, &ReadInventory(upload)),
+        }
+    }
+
     /// Returns the entries of part `number` from the first 8 members that answer.
     pub(super) async fn read_part_inventories(
         &self,
         upload: UploadRef,
         number: PartNumber,
     ) -> Result<Inventories, StoreError> {
-        let mut replies = match self.get_write_version() {
-            3.. => self.call_members(MemberSet::ALL, &ReadPartInventory { upload, number }),
-            _ => self.call_members(MemberSet::ALL, &ReadInventory(upload)),
-        };
+        let mut replies = self.request_part_inventories(upload, number);
         let mut inventories = Inventories::default();
         while inventories.replies.len() < READ_QUORUM
             && let Some((member, result)) = replies.next().await

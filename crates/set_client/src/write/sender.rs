@@ -9,13 +9,16 @@ use std::task::{Context, Poll, ready};
 use barrow_buffer::AlignedBuffer;
 use barrow_erasure::{SHARD_COUNT, ShardSegment};
 use barrow_protocol::envelope::Rejection;
-use barrow_protocol::messages::{Command, Progress, ShardReply, ShardTarget, WriteShard};
+use barrow_protocol::messages::{
+    Command, KEEP_ALIVE_INTERVAL, Progress, ShardReply, ShardTarget, WriteShard,
+};
 use barrow_rpc::{Frame, FrameReceiver, FrameSender, RpcError};
 use barrow_types::MemberIndex;
 use barrow_types::encoding::{decode_value, encode_value};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use tokio::time::Instant;
 
 use crate::client::SetClient;
 use crate::error::CallError;
@@ -50,6 +53,8 @@ pub struct ShardSender {
     retained_bytes: u64,
     replies: Option<BoxStream<'static, Result<Frame, RpcError>>>,
     stream_reservation: Option<Reservation>,
+    /// When the latest frame was queued, if the disk accepts an `Append` after it.
+    appendable_since: Option<Instant>,
 }
 
 impl ShardSender {
@@ -63,11 +68,22 @@ impl ShardSender {
             retained_bytes: 0,
             replies: None,
             stream_reservation: None,
+            appendable_since: None,
         }
     }
 
     pub(crate) fn queue_frame(&mut self, command: Command, payload: ShardSegment) {
+        self.appendable_since =
+            matches!(command, Command::Open | Command::Append).then(Instant::now);
         self.queue.push_back(QueuedFrame { command, payload, reservation: None });
+    }
+
+    /// Queues an empty frame if the disk has waited long for the next one, as for a slow client.
+    pub(crate) fn queue_keep_alive(&mut self) {
+        let is_due = self.appendable_since.is_some_and(|it| it.elapsed() >= KEEP_ALIVE_INTERVAL);
+        if is_due && self.idle_sender.is_some() && self.is_caught_up() {
+            self.queue_frame(Command::Append, ShardSegment::default());
+        }
     }
 
     /// Returns whether every frame is sent or being sent.

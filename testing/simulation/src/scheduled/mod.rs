@@ -6,6 +6,7 @@ mod clock;
 mod expansion;
 mod expiry;
 mod listing;
+mod parts;
 mod pause;
 mod publication;
 mod recovery;
