@@ -18,8 +18,8 @@ The higher marker keeps the counter of the version that it outranks. With the ne
 could outrank a later retry. A draft also outranked every earlier signature, and the model showed that this can pass a retry too.
 The read of a queued request is gone: it only served to acknowledge a body that lost.
 
-**Cost.** One more round of 12 small calls before each acknowledgement, a second for a body that takes over 250 ms, and two
-more for a replacement. Overlapping attempts with different bodies can wait 2 s, or get 503 or 500. No format changes. A
+**Cost.** Two more rounds of 12 small calls per part, and three for a replacement. A draft skipped one for bodies that took
+under 250 ms, and then refused attempts that could have won. Overlapping attempts with different bodies can wait 2 s, or get 503 or 500. No format changes. A
 gateway of an earlier release keeps the old order until it is upgraded.
 
 **Tests.** `s3_api::part_attempts`, above all `last_acknowledged_of_two_overlapping_attempts_wins`, and the model

@@ -14,7 +14,6 @@ use barrow_protocol::versions::{
 };
 use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef};
 use metrics::counter;
-use tokio::time::Instant;
 
 use super::body::{Body, VerifiedDigests, report_memory_error};
 use super::commit::{Commit, finish_commit};
@@ -29,9 +28,6 @@ use crate::retry::Retry;
 const FRAME_SIZE: usize = 256 << 10;
 /// How long an attempt races against others of the same part for the highest version.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
-/// A first attempt whose body arrives within this time does not look for overlapping attempts
-/// before its commit.
-const SHORT_BODY_DURATION: Duration = Duration::from_millis(250);
 
 impl SetClient {
     /// Stores `body` as a new attempt, and returns once 9 members have it and its vote. The caller
@@ -47,14 +43,10 @@ impl SetClient {
         let target = self.create_target(upload, request, body);
         let (mut fanout, opening) = self.open_attempt(target, signing_time).await?;
         fanout.confirm_permit(permit)?;
-        let (opened_at, is_replacement) =
-            (Instant::now(), needs_markers(fanout.states.target.version));
+        let is_replacement = needs_markers(fanout.states.target.version);
         let encoder = self.send_chunks(&mut fanout, body).await?;
-        let mut at_body_end = None;
-        if is_replacement || opened_at.elapsed() >= SHORT_BODY_DURATION {
-            let read = self.read_part_inventories(upload, number);
-            at_body_end = Some(fanout.run_alongside(read).await??);
-        }
+        let at_body_end =
+            fanout.run_alongside(self.read_part_inventories(upload, number)).await??;
         let (part, segments) = self.finish_body(&mut fanout, body, encoder).await?;
         let mut ordering = AttemptOrdering {
             set: self.clone(),
@@ -63,11 +55,10 @@ impl SetClient {
             signing_time,
             permit: permit.clone(),
             opening,
-            highest_known: (at_body_end.as_ref())
-                .map_or(part.version, |it| it.find_highest_version(&part)),
+            highest_known: at_body_end.find_highest_version(&part),
             delay: Duration::ZERO,
         };
-        if !fanout.run_alongside(ordering.check_before_commit(at_body_end.as_ref())).await?? {
+        if !fanout.run_alongside(ordering.check_before_commit(&at_body_end)).await?? {
             drop((fanout, segments));
             return Err(ordering.refuse_attempt().await);
         }

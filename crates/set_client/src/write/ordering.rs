@@ -43,19 +43,17 @@ pub(super) struct AttemptOrdering {
 }
 
 impl AttemptOrdering {
-    /// Returns false if the attempt is stale. `at_body_end` is `None` if the opening is recent.
+    /// Returns false if the attempt is stale.
     pub async fn check_before_commit(
         &mut self,
-        at_body_end: Option<&Inventories>,
+        at_body_end: &Inventories,
     ) -> Result<bool, StoreError> {
         let mut precedence = Precedence::Immediate;
         if has_other_content(&self.part, &self.opening.list_inventories()) {
             let timing = self.read_timing().await?;
             precedence = self.opening.compare_with_predecessors(&self.part, &timing);
         }
-        if let Some(inventories) = at_body_end {
-            precedence = precedence.max(self.compare_with_overlaps(inventories).await?);
-        }
+        precedence = precedence.max(self.compare_with_overlaps(at_body_end).await?);
         Ok(self.wait_for_precedence(precedence).await)
     }
 
