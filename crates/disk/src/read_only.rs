@@ -8,13 +8,12 @@ use barrow_buffer::FileBytes;
 use barrow_types::{ManifestHash, PartInfo, UploadRef};
 use bytes::Bytes;
 
-use crate::disk::opening::read_root_record;
 use crate::disk::uploads::reader::check_read_range;
 use crate::disk::uploads::records::read_manifest_file;
 use crate::files::ignore_error;
-use crate::format::{LABEL_FILE, get_upload_path};
+use crate::format::get_upload_path;
 use crate::registers::ReadOnlyRegisters;
-use crate::{DiskIo, DiskResult, FileSystem, Inventory, IoClass, Label, OpenMode, UploadFile};
+use crate::{DiskIo, DiskResult, FileSystem, Inventory, IoClass, OpenMode, UploadFile};
 
 /// A cheap handle to the files of a disk. It takes no lock, so nothing else may change them.
 #[derive(Clone)]
@@ -24,27 +23,15 @@ struct Contents {
     io: DiskIo,
     /// Precedes every path.
     prefix: String,
-    label: Option<Label>,
     /// The shards are readable without them.
-    registers: DiskResult<ReadOnlyRegisters>,
+    registers: ReadOnlyRegisters,
 }
 
 impl ReadOnlyDisk {
-    /// Opens the disk in `directory` of the volume, whose root is `""`.
-    pub async fn open(io: DiskIo, directory: &str) -> DiskResult<Self> {
+    /// Accesses the disk in `directory` of the volume, whose root is `""`.
+    pub fn new(io: DiskIo, directory: &str) -> Self {
         let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
-        let scheduler = io.clone();
-        let open = move |file_system: &dyn FileSystem| {
-            let label = read_root_record(file_system, &format!("{prefix}{LABEL_FILE}"))?;
-            let registers = ReadOnlyRegisters::open(file_system, &prefix);
-            Ok(Self(Arc::new(Contents { io, prefix, label, registers })))
-        };
-        scheduler.run_job(IoClass::Metadata, open).await
-    }
-
-    /// Returns `None` if the label is missing or corrupt.
-    pub fn get_label(&self) -> Option<&Label> {
-        self.0.label.as_ref()
+        Self(Arc::new(Contents { io, registers: ReadOnlyRegisters::new(&prefix), prefix }))
     }
 
     pub async fn get_inventory(&self, upload: UploadRef) -> DiskResult<Inventory> {
@@ -83,11 +70,10 @@ impl ReadOnlyDisk {
 
     pub(crate) async fn access_registers<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&ReadOnlyRegisters) -> DiskResult<T> + Send + 'static,
+        read: impl FnOnce(&ReadOnlyRegisters, &dyn FileSystem) -> DiskResult<T> + Send + 'static,
     ) -> DiskResult<T> {
         let contents = self.0.clone();
-        let job =
-            move |_: &dyn FileSystem| read(contents.registers.as_ref().map_err(Clone::clone)?);
+        let job = move |file_system: &dyn FileSystem| read(&contents.registers, file_system);
         self.0.io.run_job(IoClass::Metadata, job).await
     }
 

@@ -5,21 +5,27 @@
 
 use std::io::{self, ErrorKind};
 
+use barrow_buffer::ALIGNMENT;
+
 use crate::disk::opening::{lock_volume, read_root_record};
 use crate::files::{create_if_missing, ignore_error, remove_if_present};
 use crate::format::{
     ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, DATABASE_PATH, LABEL_FILE, Label, RETIRED_DIRECTORY,
-    SCRUB_FILE, TOKEN_PREFIX, UPLOADS_DIRECTORY, encode_sealed,
+    SCRUB_FILE, ShardFooter, TOKEN_PREFIX, UPLOADS_DIRECTORY, encode_sealed,
 };
 use crate::{DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
 
+/// A disk can have objects of several sets, if a salvage has moved their keys.
+const FOOTER_SAMPLE_COUNT: usize = 16;
+
 impl DiskIo {
     /// Moves the label, registers and uploads of a closed disk to `retired/`, which leaves the disk
-    /// blank. `label` describes them if the disk has none. A repeated call finishes an interrupted one.
+    /// blank. `label` describes them if the disk has no intact one. A repeated call finishes an interrupted one.
     pub async fn retire_contents(&self, label: Label) -> DiskResult<()> {
         self.run_job(IoClass::Metadata, move |file_system| {
             let _root_lock = lock_volume(file_system)?;
-            Ok(retire_contents(file_system, &label)?)
+            let has_label = read_root_record::<Label>(file_system, LABEL_FILE)?.is_some();
+            Ok(retire_contents(file_system, &label, has_label)?)
         })
         .await
     }
@@ -29,6 +35,18 @@ impl DiskIo {
         let path = format!("{directory}/{LABEL_FILE}").trim_start_matches('/').to_owned();
         self.run_job(IoClass::Metadata, move |file_system| read_root_record(file_system, &path))
             .await
+    }
+
+    /// Returns the footers of a few intact shards in `directory`, which is `""` for the root.
+    pub async fn sample_shard_footers(&self, directory: &str) -> DiskResult<Vec<ShardFooter>> {
+        let uploads = format!("{directory}/{UPLOADS_DIRECTORY}").trim_start_matches('/').to_owned();
+        self.run_job(IoClass::Metadata, move |file_system| {
+            let prefixes = list_names(file_system, &uploads)?.into_iter();
+            let footers =
+                prefixes.filter_map(|it| find_footer(file_system, &format!("{uploads}/{it}")));
+            Ok(footers.take(FOOTER_SAMPLE_COUNT).collect())
+        })
+        .await
     }
 
     /// Returns the paths of the subdirectories of `retired/`.
@@ -81,9 +99,24 @@ fn list_names(file_system: &dyn FileSystem, directory: &str) -> io::Result<Vec<S
     Ok(names)
 }
 
-fn retire_contents(file_system: &dyn FileSystem, label: &Label) -> io::Result<()> {
+/// Returns the first intact footer in the upload directories of `prefix`. It skips every error.
+fn find_footer(file_system: &dyn FileSystem, prefix: &str) -> Option<ShardFooter> {
+    let list_paths = |directory: &str| {
+        let names = list_names(file_system, directory).unwrap_or_default();
+        Vec::from_iter(names.iter().map(|name| format!("{directory}/{name}")))
+    };
+    let paths = list_paths(prefix).into_iter().flat_map(|upload| list_paths(&upload));
+    paths.filter(|path| path.ends_with(".shard")).find_map(|path| {
+        let file = file_system.open_file(&path, OpenMode::Read).ok()?;
+        let offset = file.get_size().ok()?.checked_sub(ALIGNMENT as u64)?;
+        let mut file_tail = vec![0; ALIGNMENT];
+        file.read_exact_at(&mut file_tail, offset).ok()?;
+        ShardFooter::from_file_tail(&file_tail).ok()
+    })
+}
+
+fn retire_contents(file_system: &dyn FileSystem, label: &Label, has_label: bool) -> io::Result<()> {
     let mut names = list_names(file_system, "")?;
-    let has_label = names.iter().any(|name| name == LABEL_FILE);
     // Without its token, a job of the closed opening writes no further record.
     let tokens = names.iter().map(String::as_str).filter(|name| name.starts_with(TOKEN_PREFIX));
     for name in tokens.chain([ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, SCRUB_FILE]) {

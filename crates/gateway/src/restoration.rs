@@ -9,12 +9,15 @@ use barrow_protocol::records::{
     VersionPresence, WriteConditions, format_claim_scope,
 };
 use barrow_set_client::{Retry, SetClient};
-use barrow_types::{ObjectKey, SetId};
+use barrow_types::{ObjectKey, SetId, UploadId};
 
 use crate::cluster_records::list_set_names;
 use crate::locate::{Route, transfer_key};
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey};
 use crate::state::Gateway;
+
+/// Versions per scan.
+const PAGE_LENGTH: usize = 1000;
 
 /// The keys of a set that has been reset.
 impl Gateway {
@@ -100,6 +103,32 @@ impl Gateway {
             }
             retry.wait_for_next_attempt(StoreError::Contended).await?;
         }
+    }
+
+    /// Returns the versions that the cluster has of `key`, except those of the `excluded` uploads.
+    pub async fn list_other_versions(
+        &self,
+        key: &ObjectKey,
+        excluded: &BTreeSet<UploadId>,
+    ) -> Result<Vec<RetiredVersion>, StoreError> {
+        let (owner, record) = self.locate_key(key).await?;
+        let held = record.get_updates().iter().map(|update| update.label);
+        let mut labels = Vec::from_iter(held.chain(record.get_current_label().copied()));
+        let held_sequences = Vec::from_iter(labels.iter().map(|label| label.sequence));
+        let mut end = (record.get_eviction_count() > 0).then_some(u64::MAX);
+        while let Some(sequence) = end {
+            let held = held_sequences.clone();
+            let page = self.scan_versions(&owner.set, key, sequence, held, PAGE_LENGTH).await?;
+            end = page.get(PAGE_LENGTH - 1).map(|version| version.label.sequence);
+            labels.extend(page.iter().map(|version| version.label));
+        }
+        let ids: BTreeSet<_> = labels.iter().map(|label| label.upload).collect();
+        let mut versions = Vec::new();
+        for &id in ids.difference(excluded) {
+            let version = owner.set.read_version(owner.get_upload_ref(id)).await?;
+            versions.extend(version.map(|version| RetiredVersion::new(version, &record, &[])));
+        }
+        Ok(versions)
     }
 
     /// Tells what a restoration would do, and which set has the key now. It changes nothing.

@@ -1,11 +1,13 @@
 //! Serves the disks of retired sets that are mounted on this node. It only reads them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use barrow_consensus::AcceptorState;
-use barrow_disk::{DiskError, DiskIo, DiskResult, Inventory, Label, ReadOnlyDisk, Volume};
+use barrow_disk::{
+    DiskError, DiskIo, DiskResult, DiskState, Inventory, Label, ReadOnlyDisk, ShardFooter, Volume,
+};
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{
     DiskScan, FindOldDisks, ListOldFiles, OldDisk, OldVolume, ReadOldManifest, ReadOldRegisters,
@@ -13,8 +15,8 @@ use barrow_protocol::messages::{
 };
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::{NodeHandler, create_name_visitor};
-use barrow_types::DiskId;
 use barrow_types::encoding::Versioned;
+use barrow_types::{DiskId, Incarnation, SetGeneration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -24,6 +26,8 @@ use crate::node::Node;
 
 /// An opening ends after this long, so that the operator can unmount the disk.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A label that fails this many reads lies on a bad sector.
+const LABEL_ATTEMPT_COUNT: usize = 3;
 
 type Opening = Arc<OnceCell<ReadOnlyDisk>>;
 
@@ -73,6 +77,47 @@ impl Node {
         Ok(OldDisk { set, generation, member, incarnation, volume, directory, node })
     }
 
+    /// Without a readable label, the shards tell the disk's set and member.
+    async fn identify_old_disk(
+        &self,
+        io: &DiskIo,
+        volume: &OldVolume,
+        directory: &str,
+    ) -> DiskResult<BTreeSet<OldDisk>> {
+        let mut label = io.read_label(directory).await;
+        for _ in 1..LABEL_ATTEMPT_COUNT {
+            if let Err(DiskError::Io(_)) = label {
+                label = io.read_label(directory).await;
+            }
+        }
+        // That is a member of its set, and not an old disk.
+        if matches!(volume, OldVolume::Position(_)) && directory.is_empty() && label == Ok(None) {
+            return Ok(BTreeSet::new());
+        }
+        let label_error = match label {
+            Ok(Some(label)) => {
+                return Ok([self.describe_old_disk(&label, volume, directory)?].into());
+            }
+            Ok(None) => None,
+            Err(error @ DiskError::Io(_)) => Some(error),
+            Err(error) => return Err(error),
+        };
+        let describe_disk = |ShardFooter { upload, part, shard_index }| OldDisk {
+            set: upload.id.get_set().unwrap_or_else(|| self.cluster.map.get_set(upload.register)),
+            generation: SetGeneration::INVALID,
+            member: part.version.get_member(shard_index),
+            incarnation: Incarnation(0),
+            volume: volume.clone(),
+            directory: directory.to_owned(),
+            node: self.cluster.node,
+        };
+        let footers = io.sample_shard_footers(directory).await?;
+        match label_error.filter(|_| footers.is_empty()) {
+            Some(error) => Err(error),
+            None => Ok(footers.into_iter().map(describe_disk).collect()),
+        }
+    }
+
     async fn open_old_disk(self: &Arc<Self>, disk: &OldDisk) -> DiskResult<ReadOnlyDisk> {
         let opening = {
             let mut openings = self.old_disks.openings.lock();
@@ -85,13 +130,13 @@ impl Node {
             opening.clone()
         };
         let open = || async {
-            let opened =
-                ReadOnlyDisk::open(self.access_volume(&disk.volume)?, &disk.directory).await?;
-            let label = opened.get_label().ok_or(DiskError::NotFound)?;
-            if self.describe_old_disk(label, &disk.volume, &disk.directory)? != *disk {
-                return Err(DiskError::Io("the directory has another disk than before".into()));
+            // The errors of a call describe the disk's files, so these must differ from them.
+            let unmounted = DiskError::NotServing(DiskState::Unmounted);
+            let io = self.access_volume(&disk.volume).map_err(|_| unmounted.clone())?;
+            if !self.identify_old_disk(&io, &disk.volume, &disk.directory).await?.contains(disk) {
+                return Err(unmounted);
             }
-            Ok(opened)
+            Ok(ReadOnlyDisk::new(io, &disk.directory))
         };
         opening.get_or_try_init(open).await.cloned()
     }
@@ -110,14 +155,6 @@ async fn close_when_idle(node: Weak<Node>, disk: OldDisk) {
     }
 }
 
-/// A disk whose database is missing or corrupt still has its shards.
-fn ignore_lost_database<T>(result: DiskResult<T>, empty: T) -> DiskResult<T> {
-    match result {
-        Err(DiskError::NotFound | DiskError::Corrupt(_)) => Ok(empty),
-        result => result,
-    }
-}
-
 impl NodeHandler<FindOldDisks> for Node {
     async fn handle_call(
         self: &Arc<Self>,
@@ -125,13 +162,9 @@ impl NodeHandler<FindOldDisks> for Node {
     ) -> DiskResult<Vec<OldDisk>> {
         let (io, mut disks) = (self.access_volume(&volume)?, Vec::new());
         // The root comes first, because a reset moves its label to a subdirectory.
-        if let Some(label) = io.read_label("").await? {
-            disks.push(self.describe_old_disk(&label, &volume, "")?);
-        }
+        disks.extend(self.identify_old_disk(&io, &volume, "").await?);
         for directory in io.list_retired_directories().await? {
-            if let Some(label) = io.read_label(&directory).await? {
-                disks.push(self.describe_old_disk(&label, &volume, &directory)?);
-            }
+            disks.extend(self.identify_old_disk(&io, &volume, &directory).await?);
         }
         Ok(disks)
     }
@@ -139,13 +172,9 @@ impl NodeHandler<FindOldDisks> for Node {
 
 impl NodeHandler<ScanOldIndex> for Node {
     async fn handle_call(self: &Arc<Self>, call: ScanOldIndex) -> DiskResult<DiskScan> {
-        let create_scan = || DiskScan { rows: Vec::new(), end: Position::End };
+        let scan = DiskScan { rows: Vec::new(), end: Position::End };
         let visit_row = create_name_visitor(Selection::new(call.prefix, ""), call.limit);
-        let disk = self.open_old_disk(&call.disk).await?;
-        ignore_lost_database(
-            disk.scan_index(call.start, create_scan(), visit_row).await,
-            create_scan(),
-        )
+        self.open_old_disk(&call.disk).await?.scan_index(call.start, scan, visit_row).await
     }
 }
 
@@ -156,7 +185,7 @@ impl NodeHandler<ReadOldRegisters> for Node {
     ) -> DiskResult<Vec<AcceptorState>> {
         let (disk, mut states) = (self.open_old_disk(&call.disk).await?, Vec::new());
         for id in call.ids {
-            states.push(ignore_lost_database(disk.read_register(id).await, Default::default())?);
+            states.push(disk.read_register(id).await?);
         }
         Ok(states)
     }

@@ -43,6 +43,7 @@ pub use health::{SetHealth, compute_median};
 pub use peer_clocks::PeerClocks;
 pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
+pub use rebuild::salvage::{PartSalvage, RangeReader, ShardSource};
 pub use retry::{Retry, extend_deadline, inherit_deadline, run_with_deadline};
 pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};
 pub use write::ordering::StoredAttempt;

@@ -24,6 +24,9 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
     for set in &report.activated_sets {
         println!("Set {} serves again. Do not return its old disks to their positions.", set.0);
     }
+    for records in &report.skipped_records {
+        println!("skipped: {}", escape_name(records));
+    }
     if report.has_lost_records {
         println!(
             "No disk has survived, so no bucket exists, and revoked keys must be revoked again."

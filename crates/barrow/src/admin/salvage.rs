@@ -45,13 +45,15 @@ pub struct SalvageArguments {
     report: ReportArguments,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct SalvageReport {
     /// The buckets, settings and revocations that only the old disks had.
     records: BTreeSet<String>,
     versions: Vec<SalvageEntry>,
-    /// One message for each key that failed.
-    errors: Vec<String>,
+    /// The disks whose records could not be used.
+    skipped_records: BTreeSet<String>,
+    /// The failures that concern more than one version.
+    errors: BTreeSet<String>,
 }
 
 pub async fn run_salvage(arguments: SalvageArguments) -> Result<ExitCode> {
@@ -60,17 +62,18 @@ pub async fn run_salvage(arguments: SalvageArguments) -> Result<ExitCode> {
     let client = output.config.create_admin_client()?;
     let mut plan = Vec::new();
     let found = find_sources(&client, &directories).await?;
+    let mut report = SalvageReport { records: found.missing_records, ..SalvageReport::default() };
     for source in found.sources {
-        let entries = list_entries(&client, &source, &prefix).await?;
+        let entries = list_entries(&client, &source, &prefix, &mut report).await?;
         plan.push((source, entries));
     }
-    let versions = plan.iter().flat_map(|(_, entries)| entries.clone()).collect();
-    let mut report = SalvageReport { records: found.missing_records, versions, errors: Vec::new() };
-    let restorable_count = count_entries(&report, SalvageState::Restorable) + report.records.len();
+    report.versions = plan.iter().flat_map(|(_, entries)| entries.clone()).collect();
+    let pending_count = report.versions.iter().filter(|it| is_pending(it)).count();
+    let restorable_count = pending_count + report.records.len();
     if dry_run || restorable_count == 0 {
         if !dry_run {
             // The disks may have logged deletions, which a later salvage of older disks must respect.
-            restore_entries(&client, plan).await?;
+            restore_entries(&client, plan, &mut report).await?;
         }
         print_report(&report, output.json, write_plan)?;
     } else {
@@ -80,11 +83,11 @@ pub async fn run_salvage(arguments: SalvageArguments) -> Result<ExitCode> {
         if !yes {
             ask_for_confirmation(restorable_count)?;
         }
-        (report.versions, report.errors) = restore_entries(&client, plan).await?;
+        restore_entries(&client, plan, &mut report).await?;
         print_report(&report, output.json, write_outcome)?;
     }
-    let is_complete =
-        report.errors.is_empty() && count_entries(&report, SalvageState::TooFewDisks) == 0;
+    let is_complete = report.errors.is_empty()
+        && INCOMPLETE_STATES.iter().all(|&state| count_entries(&report, state) == 0);
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::from(2) })
 }
 
@@ -132,6 +135,7 @@ async fn list_entries(
     client: &AdminClient,
     source: &SalvageSource,
     prefix: &str,
+    report: &mut SalvageReport,
 ) -> Result<Vec<SalvageEntry>> {
     let (mut entries, mut next_start) = (Vec::new(), Some(prefix.to_owned()));
     while let Some(start) = next_start.filter(|start| start.starts_with(prefix)) {
@@ -139,6 +143,8 @@ async fn list_entries(
             client.call_cluster(&ListSalvageEntries { source: source.clone(), start }).await?;
         entries
             .extend(page.entries.into_iter().filter(|it| it.key.to_string().starts_with(prefix)));
+        report.skipped_records.extend(page.skipped_records);
+        report.errors.extend(page.errors);
         next_start = page.next_start;
     }
     Ok(entries)
@@ -154,11 +160,12 @@ fn ask_for_confirmation(version_count: usize) -> Result<()> {
     Ok(())
 }
 
-/// Returns the final entries, and a message for each key that failed.
+/// Gives `report` the final entries of `plan`, and a message for each key that failed.
 async fn restore_entries(
     client: &AdminClient,
     mut plan: Vec<(SalvageSource, Vec<SalvageEntry>)>,
-) -> Result<(Vec<SalvageEntry>, Vec<String>)> {
+    report: &mut SalvageReport,
+) -> Result<()> {
     for (source, _) in &plan {
         client.call_cluster(&SalvageRecords { source: source.clone() }).await?;
     }
@@ -167,8 +174,8 @@ async fn restore_entries(
     let style = ProgressStyle::with_template(
         "{wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left",
     )?;
-    let (progress, mut errors) = (ProgressBar::new(total_bytes).with_style(style), Vec::new());
-    for (source, entries) in plan.iter_mut().filter(|(_, entries)| has_restorable(entries)) {
+    let progress = ProgressBar::new(total_bytes).with_style(style);
+    for (source, entries) in &mut plan {
         let (small_keys, large_keys): (Vec<_>, Vec<_>) =
             entries.chunk_by_mut(|a, b| a.key == b.key).partition(|entries| {
                 entries.iter().map(|it| it.remaining_bytes).sum::<u64>() <= MAX_SMALL_KEY_BYTES
@@ -180,16 +187,16 @@ async fn restore_entries(
                 .map(|entries| restore_key(client, source, entries, &progress))
                 .buffer_unordered(concurrency);
             while let Some(result) = results.next().await {
-                errors.extend(result.err().map(|error| format!("{error:#}")));
+                report.errors.extend(result.err().map(|error| format!("{error:#}")));
             }
         }
     }
-    errors.sort();
     progress.finish_and_clear();
-    Ok((plan.into_iter().flat_map(|(_, entries)| entries).collect(), errors))
+    report.versions = plan.into_iter().flat_map(|(_, entries)| entries).collect();
+    Ok(())
 }
 
-/// Updates `entries`, which are those of one key, until none is restorable.
+/// Updates `entries`, which are those of one key, until none is restorable. It repeats failed ones.
 async fn restore_key(
     client: &AdminClient,
     source: &SalvageSource,
@@ -198,41 +205,68 @@ async fn restore_key(
 ) -> Result<()> {
     let (call, mut failure_count) =
         (SalvageKey { source: source.clone(), key: entries[0].key.clone() }, 0);
-    while has_restorable(entries) {
-        let updates = match client.call_cluster(&call).await {
-            Err(_) if failure_count + 1 < MAX_CONSECUTIVE_FAILURES => {
-                failure_count += 1;
-                tokio::time::sleep(std::time::Duration::from_secs(failure_count.into())).await;
-                continue;
-            }
-            result => result.with_context(|| call.key.to_string())?,
-        };
-        failure_count = 0;
-        for entry in entries.iter_mut() {
-            let update = updates.iter().find(|update| update.upload_id == entry.upload_id);
-            let update =
-                update.with_context(|| format!("{}: the old disks have changed", call.key))?;
-            progress.inc(entry.remaining_bytes.saturating_sub(update.remaining_bytes));
-            entry.clone_from(update);
+    while entries.iter().any(is_pending) {
+        let result = client.call_cluster(&call).await.with_context(|| call.key.to_string());
+        if let Ok(updates) = &result {
+            update_entries(entries, updates, progress)?;
+        }
+        let has_state = |state| entries.iter().any(|entry| entry.state == state);
+        if result.is_ok()
+            && (has_state(SalvageState::Restorable) || !has_state(SalvageState::Failed))
+        {
+            failure_count = 0;
+        } else if failure_count + 1 < MAX_CONSECUTIVE_FAILURES {
+            failure_count += 1;
+            tokio::time::sleep(std::time::Duration::from_secs(failure_count.into())).await;
+        } else {
+            return result.map(drop);
         }
     }
     Ok(())
 }
 
-fn has_restorable(entries: &[SalvageEntry]) -> bool {
-    entries.iter().any(|entry| entry.state == SalvageState::Restorable)
+fn update_entries(
+    entries: &mut [SalvageEntry],
+    updates: &[SalvageEntry],
+    progress: &ProgressBar,
+) -> Result<()> {
+    for entry in entries {
+        let update = updates.iter().find(|update| update.upload_id == entry.upload_id);
+        let mut update = update
+            .with_context(|| format!("{}: the key or the old disks have changed", entry.key))?
+            .clone();
+        progress.inc(entry.remaining_bytes.saturating_sub(update.remaining_bytes));
+        update.skipped_files.append(&mut entry.skipped_files);
+        *entry = update;
+    }
+    Ok(())
+}
+
+fn is_pending(entry: &SalvageEntry) -> bool {
+    matches!(entry.state, SalvageState::Restorable | SalvageState::Failed)
 }
 
 fn count_entries(report: &SalvageReport, state: SalvageState) -> usize {
     report.versions.iter().filter(|entry| entry.state == state).count()
 }
 
-const STATE_NAMES: [(SalvageState, &str); 4] = [
+const STATE_NAMES: [(SalvageState, &str); 5] = [
     (SalvageState::Restored, "restored"),
     (SalvageState::Restorable, "restorable"),
     (SalvageState::Superseded, "superseded"),
     (SalvageState::TooFewDisks, "too few disks"),
+    (SalvageState::Failed, "failed"),
 ];
+/// The states that make the exit status 2.
+const INCOMPLETE_STATES: [SalvageState; 2] = [SalvageState::TooFewDisks, SalvageState::Failed];
+
+fn describe_version(entry: &SalvageEntry) -> String {
+    let name = escape_name(&entry.key.to_string());
+    match entry.version_id.as_str() {
+        "null" => name,
+        id => format!("{name} (version {id})"),
+    }
+}
 
 fn write_plan(output: &mut dyn Write, report: &SalvageReport) -> io::Result<()> {
     for record in &report.records {
@@ -241,23 +275,29 @@ fn write_plan(output: &mut dyn Write, report: &SalvageReport) -> io::Result<()> 
     for (state, state_name) in STATE_NAMES {
         for entry in report.versions.iter().filter(|entry| entry.state == state) {
             let size = entry.size.map_or("delete marker".to_owned(), format_bytes);
-            write!(
-                output,
-                "{state_name:<13}  {size:>13}  {}",
-                escape_name(&entry.key.to_string())
-            )?;
-            match entry.version_id.as_str() {
-                "null" => writeln!(output)?,
-                id => writeln!(output, " (version {id})")?,
-            }
+            writeln!(output, "{state_name:<13}  {size:>13}  {}", describe_version(entry))?;
         }
     }
     write_outcome(output, report)
 }
 
 fn write_outcome(output: &mut dyn Write, report: &SalvageReport) -> io::Result<()> {
+    for records in &report.skipped_records {
+        writeln!(output, "skipped: {}", escape_name(records))?;
+    }
+    for entry in &report.versions {
+        for file in &entry.skipped_files {
+            writeln!(output, "skipped: {}: {}", describe_version(entry), escape_name(file))?;
+        }
+        if let Some(error) = &entry.error {
+            writeln!(output, "failed: {}: {}", describe_version(entry), escape_name(error))?;
+        }
+    }
     for error in &report.errors {
         writeln!(output, "failed: {}", escape_name(error))?;
+    }
+    if report.versions.is_empty() && !report.errors.is_empty() {
+        return Ok(());
     }
     if report.versions.is_empty() {
         return writeln!(output, "The old disks have no version that the cluster lacks.");

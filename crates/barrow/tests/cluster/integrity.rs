@@ -18,7 +18,7 @@ const KEY: &str = "master";
 const SIZE: u64 = 12 * MIB + 5;
 const STORED_BLOCK_SIZE: usize = 64 << 10;
 /// The generator polynomial of CRC-64/NVME. Adding it to a block does not change the checksum.
-const CRC_POLYNOMIAL: u128 = 0x9a6c_9329_ac4b_c9b5 << 1 | 1;
+pub const CRC_POLYNOMIAL: u128 = 0x9a6c_9329_ac4b_c9b5 << 1 | 1;
 
 /// A cluster with one object of 12 holders.
 struct Fixture {

@@ -29,6 +29,7 @@ mod repair;
 mod replaced_parts;
 mod s3_api;
 mod salvage;
+mod salvage_damage;
 mod scrub_control;
 mod setup;
 mod slow_readers;

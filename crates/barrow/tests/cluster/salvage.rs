@@ -17,7 +17,11 @@ use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::{BUCKET, KIB, start_cluster};
 
 /// Gives `nodes` empty disks, and returns the old ones, whose paths end with `suffix`.
-async fn replace_disks(cluster: &Cluster, nodes: Range<usize>, suffix: &str) -> Result<Vec<Disk>> {
+pub async fn replace_disks(
+    cluster: &Cluster,
+    nodes: Range<usize>,
+    suffix: &str,
+) -> Result<Vec<Disk>> {
     cluster.kill_nodes(nodes.clone()).await?;
     let replace_disk = |&disk: &&Disk| {
         let path = disk.path.with_extension(suffix);
@@ -30,7 +34,11 @@ async fn replace_disks(cluster: &Cluster, nodes: Range<usize>, suffix: &str) -> 
 }
 
 /// Returns the exit status, and the standard output and error together.
-async fn run_salvage(cluster: &Cluster, disks: &[Disk], options: &str) -> Result<(i32, String)> {
+pub async fn run_salvage(
+    cluster: &Cluster,
+    disks: &[Disk],
+    options: &str,
+) -> Result<(i32, String)> {
     let mut arguments = vec!["admin", "salvage"];
     arguments.extend(
         disks.iter().map(|disk| disk.path.to_str().unwrap()).chain(options.split_whitespace()),
@@ -39,7 +47,7 @@ async fn run_salvage(cluster: &Cluster, disks: &[Disk], options: &str) -> Result
     Ok((output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat())?))
 }
 
-async fn check_salvage(
+pub async fn check_salvage(
     cluster: &Cluster,
     disks: &[Disk],
     options: &str,

@@ -3,6 +3,7 @@
 use barrow_consensus::AcceptorState;
 use barrow_types::RegisterId;
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::database::Database;
 use super::{IndexRow, LOG_PATH, ScanStep};
@@ -10,30 +11,81 @@ use crate::disk::opening::ORPHAN_SUFFIX;
 use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, FileSystem, ReadOnlyDisk};
 
-/// The database with its log replayed in memory.
-pub(crate) struct ReadOnlyRegisters(Database);
+/// After this many openings in a row have ended in an I/O error, the database lies on a bad sector.
+const MAX_FAILED_OPENINGS: usize = 3;
+
+/// The database with its log replayed in memory. It is opened at its first use.
+pub(crate) struct ReadOnlyRegisters {
+    /// Precedes the paths of the files.
+    prefix: String,
+    opening: Mutex<Opening>,
+}
+
+#[derive(Default)]
+struct Opening {
+    database: Option<DiskResult<Database>>,
+    failure_count: usize,
+}
 
 impl ReadOnlyRegisters {
-    /// Opens the files whose paths start with `prefix`. If they are missing or blank, it prefers
-    /// those that were set aside when the disk lost its label.
-    pub fn open(file_system: &dyn FileSystem, prefix: &str) -> DiskResult<Self> {
+    pub fn new(prefix: &str) -> Self {
+        Self { prefix: prefix.to_owned(), opening: Mutex::default() }
+    }
+
+    /// An I/O error fails a [`Database`] for good, so the next call opens it again.
+    fn access_database<T>(
+        &self,
+        file_system: &dyn FileSystem,
+        read: impl FnOnce(&Database) -> DiskResult<T>,
+    ) -> DiskResult<T> {
+        let Opening { database, failure_count } = &mut *self.opening.lock();
+        let opened = database.get_or_insert_with(|| self.open_database(file_system));
+        let result = opened.as_ref().map_err(Clone::clone).and_then(read);
+        match result {
+            Ok(_) => *failure_count = 0,
+            Err(DiskError::Overloaded) => *database = None,
+            Err(DiskError::Io(_)) if *failure_count + 1 < MAX_FAILED_OPENINGS => {
+                (*database, *failure_count) = (None, *failure_count + 1);
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    /// If the files are missing or blank, it prefers those that were set aside when the disk lost
+    /// its label. A blank database that has copied nothing counts as missing.
+    fn open_database(&self, file_system: &dyn FileSystem) -> DiskResult<Database> {
         let open = |suffix| {
             let [database, log] =
-                [DATABASE_PATH, LOG_PATH].map(|it| format!("{prefix}{it}{suffix}"));
+                [DATABASE_PATH, LOG_PATH].map(|it| format!("{}{it}{suffix}", self.prefix));
             Database::open_read_only(file_system, &database, &log)
         };
-        let database = match open("") {
-            Err(DiskError::NotFound) => open(ORPHAN_SUFFIX),
-            Ok(blank) if blank.get_member_state().is_blank => open(ORPHAN_SUFFIX).or(Ok(blank)),
-            result => result,
+        let note_row = |has_rows: &mut bool, _| {
+            *has_rows = true;
+            ScanStep::Stop
         };
-        database.map(Self)
+        match open("") {
+            Err(DiskError::NotFound) => open(ORPHAN_SUFFIX),
+            Ok(blank) if blank.get_member_state().is_blank => {
+                open(ORPHAN_SUFFIX).or_else(|error| {
+                    if blank.scan_index(Bytes::new(), false, note_row)? {
+                        Ok(blank)
+                    } else {
+                        Err(error)
+                    }
+                })
+            }
+            result => result,
+        }
     }
 }
 
 impl ReadOnlyDisk {
     pub async fn read_register(&self, id: RegisterId) -> DiskResult<AcceptorState> {
-        self.access_registers(move |registers| registers.0.read_register(id)).await
+        self.access_registers(move |registers, file_system| {
+            registers.access_database(file_system, |database| database.read_register(id))
+        })
+        .await
     }
 
     /// See [`Registers::scan_index`](super::Registers::scan_index).
@@ -43,6 +95,9 @@ impl ReadOnlyDisk {
         state: S,
         visit: impl FnMut(&mut S, IndexRow) -> ScanStep + Send + 'static,
     ) -> DiskResult<S> {
-        self.access_registers(move |registers| registers.0.scan_index(start, state, visit)).await
+        self.access_registers(move |registers, file_system| {
+            registers.access_database(file_system, |it| it.scan_index(start, state, visit))
+        })
+        .await
     }
 }

@@ -242,8 +242,9 @@ async fn read_only_opening_replays_the_log_and_changes_no_file() {
     let expected_files = read_files(root);
 
     let io = DiskIo::new(Volume::from_directory(root.parent().unwrap()));
-    let disk = ReadOnlyDisk::open(io, root.file_name().unwrap().to_str().unwrap()).await.unwrap();
-    assert_eq!(disk.get_label(), Some(&create_label()));
+    let directory = root.file_name().unwrap().to_str().unwrap();
+    assert_eq!(io.read_label(directory).await, Ok(Some(create_label())));
+    let disk = ReadOnlyDisk::new(io, directory);
     assert_eq!(disk.read_register(UPLOAD.register).await.unwrap().promised, ballot);
     let blocks = disk.read_shard(UPLOAD, &part, 0..10).await.unwrap().into_bytes().unwrap();
     assert_eq!(blocks, encode_part(1, 1, 100).1[..10]);

@@ -4,25 +4,25 @@
 //! the shard that it still has, and needs no free space. The others are rebuilt.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use barrow_disk::Inventory;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{
-    LinkRetiredShard, ListOldFiles, OldVolume, ReadOldManifest, ReadOldShard, StoreManifest,
+    LinkRetiredShard, OldDisk, OldVolume, ReadOldShard, StoreManifest,
 };
 use barrow_protocol::records::ManifestReceipts;
-use barrow_set_client::SetClient;
+use barrow_set_client::{PartSalvage, RangeReader, SetClient, ShardSource};
 use barrow_types::encoding::Versioned;
 use barrow_types::{
     Manifest, ManifestHash, MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef, WRITE_QUORUM,
 };
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
-use super::old_set::{OldMember, OldSet};
+use super::old_files::OldFiles;
+use super::old_member::OldMember;
 
 /// Enough to keep the old and the new disks busy at the same time.
 const PART_CONCURRENCY: usize = 3;
@@ -32,6 +32,7 @@ pub(super) struct ObjectFiles<'a> {
     /// The set that has the object's key now.
     set: &'a SetClient,
     upload: UploadRef,
+    old_files: &'a OldFiles<'a>,
     encoded_manifest: Bytes,
     parts: Vec<PartInfo>,
     current: BTreeMap<MemberIndex, Inventory>,
@@ -42,49 +43,44 @@ pub(super) enum FileSearch<'a> {
     /// The set has the object on 9 disks.
     Complete,
     Recoverable(ObjectFiles<'a>),
+    /// Every disk has answered, and fewer than 8 have some part.
     TooFewShards,
 }
 
 impl<'a> ObjectFiles<'a> {
     pub async fn find_files(
-        old_set: &'a OldSet<'a>,
+        old_files: &'a OldFiles<'a>,
         set: &'a SetClient,
-        upload: UploadRef,
         hash: ManifestHash,
     ) -> Result<FileSearch<'a>, StoreError> {
+        let upload = old_files.upload;
         let current = set.list_member_files(upload).await;
-        let mut encoded_manifest = None;
-        for member in &old_set.members {
-            encoded_manifest =
-                member.read_files(|disk| ReadOldManifest { disk, upload, hash }).await?;
-            if encoded_manifest.is_some() {
-                break;
-            }
-        }
-        let has_manifest = |inventory: &&Inventory| inventory.manifests.contains(&hash);
-        let has_holders = current.values().filter(has_manifest).count() >= WRITE_QUORUM;
-        let Some(encoded_manifest) = encoded_manifest else {
-            return Ok(if has_holders { FileSearch::Complete } else { FileSearch::TooFewShards });
+        let silent = !current.keys().copied().collect::<MemberSet>();
+        let manifest_count = current.values().filter(|it| it.manifests.contains(&hash)).count();
+        let encoded_manifest = match old_files.read_manifest(hash).await {
+            Some(encoded_manifest) => encoded_manifest,
+            None if manifest_count > 0 => set.fetch_encoded_manifest(upload, hash).await?,
+            None => return confirm_absence(old_files, set, MemberSet::EMPTY, silent),
         };
-        let parts = Manifest::from_bytes(&encoded_manifest)?.parts;
-        let mut files = Self { set, upload, encoded_manifest, parts, current, old: Vec::new() };
-        if has_holders
+        let (parts, old) = (Manifest::from_bytes(&encoded_manifest)?.parts, Vec::new());
+        let mut files = Self { set, upload, old_files, encoded_manifest, parts, current, old };
+        if manifest_count >= WRITE_QUORUM
             && files.parts.iter().all(|part| files.list_holders(part).len() >= WRITE_QUORUM)
         {
             return Ok(FileSearch::Complete);
         }
-        let list_files = |member: &'a OldMember<'a>| async move {
-            let inventory = member.read_files(|disk| ListOldFiles { disk, upload }).await?;
-            Ok::<_, StoreError>(inventory.map(|inventory| (member, inventory)))
+        files.old = old_files.list_inventories().await;
+        let list_members = |part: &PartInfo| {
+            let old_members = files.list_sources(part).into_iter().map(|it| it.disk.member);
+            files.list_live_sources(part) | old_members.collect()
         };
-        let inventories = try_join_all(old_set.members.iter().map(list_files)).await?;
-        files.old = inventories.into_iter().flatten().collect();
-        let is_recoverable = files.parts.iter().all(|part| {
-            let sources: MemberSet =
-                files.list_sources(part).iter().map(|it| it.disk.member).collect();
-            (sources | files.list_holders(part)).len() >= READ_QUORUM
-        });
-        Ok(if is_recoverable { FileSearch::Recoverable(files) } else { FileSearch::TooFewShards })
+        let nonempty_parts = files.parts.iter().filter(|part| part.size > 0);
+        match nonempty_parts.map(list_members).min_by_key(|members| members.len()) {
+            Some(members) if members.len() < READ_QUORUM => {
+                confirm_absence(old_files, set, members, silent)
+            }
+            _ => Ok(FileSearch::Recoverable(files)),
+        }
     }
 
     /// Copies parts until `deadline`, and returns the bytes of those that remain. If none does, the
@@ -117,33 +113,73 @@ impl<'a> ObjectFiles<'a> {
         holders.map(|(&member, _)| member).collect()
     }
 
+    fn list_live_sources(&self, part: &PartInfo) -> MemberSet {
+        let sources = self.current.iter().filter(|(_, inventory)| has_blocks(inventory, part));
+        sources.map(|(&member, _)| member).collect()
+    }
+
     fn list_sources(&self, part: &PartInfo) -> Vec<&'a OldMember<'a>> {
-        // A shard that is known to be corrupt still has intact blocks.
-        let sources =
-            self.old.iter().filter(|(_, it)| has_shard(it, part) || it.corrupt.contains(part));
+        let sources = self.old.iter().filter(|(_, inventory)| has_blocks(inventory, part));
         sources.map(|&(member, _)| member).collect()
     }
 
+    fn create_range_reader(&self, source: &'a OldMember<'a>, part: &PartInfo) -> RangeReader<'a> {
+        let (upload, part) = (self.upload, part.clone());
+        Box::new(move |range| {
+            let part = part.clone();
+            let create_call =
+                move |disk| ReadOldShard { disk, upload, part: part.clone(), range: range.clone() };
+            let read = async move {
+                let result = source.call_disk(create_call).await;
+                result.map_err(|error| error.to_string())?.map_err(|error| error.to_string())
+            };
+            read.boxed()
+        })
+    }
+
     async fn copy_part(&self, part: &PartInfo) -> Result<(), StoreError> {
-        let (Self { set, upload, .. }, mut holders) = (self, self.list_holders(part));
-        let mut links = BTreeMap::new();
-        for OldMember { disk, .. } in self.list_sources(part) {
-            let position = set.disks[disk.member];
-            let is_local =
-                (disk.node, &disk.volume) == (position.node, &OldVolume::Position(position.index));
-            if is_local && !holders.contains(disk.member) {
-                let directory = disk.directory.clone();
-                links.insert(
-                    disk.member,
-                    LinkRetiredShard { directory, upload: *upload, part: part.clone() },
-                );
-            }
+        let (old_sources, live_sources) = (self.list_sources(part), self.list_live_sources(part));
+        let old_shards = old_sources.iter().map(|&source| ShardSource {
+            member: source.disk.member,
+            read_range: Some(self.create_range_reader(source, part)),
+        });
+        let live_shards =
+            live_sources.iter().map(|member| ShardSource { member, read_range: None });
+        let sources = old_shards.chain(live_shards).collect();
+        let salvage = PartSalvage::new(self.set, self.upload, part, sources);
+        let result = self.store_shards(part, &salvage, &old_sources).await;
+        let mut locations = Vec::from_iter(old_sources.iter().map(|it| it.describe_location()));
+        locations.extend(self.set.describe_members(live_sources));
+        for (index, reason) in salvage.get_defects() {
+            let name = format!("the shard of part {}", part.number);
+            self.old_files.record_skipped_file(&name, &locations[index], &reason);
         }
-        let read_range = |member, range| self.read_old_shard(part, member, range);
-        let targets = self.list_serving_members() - holders - links.keys().copied().collect();
-        let salvaged = set.salvage_part(*upload, part, targets, read_range).await?;
-        holders = holders | salvaged.committed;
-        links.retain(|&member, _| salvaged.intact.contains(member));
+        result
+    }
+
+    /// `old_sources` are the first sources of `salvage`.
+    async fn store_shards(
+        &self,
+        part: &PartInfo,
+        salvage: &PartSalvage<'_>,
+        old_sources: &[&OldMember<'_>],
+    ) -> Result<(), StoreError> {
+        let (Self { set, upload, .. }, mut holders) = (self, self.list_holders(part));
+        let is_linkable = |disk: &OldDisk| {
+            let position = set.disks[disk.member];
+            (disk.node, &disk.volume) == (position.node, &OldVolume::Position(position.index))
+                && !holders.contains(disk.member)
+        };
+        let mut survivors = Vec::from_iter(old_sources.iter().map(|it| &it.disk).enumerate());
+        survivors.retain(|(_, disk)| is_linkable(disk));
+        let linkable: MemberSet = survivors.iter().map(|(_, disk)| disk.member).collect();
+        let targets = self.list_serving_members() - holders - linkable;
+        holders = holders | salvage.write_shards(targets).await?;
+        let (defects, mut links) = (salvage.get_defects(), BTreeMap::new());
+        for (_, disk) in survivors.into_iter().filter(|(index, _)| !defects.contains_key(index)) {
+            let (directory, part) = (disk.directory.clone(), part.clone());
+            links.insert(disk.member, LinkRetiredShard { directory, upload: *upload, part });
+        }
         let replies = join_all(links.iter().map(|(&member, call)| set.call_member(member, call)));
         for (reply, &member) in replies.await.iter().zip(links.keys()) {
             if reply.is_ok() {
@@ -152,32 +188,12 @@ impl<'a> ObjectFiles<'a> {
         }
         let unlinked = self.list_serving_members() - holders - targets;
         if !unlinked.is_empty() {
-            holders =
-                holders | set.salvage_part(*upload, part, unlinked, read_range).await?.committed;
+            holders = holders | salvage.write_shards(unlinked).await?;
         }
         match holders.len() {
             WRITE_QUORUM.. => Ok(()),
             holder_count => Err(StoreError::from_write_quorum(set.id, holder_count)),
         }
-    }
-
-    /// Returns `None` if no old disk of `member` returns the range.
-    async fn read_old_shard(
-        &self,
-        part: &PartInfo,
-        member: MemberIndex,
-        range: Range<u64>,
-    ) -> Option<Bytes> {
-        for source in self.list_sources(part) {
-            let (upload, part, range) = (self.upload, part.clone(), range.clone());
-            if source.disk.member == member
-                && let Ok(bytes) =
-                    source.call_disk(|disk| ReadOldShard { disk, upload, part, range }).await
-            {
-                return Some(bytes);
-            }
-        }
-        None
     }
 
     async fn record_holders(&self) -> Result<(), StoreError> {
@@ -201,6 +217,31 @@ impl<'a> ObjectFiles<'a> {
     }
 }
 
+/// Only the `known` members have a part. Fails if a skipped file or the `silent` members of `set`
+/// may complete it.
+fn confirm_absence(
+    old_files: &OldFiles<'_>,
+    set: &SetClient,
+    known: MemberSet,
+    silent: MemberSet,
+) -> Result<FileSearch<'static>, StoreError> {
+    if (known | silent).len() >= READ_QUORUM {
+        let disks = set.describe_members(silent - known);
+        let reason = "it may have a missing file".to_owned();
+        return Err(StoreError::DiskUnreachable { disk: disks.join(", "), reason });
+    }
+    if old_files.has_skipped_files() {
+        let reason = "the object needs a file that was skipped".to_owned();
+        return Err(StoreError::UnreadableRecord { reason });
+    }
+    Ok(FileSearch::TooFewShards)
+}
+
 fn has_shard(inventory: &Inventory, part: &PartInfo) -> bool {
     inventory.committed.binary_search(part).is_ok()
+}
+
+/// A shard that is known to be corrupt still has intact blocks.
+fn has_blocks(inventory: &Inventory, part: &PartInfo) -> bool {
+    has_shard(inventory, part) || inventory.corrupt.contains(part)
 }

@@ -12,6 +12,8 @@
 
 mod fence;
 mod files;
+mod old_files;
+mod old_member;
 mod old_set;
 pub(crate) mod reset;
 pub(crate) mod salvage;

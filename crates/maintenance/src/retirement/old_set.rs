@@ -3,101 +3,32 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use async_trait::async_trait;
 use barrow_consensus::AcceptorState;
-use barrow_disk::DiskResult;
-use barrow_disk::registers::IndexRow;
+use barrow_disk::DiskState;
 use barrow_gateway::{Gateway, RecordDisk};
 use barrow_protocol::StoreError;
-use barrow_protocol::envelope::NodeCall;
-use barrow_protocol::messages::{DiskScan, OldDisk, OldVolume, ReadOldRegisters, ScanOldIndex};
+use barrow_protocol::messages::{DiskScan, OldDisk, ScanClaims};
 use barrow_protocol::records::{
     ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, BucketCopy, BucketGeneration,
     BucketRecord, CHANGE_LOG_SCOPE, KeyRecord, RegisterRecord, RetiredVersion, Version,
     VersionRecord, decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
-use barrow_set_client::Cluster;
-use barrow_types::{Limit, MemberSet, ObjectKey, READ_QUORUM, RegisterId};
+use barrow_set_client::{Cluster, SetClient};
+use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::try_join_all;
 
-/// Keys or registers per call.
-const PAGE_LENGTH: Limit<usize> = Limit::new(64, 2);
+use super::old_member::{OldMember, PAGE_LENGTH};
 
-/// The handle to one old disk on any node.
-pub(super) struct OldMember<'a> {
-    cluster: &'a Cluster,
-    pub disk: OldDisk,
-}
-
-impl OldMember<'_> {
-    pub async fn call_disk<T, C: NodeCall<Reply = DiskResult<T>>>(
-        &self,
-        create_call: impl FnOnce(OldDisk) -> C,
-    ) -> Result<T, StoreError> {
-        let reply = self.cluster.call_node(self.disk.node, &create_call(self.disk.clone()));
-        let describe_disk = || describe_location(self.cluster, &self.disk);
-        let result = reply.await.map_err(|error| StoreError::DiskUnreachable {
-            disk: describe_disk(),
-            reason: error.to_string(),
-        })?;
-        result.map_err(|error| StoreError::UnreadableRecord {
-            reason: format!("the old disk {}: {error}", describe_disk()),
-        })
-    }
-
-    /// Returns `None` if the disk lacks the files or cannot read them. Fails if its node does not
-    /// answer, which says nothing about them.
-    pub async fn read_files<T, C: NodeCall<Reply = DiskResult<T>>>(
-        &self,
-        create_call: impl FnOnce(OldDisk) -> C,
-    ) -> Result<Option<T>, StoreError> {
-        match self.call_disk(create_call).await {
-            Err(StoreError::UnreadableRecord { .. }) => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
-    async fn scan_page(&self, prefix: Bytes, start: Bytes) -> Result<DiskScan, StoreError> {
-        self.call_disk(|disk| ScanOldIndex { disk, prefix, start, limit: PAGE_LENGTH.get() }).await
-    }
-}
-
-/// Returns a name such as `store7:/mnt/old`, or `store7/disk3` for a configured disk.
-pub(super) fn describe_location(cluster: &Cluster, disk: &OldDisk) -> String {
-    let map = cluster.get_largest_map();
-    let node = &map.get_node(disk.node).name;
-    match &disk.volume {
-        OldVolume::Position(index) => format!("{node}/disk{index}"),
-        OldVolume::Path(path) => format!("{node}:{path}"),
-    }
-}
-
-#[async_trait]
-impl RecordDisk for OldMember<'_> {
-    async fn scan_index(&self, prefix: Bytes) -> Result<Vec<IndexRow>, StoreError> {
-        let (mut rows, mut position) = (Vec::new(), Position::At(prefix.clone()));
-        while let Position::At(start) = position {
-            let scan = self.scan_page(prefix.clone(), start).await?;
-            rows.extend(scan.rows);
-            position = scan.end;
-        }
-        Ok(rows)
-    }
-
-    async fn read_states(&self, ids: Vec<RegisterId>) -> Result<Vec<AcceptorState>, StoreError> {
-        let mut states = Vec::new();
-        for ids in ids.chunks(PAGE_LENGTH.get()) {
-            states.extend(self.call_disk(|disk| ReadOldRegisters { disk, ids: ids.into() }).await?);
-        }
-        Ok(states)
-    }
-}
+const VERSION_SCOPES: [&str; 2] = [ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE];
+/// Every acknowledged record is on one of any this many members.
+const MIN_DATABASE_COUNT: usize = SET_SIZE - WRITE_QUORUM + 1;
 
 pub(super) struct OldVersion {
     pub retired: RetiredVersion,
-    /// Whether 8 members of its generation were read. Fewer may have missed its deletion.
+    /// Whether the generations that have it have 8 members. Fewer may have missed its deletion.
     pub is_from_quorum: bool,
 }
 
@@ -110,20 +41,53 @@ pub(super) struct OldSet<'a> {
 impl<'a> OldSet<'a> {
     pub fn new(cluster: &'a Cluster, mut disks: Vec<OldDisk>) -> Self {
         disks.sort_by_key(|disk| Reverse(disk.generation));
-        Self { members: disks.into_iter().map(|disk| OldMember { cluster, disk }).collect() }
+        Self { members: disks.into_iter().map(|disk| OldMember::new(cluster, disk)).collect() }
     }
 
     pub fn list_record_disks(&self) -> impl Iterator<Item = &dyn RecordDisk> {
-        self.members.iter().map(|member| member as &dyn RecordDisk)
+        self.list_generations().into_iter().flatten().map(|member| member as &dyn RecordDisk)
     }
 
-    /// Returns some keys that have a version on any disk, from `bucket/key` = `start` on, and the
-    /// `start` of the next page.
+    /// Returns some keys that have a version on any old disk or on `live_set`, from `bucket/key` =
+    /// `start` on, and the `start` of the next page.
     pub async fn list_keys(
         &self,
         start: &str,
+        live_set: Option<&SetClient>,
     ) -> Result<(BTreeSet<ObjectKey>, Option<String>), StoreError> {
-        self.scan_keys(&[ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE], start).await
+        let mut scans = self.scan_scopes(&VERSION_SCOPES, start).await?;
+        if let Some(set) = live_set {
+            for scope in VERSION_SCOPES {
+                scans.extend(scan_live_set(set, scope, start).await?);
+            }
+        }
+        Ok(merge_scans(&scans))
+    }
+
+    /// Names the disks whose records the calls so far could not use.
+    pub fn describe_skipped_records(&self) -> BTreeSet<String> {
+        let describe_member = |member: &OldMember<'_>| {
+            let reason = match member.get_database_error() {
+                Some(error) => error.to_string(),
+                None if member.disk.has_known_generation() => return None,
+                None => "the disk has no intact label".to_owned(),
+            };
+            Some(format!("the records on {}: {reason}", member.describe_location()))
+        };
+        self.members.iter().filter_map(describe_member).collect()
+    }
+
+    /// Returns whether the skipped records may have keys that no other disk of their generation has.
+    pub fn may_omit_keys(&self, live_set: &SetClient) -> bool {
+        let is_readable = |member: &&OldMember<'_>| member.get_database_error().is_none();
+        let is_complete = |members: &[OldMember<'_>]| {
+            let readable: MemberSet =
+                members.iter().filter(is_readable).map(|it| it.disk.member).collect();
+            members[0].disk.generation == live_set.generation
+                || readable.len() >= MIN_DATABASE_COUNT.min(collect_members(members).len())
+        };
+        let generations = self.list_generations();
+        generations.is_empty() || !generations.into_iter().all(is_complete)
     }
 
     /// Preserves what the keys without versions know about deletions of still older versions.
@@ -131,7 +95,7 @@ impl<'a> OldSet<'a> {
         let mut next_start = Some(String::new());
         while let Some(start) = next_start {
             let keys;
-            (keys, next_start) = self.scan_keys(&[CHANGE_LOG_SCOPE], &start).await?;
+            (keys, next_start) = merge_scans(&self.scan_scopes(&[CHANGE_LOG_SCOPE], &start).await?);
             for members in self.list_generations() {
                 let ids = keys.iter().map(RegisterId::for_key).collect();
                 let mut records: Vec<KeyRecord> = read_records(members, ids).await?;
@@ -144,40 +108,32 @@ impl<'a> OldSet<'a> {
 
     /// Returns whether any generation has 8 members.
     pub fn has_quorum(&self) -> bool {
-        self.list_generations().into_iter().any(is_quorum)
+        self.list_generations().into_iter().any(|it| self.is_quorum(collect_members(it)))
+    }
+
+    /// A disk of an unknown generation counts for each, like one that has lost its database.
+    fn is_quorum(&self, members: MemberSet) -> bool {
+        let unknown = self.members.iter().filter(|it| !it.disk.has_known_generation());
+        (members | unknown.map(|it| it.disk.member).collect()).len() >= READ_QUORUM
     }
 
     fn list_generations(&self) -> Vec<&[OldMember<'a>]> {
-        self.members.chunk_by(|a, b| a.disk.generation == b.disk.generation).collect()
+        let generations = self.members.chunk_by(|a, b| a.disk.generation == b.disk.generation);
+        generations.filter(|members| members[0].disk.has_known_generation()).collect()
     }
 
-    async fn scan_keys(
+    async fn scan_scopes(
         &self,
         scopes: &[&'static str],
         start: &str,
-    ) -> Result<(BTreeSet<ObjectKey>, Option<String>), StoreError> {
+    ) -> Result<Vec<DiskScan>, StoreError> {
         let mut scans = Vec::new();
-        for member in &self.members {
+        for member in self.list_generations().into_iter().flatten() {
             for &scope in scopes {
                 scans.push(member.scan_page(scope.into(), format!("{scope}{start}").into()));
             }
         }
-        let scans = try_join_all(scans).await?;
-        // Every scope is one character.
-        let extract_name =
-            |index_key: &Bytes| String::from_utf8_lossy(&index_key[1..]).into_owned();
-        let ends = scans.iter().filter_map(|scan| match &scan.end {
-            Position::At(index_key) => Some(extract_name(index_key)),
-            Position::End => None,
-        });
-        let end = ends.min();
-        let parse_key = |row: &IndexRow| {
-            let name = extract_name(&row.key);
-            // The row of a noncurrent object has its version id after the bucket.
-            let (bucket, key) = name.split_once('/').filter(|(bucket, _)| !bucket.contains('?'))?;
-            end.as_ref().is_none_or(|end| name < *end).then(|| ObjectKey::new(bucket, key))
-        };
-        Ok((scans.iter().flat_map(|scan| &scan.rows).filter_map(parse_key).collect(), end))
+        try_join_all(scans).await
     }
 
     /// Returns the versions of `key`, the newest first.
@@ -189,20 +145,60 @@ impl<'a> OldSet<'a> {
             let found = read_versions(members, &records[0]).await?;
             let bucket_generation = read_bucket_generation(members, &key.bucket).await?;
             for version in found {
-                versions.entry(version.label.get_unique_id()).or_insert_with(|| {
+                let entry = versions.entry(version.label.get_unique_id());
+                let (_, known_members) = entry.or_insert_with(|| {
                     let mut retired = RetiredVersion::new(version, &records[0], &later_records);
                     retired.bucket_generation = bucket_generation;
-                    OldVersion { retired, is_from_quorum: is_quorum(members) }
+                    (retired, MemberSet::EMPTY)
                 });
+                *known_members = *known_members | collect_members(members);
             }
             later_records.extend(records);
         }
-        Ok(versions.into_values().rev().collect())
+        let create_version =
+            |(retired, members)| OldVersion { retired, is_from_quorum: self.is_quorum(members) };
+        Ok(versions.into_values().rev().map(create_version).collect())
     }
 }
 
-fn is_quorum(members: &[OldMember<'_>]) -> bool {
-    members.iter().map(|it| it.disk.member).collect::<MemberSet>().len() >= READ_QUORUM
+fn collect_members(members: &[OldMember<'_>]) -> MemberSet {
+    members.iter().map(|it| it.disk.member).collect()
+}
+
+/// Returns one page of `scope` from each of 8 serving members of `set`.
+async fn scan_live_set(
+    set: &SetClient,
+    scope: &'static str,
+    start: &str,
+) -> Result<Vec<DiskScan>, StoreError> {
+    let call = ScanClaims { prefix: scope.into(), start: format!("{scope}{start}").into() };
+    let (mut replies, mut scans) = (set.call_members(MemberSet::ALL, &call), Vec::new());
+    while scans.len() < READ_QUORUM {
+        let (available_count, required_count) = (scans.len(), READ_QUORUM);
+        let error = StoreError::NoQuorum { set: set.id, available_count, required_count };
+        let reply = replies.next().await.ok_or(error)?.1.ok();
+        scans.extend(reply.filter(|it| it.report.state == DiskState::Serving).map(|it| it.value));
+    }
+    Ok(scans)
+}
+
+/// Returns one page of the keys that all `scans` have covered, and the start of the next page.
+fn merge_scans(scans: &[DiskScan]) -> (BTreeSet<ObjectKey>, Option<String>) {
+    // Every scope is one character.
+    let extract_name = |index_key: &Bytes| String::from_utf8_lossy(&index_key[1..]).into_owned();
+    let rows = scans.iter().flat_map(|scan| &scan.rows);
+    let names: BTreeSet<_> = rows.map(|row| extract_name(&row.key)).collect();
+    let ends = scans.iter().filter_map(|scan| match &scan.end {
+        Position::At(index_key) => Some(extract_name(index_key)),
+        Position::End => None,
+    });
+    let end = ends.chain(names.iter().nth(PAGE_LENGTH.get()).cloned()).min();
+    let parse_key = |name: &String| {
+        // The row of a noncurrent object has its version id after the bucket.
+        let (bucket, key) = name.split_once('/').filter(|(bucket, _)| !bucket.contains('?'))?;
+        end.as_ref().is_none_or(|end| name < end).then(|| ObjectKey::new(bucket, key))
+    };
+    (names.iter().filter_map(parse_key).collect(), end)
 }
 
 async fn read_bucket_generation(

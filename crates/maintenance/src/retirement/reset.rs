@@ -37,6 +37,9 @@ pub struct ResetReport {
     pub lost_object_count: u64,
     /// The names of some of them.
     pub lost_objects: Vec<String>,
+    /// The survivors whose records could not be used.
+    #[serde(default)]
+    pub skipped_records: Vec<String>,
 }
 
 impl Administration {
@@ -157,7 +160,10 @@ impl Administration {
         {
             tracing::info!(%error, "the replicator will store the retirements on the other sets");
         }
-        let report = restoration.report.into_inner();
+        let mut report = restoration.report.into_inner();
+        report
+            .skipped_records
+            .extend(predecessors.iter().flat_map(OldSet::describe_skipped_records));
         tracing::warn!(sets = ?report.activated_sets, report.lost_object_count, "sets were reset");
         Ok(report)
     }
@@ -219,7 +225,7 @@ impl Restoration<'_> {
         let mut next_start = Some(String::new());
         while let Some(start) = next_start {
             let keys;
-            (keys, next_start) = predecessor.list_keys(&start).await?;
+            (keys, next_start) = predecessor.list_keys(&start, None).await?;
             let results = join_all(keys.iter().map(|key| self.restore_key(set, predecessor, key)));
             results.await.into_iter().collect::<Result<(), _>>()?;
         }

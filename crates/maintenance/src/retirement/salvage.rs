@@ -9,16 +9,19 @@ use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ReadFormatStat
 use barrow_protocol::records::VersionPresence;
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{
-    Limit, MemberSet, NodeId, ObjectData, ObjectKey, SET_SIZE, SetId, mark_rare_branch,
+    Limit, MemberSet, NodeId, ObjectData, ObjectKey, RegisterId, SET_SIZE, SetId, UploadRef,
+    mark_rare_branch,
 };
 use futures::StreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::RetirementError;
 use super::files::{FileSearch, ObjectFiles};
-use super::old_set::{OldSet, OldVersion, describe_location};
+use super::old_files::OldFiles;
+use super::old_member::describe_location;
+use super::old_set::{OldSet, OldVersion};
 use crate::administration::Administration;
 
 /// [`Administration::salvage_key`] starts no further part after this long.
@@ -52,6 +55,8 @@ pub enum SalvageState {
     Superseded,
     /// Fewer than 8 disks have its record or its shards.
     TooFewDisks,
+    /// An error has kept it from being restored or examined.
+    Failed,
 }
 
 /// One version on the old disks.
@@ -66,6 +71,12 @@ pub struct SalvageEntry {
     /// The part of `size` that is yet to be copied.
     pub remaining_bytes: u64,
     pub state: SalvageState,
+    /// The cause of [`SalvageState::Failed`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// The damaged or unreadable files of the version, with their disks.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub skipped_files: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +84,12 @@ pub struct SalvagePage {
     /// Without the versions that are restored already.
     pub entries: Vec<SalvageEntry>,
     pub next_start: Option<String>,
+    /// The disks whose records could not be used.
+    #[serde(default)]
+    pub skipped_records: BTreeSet<String>,
+    /// Why `entries` may be incomplete.
+    #[serde(default)]
+    pub errors: Vec<String>,
 }
 
 impl Administration {
@@ -94,6 +111,7 @@ impl Administration {
         // A node that has yet to learn of a reset still reports its disk as a member.
         disks.retain(|disk| {
             !disk.directory.is_empty()
+                || !disk.has_known_generation()
                 || disk.generation < cluster.get_retirements().get_generation(disk.set)
         });
         for path in paths {
@@ -110,9 +128,8 @@ impl Administration {
             failures.extend(path_failures);
         }
         let retirements = cluster.get_retirements();
-        if let Some(disk) =
-            disks.iter().find(|it| it.generation > retirements.get_generation(it.set))
-        {
+        let is_higher = |disk: &&OldDisk| disk.generation > retirements.get_generation(disk.set);
+        if let Some(disk) = disks.iter().filter(|it| it.has_known_generation()).find(is_higher) {
             let location = describe_location(cluster, disk);
             return Err(RetirementError::HigherGeneration { location, set: disk.set.0 });
         }
@@ -160,18 +177,25 @@ impl Administration {
         source: &SalvageSource,
         start: &str,
     ) -> Result<SalvagePage, RetirementError> {
-        let (_, old_set) = &self.open_source(source).await?;
-        let (keys, next_start) = old_set.list_keys(start).await?;
-        let list_entries = async |key: &ObjectKey| {
-            let mut entries = Vec::new();
-            for old in old_set.list_versions(key).await? {
-                entries.push(self.salvage_version(old_set, &old, None).await?);
+        let (set, old_set) = &self.open_source(source).await?;
+        let (keys, next_start) = old_set.list_keys(start, Some(set)).await?;
+        let (mut entries, mut errors) = (Vec::new(), Vec::new());
+        let results = join_all(keys.iter().map(|key| self.salvage_versions(old_set, key, None)));
+        for (result, key) in results.await.into_iter().zip(&keys) {
+            match result {
+                Ok(key_entries) => entries.extend(key_entries),
+                Err(error) => errors.push(format!("{key}: {error}")),
             }
-            Ok::<_, StoreError>(entries)
-        };
-        let mut entries = try_join_all(keys.iter().map(list_entries)).await?.concat();
+        }
         entries.retain(|entry| entry.state != SalvageState::Restored);
-        Ok(SalvagePage { entries, next_start })
+        if old_set.may_omit_keys(set) {
+            errors.push(format!(
+                "too few old disks of set {} have readable records, so the list may lack keys",
+                set.id.0
+            ));
+        }
+        let skipped_records = old_set.describe_skipped_records();
+        Ok(SalvagePage { entries, next_start, skipped_records, errors })
     }
 
     /// Restores the buckets, revoked keys and deletions that no surviving disk knew. Call it for
@@ -189,40 +213,75 @@ impl Administration {
         key: &ObjectKey,
     ) -> Result<Vec<SalvageEntry>, RetirementError> {
         let (set, old_set) = self.open_source(source).await?;
-        let (mut step, mut entries) = (Step { set, deadline: None }, Vec::new());
-        for old in old_set.list_versions(key).await? {
-            entries.push(self.salvage_version(&old_set, &old, Some(&mut step)).await?);
+        let step = &mut Step { set, deadline: None };
+        Ok(self.salvage_versions(&old_set, key, Some(step)).await?)
+    }
+
+    /// Without a `step`, it only determines the states. An error fails only its own version.
+    async fn salvage_versions(
+        &self,
+        old_set: &OldSet<'_>,
+        key: &ObjectKey,
+        mut step: Option<&mut Step>,
+    ) -> Result<Vec<SalvageEntry>, StoreError> {
+        let mut entries = Vec::new();
+        for old in self.list_candidates(old_set, key).await? {
+            let (label, object) = (old.retired.version.label, old.retired.version.object.as_ref());
+            let old_files = OldFiles::new(old_set, get_upload_ref(&old));
+            let deadline = step.as_ref().and_then(|step| step.deadline);
+            let result = self.salvage_version(&old_files, &old, step.as_deref_mut()).await;
+            if let Some(step) = step.as_deref_mut().filter(|_| result.is_err()) {
+                // A version that fails in every call must leave the others their time.
+                step.deadline = deadline;
+            }
+            let (state, remaining_bytes) = result.clone().unwrap_or((SalvageState::Failed, 0));
+            entries.push(SalvageEntry {
+                key: key.clone(),
+                version_id: label.get_version_id().to_string(),
+                upload_id: label.upload.to_string(),
+                size: object.map(|object| object.size),
+                remaining_bytes,
+                state,
+                error: result.err().map(|error| error.to_string()),
+                skipped_files: old_files.get_skipped_files(),
+            });
         }
         Ok(entries)
     }
 
-    /// Without a `step`, it only determines the state.
-    async fn salvage_version(
+    /// Returns the versions of `key` whose records or shards are on the old disks. A disk can have a
+    /// shard without the record, which the cluster then supplies.
+    async fn list_candidates(
         &self,
         old_set: &OldSet<'_>,
+        key: &ObjectKey,
+    ) -> Result<Vec<OldVersion>, StoreError> {
+        let mut versions = old_set.list_versions(key).await?;
+        let known_ids = versions.iter().map(|it| it.retired.version.label.upload).collect();
+        for retired in self.gateway.list_other_versions(key, &known_ids).await? {
+            let version = OldVersion { retired, is_from_quorum: false };
+            if OldFiles::new(old_set, get_upload_ref(&version)).has_shards().await {
+                versions.push(version);
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Returns the state of the version, and the bytes that remain to be copied.
+    async fn salvage_version(
+        &self,
+        old_files: &OldFiles<'_>,
         OldVersion { retired, is_from_quorum }: &OldVersion,
         step: Option<&mut Step>,
-    ) -> Result<SalvageEntry, StoreError> {
-        let (label, object) = (retired.version.label, retired.version.object.as_ref());
+    ) -> Result<(SalvageState, u64), StoreError> {
+        let object = retired.version.object.as_ref();
         let size = object.map(|object| object.size);
-        let create_entry = |state, remaining_bytes| {
-            let (version_id, upload_id) =
-                (label.get_version_id().to_string(), label.upload.to_string());
-            Ok(SalvageEntry {
-                key: retired.key.clone(),
-                version_id,
-                upload_id,
-                size,
-                remaining_bytes,
-                state,
-            })
-        };
         let step =
             step.filter(|step| step.deadline.is_none_or(|deadline| Instant::now() < deadline));
         let (mut owner, mut presence) = self.gateway.check_presence(retired).await?;
         match presence {
             _ if *is_from_quorum => {}
-            VersionPresence::Missing => return create_entry(SalvageState::TooFewDisks, 0),
+            VersionPresence::Missing => return Ok((SalvageState::TooFewDisks, 0)),
             VersionPresence::LockMissing => presence = VersionPresence::Present,
             _ => {}
         }
@@ -237,18 +296,17 @@ impl Administration {
         let manifest = match (presence, object.map(|object| &object.data)) {
             (VersionPresence::Superseded, _) => {
                 mark_rare_branch!("salvage skips a version that a client has superseded");
-                return create_entry(SalvageState::Superseded, 0);
+                return Ok((SalvageState::Superseded, 0));
             }
             (_, Some(&ObjectData::Sharded { manifest, .. })) => manifest,
             _ if min_remaining_bytes.is_some() => {
-                return create_entry(SalvageState::Restorable, size.unwrap_or(0));
+                return Ok((SalvageState::Restorable, size.unwrap_or(0)));
             }
-            _ => return create_entry(SalvageState::Restored, 0),
+            _ => return Ok((SalvageState::Restored, 0)),
         };
-        let upload = owner.get_upload_ref(label.upload);
         let remaining_bytes =
-            match (ObjectFiles::find_files(old_set, &owner.set, upload, manifest).await?, step) {
-                (FileSearch::TooFewShards, _) => return create_entry(SalvageState::TooFewDisks, 0),
+            match (ObjectFiles::find_files(old_files, &owner.set, manifest).await?, step) {
+                (FileSearch::TooFewShards, _) => return Ok((SalvageState::TooFewDisks, 0)),
                 (FileSearch::Complete, _) => min_remaining_bytes,
                 (FileSearch::Recoverable(_), None) => size,
                 (FileSearch::Recoverable(files), Some(step)) => {
@@ -259,10 +317,7 @@ impl Administration {
                         .await?
                 }
             };
-        match remaining_bytes {
-            Some(byte_count) => create_entry(SalvageState::Restorable, byte_count),
-            None => create_entry(SalvageState::Restored, 0),
-        }
+        Ok(remaining_bytes.map_or((SalvageState::Restored, 0), |it| (SalvageState::Restorable, it)))
     }
 
     /// `source` comes from a client, so its ids may be invalid.
@@ -289,6 +344,10 @@ struct Step {
     set: SetClient,
     /// Starts with the first copy, so that every call makes progress.
     deadline: Option<Instant>,
+}
+
+fn get_upload_ref(OldVersion { retired, .. }: &OldVersion) -> UploadRef {
+    UploadRef { register: RegisterId::for_key(&retired.key), id: retired.version.label.upload }
 }
 
 /// Fewer than 8 disks may have missed the deletion of a bucket, so their records do not count.

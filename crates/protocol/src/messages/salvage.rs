@@ -30,6 +30,7 @@ pub enum OldVolume {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OldDisk {
     pub set: SetId,
+    /// [`SetGeneration::INVALID`] if the disk has lost its label. Only its shards are then used.
     pub generation: SetGeneration,
     pub member: MemberIndex,
     pub incarnation: Incarnation,
@@ -37,6 +38,12 @@ pub struct OldDisk {
     /// Relative to the root of `volume`.
     pub directory: String,
     pub node: NodeId,
+}
+
+impl OldDisk {
+    pub fn has_known_generation(&self) -> bool {
+        self.generation != SetGeneration::INVALID
+    }
 }
 
 /// Lists the old disks in `volume`. A path that does not exist has none.
@@ -48,7 +55,6 @@ impl NodeCall for FindOldDisks {
     type Reply = DiskResult<Vec<OldDisk>>;
 }
 
-/// A disk whose database is missing or corrupt has no rows.
 #[derive(Serialize, Deserialize)]
 pub struct ScanOldIndex {
     pub disk: OldDisk,

@@ -3,11 +3,12 @@
 //! A reset locks all 12 disks of its set before it reads their state, and changes a disk only while
 //! it has the lock. Any other reset may take a lock away, and a restart releases it.
 
-use barrow_disk::{DiskError, DiskResult, VolumeContents};
+use barrow_disk::{DiskError, DiskResult, ReadOnlyDisk, VolumeContents};
 use barrow_protocol::messages::{ResetAttempt, ResetDiskState, RetireDisk};
+use barrow_protocol::records::{RETIREMENTS_REGISTER, decode_record};
 use barrow_types::{Retirements, SetGeneration};
 
-use super::{ClosedDisk, DiskSlot, Label, Opening};
+use super::{ClosedDisk, DiskSlot, Opening};
 
 impl From<ClosedDisk> for DiskError {
     fn from(ClosedDisk { state, reason, .. }: ClosedDisk) -> Self {
@@ -50,17 +51,19 @@ impl<O: Opening> DiskSlot<O> {
         }
         let retirement = Retirements::from_successor(self.set_id, generation, false);
         self.cluster.adopt_retirements(&retirement);
-        let label = match self.io.inspect_volume().await? {
+        let contents = self.io.inspect_volume().await?;
+        let is_labelled = matches!(contents, VolumeContents::Labelled(_));
+        let mut label = match contents {
             VolumeContents::Labelled(label) if label.generation >= generation => return Ok(()),
             VolumeContents::Blank { .. } if !is_new_generation => return Ok(()),
-            contents @ VolumeContents::Blank { .. } => {
-                Label { generation: SetGeneration::FIRST, ..self.choose_label(contents)? }
-            }
             contents => self.choose_label(contents)?,
         };
         self.publish_contents(Err(ClosedDisk::OPENING));
         if let Some(disk) = &transition.disk {
             disk.close().await;
+        }
+        if !is_labelled {
+            label.generation = self.read_stored_generation().await;
         }
         self.io.retire_contents(label).await?;
         if is_new_generation {
@@ -72,6 +75,14 @@ impl<O: Opening> DiskSlot<O> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the generation that the closed disk's own records name, or else the invalid one.
+    async fn read_stored_generation(&self) -> SetGeneration {
+        let state =
+            ReadOnlyDisk::new(self.io.clone(), "").read_register(RETIREMENTS_REGISTER).await;
+        let stored = state.ok().and_then(|it| decode_record(&it.accepted.value.payload).ok());
+        stored.map_or(SetGeneration::INVALID, |it: Retirements| it.get_generation(self.set_id))
     }
 
     /// Deletes all files of retired generations. A disk that was refused as retired becomes blank.

@@ -8,7 +8,7 @@ pub(crate) mod claims;
 pub(crate) mod diagnosis;
 pub(crate) mod locator;
 pub(crate) mod recoder;
-mod salvage;
+pub(crate) mod salvage;
 pub(crate) mod shard_call;
 
 use std::time::Duration;

@@ -1,5 +1,6 @@
 //! Rebuilds shards from sources outside the set.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use barrow_disk::IoClass;
@@ -7,100 +8,199 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::WriteRebuiltShard;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
 
 use super::LARGE_WINDOW_BYTES;
 use super::diagnosis::{create_undecodable_error, find_difference};
+use super::locator::{list_present, locate_wrong_blocks, select_shards};
 use super::recoder::PartRecoder;
 use super::shard_call::RebuiltShardWriter;
 use crate::client::SetClient;
 use crate::read::window::{Window, WindowShards};
 
-pub struct SalvagedPart {
-    /// The targets that have committed their shard.
-    pub committed: MemberSet,
-    /// The members whose source has the whole correct shard.
-    pub intact: MemberSet,
+/// Returns a byte range of a shard file, or the reason why it cannot be read.
+pub type RangeReader<'a> =
+    Box<dyn Fn(Range<u64>) -> BoxFuture<'a, Result<Bytes, String>> + Send + Sync + 'a>;
+
+/// One copy of the shard of `member`. Any of its blocks may be damaged.
+pub struct ShardSource<'a> {
+    pub member: MemberIndex,
+    /// `None` for the copy on the set's own disk.
+    pub read_range: Option<RangeReader<'a>>,
 }
 
-impl SetClient {
-    /// Decodes `part`, checks its MD5, and commits its shards on `targets`. `read_range` returns a
-    /// range of a member's shard, or `None` to have that read from the member. Each stripe needs 8
-    /// intact blocks.
-    pub async fn salvage_part<F: Future<Output = Option<Bytes>>>(
-        &self,
+/// The salvage of one part. It identifies a source by its index in `sources`.
+pub struct PartSalvage<'a> {
+    set: &'a SetClient,
+    whole_part: Window,
+    sources: Vec<ShardSource<'a>>,
+    /// The first defect of each source that has one.
+    defects: Mutex<BTreeMap<usize, String>>,
+}
+
+impl<'a> PartSalvage<'a> {
+    pub fn new(
+        set: &'a SetClient,
         upload: UploadRef,
         part: &PartInfo,
+        sources: Vec<ShardSource<'a>>,
+    ) -> Self {
+        let whole_part = Window { upload, part: part.clone(), range: 0..part.size };
+        Self { set, whole_part, sources, defects: Mutex::default() }
+    }
+
+    /// After [`Self::write_shards`] has succeeded, every other source has the whole correct shard.
+    pub fn get_defects(&self) -> BTreeMap<usize, String> {
+        self.defects.lock().clone()
+    }
+
+    /// Decodes the part, checks its MD5, and returns the `targets` that have committed their shard.
+    /// Each stripe needs intact blocks of 8 members.
+    pub async fn write_shards(&self, targets: MemberSet) -> Result<MemberSet, StoreError> {
+        if let Some(committed) = self.run_pass(targets, None).await? {
+            return Ok(committed);
+        }
+        // One spare block detects a wrong one without locating it, so each source is excluded in turn.
+        for excluded in 0..self.sources.len() {
+            if let Ok(Some(committed)) = self.run_pass(targets, Some(excluded)).await {
+                return Ok(committed);
+            }
+        }
+        Err(create_undecodable_error(&self.whole_part.part))
+    }
+
+    /// Returns `None`, and commits nothing, if the decoded part does not have its MD5. With an
+    /// `excluded` source, it also omits the blocks that the spare ones show to be wrong.
+    async fn run_pass(
+        &self,
         targets: MemberSet,
-        read_range: impl Fn(MemberIndex, Range<u64>) -> F,
-    ) -> Result<SalvagedPart, StoreError> {
-        let call = WriteRebuiltShard { upload, part: part.clone(), class: IoClass::Repair };
-        let open_stream = |member| RebuiltShardWriter::open_stream(self, member, call.clone());
+        excluded: Option<usize>,
+    ) -> Result<Option<MemberSet>, StoreError> {
+        let (set, Window { upload, part, .. }) = (self.set, &self.whole_part);
+        let call =
+            WriteRebuiltShard { upload: *upload, part: part.clone(), class: IoClass::Repair };
+        let open_stream = |member| RebuiltShardWriter::open_stream(set, member, call.clone());
         let mut writers = join_all(targets.iter().map(open_stream)).await;
-        let mut recoder = PartRecoder::new(self, upload, part);
-        let (mut intact, mut unsent) = (MemberSet::ALL, Vec::new());
-        let mut remainder = Some(Window { upload, part: part.clone(), range: 0..part.size });
+        let mut recoder = PartRecoder::new(set, *upload, part);
+        let (mut wrong_sources, mut unsent) = (BTreeSet::new(), Vec::new());
+        let mut remainder = Some(self.whole_part.clone());
         while let Some(mut window) = remainder.filter(|window| !window.range.is_empty()) {
             remainder = window.split_off(LARGE_WINDOW_BYTES);
-            let (window, read_range) = (&window, &read_range);
-            let read_shard = |member| async move {
-                match read_range(member, window.get_shard_range()).await {
-                    None => self.read_verified_shard(member, window, IoClass::Repair).await.ok(),
-                    bytes => bytes.filter(|bytes| bytes.len() == window.get_shard_length()),
-                }
-            };
-            let shards = join_all(MemberSet::ALL.iter().map(read_shard)).await;
+            let shards = join_all((0..self.sources.len()).map(|it| self.read_shard(it, &window)));
+            let shards = shards.await;
             for stripe in Vec::from_iter(window.split_stripes()) {
                 send_blocks(&mut writers, &unsent).await;
-                let blocks = extract_intact_blocks(window, &shards, &stripe)?;
-                let mut data_blocks = blocks.clone();
+                let blocks = self.read_blocks(&window, &shards, &stripe).await;
+                let mut data_blocks = self.select_blocks(&stripe, &blocks, excluded)?;
+                if excluded.is_some() {
+                    let wrong = locate_wrong_blocks(&stripe, &data_blocks, MemberSet::EMPTY);
+                    data_blocks = select_shards(&data_blocks, !wrong);
+                }
                 stripe.reconstruct_missing(&mut data_blocks);
                 let segments = recoder.recode_window(&stripe, &data_blocks).await;
                 let get_segment = |member| &segments[part.version.get_shard_index(member)];
-                let is_correct = |&member: &MemberIndex| {
-                    blocks[member].as_ref().is_some_and(|block| {
-                        find_difference(&stripe, block, get_segment(member)).is_none()
-                    })
-                };
-                intact = intact.iter().filter(is_correct).collect();
+                wrong_sources.extend(blocks.iter().filter_map(|(&index, block)| {
+                    let segment = get_segment(self.sources[index].member);
+                    find_difference(&stripe, block, segment).map(|_| index)
+                }));
                 unsent = targets.iter().map(|member| get_segment(member).clone()).collect();
             }
         }
         if !recoder.verify_md5().await {
-            return Err(create_undecodable_error(part));
+            return Ok(None);
+        }
+        for index in wrong_sources {
+            self.record_defect(index, "it does not match the MD5 of its part".into());
         }
         // A disk commits its shard when the last byte arrives.
         send_blocks(&mut writers, &unsent).await;
-        Ok(SalvagedPart { committed: RebuiltShardWriter::wait_for_commits(writers).await, intact })
+        Ok(Some(RebuiltShardWriter::wait_for_commits(writers).await))
+    }
+
+    /// Returns the unverified blocks of `window` in the source `index`.
+    async fn read_shard(&self, index: usize, window: &Window) -> Option<Bytes> {
+        let ShardSource { member, read_range } = &self.sources[index];
+        let result = match read_range {
+            Some(read_range) => read_range(window.get_shard_range()).await,
+            None => {
+                let result = self.set.read_verified_shard(*member, window, IoClass::Repair).await;
+                result.map_err(|error| error.to_string())
+            }
+        };
+        match result {
+            Ok(bytes) if bytes.len() == window.get_shard_length() => return Some(bytes),
+            Ok(_) => self.record_defect(index, "it is truncated".into()),
+            Err(reason) => self.record_defect(index, reason),
+        }
+        None
+    }
+
+    /// Returns the intact blocks of `stripe` by source. `shards` are those of `window`. One bad
+    /// sector fails the read of a whole window, so a stripe that lacks blocks is read by itself.
+    async fn read_blocks(
+        &self,
+        window: &Window,
+        shards: &[Option<Bytes>],
+        stripe: &Window,
+    ) -> BTreeMap<usize, Bytes> {
+        let offset = (stripe.get_shard_range().start - window.get_shard_range().start) as usize;
+        let extract_block = |(index, shard): (usize, &Option<Bytes>)| {
+            let block = shard.as_ref()?.slice(offset..offset + stripe.get_shard_length());
+            self.verify_block(index, stripe, block)
+        };
+        let mut blocks: BTreeMap<_, _> =
+            shards.iter().enumerate().filter_map(extract_block).collect();
+        if self.select_blocks(stripe, &blocks, None).is_err() {
+            let read_block = |index| async move {
+                self.verify_block(index, stripe, self.read_shard(index, stripe).await?)
+            };
+            let unread = (0..shards.len()).filter(|&index| shards[index].is_none());
+            blocks.extend(join_all(unread.map(read_block)).await.into_iter().flatten());
+        }
+        blocks
+    }
+
+    fn verify_block(&self, index: usize, stripe: &Window, block: Bytes) -> Option<(usize, Bytes)> {
+        let shard_index = stripe.part.version.get_shard_index(self.sources[index].member);
+        let stripe_index = stripe.get_stripes().start;
+        if stripe.get_identity().verify_blocks(shard_index, stripe_index, &block).is_err() {
+            self.record_defect(index, format!("block {stripe_index} is corrupt"));
+            return None;
+        }
+        Some((index, block))
+    }
+
+    /// Returns one of `blocks` for each member. Fails unless there are 8.
+    fn select_blocks(
+        &self,
+        stripe: &Window,
+        blocks: &BTreeMap<usize, Bytes>,
+        excluded: Option<usize>,
+    ) -> Result<WindowShards, StoreError> {
+        let mut selected = WindowShards::default();
+        for (&index, block) in blocks.iter().filter(|&(&index, _)| Some(index) != excluded) {
+            selected[self.sources[index].member].get_or_insert_with(|| block.clone());
+        }
+        match list_present(&selected).len() {
+            READ_QUORUM.. => Ok(selected),
+            count => Err(StoreError::UnreadableRecord {
+                reason: format!(
+                    "only {count} disks return an intact block of stripe {} of part {}",
+                    stripe.get_stripes().start,
+                    stripe.part.number
+                ),
+            }),
+        }
+    }
+
+    fn record_defect(&self, index: usize, reason: String) {
+        self.defects.lock().entry(index).or_insert(reason);
     }
 }
 
 async fn send_blocks(writers: &mut [RebuiltShardWriter<'_>], segments: &[Vec<Bytes>]) {
     for (writer, segment) in writers.iter_mut().zip(segments) {
         writer.send_blocks(segment).await;
-    }
-}
-
-/// Returns the blocks of `stripe` that match their checksums. `shards` are those of `window`.
-fn extract_intact_blocks(
-    window: &Window,
-    shards: &[Option<Bytes>],
-    stripe: &Window,
-) -> Result<WindowShards, StoreError> {
-    let (part, stripe_index) = (&window.part, stripe.get_stripes().start);
-    let offset = (stripe.get_shard_range().start - window.get_shard_range().start) as usize;
-    let blocks: WindowShards = std::array::from_fn(|member| {
-        let block = shards[member].as_ref()?.slice(offset..offset + stripe.get_shard_length());
-        let shard_index = part.version.get_shard_index(member);
-        window.get_identity().verify_blocks(shard_index, stripe_index, &block).ok().map(|()| block)
-    });
-    match blocks.iter().flatten().count() {
-        READ_QUORUM.. => Ok(blocks),
-        count => Err(StoreError::UnreadableRecord {
-            reason: format!(
-                "only {count} disks return an intact block of stripe {stripe_index} of part {}",
-                part.number
-            ),
-        }),
     }
 }

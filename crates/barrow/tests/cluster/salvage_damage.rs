@@ -1,0 +1,249 @@
+//! Salvage from old disks with bad blocks, lost databases, corrupt labels and transient errors.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use barrow_client::Content;
+use barrow_erasure::{STORED_BLOCK_SIZE, STRIPE_SIZE};
+use barrow_testkit::Disk;
+use fastrand::Rng;
+
+use crate::integrity::CRC_POLYNOMIAL;
+use crate::lost_objects::reset_set;
+use crate::repair::wait_for_status;
+use crate::salvage::{check_salvage, replace_disks, run_salvage};
+use crate::{BUCKET, KIB, start_cluster};
+
+const STRIPE_COUNT: usize = 3;
+
+fn flip_bit(path: &Path, offset: usize) -> Result<()> {
+    let mut bytes = fs::read(path)?;
+    bytes[offset] ^= 1;
+    Ok(fs::write(path, bytes)?)
+}
+
+/// Returns the shard file of the only part that has `size` bytes.
+fn find_shard(disk: &Disk, size: u64) -> Result<PathBuf> {
+    let has_size = |path: &PathBuf| path.to_string_lossy().contains(&format!("-{size}-"));
+    let path = disk.find_files("shard").into_iter().find(has_size);
+    path.with_context(|| format!("{} has no shard of a part with size={size}", disk.id))
+}
+
+fn corrupt_database(disk: &Disk) -> Result<()> {
+    Ok(fs::write(disk.path.join("registers.redb"), [7; 8192])?)
+}
+
+/// Every read of a directory fails with an I/O error, as that of a bad sector does.
+fn make_file_unreadable(path: &Path) -> Result<()> {
+    Ok(fs::remove_file(path).and_then(|()| fs::create_dir(path))?)
+}
+
+#[tokio::test]
+async fn damaged_version_fails_alone_and_names_its_disk() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let (sizes, mut ids) = ([100, 101, 102].map(|size| size * KIB), Vec::new());
+    for size in sizes {
+        ids.push(client.put_version(BUCKET, "master", Content::new(size, size)).await?);
+    }
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..5, "old").await?;
+    reset_set(cluster).await?;
+    flip_bit(&find_shard(&old_disks[0], sizes[2])?, 100)?;
+
+    let (status, text) = run_salvage(cluster, &old_disks[..1], "--yes").await?;
+    let skipped = format!("{}: block 0 is corrupt", old_disks[0].path.display());
+    assert!(status == 2 && text.contains("restored: 2, failed: 1."), "{status}: {text}");
+    assert!(text.contains(&skipped), "{text}");
+    check_salvage(cluster, &old_disks[..2], "--yes", (0, "Versions restored: 1.")).await?;
+    for (id, size) in ids.iter().zip(sizes) {
+        client.verify_version(BUCKET, "master", id, Content::new(size, size)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn set_without_a_reset_supplies_the_records_and_blocks_that_old_disks_lack() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let (sizes, mut ids) = ([100, 101, 102].map(|size| size * KIB), Vec::new());
+    for size in sizes {
+        ids.push(client.put_version(BUCKET, "master", Content::new(size, size)).await?);
+    }
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 4..6, "old").await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..12).await?;
+    let shards = cluster.list_disks().into_iter().take(5).flat_map(|it| it.find_files("shard"));
+    shards.into_iter().try_for_each(fs::remove_file)?;
+    cluster.start_nodes(0..12).await?;
+    wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
+    for disk in &old_disks {
+        corrupt_database(disk)?;
+        disk.find_files("manifest").into_iter().try_for_each(fs::remove_file)?;
+    }
+    // The live member 5 has the intact copies of these.
+    old_disks[1].find_files("shard").iter().try_for_each(|path| flip_bit(path, 100))?;
+
+    check_salvage(cluster, &old_disks, "--yes", (0, "skipped: the records on ")).await?;
+    for (id, size) in ids.iter().zip(sizes) {
+        client.verify_version(BUCKET, "master", id, Content::new(size, size)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn survivor_with_a_corrupt_label_and_old_disk_with_an_unreadable_database_count() -> Result<()>
+{
+    let (cluster, client) = &start_cluster().await?;
+    let content = Content::new(1, 100 * KIB);
+    client.put_object(BUCKET, "master", content).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..12).await?;
+    flip_bit(&cluster.list_disks()[11].path.join("label"), 3)?;
+    let old_disks = &replace_disks(cluster, 0..5, "old").await?[..1];
+    cluster.start_nodes(5..12).await?;
+    reset_set(cluster).await?;
+    make_file_unreadable(&old_disks[0].path.join("registers.redb"))?;
+
+    check_salvage(cluster, old_disks, "--yes", (0, "Versions restored: 1.")).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn disks_without_readable_records_do_not_pass_for_empty() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "master", Content::new(1, 100 * KIB)).await?;
+    let old_disks = replace_disks(cluster, 0..12, "old").await?;
+    reset_set(cluster).await?;
+    old_disks.iter().try_for_each(corrupt_database)?;
+    check_salvage(cluster, &old_disks, "--yes", (2, "the list may lack keys")).await
+}
+
+#[tokio::test]
+async fn transient_errors_are_not_reported_as_too_few_disks() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let contents = Vec::from_iter((0..60).map(|index| Content::new(index, 20 * KIB)));
+    for (index, &content) in contents.iter().enumerate() {
+        client.put_object(BUCKET, &index.to_string(), content).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let old_disks = &replace_disks(cluster, 0..5, "old").await?[..1];
+    reset_set(cluster).await?;
+    let failing_disk = &cluster.list_disks()[11].id;
+    cluster.set_fault(failing_disk, "--error-rate 0.4").await?;
+    for _ in 0..5 {
+        let (_, text) = run_salvage(cluster, old_disks, "--dry-run").await?;
+        assert!(!text.contains("has 8 old disks") || !text.contains("too few disks"), "{text}");
+    }
+    cluster.clear_fault(failing_disk).await?;
+    check_salvage(cluster, old_disks, "--yes", (0, "Versions restored: 60.")).await
+}
+
+#[tokio::test]
+async fn later_generation_does_not_hide_eight_disks_of_an_earlier_one() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let content = Content::new(1, 100 * KIB);
+    client.put_object(BUCKET, "master", content).await?;
+    cluster.wait_until_healthy().await?;
+    let first_disks = replace_disks(cluster, 0..5, "first").await?;
+    reset_set(cluster).await?;
+    let second_disks = replace_disks(cluster, 0..12, "second").await?;
+    // After a loss of all disks, only the clock's seconds order the generations.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    reset_set(cluster).await?;
+
+    let old_disks = [&first_disks[..1], &second_disks[5..]].concat();
+    check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 1.")).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn spare_disks_locate_shards_that_match_their_checksums_but_not_their_part() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let sizes = Vec::from_iter((0..12).map(|index| 100 * KIB + index));
+    for &size in &sizes {
+        client.put_object(BUCKET, &size.to_string(), Content::new(size, size)).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let old_disks = &replace_disks(cluster, 0..12, "old").await?[..9];
+    reset_set(cluster).await?;
+    for path in old_disks[0].find_files("shard") {
+        let mut bytes = fs::read(&path)?;
+        bytes.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        fs::write(path, bytes)?;
+    }
+
+    check_salvage(cluster, old_disks, "--yes", (0, "does not match the MD5 of its part")).await?;
+    for size in sizes {
+        client.verify_object(BUCKET, &size.to_string(), Content::new(size, size)).await?;
+    }
+    Ok(())
+}
+
+/// Damages `shards`, which are files of one part with their members, but leaves each stripe one
+/// intact block on each of 8 members.
+fn damage_shards(random: &mut Rng, shards: &[(usize, PathBuf)]) -> Result<()> {
+    let mut is_kept = vec![[false; STRIPE_COUNT]; shards.len()];
+    for stripe in 0..STRIPE_COUNT {
+        for member in random.choose_multiple(0..12, 8) {
+            let copies = Vec::from_iter((0..shards.len()).filter(|&it| shards[it].0 == member));
+            is_kept[random.choice(copies).context("a member has no copy")?][stripe] = true;
+        }
+    }
+    for ((_, path), is_kept) in shards.iter().zip(is_kept) {
+        for stripe in (0..STRIPE_COUNT).filter(|&stripe| !is_kept[stripe]) {
+            flip_bit(path, stripe * STORED_BLOCK_SIZE + random.usize(..STORED_BLOCK_SIZE))?;
+        }
+        let kept_length = is_kept.iter().rposition(|&it| it).map_or(0, |stripe| stripe + 1);
+        match (kept_length, random.u8(..3)) {
+            (0, 0) => fs::remove_file(path)?,
+            (0, 1) => make_file_unreadable(path)?,
+            (_, 0) => fs::write(path, &fs::read(path)?[..kept_length * STORED_BLOCK_SIZE])?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn any_damage_that_leaves_eight_blocks_of_each_stripe_loses_no_object() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let random = &mut Rng::with_seed(1);
+    let sizes = Vec::from_iter((0..30).map(|index| (STRIPE_COUNT * STRIPE_SIZE - index) as u64));
+    for &size in &sizes {
+        client.put_object(BUCKET, &size.to_string(), Content::new(size, size)).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    // The members 0 to 3 have two old disks each.
+    let mut old_disks = replace_disks(cluster, 0..4, "first").await?;
+    cluster.wait_until_healthy().await?;
+    old_disks.extend(replace_disks(cluster, 0..12, "second").await?);
+    reset_set(cluster).await?;
+
+    for &size in &sizes {
+        let paths = old_disks.iter().map(|disk| find_shard(disk, size));
+        let shards = Vec::from_iter((0..4).chain(0..12).zip(paths.collect::<Result<Vec<_>>>()?));
+        damage_shards(random, &shards)?;
+        for (_, shard) in random.choose_multiple(&shards, shards.len() - 1) {
+            let directory = fs::read_dir(shard.parent().context("a shard has no directory")?)?;
+            let mut paths = directory.flatten().map(|entry| entry.path());
+            let manifest = paths.find(|path| path.extension().is_some_and(|it| it == "manifest"));
+            flip_bit(&manifest.context("a holder has no manifest")?, 5)?;
+        }
+    }
+    random.shuffle(&mut old_disks);
+    old_disks[..3].iter().try_for_each(corrupt_database)?;
+    make_file_unreadable(&old_disks[3].path.join("registers.redb"))?;
+    flip_bit(&old_disks[4].path.join("label"), 3)?;
+    make_file_unreadable(&old_disks[5].path.join("label"))?;
+    fs::remove_file(old_disks[6].path.join("label"))?;
+
+    check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 30.")).await?;
+    for size in sizes {
+        client.verify_object(BUCKET, &size.to_string(), Content::new(size, size)).await?;
+    }
+    Ok(())
+}

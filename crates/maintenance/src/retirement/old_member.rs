@@ -1,0 +1,121 @@
+//! Calls one old disk, which may have bad sectors, a lost database or transient errors.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use barrow_consensus::AcceptorState;
+use barrow_disk::registers::IndexRow;
+use barrow_disk::{DiskError, DiskResult};
+use barrow_gateway::RecordDisk;
+use barrow_protocol::StoreError;
+use barrow_protocol::envelope::NodeCall;
+use barrow_protocol::messages::{DiskScan, OldDisk, OldVolume, ReadOldRegisters, ScanOldIndex};
+use barrow_protocol::selection::Position;
+use barrow_set_client::Cluster;
+use barrow_types::{Limit, RegisterId};
+use bytes::Bytes;
+use tokio::time::sleep;
+
+/// Keys or registers per call.
+pub(super) const PAGE_LENGTH: Limit<usize> = Limit::new(64, 2);
+/// The delays before the repetitions of a call that a disk has failed.
+const RETRY_DELAYS: [Duration; 3] =
+    [Duration::ZERO, Duration::from_millis(10), Duration::from_millis(100)];
+
+/// The handle to one old disk on any node.
+pub(super) struct OldMember<'a> {
+    cluster: &'a Cluster,
+    pub disk: OldDisk,
+    /// Once it is set, the disk counts as one without records.
+    database_error: OnceLock<DiskError>,
+}
+
+impl<'a> OldMember<'a> {
+    pub fn new(cluster: &'a Cluster, disk: OldDisk) -> Self {
+        Self { cluster, disk, database_error: OnceLock::new() }
+    }
+
+    pub fn describe_location(&self) -> String {
+        describe_location(self.cluster, &self.disk)
+    }
+
+    /// Returns why a read of the disk's database has failed.
+    pub fn get_database_error(&self) -> Option<&DiskError> {
+        self.database_error.get()
+    }
+
+    /// The inner error means that the data is missing or damaged. The outer one means that the disk
+    /// or its node does not answer, which says nothing about the data.
+    pub async fn call_disk<T, C: NodeCall<Reply = DiskResult<T>>>(
+        &self,
+        create_call: impl Fn(OldDisk) -> C,
+    ) -> Result<DiskResult<T>, StoreError> {
+        use DiskError::{Corrupt, Io, NotFound, Overloaded, Stalled};
+        let mut delays = RETRY_DELAYS.into_iter();
+        let reason = loop {
+            let reply = self.cluster.call_node(self.disk.node, &create_call(self.disk.clone()));
+            match (reply.await, delays.next()) {
+                (Ok(Err(Io(_) | Overloaded | Stalled)), Some(delay)) => sleep(delay).await,
+                (Ok(result @ (Ok(_) | Err(NotFound | Corrupt(_) | Io(_)))), _) => {
+                    return Ok(result);
+                }
+                (Ok(Err(error)), _) => break error.to_string(),
+                (Err(error), _) => break error.to_string(),
+            }
+        };
+        Err(StoreError::DiskUnreachable { disk: self.describe_location(), reason })
+    }
+
+    /// Returns `None` if the database is unreadable. The disk's shards do not depend on it.
+    async fn call_database<T, C: NodeCall<Reply = DiskResult<T>>>(
+        &self,
+        create_call: impl Fn(OldDisk) -> C,
+    ) -> Result<Option<T>, StoreError> {
+        if self.get_database_error().is_some() {
+            return Ok(None);
+        }
+        let result = self.call_disk(create_call).await?;
+        Ok(result.map_err(|error| self.database_error.set(error)).ok())
+    }
+
+    pub async fn scan_page(&self, prefix: Bytes, start: Bytes) -> Result<DiskScan, StoreError> {
+        let limit = PAGE_LENGTH.get();
+        let create_call =
+            |disk| ScanOldIndex { disk, prefix: prefix.clone(), start: start.clone(), limit };
+        let scan = self.call_database(create_call).await?;
+        Ok(scan.unwrap_or(DiskScan { rows: Vec::new(), end: Position::End }))
+    }
+}
+
+/// Returns a name such as `store7:/mnt/old`, or `store7/disk3` for a configured disk.
+pub(super) fn describe_location(cluster: &Cluster, disk: &OldDisk) -> String {
+    let map = cluster.get_largest_map();
+    let node = &map.get_node(disk.node).name;
+    match &disk.volume {
+        OldVolume::Position(index) => format!("{node}/disk{index}"),
+        OldVolume::Path(path) => format!("{node}:{path}"),
+    }
+}
+
+#[async_trait]
+impl RecordDisk for OldMember<'_> {
+    async fn scan_index(&self, prefix: Bytes) -> Result<Vec<IndexRow>, StoreError> {
+        let (mut rows, mut position) = (Vec::new(), Position::At(prefix.clone()));
+        while let Position::At(start) = position {
+            let scan = self.scan_page(prefix.clone(), start).await?;
+            rows.extend(scan.rows);
+            position = scan.end;
+        }
+        Ok(rows)
+    }
+
+    async fn read_states(&self, ids: Vec<RegisterId>) -> Result<Vec<AcceptorState>, StoreError> {
+        let mut states = Vec::new();
+        for ids in ids.chunks(PAGE_LENGTH.get()) {
+            let page = self.call_database(|disk| ReadOldRegisters { disk, ids: ids.into() });
+            states.extend(page.await?.unwrap_or_else(|| vec![AcceptorState::default(); ids.len()]));
+        }
+        Ok(states)
+    }
+}
