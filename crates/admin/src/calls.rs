@@ -24,6 +24,8 @@ pub trait AdminCall: Serialize + DeserializeOwned {
     const METHOD: Method = Method::POST;
     /// How long a client waits for the reply.
     const TIMEOUT: Duration = Duration::from_mins(2);
+    /// Whether another node may run the call while the first one still does. A GET always may.
+    const IS_REPEATABLE: bool = false;
     type Reply: Serialize + DeserializeOwned;
 }
 

@@ -26,6 +26,7 @@ pub struct ResetSet {
 impl AdminCall for ResetSet {
     const NAME: &str = "reset-set";
     const TIMEOUT: Duration = CALL_TIMEOUT;
+    const IS_REPEATABLE: bool = true;
     type Reply = ResetReport;
 }
 
@@ -36,6 +37,7 @@ pub struct FindSalvageSources {
 
 impl AdminCall for FindSalvageSources {
     const NAME: &str = "salvage-sources";
+    const IS_REPEATABLE: bool = true;
     type Reply = SalvageSources;
 }
 
@@ -48,6 +50,7 @@ pub struct ListSalvageEntries {
 impl AdminCall for ListSalvageEntries {
     const NAME: &str = "salvage-list";
     const TIMEOUT: Duration = CALL_TIMEOUT;
+    const IS_REPEATABLE: bool = true;
     type Reply = SalvagePage;
 }
 
@@ -59,6 +62,7 @@ pub struct SalvageRecords {
 impl AdminCall for SalvageRecords {
     const NAME: &str = "salvage-records";
     const TIMEOUT: Duration = CALL_TIMEOUT;
+    const IS_REPEATABLE: bool = true;
     type Reply = ();
 }
 
@@ -71,6 +75,7 @@ pub struct SalvageKey {
 impl AdminCall for SalvageKey {
     const NAME: &str = "salvage-key";
     const TIMEOUT: Duration = CALL_TIMEOUT;
+    const IS_REPEATABLE: bool = true;
     type Reply = Vec<SalvageEntry>;
 }
 
@@ -82,6 +87,7 @@ pub struct EraseRetired {
 impl AdminCall for EraseRetired {
     const NAME: &str = "erase-retired";
     const TIMEOUT: Duration = CALL_TIMEOUT;
+    const IS_REPEATABLE: bool = true;
     type Reply = ();
 }
 

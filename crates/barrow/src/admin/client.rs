@@ -18,11 +18,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::probe::race_probes;
 
-/// How often a node is probed while it prepares a report.
+/// How often a node is probed while it runs a call.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that reaches its peers passes its health check in one round trip.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_REPORT_RETRIES: usize = 2;
+const MAX_CALL_RETRIES: usize = 2;
+/// The last attempt of a call with a longer timeout fails once its node stops answering.
+const MAX_UNWATCHED_TIMEOUT: Duration = Duration::from_mins(5);
 const MAX_COMPARED_NODES: usize = 12;
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -64,24 +66,41 @@ impl AdminClient {
         })
     }
 
-    /// Sends `call` to a node that answers, which executes it for the whole cluster. A call that
-    /// only reads moves to another node if that one stops answering.
+    /// Sends `call` to a node that answers, which executes it for the whole cluster. A repeatable
+    /// call moves to another node if that one stops answering.
     pub async fn call_cluster<C: AdminCall>(&self, call: &C) -> Result<C::Reply> {
-        let retry_count = if C::METHOD == Method::GET { MAX_REPORT_RETRIES } else { 0 };
-        for _ in 0..retry_count {
-            let node = self.find_reporting_node().await?;
-            tokio::select! {
-                reply = self.send_call(node, call) => return reply,
-                () = self.wait_until_unresponsive(node) => {}
-            }
-        }
-        self.send_call(self.find_live_node(0).await?.0, call).await
+        self.call_any_node(call, 0).await
     }
 
     /// Like [`Self::call_cluster`], on a node of the last expansion. Only such a node is sure to
     /// know of every set while the first sets are lost.
     pub async fn call_newest_node<C: AdminCall>(&self, call: &C) -> Result<C::Reply> {
-        self.send_call(self.find_live_node(self.older_node_count).await?.0, call).await
+        self.call_any_node(call, self.older_node_count).await
+    }
+
+    /// A call other than a GET goes to a node from `first_index` on.
+    async fn call_any_node<C: AdminCall>(&self, call: &C, first_index: usize) -> Result<C::Reply> {
+        let find_node = || async move {
+            match C::METHOD {
+                Method::GET => self.find_reporting_node().await,
+                _ => Ok(self.find_live_node(first_index).await?.0),
+            }
+        };
+        let is_repeatable = C::IS_REPEATABLE || C::METHOD == Method::GET;
+        for _ in 0..if is_repeatable { MAX_CALL_RETRIES } else { 0 } {
+            let node = find_node().await?;
+            tokio::select! {
+                reply = self.send_call(node, call) => return reply,
+                () = self.wait_until_unresponsive(node) => {}
+            }
+        }
+        let node = find_node().await?;
+        tokio::select! {
+            reply = self.send_call(node, call) => reply,
+            () = self.wait_until_unresponsive(node), if C::TIMEOUT > MAX_UNWATCHED_TIMEOUT => {
+                Err(anyhow!("{} has stopped answering", self.map.get_node(node).name))
+            }
+        }
     }
 
     pub async fn call_node<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {

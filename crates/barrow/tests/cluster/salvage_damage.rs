@@ -2,15 +2,17 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use barrow_client::Content;
 use barrow_erasure::{STORED_BLOCK_SIZE, STRIPE_SIZE};
-use barrow_testkit::Disk;
+use barrow_testkit::{Disk, wait_until};
 use fastrand::Rng;
+use tokio::time::timeout;
 
 use crate::integrity::CRC_POLYNOMIAL;
-use crate::lost_objects::reset_set;
+use crate::lost_objects::{delete_lost, lose_set, reset_set, save_list};
 use crate::repair::wait_for_status;
 use crate::salvage::{check_salvage, replace_disks, run_salvage};
 use crate::{BUCKET, KIB, start_cluster};
@@ -152,7 +154,7 @@ async fn later_generation_does_not_hide_eight_disks_of_an_earlier_one() -> Resul
     reset_set(cluster).await?;
     let second_disks = replace_disks(cluster, 0..12, "second").await?;
     // After a loss of all disks, only the clock's seconds order the generations.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
     reset_set(cluster).await?;
 
     let old_disks = [&first_disks[..1], &second_disks[5..]].concat();
@@ -246,4 +248,45 @@ async fn any_damage_that_leaves_eight_blocks_of_each_stripe_loses_no_object() ->
         client.verify_object(BUCKET, &size.to_string(), Content::new(size, size)).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn empty_multipart_object_is_whole_after_a_reset() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "empty").await?;
+    let part = client.upload_part(&upload, 1, "").await?;
+    client.complete_upload(&upload, &[part]).await?;
+    client.put_object(BUCKET, "lost", Content::new(1, 100 * KIB)).await?;
+    cluster.wait_until_healthy().await?;
+    lose_set(cluster).await?;
+    delete_lost(cluster, &save_list(cluster, 1).await?).await?;
+    assert_eq!(client.get_object(BUCKET, "empty").await?, "");
+    cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn salvage_leaves_a_node_that_freezes_during_its_call() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let content = Content::new(1, 100 * KIB);
+    client.put_object(BUCKET, "master", content).await?;
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..5, "old").await?;
+    reset_set(cluster).await?;
+    // These delay the copy, and so keep the call open. The command uses the first node that answers.
+    for disk in &cluster.list_disks()[1..5] {
+        cluster.set_fault(&disk.id, "--straggle-rate 1 --straggle-delay 5s").await?;
+    }
+    let freeze_first_node = async {
+        let has_started = || async {
+            let disk = cluster.list_disks()[0];
+            Ok(disk.list_files().iter().any(|(path, _)| path.to_string_lossy().contains("shard")))
+        };
+        wait_until("the copy has started", has_started).await.map(|()| cluster.pause_node(0))
+    };
+    let salvage = timeout(Duration::from_mins(5), run_salvage(cluster, &old_disks, "--yes"));
+    let (outcome, frozen) = tokio::join!(salvage, freeze_first_node);
+    frozen.and(outcome.context("salvage waits for the frozen node")?)?;
+    cluster.resume_node(0);
+    check_salvage(cluster, &old_disks, "--yes", (0, "")).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
 }

@@ -12,7 +12,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::{DiskScan, OldDisk, OldVolume, ReadOldRegisters, ScanOldIndex};
 use barrow_protocol::selection::Position;
-use barrow_set_client::Cluster;
+use barrow_set_client::{CallError, Cluster};
 use barrow_types::{Limit, RegisterId};
 use bytes::Bytes;
 use tokio::time::sleep;
@@ -22,6 +22,8 @@ pub(super) const PAGE_LENGTH: Limit<usize> = Limit::new(64, 2);
 /// The delays before the repetitions of a call that a disk has failed.
 const RETRY_DELAYS: [Duration; 3] =
     [Duration::ZERO, Duration::from_millis(10), Duration::from_millis(100)];
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_FAILED_PROBES: usize = 4;
 
 /// The handle to one old disk on any node.
 pub(super) struct OldMember<'a> {
@@ -55,7 +57,12 @@ impl<'a> OldMember<'a> {
         let mut delays = RETRY_DELAYS.into_iter();
         let reason = loop {
             let reply = self.cluster.call_node(self.disk.node, &create_call(self.disk.clone()));
-            match (reply.await, delays.next()) {
+            let reply = tokio::select! {
+                biased;
+                reply = reply => reply,
+                error = self.wait_until_unresponsive() => Err(error),
+            };
+            match (reply, delays.next()) {
                 (Ok(Err(Io(_) | Overloaded | Stalled)), Some(delay)) => sleep(delay).await,
                 (Ok(result @ (Ok(_) | Err(NotFound | Corrupt(_) | Io(_)))), _) => {
                     return Ok(result);
@@ -65,6 +72,19 @@ impl<'a> OldMember<'a> {
             }
         };
         Err(StoreError::DiskUnreachable { disk: self.describe_location(), reason })
+    }
+
+    /// A call may take minutes, so only further calls tell a slow disk from a frozen node.
+    async fn wait_until_unresponsive(&self) -> CallError {
+        let mut failure_count = 0;
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            match self.cluster.exchange_retirements(self.disk.node).await {
+                Ok(()) => failure_count = 0,
+                Err(error) if failure_count + 1 == MAX_FAILED_PROBES => return error,
+                Err(_) => failure_count += 1,
+            }
+        }
     }
 
     /// Returns `None` if the database is unreadable. The disk's shards do not depend on it.

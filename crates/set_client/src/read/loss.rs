@@ -57,7 +57,8 @@ impl SetClient {
         register: RegisterId,
         object: &ObjectInfo,
     ) -> Availability {
-        let ObjectData::Sharded { manifest: hash, .. } = object.data else {
+        // A read of 0 bytes needs no file.
+        let (1.., &ObjectData::Sharded { manifest: hash, .. }) = (object.size, &object.data) else {
             return Availability::Readable;
         };
         let upload = UploadRef { register, id: object.upload_id };

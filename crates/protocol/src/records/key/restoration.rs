@@ -28,7 +28,11 @@ pub struct RetiredVersion {
 
 impl RetiredVersion {
     /// `record` has `version`. `later_records` are those of the key in later retired generations.
-    pub fn new(version: Version, record: &KeyRecord, later_records: &[KeyRecord]) -> Self {
+    pub fn new(mut version: Version, record: &KeyRecord, later_records: &[KeyRecord]) -> Self {
+        // An empty object is whole without its files.
+        if let Some(object) = version.object.as_mut().filter(|object| object.size == 0) {
+            object.data = ObjectData::Inline(Default::default());
+        }
         let mut changes = record.changes.as_deref().cloned().unwrap_or_default();
         let generation = changes.generation;
         later_records.iter().flat_map(|it| &it.changes).for_each(|log| changes.merge_log(log));
