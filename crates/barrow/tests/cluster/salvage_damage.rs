@@ -191,8 +191,10 @@ fn damage_shards(random: &mut Rng, shards: &[(usize, PathBuf)]) -> Result<()> {
     let mut is_kept = vec![[false; STRIPE_COUNT]; shards.len()];
     for stripe in 0..STRIPE_COUNT {
         for member in random.choose_multiple(0..12, 8) {
-            let copies = Vec::from_iter((0..shards.len()).filter(|&it| shards[it].0 == member));
-            is_kept[random.choice(copies).context("a member has no copy")?][stripe] = true;
+            let copies = shards.iter().zip(&mut is_kept).filter(|(shard, _)| shard.0 == member);
+            let (_, flags) =
+                random.choice(Vec::from_iter(copies)).context("a member has no copy")?;
+            flags[stripe] = true;
         }
     }
     for ((_, path), is_kept) in shards.iter().zip(is_kept) {
