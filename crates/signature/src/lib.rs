@@ -11,7 +11,10 @@ mod signer;
 
 pub use canonical::{CanonicalRequest, decode_query, encode_component, encode_path};
 pub use credentials::Credentials;
-pub use signer::{ChunkSigner, Signature, Signer, format_timestamp, parse_timestamp};
+pub use signer::{
+    ChunkSigner, Signature, Signer, convert_to_system_time, convert_to_utc, format_timestamp,
+    parse_timestamp,
+};
 
 pub const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 

@@ -4,7 +4,6 @@ use std::fmt;
 use std::time::SystemTime;
 
 use hmac::{Hmac, KeyInit, Mac};
-use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
 use sha2::{Digest, Sha256};
@@ -13,17 +12,32 @@ use subtle::ConstantTimeEq;
 use crate::{ALGORITHM, CanonicalRequest, payload};
 
 const TIMESTAMP_FORMAT: &str = "%Y%m%dT%H%M%SZ";
+const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
 /// Formats `time` as `x-amz-date` carries it, for example `20130524T000000Z`.
 pub fn format_timestamp(time: SystemTime) -> String {
-    let timestamp = Timestamp::try_from(time).expect("time is before the year 10000");
-    timestamp.strftime(TIMESTAMP_FORMAT).to_string()
+    convert_to_utc(time).strftime(TIMESTAMP_FORMAT).to_string()
+}
+
+/// Limits `time` to the years 1970 to 9999. A `jiff::Timestamp` would lack the last day of those.
+pub fn convert_to_utc(time: SystemTime) -> DateTime {
+    UNIX_EPOCH.saturating_add(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+}
+
+/// Returns the time at which a clock with `offset` shows `date_time`.
+pub fn convert_to_system_time(date_time: DateTime, offset: Offset) -> Option<SystemTime> {
+    let utc = date_time.checked_sub(offset.duration_since(Offset::UTC)).ok()?;
+    let since_epoch = utc.duration_since(UNIX_EPOCH);
+    if since_epoch.is_negative() {
+        SystemTime::UNIX_EPOCH.checked_sub(since_epoch.unsigned_abs())
+    } else {
+        SystemTime::UNIX_EPOCH.checked_add(since_epoch.unsigned_abs())
+    }
 }
 
 /// Parses the output of [`format_timestamp`].
 pub fn parse_timestamp(text: &str) -> Option<SystemTime> {
-    let date_time = DateTime::strptime(TIMESTAMP_FORMAT, text).ok()?;
-    Offset::UTC.to_timestamp(date_time).ok()?.try_into().ok()
+    convert_to_system_time(DateTime::strptime(TIMESTAMP_FORMAT, text).ok()?, Offset::UTC)
 }
 
 /// An HMAC-SHA256 value. It displays as hexadecimal and compares in constant time.

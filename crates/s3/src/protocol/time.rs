@@ -3,10 +3,12 @@
 use std::fmt::Display;
 use std::time::SystemTime;
 
+use barrow_signature::{convert_to_system_time, convert_to_utc};
 use barrow_types::Timestamp;
 use jiff::civil::DateTime;
 use jiff::fmt::rfc2822::DateTimeParser;
-use jiff::tz::TimeZone;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
 
 /// Formats `time` as `Fri, 08 Jan 2027 02:13:23 GMT`.
 pub fn format_http_date(time: Timestamp) -> impl Display {
@@ -32,16 +34,17 @@ pub fn parse_deadline(text: &str) -> Option<Timestamp> {
 /// Accepts the three formats of RFC 9110, RFC 2822 and ISO 8601. Without an offset, it assumes UTC.
 pub fn parse_date(text: &str) -> Option<SystemTime> {
     httpdate::parse_http_date(text).ok().or_else(|| {
-        let time = DateTimeParser::new().relaxed_weekday(true).parse_timestamp(text);
-        let time = time.or_else(|_| text.parse()).or_else(|_| {
-            text.parse::<DateTime>().and_then(|time| TimeZone::UTC.to_timestamp(time))
-        });
-        time.ok()?.try_into().ok()
+        if let Ok(time) = DateTimeParser::new().relaxed_weekday(true).parse_timestamp(text) {
+            return time.try_into().ok();
+        }
+        let pieces = Pieces::parse(text).ok()?;
+        let date_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+        convert_to_system_time(date_time, pieces.to_numeric_offset().unwrap_or(Offset::UTC))
     })
 }
 
-fn convert_timestamp(time: Timestamp) -> jiff::Timestamp {
-    jiff::Timestamp::from_millisecond(time.0 as i64).unwrap_or(jiff::Timestamp::MAX)
+fn convert_timestamp(time: Timestamp) -> DateTime {
+    convert_to_utc(time.to_system_time())
 }
 
 #[cfg(test)]
