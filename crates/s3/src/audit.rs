@@ -28,7 +28,8 @@ const MAX_TEXT_LENGTH: usize = 4096;
 pub(crate) struct AuditRecord {
     request_id: RequestId,
     client: SocketAddr,
-    method: Method,
+    /// `None` if the HTTP parser has refused the request.
+    method: Option<Method>,
     fields: Mutex<AuditFields>,
 }
 
@@ -98,7 +99,7 @@ impl AuditRecord {
             if is_read { AuditLevel::for_metadata_read(config) } else { AuditLevel::Everything };
         let fields =
             Mutex::new(AuditFields { level, fails_atomically: is_read, ..Default::default() });
-        Self { request_id, client, method: head.method.clone(), fields }
+        Self { request_id, client, method: Some(head.method.clone()), fields }
     }
 
     pub fn lock_fields(&self) -> MutexGuard<'_, AuditFields> {
@@ -126,7 +127,7 @@ impl AuditRecord {
         }
         fields.result = Some(result.as_ref().map_err(S3Error::clone).map(|response| {
             let get_header = |name| response.headers().get(name)?.to_str().ok();
-            if self.method == Method::GET {
+            if self.method == Some(Method::GET) {
                 fields.size = get_header("content-length").and_then(|text| text.parse().ok());
                 fields.etag = get_header("etag").map(|text| text.trim_matches('"').to_owned());
                 fields.range = get_header("content-range").map(str::to_owned);
@@ -269,10 +270,21 @@ impl Drop for AuditRecord {
             access_key = fields.access_key,
             claimed_access_key = fields.claimed_access_key,
             client = %self.client.ip(),
-            method = self.method.as_str(),
+            method = self.method.as_ref().map(Method::as_str),
             request_id = %self.request_id,
         );
     }
+}
+
+/// Emits the line of a request that hyper has refused with `error` before any handler saw it.
+pub(crate) fn audit_unparsed_request(client: SocketAddr, error: &hyper::Error) {
+    let code = match error.is_parse_too_large() {
+        true => ErrorCode::RequestHeaderSectionTooLarge,
+        false => ErrorCode::BadRequest,
+    };
+    let result = Some(Err(code.with_message(error.to_string())));
+    let fields = Mutex::new(AuditFields { result, ..Default::default() });
+    drop(AuditRecord { request_id: RequestId::generate(), client, method: None, fields });
 }
 
 fn truncate_text(text: &str) -> String {

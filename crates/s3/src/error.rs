@@ -60,6 +60,7 @@ pub enum ErrorCode {
     OwnershipControlsNotFoundError,
     PreconditionFailed,
     ReplicationConfigurationNotFoundError,
+    RequestHeaderSectionTooLarge,
     RequestTimeTooSkewed,
     RequestTimeout,
     ServerSideEncryptionConfigurationNotFoundError,

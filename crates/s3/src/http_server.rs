@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use barrow_tls::TlsStream;
 use futures::FutureExt;
+use http::header::CONNECTION;
 use http::{Request, Version};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
@@ -23,6 +24,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::audit::audit_unparsed_request;
 use crate::connection::slots::Slot;
 use crate::connection::stream::ClientStream;
 use crate::connection::{ConnectionState, ReceiveBuffer, proxy};
@@ -119,7 +121,11 @@ impl Connection {
             }
         };
         let result = result.inspect_err(|error| tracing::debug!(%client, %error, "disconnected"));
-        if self.state.has_unread_body.load(Relaxed) || result.is_err_and(|error| error.is_parse()) {
+        let parse_error = result.err().filter(hyper::Error::is_parse);
+        if let Some(error) = &parse_error {
+            audit_unparsed_request(client, error);
+        }
+        if self.state.has_unread_body.load(Relaxed) || parse_error.is_some() {
             self.state.slot.set_idle(true);
             let discard = timeout(DISCARD_TIMEOUT, discard_input(socket));
             self.shutdown.run_until_cancelled(discard).await;
@@ -177,8 +183,11 @@ impl Connection {
             response = self.service.handle_request(request, self.state.clone()) => response,
             never = self.send_interim_responses(), if accepts_interim_responses => match never {},
         };
-        // A response without a body is complete at hyper's next flush.
-        self.state.is_upload_answered.store(is_large && response.is_end_stream(), Relaxed);
+        // A response without a body is complete at hyper's next flush. After one that closes the
+        // connection, a new hyper state would parse the unread body as requests.
+        let is_closing = response.headers().contains_key(CONNECTION);
+        let is_upload_answered = is_large && response.is_end_stream() && !is_closing;
+        self.state.is_upload_answered.store(is_upload_answered, Relaxed);
         self.state.is_flushed.store(false, Relaxed);
         Ok(response.hold_until_sent(ResponseGuard(self.state.clone())))
     }

@@ -13,6 +13,7 @@ use barrow_set_client::inherit_deadline;
 use barrow_types::VersionId;
 use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use http::Version;
 use tokio::sync::SetOnce;
 use tokio::task::JoinError;
 use tokio::time::{sleep_until, timeout};
@@ -84,8 +85,10 @@ fn wait_for_early_status(
     request: &Request,
     copy_started: Option<Arc<SetOnce<()>>>,
 ) -> impl Future<Output = ()> + use<> {
-    let handles_late_error =
-        ClientKind::from_headers(&request.head.headers).handles_late_error(copy_started.is_some());
+    // HTTP/1.0 has no chunked encoding, so a response that a crash truncates would look complete.
+    let handles_late_error = request.head.version > Version::HTTP_10
+        && ClientKind::from_headers(&request.head.headers)
+            .handles_late_error(copy_started.is_some());
     let delay = sleep_until(request.arrival + KEEP_ALIVE_DELAY);
     async move {
         match copy_started {

@@ -18,6 +18,7 @@ use barrow_signature::{ChunkSigner, payload};
 use barrow_types::MAX_PART_SIZE;
 use bytes::Bytes;
 use hex::FromHex;
+use http::Version;
 use http_body::Body;
 use hyper::body::Incoming;
 
@@ -117,6 +118,8 @@ impl Payload {
         let headers = &request.head.headers;
         let length = self.get_decoded_length(request)?;
         let needs_continue = match request.get_header("expect")? {
+            // HTTP/1.0 has no interim responses, so a proxy would take it for the final one.
+            _ if request.head.version <= Version::HTTP_10 => false,
             // hyper omits it for an empty body, which desynchronizes older versions of botocore.
             Some(value) => value.eq_ignore_ascii_case("100-continue") && self.body.is_end_stream(),
             // It disables a response timeout that the CRT client derives from its first parts.

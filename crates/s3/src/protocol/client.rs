@@ -4,8 +4,7 @@ use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
 
-const OTHER_AWS_AGENTS: [&str; 5] =
-    ["Botocore/", "aws-cli/", "aws-sdk-go", "aws-sdk-js/", "rclone/"];
+const OTHER_AWS_AGENTS: [&str; 4] = ["Botocore/", "aws-cli/", "aws-sdk-go", "rclone/"];
 
 /// The clients that need special treatment; see `docs/clients.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +19,7 @@ pub enum ClientKind {
     /// the body of a Complete's 200.
     ChecksComplete,
     /// Includes minio-go, which overlooks that error in a copy, and minio-py, which does in a Complete.
+    /// The SDK for JavaScript looks for it only in the first 3,000 bytes.
     Other,
 }
 
@@ -27,6 +27,7 @@ impl ClientKind {
     pub fn from_headers(headers: &HeaderMap) -> Self {
         match headers.get_text("user-agent") {
             Ok(Some(agent)) if agent.contains("minio-go") => Self::Other,
+            Ok(Some(agent)) if agent.contains("aws-sdk-js") => Self::Other,
             Ok(Some(agent)) if agent.contains("CRTS3NativeClient") => Self::Crt,
             Ok(Some(agent)) if agent.contains("aws-sdk-rust") => Self::RustSdk,
             Ok(Some(agent)) if agent.contains("aws-sdk-java") => Self::JavaSdk,
@@ -100,6 +101,7 @@ mod tests {
             (Some("rclone/v1.73.3"), true, true),
             (Some("aws-sdk-cpp/1.11.920"), true, false),
             (None, true, false),
+            (Some("aws-sdk-js/3.901.0"), false, false),
             (Some("MinIO (Linux; x86_64) minio-py/7.2.20"), false, false),
             (Some("MinIO (linux; amd64) minio-go/v7.0.90"), false, false),
             (Some("curl/8.5.0"), false, false),

@@ -10,6 +10,8 @@ mod configuration;
 mod connections;
 mod copies;
 mod dates;
+mod extreme_values;
+mod framing;
 mod health;
 mod identical_puts;
 mod in_place_copies;

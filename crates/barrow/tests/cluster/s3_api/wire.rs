@@ -24,15 +24,16 @@ pub fn sign_head_at(
 ) -> Result<String> {
     let (method, path) = line.split_once(' ').unwrap();
     let builder = http::Request::builder().method(method).uri(format!("http://localhost{path}"));
-    let builder =
-        headers.iter().fold(builder, |builder, &(name, value)| builder.header(name, value));
+    let builder = headers
+        .iter()
+        .fold(builder, |builder, &(name, value)| builder.header(name, value.as_bytes()));
     let mut request = builder.body(())?;
     let payload_hash = headers.iter().find(|(name, _)| *name == "x-amz-content-sha256");
     let payload_hash = payload_hash.map_or("UNSIGNED-PAYLOAD", |(_, value)| value);
     cluster.credentials.sign_request(&mut request, payload_hash, time)?;
     let mut head = format!("{line} HTTP/1.1\r\n");
     for (name, value) in request.headers() {
-        head += &format!("{name}: {}\r\n", value.to_str()?);
+        head += &format!("{name}: {}\r\n", str::from_utf8(value.as_bytes())?);
     }
     Ok(head + "\r\n")
 }
@@ -52,10 +53,16 @@ impl RawConnection {
         Ok(timeout(IO_TIMEOUT, self.0.write_all(bytes)).await??)
     }
 
+    /// Like [`Self::read_response`], for a response without a body.
+    pub async fn read_head(&mut self) -> Result<String> {
+        let mut head = String::new();
+        while timeout(IO_TIMEOUT, self.0.read_line(&mut head)).await?? > "\r\n".len() {}
+        Ok(head)
+    }
+
     /// Returns the next interim or final response, or nothing if the server has closed.
     pub async fn read_response(&mut self) -> Result<String> {
-        let mut response = String::new();
-        while timeout(IO_TIMEOUT, self.0.read_line(&mut response)).await?? > "\r\n".len() {}
+        let mut response = self.read_head().await?;
         let length = response.lines().find_map(|line| line.strip_prefix("content-length: "));
         let length = length.map_or(Ok(0), str::parse)?;
         timeout(IO_TIMEOUT, (&mut self.0).take(length).read_to_string(&mut response)).await??;
