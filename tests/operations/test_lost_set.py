@@ -1,6 +1,7 @@
 """The documented procedures for a lost set, as they are printed."""
 
 import json
+from typing import Any
 
 from cluster import run_cluster, wait_until
 from procedures import Site, deploy_site, read_blocks, read_object, split_commands, upload_master
@@ -30,6 +31,10 @@ def replace_five_disks(site: Site) -> tuple[str, int]:
     return host, number
 
 
+def list_keys(s3: Any, bucket: str) -> list[str]:
+    return [entry["Key"] for entry in s3.list_objects_v2(Bucket=bucket)["Contents"]]
+
+
 def test_one_old_disk_restores_every_master():
     contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
     with deploy_site(SETTINGS, disk_count=6) as site:
@@ -49,8 +54,17 @@ def test_one_old_disk_restores_every_master():
         assert all(read_object(s3, "masters", name) == contents[name] for name in contents)
 
 
-def test_survivors_are_copied_out_and_lost_masters_are_restored():
-    contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
+def test_survivors_are_copied_out_and_only_lost_masters_are_restored():
+    patterns = [
+        "master{}",
+        "film/master{}",
+        "#[{}] é*",
+        "#[{}] e\u0301*",
+        "two\nlines{}",
+        " return{}\r",
+    ]
+    keys = [pattern.format(index) for pattern in patterns for index in range(12)]
+    contents = {key: bytes([index]) * 100_000 for index, key in enumerate(keys)}
     with deploy_site(SETTINGS, disk_count=6) as site, run_cluster("http") as other_store:
         s3, backup = site.create_client(), other_store.create_client()
         site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
@@ -59,19 +73,62 @@ def test_survivors_are_copied_out_and_lost_masters_are_restored():
         for name, content in contents.items():
             upload_master(s3, "masters", name, content)
         site.run_section("backup.md#back-up")
+        deleted_keys = keys[:6]
+        for name in deleted_keys:
+            s3.delete_object(Bucket="masters", Key=name)
+            del contents[name]
         site.wait_until_healthy()
 
         replace_five_disks(site)
         wait_until(lambda: '"name"' in site.try_command("barrow admin list masters --json")[1])
 
+        restore, _, list_missing = read_blocks("backup.md#after-the-loss-of-objects")
+        site.run_commands(next(split_commands(restore)))
         site.run_section("backup.md#copy-out-while-a-set-is-lost", {"backup:masters": "backup:out"})
-        survivors = [entry["Key"] for entry in backup.list_objects_v2(Bucket="out")["Contents"]]
-        assert survivors == sorted((site.workstation / "keys.txt").read_text().split())
+        survivors = list_keys(backup, "out")
+        listing = site.run_commands("barrow admin list masters --json | cat")
+        assert survivors == [json.loads(line)["name"] for line in listing.splitlines()]
         assert len(survivors) < len(contents)
+        for name in survivors[::2]:
+            contents[name] = b"newer than the backup"
+            upload_master(s3, "masters", name, contents[name])
 
         site.run_section("runbook.md#lost-set", {"17": "1"})
         listing, deletion = read_blocks("runbook.md#restore-lost-objects")
         assert [site.try_command(command)[0] for command in split_commands(listing)] == [2, 2]
         site.run_commands(deletion)
-        site.run_commands(read_blocks("backup.md#restore-from-the-backup")[0].splitlines()[0])
+        site.run_commands(restore)
+        assert list_keys(s3, "masters") == sorted(contents)
+        assert all(read_object(s3, "masters", name) == contents[name] for name in contents)
+        assert site.try_command(list_missing)[0] != 0
+        assert sorted((site.workstation / "keys.txt").read_text().split()) == deleted_keys
+
+
+def test_locked_lost_masters_are_restored_as_new_versions():
+    contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
+    with deploy_site(SETTINGS, disk_count=6) as site, run_cluster("http") as other_store:
+        s3 = site.create_client()
+        site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
+        key = (other_store.access_key, other_store.secret_key)
+        site.add_rclone_remote("backup", other_store.endpoint, key)
+        s3.put_object_lock_configuration(
+            Bucket="masters", ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"}
+        )
+        for name, content in contents.items():
+            upload_master(s3, "masters", name, content)
+            s3.put_object_legal_hold(Bucket="masters", Key=name, LegalHold={"Status": "ON"})
+        site.run_section("backup.md#back-up")
+        site.wait_until_healthy()
+
+        replace_five_disks(site)
+        site.run_section("runbook.md#lost-set", {"17": "1"})
+        commands = split_commands("".join(read_blocks("runbook.md#restore-lost-objects")))
+        assert [site.try_command(command)[0] for command in commands] == [2, 2, 2]
+        restore, replace, _ = read_blocks("backup.md#after-the-loss-of-objects")
+        *copy, check = split_commands(restore)
+        site.run_commands("".join(copy) + "export RCLONE_LOW_LEVEL_RETRIES=1")
+        assert site.try_command(check)[0] != 0
+        for name in (site.workstation / "keys.txt").read_text().split():
+            site.run_commands(replace, {"film/master.mov": name})
+        site.run_commands(check)
         assert all(read_object(s3, "masters", name) == contents[name] for name in contents)

@@ -182,6 +182,8 @@ def test_masters_are_migrated_backed_up_and_restored(site):
         upload_master(other, "masters", MASTER_KEY, b"first")
         site.run_section("backup.md#migrate-in")
         other.delete_object(Bucket="masters", Key=MASTER_KEY)
+        with pytest.raises(AssertionError, match=f"{MASTER_KEY}: .ile not in"):
+            site.run_section("backup.md#migrate-in")
 
         other.put_bucket_versioning(Bucket="masters", VersioningConfiguration={"Status": "Enabled"})
         site.run_section("backup.md#back-up")
@@ -189,11 +191,14 @@ def test_masters_are_migrated_backed_up_and_restored(site):
         upload_master(s3, "masters", MASTER_KEY, b"later")
         _, check = split_commands(*read_blocks("backup.md#back-up"))
         assert "1 differences found" in site.try_command(check)[1]
+        upload_master(s3, "masters", "replaced.mov", b"draft")
         site.run_section("backup.md#back-up")
+        upload_master(s3, "masters", "replaced.mov", b"newer than the backup")
         s3.delete_object(Bucket="masters", Key=MASTER_KEY)
-        site.run_section("backup.md#restore-from-the-backup", {PRINTED_TIME: restore_time})
+        site.run_section("backup.md#after-the-loss-of-the-site", {PRINTED_TIME: restore_time})
         assert read_object(s3, "masters", MASTER_KEY) == b"later"
         assert read_object(s3, "restored", MASTER_KEY) == b"first"
+        assert read_object(s3, "masters", "replaced.mov") == b"newer than the backup"
 
 
 def test_deleted_and_overwritten_masters_are_restored(site):
@@ -201,15 +206,22 @@ def test_deleted_and_overwritten_masters_are_restored(site):
     site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
     blocks = read_blocks("backup.md#restore-a-deleted-or-overwritten-master")
     find_version, delete_version, copy, list_versions, download = split_commands("".join(blocks))
-    upload_master(s3, "masters", MASTER_KEY, b"right")
+    bracket_key = "film/cut [v2].mov"
+    other_keys = ["film/trailer/master.mov", "film/master.mov.old", "film/cut v.mov", "master.mov"]
+    for key in [MASTER_KEY, bracket_key, *other_keys]:
+        upload_master(s3, "masters", key, b"right")
     restore_time = mark_time()
     s3.delete_object(Bucket="masters", Key=MASTER_KEY)
     site.run_commands(delete_version, {"ID": site.run_commands(find_version).strip()})
     assert read_object(s3, "masters", MASTER_KEY) == b"right"
 
-    upload_master(s3, "masters", MASTER_KEY, b"wrong")
+    for key in [MASTER_KEY, bracket_key, *other_keys]:
+        upload_master(s3, "masters", key, b"later")
     site.run_commands(copy, {PRINTED_TIME: restore_time})
-    assert read_object(s3, "masters", MASTER_KEY) == b"right"
-    oldest_name = min(site.run_commands(list_versions).split())
+    site.run_commands(copy, {PRINTED_TIME: restore_time, "master.mov": r"cut \[v2\].mov"})
+    assert {read_object(s3, "masters", key) for key in [MASTER_KEY, bracket_key]} == {b"right"}
+    assert {read_object(s3, "masters", key) for key in other_keys} == {b"later"}
+    names = site.run_commands(list_versions).split()
+    oldest_name = min(name for name in names if name.startswith("master-v"))
     site.run_commands(download, {"master-v2027-01-08-114600-123.mov": oldest_name})
     assert (site.workstation / oldest_name).read_bytes() == b"right"
