@@ -26,8 +26,7 @@ The barrier is an age in each call, so no clocks are compared. Three kinds of ev
 - **Objects.** They are awaited by upload id, not by age. An upload that completes during the wait becomes a *new* object
   with *old* parts, so a rule by age would lose it.
 
-A disk still counts as a holder before its first pass has ended, because a rolling restart would otherwise take hours per
-node. Only the exit status waits for the pass.
+A disk then counted as a holder before its first pass had ended, which was [a defect](bugs/can_stop_counts_files_lost_while_down.md).
 
 For the coordinator, an age of its last successful round would have needed a threshold per worker, from 5 s to 10
 minutes. Instead it reports whom it can reach and whether the worker fails or hangs. It keeps trying beside its
@@ -95,9 +94,3 @@ record as a holder, had renamed a manifest and crashed before the directory's fs
 | **The same, and for the objects in that record** | Chosen |
 
 A crash in the moment between the start of a repair and the storing of the damage record is not covered.
-
-## Open: `can-stop` counts a shard that awaits its check
-
-ea86777 stopped counting a disk on which a failed read awaits its check. Its test failed: `can-stop` approved the stop, perhaps because
-a poll fell between two checks. With checks pending throughout (ff0d332), the command gave no answer instead. Neither failure was
-diagnosed, so the change and its test were withdrawn, and the defect remains.

@@ -20,6 +20,7 @@ mod scrub;
 mod scrub_state;
 mod set_scan;
 mod set_summary;
+mod suspects;
 mod upload_tracker;
 
 pub use administration::Administration;

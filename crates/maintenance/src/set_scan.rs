@@ -35,12 +35,10 @@ pub(crate) fn is_serving_clients(report: &DiskReport) -> bool {
 pub struct SetScan {
     /// The members that serve and complete I/O.
     pub live: MemberSet,
-    /// The live members that know what they lack.
+    /// The live members that have compared all their files with their records since their start.
     pub audited: MemberSet,
     /// The live members whose reports may omit objects that have changed recently.
     pub checking: MemberSet,
-    /// The live members that have not finished their first inventory pass.
-    pub unchecked: MemberSet,
     /// The live members that may lack a record from before the barrier, or its check.
     pub unconfirmed: MemberSet,
     /// Those whose confirmation is overdue.
@@ -69,13 +67,16 @@ impl SetScan {
 
     /// Returns the live members that are known to have the objects that `missing` describes.
     pub(crate) fn select_holders(&self, missing: &MissingHolders) -> MemberSet {
-        self.audited - missing.lacking
+        self.audited - missing.lacking - missing.suspected
     }
 
     /// Returns whether the objects are new and safe, and only wait for shards on live members.
     pub(crate) fn is_in_progress(&self, missing: &MissingHolders) -> bool {
         let holders = self.select_holders(missing);
-        !missing.is_overdue && holders != self.audited && holders.len() >= WRITE_QUORUM
+        !missing.is_overdue
+            && missing.suspected.is_empty()
+            && holders != self.audited
+            && holders.len() >= WRITE_QUORUM
     }
 
     /// Returns the uploads of the new objects that lack holders, or only those among `selected`. That
@@ -116,11 +117,11 @@ impl MaintainedReplica {
         let mut scan = SetScan::default();
         for (member, queue) in members.iter().zip(queues) {
             let Ok((report, page)) = queue else { continue };
+            let is_audited = page.is_audited && page.has_finished_pass;
             for (members, is_included) in [
                 (&mut scan.live, true),
-                (&mut scan.audited, page.is_audited),
+                (&mut scan.audited, is_audited),
                 (&mut scan.checking, page.has_pending_checks),
-                (&mut scan.unchecked, !page.has_finished_pass),
                 (&mut scan.unconfirmed, !page.is_confirmed),
                 (&mut scan.behind, page.is_behind),
             ] {
@@ -135,8 +136,9 @@ impl MaintainedReplica {
             for (register, missing) in page.missing_holders {
                 let merged = scan.missing_holders.entry(register).or_default();
                 merged.lacking = merged.lacking | missing.lacking;
+                // During its first pass, a member takes every object for overdue.
+                merged.is_overdue |= missing.is_overdue && page.has_finished_pass;
                 merged.repair_error = merged.repair_error.take().or(missing.repair_error);
-                merged.is_overdue |= missing.is_overdue;
                 merged.recent_uploads.extend(missing.recent_uploads);
             }
         }
@@ -144,7 +146,7 @@ impl MaintainedReplica {
     }
 
     /// Returns all pages of `member` as one.
-    async fn fetch_queue(
+    pub(crate) async fn fetch_queue(
         &self,
         member: MemberIndex,
         barrier: Option<Instant>,
@@ -228,8 +230,8 @@ impl DiskHandler<ListMissingHolders> for MaintainedReplica {
                 timeout(FLUSH_TIMEOUT, self.check_interrupted_uploads()),
                 timeout(FLUSH_TIMEOUT, self.confirmation.wait_until_confirmed(barrier)),
             );
-            page.is_audited = is_checked == Ok(true) && queue.is_complete();
             page.has_finished_pass = queue.has_finished_pass();
+            page.is_audited = is_checked == Ok(true) && page.has_finished_pass;
             page.has_pending_checks = is_flushed != Ok(true);
             page.is_confirmed = confirmation.is_ok();
             page.is_behind = self.confirmation.is_overdue();

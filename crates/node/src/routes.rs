@@ -91,6 +91,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_stream_call::<Replica, WriteRebuiltShard>();
     router.add_disk_call::<Replica, ClaimShard>();
     router.add_disk_call::<MaintainedReplica, ListMissingHolders>();
+    router.add_disk_call::<MaintainedReplica, ListSuspectedFiles>();
     router.add_disk_call::<MaintainedReplica, ReadCoordinatorState>();
 
     router.add_disk_call::<Replica, CancelShard>();

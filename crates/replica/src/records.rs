@@ -49,6 +49,12 @@ impl Replica {
         self.read_local_value(register, decode).await
     }
 
+    /// Returns the uploads of the objects of [`Self::read_local_objects`].
+    pub async fn list_local_uploads(&self, register: RegisterId) -> DiskResult<Vec<UploadRef>> {
+        let (held, unflushed) = self.read_local_objects(register).await?;
+        Ok(held.iter().chain(&unflushed).map(|object| object.upload).collect())
+    }
+
     async fn read_local_value<T, E: Display>(
         &self,
         register: RegisterId,

@@ -113,7 +113,7 @@ async fn list_set(client: &AdminClient, set: SetId) -> RiskReport {
         }
     }
     if !is_complete {
-        let cause = "fewer than 4 of its disks serve and can compare their records";
+        let cause = "too few of its disks serve, and have compared and checked their records";
         report.errors.push(format!("the list of set {} may be incomplete: {cause}", set.0));
     }
     report

@@ -11,10 +11,9 @@ use barrow_disk::{DiskResult, IoClass};
 use barrow_protocol::records::HeldObject;
 use barrow_set_client::Worker;
 use barrow_types::{MemberSet, ObjectData, PartInfo, RegisterId, UploadRef};
-use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use super::batch::run_batch;
 use crate::maintained::MaintainedReplica;
 use crate::repair_queue::{Check, CheckResult};
 
@@ -26,7 +25,7 @@ pub(crate) async fn collect_changes(replica: &MaintainedReplica) {
     let worker = replica.workers.register_worker("record-changes");
     let mut changes = replica.disk.get_registers().subscribe_to_changes();
     let queue = &replica.repair_queue;
-    while let Some(register) = queue.receive_change(&mut changes, || replica.is_serving()).await {
+    while let Some(register) = queue.receive_change(&mut changes).await {
         if !(queue.is_clear(register) && is_known_healthy(replica, register)) {
             queue.add_check(register, Check::Record);
         }
@@ -80,14 +79,14 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
 }
 
 /// Sets the disk's checked flag once its damage record has everything that a rollback before this
-/// opening can have taken. Without the flag, the next opening counts only after a whole pass.
+/// opening can have taken. Without the flag, the next opening fsyncs every object's directory.
 /// The flag is set again after [`run_pending_checks`] has cleared it.
 pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
     let queue = &replica.repair_queue;
     let worker = replica.workers.register_worker("checked-flag");
     loop {
         sleep(BATCH_DELAY).await;
-        if !queue.is_complete() {
+        if !queue.has_finished_pass() {
             continue;
         }
         worker.track_step(replica.check_interrupted_uploads()).await;
@@ -106,21 +105,8 @@ pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
 /// Fails if a check must be repeated.
 async fn run_pending_checks(replica: &MaintainedReplica, worker: &Worker) -> DiskResult<()> {
     let mut checks = replica.repair_queue.take_checks();
-    let last_error = &Mutex::new(None);
-    let run_check = |(register, check)| async move {
-        let shard_count = AtomicU64::default();
-        match worker.track_step(check_register(replica, register, check, &shard_count)).await {
-            Ok(result) => replica.repair_queue.record_check_result(register, check, result),
-            Err(error) => {
-                *last_error.lock() = Some(error);
-                replica.repair_queue.add_check(register, check);
-            }
-        }
-    };
-    let registers = std::mem::take(&mut checks.registers);
-    stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, run_check).await;
-    let last_error = last_error.lock().take();
-    replica.repair_queue.finish_checks(last_error.is_some());
+    let result = run_batch(replica, worker, std::mem::take(&mut checks.registers)).await;
+    replica.repair_queue.finish_checks(result.is_err());
     if let Some(registers) = replica.repair_queue.get_unstored_damage() {
         if replica.disk.store_damaged_objects(registers).await.is_ok() {
             replica.repair_queue.confirm_stored_damage();
@@ -131,7 +117,7 @@ async fn run_pending_checks(replica: &MaintainedReplica, worker: &Worker) -> Dis
             replica.repair_queue.flag_cleared.notify_one();
         }
     }
-    last_error.map_or(Ok(()), Err)
+    result
 }
 
 /// Adds the object's parts to `shard_count`.
@@ -155,7 +141,7 @@ pub(super) async fn check_register(
             result = Some(version);
             continue;
         };
-        key.other_upload_ids.push(version.upload_id);
+        key.other_uploads.push(version.upload);
         key.lacking = key.lacking | version.lacking;
         key.needs_repair |= version.needs_repair;
         key.is_damaged |= version.is_damaged;
@@ -201,8 +187,8 @@ async fn check_object(
     let lacking =
         !holders.get_members() | MemberSet::from_iter((!is_holder).then_some(replica.member));
     let result = CheckResult {
-        upload_id: upload.id,
-        other_upload_ids: Vec::new(),
+        upload,
+        other_uploads: Vec::new(),
         object_size: object.size,
         lacking,
         needs_repair: !is_holder,

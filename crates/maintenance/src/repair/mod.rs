@@ -5,6 +5,7 @@
 //! twice. `inventory` compares the registers with the files and keeps the differences in a [`RepairQueue`].
 //! `rounds` orders them by the holders that remain, and `object` rebuilds them.
 
+mod batch;
 pub(crate) mod inventory;
 pub(crate) mod object;
 mod pass;
@@ -16,6 +17,7 @@ use self::inventory::{collect_changes, maintain_queue, set_flag_when_checked};
 use self::pass::run_passes;
 use self::rounds::run_rounds;
 use crate::maintained::MaintainedReplica;
+use crate::repair_queue::Lane;
 
 /// Runs while the disk is open.
 pub async fn run_repair(replica: Arc<MaintainedReplica>) {
@@ -25,6 +27,7 @@ pub async fn run_repair(replica: Arc<MaintainedReplica>) {
         maintain_queue(&replica),
         run_passes(&replica),
         set_flag_when_checked(&replica),
-        run_rounds(&replica),
+        run_rounds(&replica, Lane::Regular),
+        run_rounds(&replica, Lane::Retry),
     );
 }

@@ -1,5 +1,8 @@
 //! Makes one disk a holder of one object: shards, then the manifest, then the register.
 
+use std::future::ready;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use barrow_disk::{DiskError, DiskResult, Inventory, IoClass};
 use barrow_erasure::PartLayout;
 use barrow_protocol::StoreError;
@@ -14,9 +17,12 @@ use futures::{StreamExt, stream};
 
 use super::inventory::discard_damaged_shards;
 use super::rounds::Round;
+use crate::repair_queue::Lane;
 
 /// Enough to keep the disk writing while the next shards are read behind client traffic.
 const PART_CONCURRENCY: usize = 8;
+/// A retry ends after this many parts in a row have failed, and any other attempt after one.
+const MAX_FAILED_PART_COUNT: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RepairError {
@@ -90,21 +96,34 @@ impl<'a> ObjectRepair<'a> {
         Ok(Outcome::Finished)
     }
 
-    /// A part that cannot be rebuilt does not stop the others.
+    /// Each retry starts at a random part, so that parts which cannot be rebuilt do not stop the others.
     async fn rebuild_missing_shards(&self, manifest: &Manifest) -> Result<Outcome, RepairError> {
         let replica = self.round.replica;
         let inventory = self.audit_existing_shards(manifest).await?;
         let is_missing = |part: &&PartInfo| inventory.committed.binary_search(part).is_err();
-        let missing: Vec<_> = manifest.parts.iter().filter(is_missing).cloned().collect();
+        let mut missing: Vec<_> = manifest.parts.iter().filter(is_missing).cloned().collect();
         replica
             .repair_queue
             .set_pending_bytes(self.register, missing.iter().map(get_shard_length).sum());
 
+        let is_retry = self.round.lane == Lane::Retry;
+        if is_retry {
+            let start = (replica.environment.generate_u64() as usize).checked_rem(missing.len());
+            missing.rotate_left(start.unwrap_or(0));
+        }
+        let max_failure_count = if is_retry { MAX_FAILED_PART_COUNT } else { 1 };
+        let failure_count = AtomicUsize::new(0);
         let mut results = stream::iter(missing)
+            .take_while(|_| ready(failure_count.load(Relaxed) < max_failure_count))
             .map(|part| self.rebuild_shard(part))
             .buffer_unordered(PART_CONCURRENCY);
         let mut combined = Ok(Outcome::Finished);
         while let Some(result) = results.next().await {
+            match result {
+                Ok(_) if is_retry => failure_count.store(0, Relaxed),
+                Ok(_) => {}
+                Err(_) => _ = failure_count.fetch_add(1, Relaxed),
+            }
             combined = combine_results(combined, result);
         }
         combined

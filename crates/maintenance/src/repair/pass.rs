@@ -1,11 +1,11 @@
 //! Inventory passes, which compare every object in a disk's index with its files.
 //!
 //! A pass runs beside the queue of checks and only adds to it, so that status never waits for one.
-//! On a full hard disk a pass takes many minutes. Such a *long* pass pauses between objects, and
-//! lets the disk count as a holder before it ends. A periodic one also compares only names. The pass
-//! after a start, and one that an operator requests, compare sizes and pause only for clients.
+//! On a full hard disk a pass takes many minutes. Such a *long* pass pauses between objects and
+//! compares only names if it is periodic. One that an operator requests compares sizes, and pauses only
+//! for clients. The pass after a start never pauses, because the disk is no holder until it ends.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_disk::registers::IndexRow;
@@ -13,7 +13,7 @@ use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::records::ALL_OBJECTS_SCOPE;
 use barrow_replica::{RepairListener, list_open_uploads};
 use barrow_set_client::Worker;
-use barrow_types::{Limit, RegisterId, UploadRef, mark_rare_branch};
+use barrow_types::{Limit, RegisterId, UploadRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -56,7 +56,6 @@ pub(super) async fn run_passes(replica: &MaintainedReplica) {
             paused_time: Mutex::default(),
             object_count: AtomicU64::new(0),
             shard_count: AtomicU64::new(0),
-            has_found_damage: AtomicBool::new(false),
         };
         if worker.record_run(pass.run_pass().await).is_none() {
             sleep(BATCH_DELAY).await;
@@ -91,8 +90,6 @@ struct Pass<'a> {
     object_count: AtomicU64,
     /// Of the objects checked so far.
     shard_count: AtomicU64,
-    /// Whether any files failed a check that the queue did not expect to fail.
-    has_found_damage: AtomicBool,
 }
 
 impl Pass<'_> {
@@ -117,15 +114,8 @@ impl Pass<'_> {
             queue.add_check(register, Check::Record);
         }
         self.worker.track_step(queue.flush_checks()).await;
-        let check_all_files = async {
-            self.visit_objects(|register| self.check_files(register)).await?;
-            if self.is_requested { self.check_open_uploads().await } else { Ok(()) }
-        };
-        tokio::select! {
-            biased;
-            result = check_all_files => result,
-            Err(error) = self.count_disk_early() => Err(error),
-        }
+        self.check_objects().await?;
+        if self.is_requested { self.check_open_uploads().await } else { Ok(()) }
     }
 
     /// Backfill compares only the names of these shards, and rebuilds those that this discards.
@@ -159,11 +149,7 @@ impl Pass<'_> {
             Ok(None) => {}
             // The queue repeats the check, in order with those that later changes cause.
             Ok(Some(result)) if !result.needs_repair => queue.add_check(register, Check::Holders),
-            result => {
-                let is_damaged = !matches!(result, Ok(Some(result)) if !result.is_damaged);
-                self.has_found_damage.fetch_or(is_damaged && !queue.has_task(register), Relaxed);
-                queue.schedule_file_check(register);
-            }
+            _ => queue.schedule_file_check(register),
         }
         let is_urgent = self.is_requested && !is_serving_clients(&self.replica.disk.get_report());
         if !queue.is_pass_requested(queue.get_next_pass())
@@ -171,39 +157,13 @@ impl Pass<'_> {
         {
             *self.paused_time.lock() += pause / CHECK_CONCURRENCY as u32;
             sleep(pause).await;
-        } else if is_long && queue.is_complete() && !is_urgent {
+        } else if is_long && queue.has_finished_pass() && !is_urgent {
             sleep(started_at.elapsed() * REST_FACTOR).await;
         }
     }
 
-    /// Once the pass is long and its sample has shown no new damage, completes the queue from the
-    /// registers, the damage record, and the files of objects that catch-up has copied. The disk
-    /// then knows as much as it did before its restart, provided that it had finished these checks
-    /// after its previous start.
-    async fn count_disk_early(&self) -> DiskResult<()> {
-        let queue = &self.replica.repair_queue;
-        let is_trusted = || {
-            !self.has_found_damage.load(Relaxed)
-                && queue.is_damage_recorded()
-                && self.replica.backlog.lock().was_checked == Some(true)
-        };
-        sleep(LONG_PASS_DURATION.get()).await;
-        if !queue.is_complete() && is_trusted() {
-            self.visit_objects(|register| async move { queue.add_check(register, Check::Holders) })
-                .await?;
-            if is_trusted() {
-                mark_rare_branch!("a disk counts before the end of its first pass");
-                queue.complete_entries(self.number);
-            }
-        }
-        Ok(())
-    }
-
-    /// Calls `visit` for each object in the index, and waits for the checks that it has queued.
-    async fn visit_objects<F: Future<Output = ()>>(
-        &self,
-        visit: impl Fn(RegisterId) -> F,
-    ) -> DiskResult<()> {
+    /// Checks each object in the index, and waits for the checks that this has queued.
+    async fn check_objects(&self) -> DiskResult<()> {
         let mut next_key = Some(Bytes::from(ALL_OBJECTS_SCOPE));
         while let Some(start) = next_key {
             self.replica.disk.check_serving()?;
@@ -216,7 +176,8 @@ impl Pass<'_> {
             next_key = rows.get(PAGE_SIZE.get()).map(|row| row.key.clone());
             let registers: Vec<_> =
                 rows.iter().take(PAGE_SIZE.get()).map(|row| row.register).collect();
-            stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, &visit).await;
+            let check_files = |register| self.check_files(register);
+            stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, check_files).await;
             self.worker.track_step(self.replica.repair_queue.flush_checks()).await;
         }
         Ok(())

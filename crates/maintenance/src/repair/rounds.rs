@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_set_client::Worker;
-use barrow_types::{MemberIndex, RegisterId, WRITE_QUORUM};
+use barrow_types::{MemberIndex, READ_QUORUM, RegisterId, WRITE_QUORUM};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::object::{ObjectRepair, Outcome};
 use crate::maintained::MaintainedReplica;
-use crate::repair_queue::Task;
+use crate::repair_queue::{Lane, Task};
 use crate::set_scan::SetScan;
 
 /// A round starts no shard after this long, so that a more urgent object need not wait for it.
@@ -29,13 +29,13 @@ const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
 const PERMIT_COUNT: usize = 64;
 const BYTES_PER_PERMIT: u64 = 256 << 10;
 
-pub async fn run_rounds(replica: &MaintainedReplica) {
+pub async fn run_rounds(replica: &MaintainedReplica, lane: Lane) {
     let worker = &replica.workers.register_worker("repair");
     loop {
-        let tasks = wait_for_due_tasks(replica, worker).await;
+        let tasks = wait_for_due_tasks(replica, worker, lane).await;
         let started_at = Instant::now();
         let scan = Mutex::new(scan_live_members(replica).await);
-        let round = Round { replica, scan, worker, deadline: started_at + ROUND_DURATION };
+        let round = Round { replica, lane, scan, worker, deadline: started_at + ROUND_DURATION };
         let task_count = tokio::select! {
             biased;
             task_count = round.run_tasks(tasks) => task_count,
@@ -58,18 +58,21 @@ async fn scan_live_members(replica: &MaintainedReplica) -> SetScan {
 async fn wait_for_due_tasks(
     replica: &MaintainedReplica,
     worker: &Worker,
+    lane: Lane,
 ) -> Vec<(RegisterId, Task)> {
     loop {
         let (mut tasks, now) = (replica.repair_queue.list_tasks(), Instant::now());
+        tasks.retain(|(_, task)| task.lane == lane);
+        let task_added = replica.repair_queue.wait_for_added_task(lane);
         match tasks.iter().map(|(_, task)| task.due_at).min() {
             None => {
-                // The tasks that failed have ended, so the worker is no longer failing.
-                worker.record_success();
-                replica.repair_queue.task_added.notified().await;
+                if lane == Lane::Retry {
+                    // The tasks that failed have ended, so the worker is no longer failing.
+                    worker.record_success();
+                }
+                task_added.await;
             }
-            Some(due_at) if due_at > now => {
-                _ = timeout_at(due_at, replica.repair_queue.task_added.notified()).await
-            }
+            Some(due_at) if due_at > now => _ = timeout_at(due_at, task_added).await,
             Some(_) => {
                 tasks.retain(|(_, task)| task.due_at <= now);
                 return tasks;
@@ -90,6 +93,7 @@ fn sort_by_urgency<T>(tasks: &mut [(RegisterId, T)], scan: &SetScan, member: Mem
 
 pub struct Round<'a> {
     pub replica: &'a MaintainedReplica,
+    pub lane: Lane,
     pub scan: Mutex<SetScan>,
     worker: &'a Worker,
     deadline: Instant,
@@ -108,6 +112,10 @@ impl Round<'_> {
         Instant::now() < self.deadline && !is_deferred && self.replica.disk.check_serving().is_ok()
     }
 
+    fn lacks_sources(&self, register: RegisterId) -> bool {
+        self.scan.lock().get_sources(register).len() < READ_QUORUM
+    }
+
     /// Follows peers that fail or join during the round, and clients that come and go.
     async fn refresh_scan(&self) -> ! {
         let mut pause = MIN_ROUND_INTERVAL;
@@ -123,10 +131,19 @@ impl Round<'_> {
     /// Returns the number of tasks that were eligible.
     async fn run_tasks(&self, mut tasks: Vec<(RegisterId, Task)>) -> usize {
         tasks.retain(|&(register, _)| self.may_continue(register));
-        sort_by_urgency(&mut tasks, &self.scan.lock(), self.replica.member);
+        match self.lane {
+            Lane::Regular => sort_by_urgency(&mut tasks, &self.scan.lock(), self.replica.member),
+            // Every task gets its turn, and those that may succeed now get theirs first.
+            Lane::Retry => {
+                tasks.sort_by_cached_key(|&(id, task)| (self.lacks_sources(id), task.due_at))
+            }
+        }
         let task_count = tasks.len();
         let permits = &Semaphore::new(PERMIT_COUNT);
         let run_task = |(register, task): (RegisterId, Task)| async move {
+            if self.lane == Lane::Regular && self.lacks_sources(register) {
+                return self.replica.repair_queue.set_lane(register, Lane::Retry);
+            }
             let permit_count =
                 (task.pending_bytes / BYTES_PER_PERMIT).clamp(1, PERMIT_COUNT as u64 / 2);
             let _permits = permits.acquire_many(permit_count as u32).await;
@@ -141,6 +158,7 @@ impl Round<'_> {
     async fn run_task(&self, register: RegisterId) {
         let result = self.worker.track_step(ObjectRepair::repair_object(self, register)).await;
         self.worker.record_run(result.as_ref());
+        let lane = if result.is_ok() { Lane::Regular } else { Lane::Retry };
         match result {
             Ok(Outcome::Unfinished) => {}
             Ok(Outcome::Finished) => self.replica.repair_queue.record_attempt(register, None),
@@ -151,6 +169,9 @@ impl Round<'_> {
                 tracing::debug!(?register, error, "a repair failed");
                 self.replica.repair_queue.record_attempt(register, Some(error));
             }
+        }
+        if lane != self.lane {
+            self.replica.repair_queue.set_lane(register, lane);
         }
     }
 }

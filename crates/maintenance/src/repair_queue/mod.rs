@@ -12,7 +12,7 @@ use std::time::Duration;
 use barrow_protocol::messages::MissingHolders;
 use barrow_protocol::reports::{LATE_THRESHOLD, RepairStatus};
 use barrow_replica::RepairListener;
-use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId, UploadRef};
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Notify, broadcast, oneshot};
@@ -46,9 +46,9 @@ pub enum Check {
 
 /// The outcome of a check that found an object short of holders.
 pub struct CheckResult {
-    pub upload_id: UploadId,
+    pub upload: UploadRef,
     /// The register's other objects that lack holders.
-    pub other_upload_ids: Vec<UploadId>,
+    pub other_uploads: Vec<UploadRef>,
     pub object_size: u64,
     /// The members that the register does not record, and this disk if it must be repaired.
     pub lacking: MemberSet,
@@ -57,30 +57,46 @@ pub struct CheckResult {
     pub is_damaged: bool,
 }
 
+impl CheckResult {
+    pub(crate) fn list_uploads(&self) -> impl Iterator<Item = UploadRef> {
+        once(self.upload).chain(self.other_uploads.iter().copied())
+    }
+}
+
 struct Entry {
-    upload_id: UploadId,
+    upload: UploadRef,
     lacking: MemberSet,
     repair_error: Option<String>,
     /// When each of the register's objects that lack holders is overdue.
-    deadlines: Vec<(UploadId, Instant)>,
+    deadlines: Vec<(UploadRef, Instant)>,
     task: Option<Task>,
 }
 
 impl Entry {
     fn to_missing_holders(&self, now: Instant) -> MissingHolders {
         let recent = self.deadlines.iter().filter(|(_, deadline)| now < *deadline);
-        let recent_uploads: BTreeSet<_> = recent.map(|&(id, _)| id).collect();
+        let recent_uploads: BTreeSet<_> = recent.map(|(upload, _)| upload.id).collect();
         MissingHolders {
             lacking: self.lacking,
             repair_error: self.repair_error.clone(),
             is_overdue: recent_uploads.len() < self.deadlines.len() || self.repair_error.is_some(),
             recent_uploads,
+            suspected: MemberSet::EMPTY,
         }
     }
 }
 
+/// Each lane has its own rounds and permits, so that tasks which cannot succeed delay no others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Regular,
+    /// The last attempt has failed, or the object has too few live holders for one.
+    Retry,
+}
+
 #[derive(Clone, Copy)]
 pub struct Task {
+    pub lane: Lane,
     pub pending_bytes: u64,
     pub due_at: Instant,
     attempt_count: u32,
@@ -94,31 +110,39 @@ pub struct PendingChecks {
     waiters: Vec<oneshot::Sender<()>>,
 }
 
+impl PendingChecks {
+    fn list_file_checks(&self) -> impl Iterator<Item = RegisterId> {
+        self.registers.iter().filter(|(_, check)| **check == Check::Files).map(|(&id, _)| id)
+    }
+}
+
 #[derive(Default)]
 struct RepairQueueState {
     entries: BTreeMap<RegisterId, Entry>,
     checks: PendingChecks,
     has_running_checks: bool,
+    /// The registers of the running checks with [`Check::Files`].
+    running_file_checks: Vec<RegisterId>,
     /// Whether the last batch of checks has left some to be repeated.
     has_failed_checks: bool,
     /// Inventory passes are numbered by the request that they answer.
     requested_pass: u64,
     finished_pass: u64,
-    /// The entries are complete if the pass that last completed them has the higher number.
-    completing_pass: u64,
+    /// The entries are complete if `finished_pass` is higher.
     outdated_pass: u64,
     /// The registers whose last result was [`CheckResult::is_damaged`].
     damaged: BTreeSet<RegisterId>,
     has_unstored_damage: bool,
-    /// Whether the damage record was full when the disk was opened, or changes were missed before
-    /// the entries were complete.
-    may_lack_damage: bool,
     repaired_bytes: u64,
     /// Two earlier values of `repaired_bytes`, the older one first.
     rate_samples: Option<[(Instant, u64); 2]>,
 }
 
 impl RepairQueueState {
+    fn has_task(&self, register: RegisterId) -> bool {
+        self.entries.get(&register).is_some_and(|entry| entry.task.is_some())
+    }
+
     fn is_auditing(&self) -> bool {
         self.finished_pass < self.requested_pass
     }
@@ -132,7 +156,8 @@ pub struct RepairQueue {
     pub check_is_urgent: Notify,
     pub flag_cleared: Notify,
     pass_requested: Notify,
-    pub task_added: Notify,
+    /// Indexed by [`Lane`].
+    task_added: [Notify; 2],
 }
 
 impl RepairQueue {
@@ -174,12 +199,21 @@ impl RepairQueue {
     pub(crate) fn take_checks(&self) -> PendingChecks {
         let mut state = self.state.lock();
         state.has_running_checks = true;
+        state.running_file_checks = state.checks.list_file_checks().collect();
         std::mem::take(&mut state.checks)
     }
 
     pub(crate) fn finish_checks(&self, has_failed: bool) {
         let mut state = self.state.lock();
         (state.has_running_checks, state.has_failed_checks) = (false, has_failed);
+        state.running_file_checks = Vec::new();
+    }
+
+    /// Returns the registers for which damage was reported, and that do not have a task yet.
+    pub(crate) fn list_suspected_registers(&self) -> BTreeSet<RegisterId> {
+        let state = self.state.lock();
+        let registers = state.checks.list_file_checks().chain(state.running_file_checks.clone());
+        registers.filter(|&register| !state.has_task(register)).collect()
     }
 
     /// Returns whether `register` has no entry, and no running check can add one for an older value.
@@ -205,21 +239,17 @@ impl RepairQueue {
     pub(crate) async fn receive_change(
         &self,
         changes: &mut broadcast::Receiver<RegisterId>,
-        is_serving: impl Fn() -> bool,
     ) -> Option<RegisterId> {
         loop {
             match changes.recv().await {
-                Err(RecvError::Lagged(_)) => self.invalidate_entries(is_serving()),
+                Err(RecvError::Lagged(_)) => self.invalidate_entries(),
                 result => return result.ok(),
             }
         }
     }
 
-    fn invalidate_entries(&self, is_serving: bool) {
-        // A missed change may have replaced a copied record whose files are unchecked.
-        let may_hide_damage = is_serving && !self.is_complete();
+    fn invalidate_entries(&self) {
         let mut state = self.state.lock();
-        state.may_lack_damage |= may_hide_damage;
         state.outdated_pass = state.requested_pass;
         state.requested_pass += 1;
         self.pass_requested.notify_one();
@@ -240,27 +270,14 @@ impl RepairQueue {
         self.state.lock().finished_pass < pass
     }
 
-    pub(crate) fn complete_entries(&self, pass: u64) {
-        self.state.lock().completing_pass = pass;
-        self.task_added.notify_one();
-    }
-
     pub(crate) fn finish_pass(&self, pass: u64) {
         self.state.lock().finished_pass = pass;
-        self.complete_entries(pass);
     }
 
     /// Schedules a check of the objects in the disk's damage record.
     pub(crate) fn restore_damage(&self, registers: BTreeSet<RegisterId>) {
         registers.iter().for_each(|&register| self.schedule_file_check(register));
-        let mut state = self.state.lock();
-        state.may_lack_damage |= registers.len() >= MAX_RECORDED_DAMAGE;
-        state.damaged = registers;
-    }
-
-    /// Returns whether the damage record and the copied records name all that a start must check.
-    pub(crate) fn is_damage_recorded(&self) -> bool {
-        !self.state.lock().may_lack_damage
+        self.state.lock().damaged = registers;
     }
 
     /// Returns the damage record if it has changed since [`Self::confirm_stored_damage`].
@@ -280,14 +297,7 @@ impl RepairQueue {
         !state.has_failed_checks && !state.has_unstored_damage
     }
 
-    /// Returns whether the disk holds every object that has no entry.
-    pub(crate) fn is_complete(&self) -> bool {
-        let state = self.state.lock();
-        state.completing_pass > state.outdated_pass
-    }
-
-    /// Returns whether the entries come from a whole pass, and so include the files that vanished
-    /// while the disk was closed.
+    /// Returns whether the entries come from a whole pass, so that the disk holds every other object.
     pub(crate) fn has_finished_pass(&self) -> bool {
         let state = self.state.lock();
         state.finished_pass > state.outdated_pass
@@ -298,7 +308,16 @@ impl RepairQueue {
     }
 
     pub(crate) fn has_task(&self, register: RegisterId) -> bool {
-        self.state.lock().entries.get(&register).is_some_and(|entry| entry.task.is_some())
+        self.state.lock().has_task(register)
+    }
+
+    /// Returns the uploads in the entry of `register`, and whether this disk is overdue to repair them.
+    pub(crate) fn list_entry_uploads(&self, register: RegisterId) -> (Vec<UploadRef>, bool) {
+        let state = self.state.lock();
+        state.entries.get(&register).map_or_else(Default::default, |entry| {
+            let is_overdue = entry.to_missing_holders(Instant::now()).is_overdue;
+            (entry.deadlines.iter().map(|it| it.0).collect(), is_overdue && entry.task.is_some())
+        })
     }
 
     pub(crate) fn record_check_result(
@@ -314,25 +333,28 @@ impl RepairQueue {
             _ => state.damaged.remove(&register),
         };
         let Some(result) = result else { return };
-        let CheckResult { upload_id, object_size, lacking, needs_repair, .. } = result;
+        let CheckResult { upload, object_size, lacking, needs_repair, .. } = result;
         // Only an object that appears while the disk is watching can be new.
-        let is_new = !result.is_damaged && state.completing_pass > 0;
+        let is_new = !result.is_damaged && state.finished_pass > 0;
         let deadline = Instant::now() + if is_new { LATE_THRESHOLD } else { Duration::ZERO };
-        let find_deadline = |id| {
-            let known = previous.iter().flat_map(|entry| &entry.deadlines).find(|it| it.0 == id);
-            (id, known.map_or(deadline, |it| it.1.min(deadline)))
+        // A version keeps its deadline when it moves between its key's register and its own.
+        let find_deadline = |upload: UploadRef| {
+            let entries = upload.list_registers().map(|register| state.entries.get(&register));
+            let known = entries.into_iter().flatten().chain(&previous).flat_map(|it| &it.deadlines);
+            (upload, known.filter(|it| it.0 == upload).map(|it| it.1).fold(deadline, Instant::min))
         };
-        let deadlines = once(upload_id).chain(result.other_upload_ids).map(find_deadline).collect();
+        let deadlines = result.list_uploads().map(find_deadline).collect();
         let (task, repair_error) = previous
-            .filter(|entry| entry.upload_id == upload_id && needs_repair)
+            .filter(|entry| entry.upload == upload && needs_repair)
             .map_or((None, None), |entry| (entry.task, entry.repair_error));
-        let mut entry = Entry { upload_id, lacking, repair_error, deadlines, task };
+        let mut entry = Entry { upload, lacking, repair_error, deadlines, task };
         if needs_repair && entry.task.is_none() {
             let delay = if check == Check::Record { SETTLE_DELAY } else { Duration::ZERO };
             let pending_bytes = object_size / READ_QUORUM as u64;
+            let due_at = Instant::now() + delay;
             entry.task =
-                Some(Task { pending_bytes, due_at: Instant::now() + delay, attempt_count: 0 });
-            self.task_added.notify_one();
+                Some(Task { lane: Lane::Regular, pending_bytes, due_at, attempt_count: 0 });
+            self.task_added[Lane::Regular as usize].notify_one();
         }
         state.entries.insert(register, entry);
     }
@@ -365,6 +387,17 @@ impl RepairQueue {
         }
     }
 
+    pub(crate) fn set_lane(&self, register: RegisterId, lane: Lane) {
+        if let Some(Entry { task: Some(task), .. }) = self.state.lock().entries.get_mut(&register) {
+            task.lane = lane;
+            self.task_added[lane as usize].notify_one();
+        }
+    }
+
+    pub(crate) async fn wait_for_added_task(&self, lane: Lane) {
+        self.task_added[lane as usize].notified().await;
+    }
+
     /// Schedules the next attempt. Only a check removes a task, so that damage found during an
     /// attempt is not forgotten.
     pub(crate) fn record_attempt(&self, register: RegisterId, error: Option<String>) {
@@ -395,13 +428,13 @@ impl RepairListener for RepairQueue {
         self.pass_requested.notify_one();
         // A pass may be waiting for checks that were skipped while the disk did not serve.
         self.check_is_urgent.notify_one();
-        self.task_added.notify_one();
+        self.task_added.iter().for_each(Notify::notify_one);
     }
 
     /// Counts a shard of `size` bytes as progress, if this disk is repairing its object.
     fn record_rebuilt_shard(&self, upload: UploadRef, size: u64) {
         let mut state = self.state.lock();
-        let has_entry = |id: &_| state.entries.get(id).is_some_and(|it| it.upload_id == upload.id);
+        let has_entry = |id: &_| state.entries.get(id).is_some_and(|it| it.upload == upload);
         let register = upload.list_registers().into_iter().find(has_entry);
         let entry = register.and_then(|register| state.entries.get_mut(&register));
         let Some(Entry { task: Some(task), .. }) = entry else { return };

@@ -1,3 +1,4 @@
+use barrow_types::UploadId;
 use tokio::time::advance;
 
 use super::*;
@@ -12,18 +13,18 @@ fn start_first_pass() -> (RepairQueue, u64) {
     (queue, pass)
 }
 
-async fn miss_notification(queue: &RepairQueue, is_serving: bool) {
+async fn miss_notification(queue: &RepairQueue) {
     let (sender, mut changes) = broadcast::channel(1);
     sender.send(RegisterId([0; 32])).unwrap();
     sender.send(REGISTER).unwrap();
-    assert_eq!(queue.receive_change(&mut changes, || is_serving).await, Some(REGISTER));
+    assert_eq!(queue.receive_change(&mut changes).await, Some(REGISTER));
 }
 
 /// Records that member 11 lacks the object of upload `number`, and returns whether that is overdue.
 fn record_missing_holder(queue: &RepairQueue, number: u64, is_damaged: bool) -> bool {
     let result = CheckResult {
-        upload_id: UploadId { number, nonce: 0 },
-        other_upload_ids: Vec::new(),
+        upload: UploadRef { register: REGISTER, id: UploadId { number, nonce: 0 } },
+        other_uploads: Vec::new(),
         object_size: 800,
         lacking: MemberSet::from_iter([11]),
         needs_repair: true,
@@ -36,28 +37,13 @@ fn record_missing_holder(queue: &RepairQueue, number: u64, is_damaged: bool) -> 
 #[tokio::test]
 async fn notification_that_is_missed_during_the_first_checks_requires_another_whole_pass() {
     let (queue, first_pass) = start_first_pass();
-    miss_notification(&queue, true).await;
-    // The damage record may be read only afterwards.
-    queue.restore_damage(BTreeSet::new());
-    assert!(!queue.is_damage_recorded(), "the disk must not count early");
-
-    queue.complete_entries(first_pass);
+    miss_notification(&queue).await;
     queue.finish_pass(first_pass);
-    assert!(!queue.is_complete() && !queue.has_finished_pass());
-    assert!(queue.get_status(0).is_auditing);
+    assert!(!queue.has_finished_pass() && queue.get_status(0).is_auditing);
     queue.finish_pass(queue.get_next_pass());
-    assert!(queue.is_complete() && queue.has_finished_pass());
-}
-
-#[tokio::test]
-async fn disk_may_count_early_if_it_misses_a_notification_before_or_after_the_first_checks() {
-    let queue = RepairQueue::default();
-    miss_notification(&queue, false).await;
-    queue.finish_pass(queue.get_next_pass());
-    miss_notification(&queue, true).await;
-    assert!(queue.is_damage_recorded() && !queue.is_complete());
-    queue.complete_entries(queue.get_next_pass());
-    assert!(queue.is_complete() && !queue.has_finished_pass());
+    assert!(queue.has_finished_pass());
+    miss_notification(&queue).await;
+    assert!(!queue.has_finished_pass());
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,6 +27,7 @@ use self::objects::{Tally, compute_health};
 use self::uploads::summarize_uploads;
 use crate::confirmation::get_past_instant;
 use crate::maintained::MaintainedReplica;
+use crate::suspects::Suspects;
 use crate::upload_tracker::UploadRedundancy;
 
 pub(crate) const MAX_NAMED_OBJECTS: usize = 100;
@@ -41,17 +42,19 @@ impl MaintainedReplica {
     pub(crate) async fn summarize_set(&self, call: SummarizeSet) -> DiskResult<SetSummary> {
         let started_at = Instant::now();
         let barrier = call.barrier.as_ref().map(|barrier| get_past_instant(barrier.age));
+        let suspects = self.fetch_suspects(call.members).await;
         let describe_uploads = |live| {
             let tracker = self.backfill.tracker.lock();
-            let lists = [barrier, None].map(|barrier| tracker.list_redundancies(live, barrier));
+            let lists = [(barrier, &suspects), (None, &Suspects::default())]
+                .map(|(barrier, suspects)| tracker.list_redundancies(live, barrier, suspects));
             (lists, tracker.has_uploads_before(started_at))
         };
         let (scan, load) = tokio::join!(
             biased;
-            self.scan_uploads_and_objects(call.members, barrier, describe_uploads),
+            self.scan_uploads_and_objects(suspects.respondents, barrier, describe_uploads),
             self.set.measure_load(),
         );
-        let (([uploads, overdue_uploads], is_index_current), scan) = scan?;
+        let (([uploads, overdue_uploads], is_index_current), mut scan) = scan?;
         let has_all_keys = is_index_current && scan.has_recent_objects(self.member);
         let is_complete = has_all_keys && scan.unconfirmed.is_empty();
 
@@ -63,9 +66,11 @@ impl MaintainedReplica {
         awaited.extend(unfinished.map(|upload| upload.upload.id));
 
         let expected_health = compute_health(&scan, |missing| !scan.is_in_progress(missing));
+        self.exclude_suspects(&mut scan, &suspects).await?;
         let status = SetStatus {
             has_answered: true,
-            has_pending_checks: !(scan.checking | scan.unconfirmed | scan.unchecked).is_empty(),
+            may_omit_keys: !is_index_current,
+            has_pending_checks: scan.audited - scan.checking - scan.unconfirmed != scan.live,
             load: describe_load(load, scan.least_space),
             ..create_set_status(&self.set)
         };

@@ -30,8 +30,8 @@ pub(super) fn compute_health(
     is_counted: impl Fn(&MissingHolders) -> bool,
 ) -> Health {
     let get_health = |missing: &MissingHolders| {
-        let checked = scan.select_holders(missing) - scan.unchecked;
-        Health::from_holders(checked.len(), (scan.live - missing.lacking - checked).len())
+        let holders = scan.select_holders(missing);
+        Health::from_holders(holders.len(), (scan.live - missing.lacking - holders).len())
     };
     let counted = scan.missing_holders.values().filter(|missing| is_counted(missing));
     let health = counted.map(get_health).fold(get_health(&MissingHolders::default()), Health::max);
@@ -96,7 +96,7 @@ impl Tally {
 
     fn count_problems(&self, status: &mut SetStatus, missing: &MissingHolders, object_count: u64) {
         if missing.repair_error.is_some() {
-            let lacking = self.scan.live - self.scan.select_holders(missing);
+            let lacking = self.scan.live & missing.lacking;
             status.failing_repair_count += lacking.len() as u64 * object_count;
         }
         if self.is_named(missing) {
@@ -193,10 +193,10 @@ mod tests {
     }
 
     #[test]
-    fn disk_that_counts_before_the_end_of_its_first_pass_is_no_evidence_of_health() {
+    fn disk_before_the_end_of_its_first_pass_is_no_evidence_of_health() {
         for (unchecked_count, expected) in [(1, Health::Degraded), (4, Health::Unknown)] {
             let mut tally = create_tally(12, 0);
-            tally.scan.unchecked = (0..unchecked_count).collect();
+            tally.scan.audited = (unchecked_count..SET_SIZE).collect();
             assert_eq!(tally.into_status(IndexExcerpt::default()).health, expected);
         }
     }

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::PROGRESS_POLL_INTERVAL;
 use crate::maintained::MaintainedReplica;
+use crate::suspects::Suspects;
 use crate::upload_tracker::UploadRedundancy;
 
 /// Each page costs a scan of the set. With the longest keys it is a third of a message.
@@ -20,10 +21,15 @@ const PAGE_SIZE: Limit<usize> = Limit::new(8192, 2);
 
 impl MaintainedReplica {
     async fn list_objects_at_risk(&self, start: &str) -> DiskResult<(RiskPage, usize)> {
+        let suspects = self.fetch_suspects(MemberSet::ALL).await;
         let barrier = Instant::now();
         let is_index_current = self.update_index(barrier).await;
-        let scan = self.scan_set(MemberSet::ALL, Some(barrier)).await;
-        let (set, live_count) = (self.set.id, if is_index_current { scan.live.len() } else { 0 });
+        let mut scan = self.scan_set(suspects.respondents, Some(barrier)).await;
+        self.exclude_suspects(&mut scan, &suspects).await?;
+        // With fewer audited members than a write quorum, the page has every object.
+        let has_all_keys = is_index_current
+            && (scan.audited.len() < WRITE_QUORUM || scan.has_recent_objects(self.member));
+        let (set, live_count) = (self.set.id, if has_all_keys { scan.live.len() } else { 0 });
         let page = RiskPage { next: Some(RiskCursor::Upload(None)), ..RiskPage::default() };
         let holders = scan.missing_holders.values().map(|missing| scan.select_holders(missing));
         if holders.chain([scan.audited]).all(|holders| holders.len() >= WRITE_QUORUM) {
@@ -57,8 +63,9 @@ impl MaintainedReplica {
         &self,
         start: Option<UploadRef>,
     ) -> DiskResult<(RiskPage, usize)> {
+        let suspects = self.fetch_suspects(MemberSet::ALL).await;
         let (barrier, mut page) = (Instant::now(), RiskPage::default());
-        let (live, uploads) = self.find_uploads_at_risk(barrier).await?;
+        let (live, uploads) = self.find_uploads_at_risk(barrier, &suspects).await?;
         for upload in uploads.into_iter().filter(|upload| Some(upload.upload) >= start) {
             if page.uploads.len() == PAGE_SIZE.get() {
                 page.next = Some(RiskCursor::Upload(Some(upload.upload)));
@@ -82,11 +89,13 @@ impl MaintainedReplica {
     async fn find_uploads_at_risk(
         &self,
         barrier: Instant,
+        suspects: &Suspects,
     ) -> DiskResult<(MemberSet, Vec<UploadRedundancy>)> {
         loop {
-            let live = self.refresh_uploads(MemberSet::ALL, Some(barrier)).await?;
+            let live = self.refresh_uploads(suspects.respondents, Some(barrier)).await?;
             let [uploads, overdue_uploads] = [Some(barrier), None].map(|barrier| {
-                let mut uploads = self.backfill.tracker.lock().list_redundancies(live, barrier);
+                let mut uploads =
+                    self.backfill.tracker.lock().list_redundancies(live, barrier, suspects);
                 uploads.retain(|upload| upload.live_holders < WRITE_QUORUM);
                 uploads
             });

@@ -24,21 +24,22 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 const LOSS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOSS_CHECK_CONCURRENCY: usize = 16;
 
-/// Returns whether the stop leaves too few of `holders`. One that takes none of them lowers nothing.
-fn is_affected(call: &AssessStop, holders: MemberSet) -> bool {
-    let remaining = holders - call.stopping;
-    remaining.len() < if remaining == holders { READ_QUORUM } else { call.min_holders }
+/// Returns whether the stop leaves too few of `holders`. It lowers nothing if no stopping member is
+/// among the `possible` ones.
+fn is_affected(call: &AssessStop, holders: MemberSet, possible: MemberSet) -> bool {
+    let takes_holder = !(possible & call.stopping).is_empty();
+    (holders - call.stopping).len() < if takes_holder { call.min_holders } else { READ_QUORUM }
 }
 
 /// Returns the objects that lack holders. Of those in progress, it includes only `awaited`.
 fn list_object_copies(scan: &SetScan, awaited: &BTreeSet<UploadId>) -> Vec<Copies> {
     let find_copies = |missing: &MissingHolders| {
-        let durable = scan.select_holders(missing);
+        let (durable, possible) = (scan.select_holders(missing), !missing.lacking);
         if scan.is_in_progress(missing) {
             let is_awaited = !missing.recent_uploads.is_disjoint(awaited);
-            return is_awaited.then_some(Copies { durable, expected: scan.audited });
+            return is_awaited.then_some(Copies { durable, expected: scan.audited, possible });
         }
-        Some(Copies { durable, expected: durable })
+        Some(Copies { durable, expected: durable, possible })
     };
     scan.missing_holders.values().filter_map(find_copies).collect()
 }
@@ -72,15 +73,24 @@ impl MaintainedReplica {
 /// It scans no index, so it is fast for any number of objects.
 impl DiskHandler<AssessStop> for MaintainedReplica {
     async fn handle_call(self: &Arc<Self>, call: AssessStop) -> DiskResult<StopImpact> {
+        let suspects = self.fetch_suspects(call.members).await;
         let (barrier, mut previous) = (Instant::now(), None);
         let describe_uploads = |live| {
             let tracker = self.backfill.tracker.lock();
-            (tracker.list_part_copies(live, barrier), tracker.has_uploads_before(barrier))
+            (
+                tracker.list_part_copies(live, barrier, &suspects),
+                tracker.has_uploads_before(barrier),
+            )
         };
-        let has_too_few = |copies: &Copies| is_affected(&call, copies.durable);
+        let has_too_few = |copies: &Copies| is_affected(&call, copies.durable, copies.possible);
         loop {
-            let scan = self.scan_uploads_and_objects(call.members, Some(barrier), describe_uploads);
+            let scan = self.scan_uploads_and_objects(
+                suspects.respondents,
+                Some(barrier),
+                describe_uploads,
+            );
             let ((uploads, has_all_uploads), mut scan) = scan.await?;
+            self.exclude_suspects(&mut scan, &suspects).await?;
             self.remove_lost_objects(&mut scan).await;
             let has_all_keys = has_all_uploads && scan.has_recent_objects(self.member);
             let mut awaited = scan.list_recent_uploads(previous.as_ref());
@@ -88,7 +98,7 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
             let parts = uploads.iter().flat_map(|(_, parts)| parts);
             let copies: Vec<_> = parts.chain(&objects).copied().collect();
             let is_decided = !copies.iter().any(has_too_few)
-                || copies.iter().any(|it| is_affected(&call, it.expected));
+                || copies.iter().any(|it| is_affected(&call, it.expected, it.possible));
             if is_decided || !has_all_keys || barrier.elapsed() >= PROGRESS_TIMEOUT {
                 let holders = copies.iter().map(|it| it.durable).chain([scan.audited]);
                 return Ok(StopImpact {

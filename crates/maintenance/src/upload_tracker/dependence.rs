@@ -1,9 +1,10 @@
 //! Finds the members on which open uploads depend.
 
-use barrow_types::{MemberSet, READ_QUORUM, UploadId};
+use barrow_types::{MemberSet, READ_QUORUM, UploadId, UploadRef};
 use tokio::time::Instant;
 
 use super::{Entry, Part, Tracker};
+use crate::suspects::Suspects;
 
 /// The live members that have the shards of one part or object.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -11,6 +12,8 @@ pub struct Copies {
     pub durable: MemberSet,
     /// Those that will once the work in progress has finished.
     pub expected: MemberSet,
+    /// The members that are not known to lack them, whether they are live or not.
+    pub possible: MemberSet,
 }
 
 impl Tracker {
@@ -20,23 +23,28 @@ impl Tracker {
         &self,
         live: MemberSet,
         barrier: Instant,
+        suspects: &Suspects,
     ) -> Vec<(UploadId, Vec<Copies>)> {
-        let list_copies = |entry: &Entry| {
+        let list_copies = |(&upload, entry): (&UploadRef, &Entry)| {
             let examined = entry.select_examined(&self.members, barrier) & live;
-            let get_copies = |part: &Part| Copies {
-                durable: part.holders & examined,
-                expected: (part.holders | part.pending | !examined) & live,
+            let unsuspected = live - suspects.select_members(upload);
+            let get_copies = |part: &Part| {
+                let durable = part.holders & examined;
+                // A member that is not live may return with its shard.
+                let possible = part.holders | part.pending | !examined;
+                Copies {
+                    durable: durable & unsuspected,
+                    expected: possible & unsuspected,
+                    possible,
+                }
             };
             let parts = entry.parts.iter().filter(|part| part.may_precede(barrier));
-            // A member that is not live may return with its shard.
-            let may_be_readable =
-                |part: &&Part| (part.holders | part.pending | !examined).len() >= READ_QUORUM;
-            let copies = parts.filter(may_be_readable).map(get_copies);
-            let mut copies: Vec<_> =
-                copies.chain([Copies { durable: examined, expected: live }]).collect();
+            let copies = parts.map(get_copies).filter(|it| it.possible.len() >= READ_QUORUM);
+            let unknown = Copies { durable: examined, expected: live, possible: MemberSet::ALL };
+            let mut copies: Vec<_> = copies.chain([unknown]).collect();
             copies.dedup();
-            copies
+            (upload.id, copies)
         };
-        self.entries.iter().map(|(upload, entry)| (upload.id, list_copies(entry))).collect()
+        self.entries.iter().map(list_copies).collect()
     }
 }

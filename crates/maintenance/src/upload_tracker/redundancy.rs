@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::{Entry, Part, Tracker};
 use crate::confirmation::get_past_instant;
+use crate::suspects::Suspects;
 
 /// How many disks an open upload may lose.
 pub struct UploadRedundancy {
@@ -20,7 +21,7 @@ pub struct UploadRedundancy {
     pub upload: UploadRef,
     /// The fewest live members that are known to have the shard of any one part.
     pub live_holders: usize,
-    /// The live members whose files are yet to be examined.
+    /// The live members whose files are yet to be examined or checked.
     pub unexamined_count: usize,
     /// Whether an examination is due, or a live member lacks a shard that can be rebuilt.
     pub is_pending: bool,
@@ -52,6 +53,7 @@ impl Tracker {
         &self,
         live: MemberSet,
         barrier: Option<Instant>,
+        suspects: &Suspects,
     ) -> Vec<UploadRedundancy> {
         let now = Instant::now();
         let required_time = barrier.unwrap_or_else(|| get_past_instant(LATE_THRESHOLD));
@@ -69,7 +71,8 @@ impl Tracker {
             let parts = entry.parts.iter().filter(|part| {
                 barrier.is_some_and(|time| part.may_precede(time)) || !is_in_progress(part)
             });
-            let live_holders = (parts.clone().map(|part| (part.holders & examined).len()).min())
+            let trusted = examined - suspects.select_members(*upload);
+            let live_holders = (parts.clone().map(|part| (part.holders & trusted).len()).min())
                 .or((examined != live || live.len() < READ_QUORUM).then_some(examined.len()))?;
             let is_repairable = entry.parts.iter().any(|part| {
                 (part.holders & live).len() >= READ_QUORUM
@@ -79,7 +82,7 @@ impl Tracker {
                 key: entry.key.clone(),
                 upload: *upload,
                 live_holders,
-                unexamined_count: (live - examined).len(),
+                unexamined_count: (live - trusted).len(),
                 is_pending: is_repairable || entry.requested_at > entry.examined_at,
                 repair_error: entry.repair_error.clone(),
             })

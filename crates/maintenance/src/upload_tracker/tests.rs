@@ -10,6 +10,7 @@ use barrow_types::{
 use tokio::time::{Instant, advance};
 
 use super::{Examination, Poll, Tracker};
+use crate::suspects::Suspects;
 
 const UPLOAD: UploadRef =
     UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce: 0 } };
@@ -88,7 +89,7 @@ fn get_counts(tracker: &Tracker) -> (usize, usize) {
 }
 
 fn get_counts_before(tracker: &Tracker, barrier: Option<Instant>) -> (usize, usize) {
-    let upload = &tracker.list_redundancies(MemberSet::ALL, barrier)[0];
+    let upload = &tracker.list_redundancies(MemberSet::ALL, barrier, &Suspects::default())[0];
     (upload.live_holders, upload.unexamined_count)
 }
 
@@ -218,7 +219,7 @@ async fn upload_that_ends_before_its_first_examination_counts_only_for_a_barrier
     let mut tracker = Tracker::default();
     poll_members(&mut tracker, &[], &[]);
     tracker.record_end(UPLOAD);
-    assert!(tracker.list_redundancies(MemberSet::ALL, None).is_empty());
+    assert!(tracker.list_redundancies(MemberSet::ALL, None, &Suspects::default()).is_empty());
     assert_eq!(get_counts_before(&tracker, Some(Instant::now())), (0, 12));
 }
 

@@ -76,6 +76,9 @@ pub struct MissingHolders {
     pub is_overdue: bool,
     /// The uploads of those objects that are not overdue.
     pub recent_uploads: BTreeSet<UploadId>,
+    /// Set by the member that merges the pages, from the replies to [`ListSuspectedFiles`].
+    #[serde(skip)]
+    pub suspected: MemberSet,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,9 +91,9 @@ pub struct ListMissingHolders {
 /// The flags are valid on the first page.
 #[derive(Default, Serialize, Deserialize)]
 pub struct MissingHoldersPage {
-    /// Whether the disk knows what it lacks, apart from files that vanished while it was closed.
+    /// Whether the disk knows what it lacks. Cluster version 3 sets it without `has_finished_pass`.
     pub is_audited: bool,
-    /// Whether it has looked for those files too.
+    /// Whether it has looked for the files that vanished while it was closed.
     pub has_finished_pass: bool,
     /// Whether the disk has yet to check objects that it knew of before the call.
     pub has_pending_checks: bool,
@@ -105,6 +108,26 @@ impl DiskCall for ListMissingHolders {
     const METHOD: &str = "repair.missing_holders";
     const TIMEOUT: Duration = STALL_THRESHOLD;
     type Reply = MissingHoldersPage;
+}
+
+/// Asks which files the disk has reason to doubt, and has not checked yet. It replies from memory.
+#[derive(Serialize, Deserialize)]
+pub struct ListSuspectedFiles;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct SuspectedFiles {
+    /// Whether any file may be missing or damaged. The lists are then empty.
+    pub includes_all: bool,
+    /// The open or published uploads with a file whose read has failed.
+    pub uploads: BTreeSet<UploadRef>,
+    /// The registers for whose objects damage was reported.
+    pub registers: BTreeSet<RegisterId>,
+}
+
+impl DiskCall for ListSuspectedFiles {
+    const METHOD: &str = "repair.list_suspected_files";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = SuspectedFiles;
 }
 
 /// Asks whether the disk can do one kind of work for its whole set.

@@ -250,6 +250,8 @@ pub struct SetStatus {
     pub health: Health,
     /// Whether a disk has reported on the set. If none has, all counts are 0.
     pub has_answered: bool,
+    /// Whether that disk could not compare its records with its peers', so that counts may be outdated.
+    pub may_omit_keys: bool,
     /// Whether the set is retired, and its successor does not serve yet.
     pub is_reset_pending: bool,
     pub disks: Vec<String>,

@@ -132,8 +132,7 @@ impl<'a> RedundancyCheck<'a> {
         if (holders & stopping).is_empty() || holders.len() < READ_QUORUM {
             return MemberSet::ALL;
         }
-        // `can-stop` counts a disk before it has checked all its files.
-        (holders | excused | *set.members_with_lost_files.lock()) - stopping
+        (holders | excused) - stopping
     }
 
     fn find_register_holders(&self, body: &StoredBody) -> MemberSet {

@@ -65,7 +65,6 @@ pub async fn damage_root_file(incident: &Incident<'_>) {
 pub async fn lose_files_while_down(incident: &Incident<'_>) {
     let (drive, paths) = (incident.get_drive(), incident.choose_upload_files());
     incident.record_damage();
-    incident.set.members_with_lost_files.lock().insert(incident.member);
     match incident.world.random.generate_in(..3) {
         0 => paths
             .iter()

@@ -5,11 +5,13 @@ mod buckets;
 mod clock;
 mod expansion;
 mod expiry;
+mod holder_counts;
 mod listing;
 mod parts;
 mod pause;
 mod publication;
 mod recovery;
+mod repair_order;
 mod status;
 mod upload_clocks;
 

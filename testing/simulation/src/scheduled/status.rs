@@ -19,20 +19,24 @@ use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
 use crate::world::World;
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
 /// Its requests go to the first node, which no test cuts off.
-struct Upload<'a>(&'a Workload<'a>, UploadId);
+pub(super) struct Upload<'a>(&'a Workload<'a>, pub UploadId);
 
 impl<'a> Upload<'a> {
-    async fn create(workload: &'a Workload<'a>) -> Result<Self> {
+    pub(super) async fn create(workload: &'a Workload<'a>) -> Result<Self> {
         let (world, name) = (workload.world, workload.keys[0].name.clone());
         let id =
             send_request_to(world, world.nodes[0], async move |it| it.create_upload(&name).await);
         Ok(Self(workload, id.await?))
     }
 
-    async fn send_part(&self, number: PartNumber, payload: Payload) -> Result<ListedPart> {
+    pub(super) async fn send_part(
+        &self,
+        number: PartNumber,
+        payload: Payload,
+    ) -> Result<ListedPart> {
         let (world, name, id) = (self.0.world, self.0.keys[0].name.clone(), self.1);
         let part = send_request_to(world, world.nodes[0], async move |it| {
             it.upload_part(&name, (id, number), 1, it.open_body(payload, true)).await
@@ -40,7 +44,7 @@ impl<'a> Upload<'a> {
         Ok((&part.await?).into())
     }
 
-    async fn complete(&self, part: ListedPart) -> Result<()> {
+    pub(super) async fn complete(&self, part: ListedPart) -> Result<()> {
         let request = CompleteRequest::new(self.0.keys[0].name.clone(), self.1, vec![part]);
         let completion = send_request_to(self.0.world, self.0.world.nodes[0], async move |it| {
             it.node.gateway.complete_upload(request).await
@@ -50,7 +54,7 @@ impl<'a> Upload<'a> {
 }
 
 /// Runs `change` one second after the command has begun.
-async fn get_health_during(
+pub(super) async fn get_health_during(
     Workload { world, .. }: &Workload<'_>,
     change: impl Future<Output = Result<()>>,
 ) -> Result<Health> {
@@ -69,14 +73,18 @@ fn is_for_members_from(call: &Envelope, first_member: MemberIndex) -> bool {
 }
 
 /// Keeps uploads and rebuilds from storing shards on `first_member` and the following members.
-fn drop_shards_from(world: &World, first_member: MemberIndex) {
+pub(super) fn drop_shards_from(world: &World, first_member: MemberIndex) -> usize {
     drop_calls(world, move |_, call| {
         [WriteShard::METHOD, ClaimShard::METHOD].contains(&call.method)
             && is_for_members_from(call, first_member)
-    });
+    })
 }
 
-async fn can_stop_node(world: &World, node_index: usize, min_holders: usize) -> Result<bool> {
+pub(super) async fn can_stop_node(
+    world: &World,
+    node_index: usize,
+    min_holders: usize,
+) -> Result<bool> {
     let stopping = [world.nodes[node_index]];
     let verdict = send_request_to(world, world.nodes[0], async move |it| {
         Ok(it.node.administration.check_stop(&stopping, min_holders).await.can_stop)

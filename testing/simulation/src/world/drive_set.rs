@@ -26,8 +26,6 @@ pub struct DriveSet {
     pub state_losses: Mutex<Vec<StateLoss>>,
     /// When single files of each member were damaged or removed, since the cluster last converged.
     pub damages: Mutex<Vec<(Instant, MemberIndex)>>,
-    /// Those of `damages` that have lost files while their node was down.
-    pub members_with_lost_files: Mutex<MemberSet>,
     /// The files of all members at the start of each round.
     pub old_files: Mutex<Vec<[Snapshot; SET_SIZE]>>,
     /// The latest state loss that left more than 4 members not caught up with theirs.
@@ -49,7 +47,6 @@ impl DriveSet {
             publications,
             state_losses: Mutex::default(),
             damages: Mutex::default(),
-            members_with_lost_files: Mutex::default(),
             old_files: Mutex::default(),
             last_excess_loss: Mutex::default(),
         }
@@ -68,7 +65,6 @@ impl DriveSet {
     pub fn clear_losses(&self) {
         self.state_losses.lock().clear();
         self.damages.lock().clear();
-        *self.members_with_lost_files.lock() = MemberSet::EMPTY;
     }
 
     /// Returns the members that have lost state at `time` or later.

@@ -158,12 +158,7 @@ fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Prob
         }
         DiskState::Serving if disk.is_unchecked => {
             let cause = "it is checking its files, after a start or a failed read";
-            (
-                Notice,
-                "checking",
-                cause.into(),
-                "None. `barrow admin can-stop` does not wait for it.",
-            )
+            (Notice, "checking", cause.into(), "None. Those files count once they are checked.")
         }
         DiskState::Serving => return None,
     };

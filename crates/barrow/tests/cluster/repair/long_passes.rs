@@ -97,11 +97,11 @@ async fn reopen_and_count_first_disk(cluster: &Cluster, latency: &str) -> Result
 }
 
 #[tokio::test]
-async fn disk_counts_during_a_long_pass_but_not_for_damage_that_it_knew() -> Result<()> {
+async fn disk_counts_only_after_its_first_pass_and_not_for_damage_that_it_knew() -> Result<()> {
     // With 5 shards lost, repair cannot make the damage disappear.
     let cluster = start_cluster_with_damage(5, false).await?;
-    let status = reopen_and_count_first_disk(&cluster, "300ms").await?;
-    assert_eq!(get_first_disk(&status)["repair"]["is_auditing"], true, "{status}");
+    let status = reopen_and_count_first_disk(&cluster, "100ms").await?;
+    assert_eq!(get_first_disk(&status)["is_unchecked"], false, "{status}");
     assert!(has_true_counts(&status, 5), "{status}");
     Ok(())
 }

@@ -77,6 +77,11 @@ impl Disk {
         self.0.uploads.failed_reads.send_if_modified(|reads| reads.remove(read));
     }
 
+    /// Returns the uploads with a failed read that has not been checked.
+    pub fn list_uploads_with_failed_reads(&self) -> BTreeSet<UploadRef> {
+        self.0.uploads.failed_reads.borrow().iter().map(|read| read.upload).collect()
+    }
+
     /// Waits until every read that has failed so far is checked.
     pub async fn wait_until_failed_reads_checked(&self) {
         let mut receiver = self.0.uploads.failed_reads.subscribe();

@@ -1,0 +1,112 @@
+//! The files that a set's members have reason to doubt. No report counts them.
+//!
+//! A report asks for them before it looks at anything else. A check that ends afterwards is then in
+//! this list, and one that has ended before is in the repair queues and inventories.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use barrow_disk::DiskResult;
+use barrow_protocol::messages::{ListSuspectedFiles, SuspectedFiles};
+use barrow_replica::DiskHandler;
+use barrow_set_client::CallError;
+use barrow_types::{Limit, MemberIndex, MemberSet, RegisterId, UploadRef};
+use futures::future::join_all;
+
+use crate::maintained::MaintainedReplica;
+use crate::set_scan::SetScan;
+
+/// With more uploads and registers than this, all files of the disk are suspected.
+const MAX_LISTED_COUNT: Limit<usize> = Limit::new(256, 8);
+
+#[derive(Default)]
+pub(crate) struct Suspects {
+    /// The members that have answered. The others do not count as live.
+    pub respondents: MemberSet,
+    /// The members of which every file is suspected.
+    members: MemberSet,
+    uploads: BTreeMap<UploadRef, MemberSet>,
+    registers: BTreeMap<RegisterId, MemberSet>,
+}
+
+impl Suspects {
+    /// Returns the members whose shards of the open `upload` are suspected.
+    pub(crate) fn select_members(&self, upload: UploadRef) -> MemberSet {
+        self.members | self.uploads.get(&upload).copied().unwrap_or_default()
+    }
+}
+
+impl MaintainedReplica {
+    pub(crate) async fn fetch_suspects(&self, members: MemberSet) -> Suspects {
+        let replies = join_all(members.iter().map(|member| self.fetch_suspected_files(member)));
+        let mut suspects = Suspects::default();
+        for (member, reply) in members.iter().zip(replies.await) {
+            let Ok(SuspectedFiles { includes_all, uploads, registers }) = reply else { continue };
+            suspects.respondents.insert(member);
+            if includes_all {
+                suspects.members.insert(member);
+            }
+            for upload in uploads {
+                suspects.uploads.entry(upload).or_default().insert(member);
+            }
+            for register in registers {
+                suspects.registers.entry(register).or_default().insert(member);
+            }
+        }
+        suspects
+    }
+
+    async fn fetch_suspected_files(
+        &self,
+        member: MemberIndex,
+    ) -> Result<SuspectedFiles, CallError> {
+        match self.set.call_member(member, &ListSuspectedFiles).await {
+            // A disk before cluster version 4 tells only whether it has any checks to make.
+            Err(error) if error.is_unsupported() => {
+                let (_, page) = self.fetch_queue(member, None).await?;
+                let includes_all = page.has_pending_checks || !page.has_finished_pass;
+                Ok(SuspectedFiles { includes_all, ..SuspectedFiles::default() })
+            }
+            reply => reply.map(|reply| reply.value),
+        }
+    }
+
+    /// Removes from the holders in `scan` the suspects whose checks have not ended in time for it.
+    pub(crate) async fn exclude_suspects(
+        &self,
+        scan: &mut SetScan,
+        suspects: &Suspects,
+    ) -> DiskResult<()> {
+        scan.audited = scan.audited - (suspects.members & scan.checking);
+        let uploads = suspects.uploads.iter().flat_map(|(&upload, &members)| {
+            upload.list_registers().map(|register| (register, Some(upload), members))
+        });
+        let registers = suspects.registers.iter().map(|(&id, &members)| (id, None, members));
+        for (register, upload, members) in Vec::from_iter(uploads.chain(registers)) {
+            let members = members & scan.checking;
+            if members.is_empty() {
+                continue;
+            }
+            let held = self.list_local_uploads(register).await?;
+            if held.iter().any(|&held| upload.is_none_or(|upload| upload == held)) {
+                let missing = scan.missing_holders.entry(register).or_default();
+                missing.suspected = missing.suspected | members;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl DiskHandler<ListSuspectedFiles> for MaintainedReplica {
+    async fn handle_call(self: &Arc<Self>, _: ListSuspectedFiles) -> DiskResult<SuspectedFiles> {
+        // A failed read reports its damage before it leaves the first list.
+        let uploads = self.disk.list_uploads_with_failed_reads();
+        let registers = self.repair_queue.list_suspected_registers();
+        let includes_all = !self.repair_queue.has_finished_pass()
+            || uploads.len() + registers.len() > MAX_LISTED_COUNT.get();
+        Ok(match includes_all {
+            true => SuspectedFiles { includes_all, ..SuspectedFiles::default() },
+            false => SuspectedFiles { includes_all, uploads, registers },
+        })
+    }
+}
