@@ -28,7 +28,7 @@ pub struct UsageArguments {
 #[derive(Serialize)]
 struct UsageReport {
     buckets: BucketUsages,
-    /// The sets that did not answer, whose objects are not counted.
+    /// The sets that did not answer or lack a quorum, whose objects may not be counted.
     unavailable_sets: Vec<u32>,
 }
 
@@ -37,7 +37,7 @@ pub async fn print_usage(
 ) -> Result<ExitCode> {
     let client = report.config.create_admin_client()?;
     let status = client.call_cluster(&GetClusterStatus { is_sample: true }).await?;
-    let unavailable = status.sets.iter().filter(|set| !set.has_answered);
+    let unavailable = status.sets.iter().filter(|set| !set.has_answered || set.may_omit_keys);
     let usage = UsageReport {
         buckets: sum_bucket_usages(&status),
         unavailable_sets: unavailable.map(|set| set.set).collect(),
@@ -49,7 +49,10 @@ pub async fn print_usage(
         ensure!(counted >= total, "only {counted} of {total} sets are counted; repeat the command");
         return Ok(ExitCode::SUCCESS);
     }
-    eprintln!("warning: sets {:?} do not answer, and are not counted", usage.unavailable_sets);
+    let sets = usage.unavailable_sets;
+    eprintln!(
+        "warning: too few disks of sets {sets:?} answer, so their objects may not be counted"
+    );
     Ok(Health::Unknown.get_exit_code().into())
 }
 

@@ -6,9 +6,9 @@ use barrow_testkit::wait_until;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
-use crate::operations::wait_for_output;
+use crate::operations::{run_command, wait_for_output};
 use crate::repair::wait_for_status;
-use crate::{BUCKET, MIB, configure_cluster, start_cluster_with};
+use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 #[tokio::test]
 async fn usage_counts_current_and_noncurrent_versions_of_all_sets() -> Result<()> {
@@ -53,7 +53,22 @@ async fn usage_counts_current_and_noncurrent_versions_of_all_sets() -> Result<()
     .await?;
 
     cluster.set_fault("all", "--error-rate 1").await?;
-    wait_for_output(&cluster, "admin usage", 2, "sets [0, 1] do not answer").await
+    wait_for_output(&cluster, "admin usage", 2, "too few disks of sets [0, 1] answer").await
+}
+
+#[tokio::test]
+async fn usage_fails_while_only_outdated_disks_of_a_set_answer() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(9..12).await?;
+    cluster.create_node_client(0).put_object(BUCKET, "object", Content::new(1, MIB)).await?;
+    cluster.kill_nodes(0..9).await?;
+    cluster.start_nodes(9..12).await?;
+    wait_for_status(&cluster, "a disk reports", |it| it["sets"][0]["has_answered"] == true).await?;
+    let (exit_code, output) = run_command(&cluster, "admin usage --prometheus").await?;
+    assert!(exit_code == 2 && output.contains("barrow_bucket_unavailable_sets 1"), "{output}");
+    cluster.start_nodes(0..9).await?;
+    wait_for_output(&cluster, "admin usage", 0, "in 1 objects").await
 }
 
 #[tokio::test]
