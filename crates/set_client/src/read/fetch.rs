@@ -22,6 +22,8 @@ use crate::retry::Retry;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Limits the influence that one slow set has on the hedging of reads from other sets.
 const MAX_TYPICAL_LATENCY: Duration = Duration::from_millis(500);
+/// How often unavailable members are asked again while a read is overdue.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct FetchRequest {
@@ -185,6 +187,7 @@ impl SetClient {
                     metrics::counter!("barrow_read_hedges_total").increment(1);
                     plan.mark_overdue();
                 }
+                () = sleep(RETRY_INTERVAL), if plan.needs_retry() => { plan.allow_retry(); }
             }
         }
         Ok(Some(shards))

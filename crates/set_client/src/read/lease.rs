@@ -8,7 +8,8 @@ use futures::future::RemoteHandle;
 
 use crate::client::SetClient;
 
-/// Renewals per lease duration. A lease survives the loss of one.
+/// Renewals per lease duration, and per grace period of deletion, which alone protects the files on
+/// a disk that has restarted. A lease survives the loss of one.
 const RENEWAL_COUNT: u32 = 3;
 /// A deferred lease starts after the grace period of deletion, divided by this.
 const GRACE_PERIOD_DIVISOR: u32 = 16;
@@ -27,6 +28,7 @@ impl SetClient {
     fn spawn_renewals(&self, upload: UploadRef, initial_delay: Duration) -> RemoteHandle<()> {
         let set = self.clone();
         let call = RenewLease { upload, duration: self.config.read.lease_duration };
+        let interval = call.duration.min(self.config.garbage.grace_period) / RENEWAL_COUNT;
         self.environment.spawn_scoped(async move {
             if !initial_delay.is_zero() {
                 tokio::time::sleep(initial_delay).await;
@@ -34,7 +36,7 @@ impl SetClient {
             loop {
                 // The replies do not matter: a lost lease can fail a read, but never corrupt it.
                 drop(set.call_members(MemberSet::ALL, &call));
-                tokio::time::sleep(call.duration / RENEWAL_COUNT).await;
+                tokio::time::sleep(interval).await;
             }
         })
     }

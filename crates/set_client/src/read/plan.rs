@@ -120,6 +120,12 @@ impl FetchPlan {
         !self.is_sufficient(self.received | self.pending)
     }
 
+    /// Whether the window depends on overdue reads, unless an unavailable member has returned.
+    pub(crate) fn needs_retry(&self) -> bool {
+        !self.unavailable.is_empty()
+            && !self.is_sufficient(self.received | (self.pending - self.overdue))
+    }
+
     /// Returns the number of members that have not failed, once all have been asked.
     pub(crate) fn count_available(&self) -> usize {
         (self.received | self.pending).len()

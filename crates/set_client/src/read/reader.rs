@@ -104,10 +104,11 @@ impl ObjectReader {
             uses_cross_checksums: Arc::new(AtomicBool::new(true)),
         };
         reader.start_windows(true);
-        // The grace period of deletion protects a read whose windows have all started.
-        if reader.remainder.is_some() {
-            reader.lease_task = Some(reader.set.hold_lease(upload));
-        }
+        // A read whose windows have all started usually ends early in the grace period of deletion.
+        reader.lease_task = Some(match reader.remainder {
+            Some(_) => reader.set.hold_lease(upload),
+            None => reader.set.hold_deferred_lease(upload),
+        });
         reader
     }
 
