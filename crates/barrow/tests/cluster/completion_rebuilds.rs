@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use crate::repair::wait_for_status;
-use crate::{BUCKET, MIB, start_cluster};
+use crate::{BUCKET, KIB, MIB, start_cluster};
 
 /// Uploads `upload_count` times `content` while nodes 9 to 11 are down. Node 9 then returns with a
 /// disk of `bandwidth`, and node 8 goes down, so that a Complete has to rebuild every part.
@@ -86,4 +86,28 @@ async fn complete_keeps_its_permit_after_its_client_has_left() -> Result<()> {
         Ok(cluster.get_node_metrics(7).await?.sum_values(refusals) > 0.0)
     })
     .await
+}
+
+#[tokio::test]
+async fn complete_stops_rebuilding_on_a_slow_disk_once_its_ninth_holder_returns() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    // Rebuilding every shard would take 7 minutes.
+    let content = (Content::new(1, 64 * MIB), 128 * KIB);
+    let (upload, parts) = prepare_rebuilds(&cluster, 1, content, "20kB").await?.remove(0);
+    let client = cluster.create_node_client(7);
+    let restart_holder = async {
+        wait_until("Complete has rebuilt a shard", || async {
+            let metrics = cluster.get_node_metrics(7).await?;
+            Ok(metrics.sum_values("barrow_complete_rebuilt_shards_total") > 0.0)
+        })
+        .await?;
+        cluster.start_node(8).await
+    };
+    let (completion, restart) =
+        tokio::join!(client.complete_upload(&upload, &parts), restart_holder);
+    restart?;
+    completion?;
+    let rebuilt_count = cluster.list_disks()[9].find_files("shard").len();
+    assert!(rebuilt_count < parts.len(), "Complete has waited for all {rebuilt_count} shards");
+    Ok(client.verify_object(BUCKET, "master-0", content.0).await?)
 }

@@ -1,10 +1,11 @@
 //! The parts of open uploads count in status, and are repaired.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
-use barrow_client::Content;
-use barrow_testkit::wait_until;
+use barrow_client::{Content, Part, Upload};
+use barrow_testkit::{Cluster, wait_until};
 
 use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -97,5 +98,62 @@ async fn part_with_four_live_shards_is_at_risk_while_three_disks_are_down() -> R
         status["uploads_by_live_holders"][4] == 1 && status["health"] == "at_risk"
     })
     .await?;
+    Ok(())
+}
+
+/// Uploads a part, and leaves the files of 5 disks that have discarded their shards. The bad block
+/// of each is `offset_step` bytes behind that of the previous one.
+async fn discard_five_shards(
+    cluster: &Cluster,
+    content: Content,
+    offset_step: u64,
+) -> Result<(Upload, Part)> {
+    let client = cluster.create_client();
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let part = client.upload_part(&upload, 1, content).await?;
+    wait_until("12 shards exist", || async { Ok(cluster.find_files("shard").len() == 12) }).await?;
+    cluster.kill_nodes(0..12).await?;
+    for (path, index) in cluster.find_files("shard").iter().zip(0..5) {
+        fs::File::options()
+            .write(true)
+            .open(path)?
+            .write_all_at(b"damaged", index * offset_step)?;
+        fs::rename(path, path.with_extension("corrupt"))?;
+    }
+    cluster.start_nodes(0..12).await?;
+    Ok((upload, part))
+}
+
+#[tokio::test]
+async fn part_is_usable_while_its_discarded_shards_complete_each_stripe() -> Result<()> {
+    for waits_for_backfill in [false, true] {
+        let ((cluster, client), content) = (start_cluster().await?, Content::new(1, 4 * MIB));
+        let (upload, part) = discard_five_shards(&cluster, content, 64 * KIB).await?;
+        if waits_for_backfill {
+            let output = cluster.try_command(&["admin", "at-risk"]).await?.stdout;
+            let listing = String::from_utf8(output)?;
+            assert!(!listing.contains("Uploads: 1 lost"), "{listing}");
+            cluster.wait_until_healthy().await?;
+            assert_eq!(cluster.find_files("shard").len(), 12);
+        }
+        assert_eq!(client.list_parts(&upload).await?.len(), 1);
+        client.complete_upload(&upload, &[part]).await?;
+        client.verify_object(BUCKET, "master", content).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn part_with_five_bad_blocks_in_one_stripe_is_lost() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let (upload, part) = discard_five_shards(&cluster, Content::new(1, 4 * MIB), 0).await?;
+    wait_until("at-risk calls the upload lost", || async {
+        let listing = String::from_utf8(cluster.try_command(&["admin", "at-risk"]).await?.stdout)?;
+        Ok(listing.contains("Uploads: 1 lost"))
+    })
+    .await?;
+    assert_eq!(client.list_parts(&upload).await?, []);
+    let error = client.complete_upload(&upload, &[part]).await.unwrap_err();
+    assert_eq!(error.get_code(), "InvalidPart");
     Ok(())
 }

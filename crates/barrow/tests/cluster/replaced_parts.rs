@@ -133,6 +133,35 @@ async fn replacement_whose_only_marker_was_offline_does_not_win_without_its_shar
     Ok(())
 }
 
+#[tokio::test]
+async fn replaced_body_is_refused_after_eight_disks_have_lost_its_replacement() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let replaced = client.upload_part(&upload, 1, Content::new(1, PART_SIZE)).await?;
+    let md5 =
+        client.upload_part(&upload, 1, Content::new(2, PART_SIZE)).await?.etag.replace('"', "");
+    let find_replacement = |extension| {
+        let paths = cluster.find_files(extension).into_iter();
+        Vec::from_iter(paths.filter(|path| path.to_string_lossy().contains(&md5)))
+    };
+    let has_all_files =
+        || async { Ok(["shard", "marker"].map(|it| find_replacement(it).len()) == [12; 2]) };
+    wait_until("every disk has the replacement", has_all_files).await?;
+    cluster.kill_nodes(0..12).await?;
+    for extension in ["shard", "marker"] {
+        find_replacement(extension)[4..].iter().try_for_each(fs::remove_file)?;
+    }
+    cluster.start_nodes(0..12).await?;
+    wait_for_status(&cluster, "12 disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
+
+    assert_eq!(client.list_parts(&upload).await?, []);
+    let error = client.complete_upload(&upload, &[replaced]).await.unwrap_err();
+    assert_eq!(error.get_code(), "InvalidPart");
+    client.upload_part(&upload, 1, Content::new(2, PART_SIZE)).await?;
+    complete_listed_part(&cluster, &upload).await
+}
+
 async fn send_signed_at(
     client: &Client,
     upload: &Upload,

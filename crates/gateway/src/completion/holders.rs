@@ -6,11 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_disk::IoClass;
+use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Rebuild, Retry};
-use barrow_types::{Manifest, MemberSet, UploadRef, WRITE_QUORUM, mark_rare_branch};
+use barrow_types::{Manifest, MemberSet, PartInfo, UploadRef, WRITE_QUORUM, mark_rare_branch};
 use futures::{StreamExt, stream};
+use tokio::time::sleep;
 
 use crate::located_key::LocatedKey;
 use crate::manifests::StoredManifest;
@@ -19,6 +21,8 @@ use crate::manifests::StoredManifest;
 const MIN_FAILED_ROUNDS: u32 = 4;
 /// Further failed rounds are repeated for this long, in which a restarted disk can return.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a running round checks whether it still needs its rebuilds.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct HolderSearch<'a> {
     key: &'a LocatedKey,
@@ -47,8 +51,15 @@ impl<'a> HolderSearch<'a> {
         respondents: MemberSet,
     ) -> Result<Option<StoredManifest>, StoreError> {
         check_parts_not_lost(parts, respondents)?;
-        match self.store_on_holders(manifest, parts, respondents).await {
+        let (candidates, is_obsolete) = (self.choose_candidates(parts, respondents), &false.into());
+        let result = tokio::select! {
+            biased;
+            result = self.store_on_candidates(manifest, parts, respondents, candidates, is_obsolete) => result,
+            stored = self.store_on_other_holders(manifest, candidates, is_obsolete) => Ok(Some(stored)),
+        };
+        match result {
             Ok(stored) => Ok(stored),
+            Err(RoundFailure(_, error @ StoreError::InvalidPart { .. })) => Err(error),
             Err(RoundFailure(members, error)) => {
                 mark_rare_branch!("Complete replaces a member that has failed");
                 self.failed_members = self.failed_members | members;
@@ -57,31 +68,68 @@ impl<'a> HolderSearch<'a> {
         }
     }
 
-    /// Returns `None` if some rebuilds failed but others succeeded, so that the members still work.
-    async fn store_on_holders(
+    fn choose_candidates(&self, parts: &[ResolvedPart], respondents: MemberSet) -> MemberSet {
+        let health = self.key.set.get_health();
+        choose_holders(parts, respondents, self.failed_members, health.slow | health.failed)
+    }
+
+    /// Repeats the inventory during a long round, and returns once 9 members have every part without
+    /// its rebuilds, as after a restart. Sets `is_obsolete` if other `candidates` are cheaper by now.
+    async fn store_on_other_holders(
+        &self,
+        manifest: &Manifest,
+        candidates: MemberSet,
+        is_obsolete: &AtomicBool,
+    ) -> StoredManifest {
+        loop {
+            sleep(REVIEW_INTERVAL).await;
+            let Ok(mut resolved) = self.key.set.resolve_parts(self.upload).await else { continue };
+            let take_part =
+                |info: &PartInfo| resolved.parts.remove(&info.number).filter(|it| it.info == *info);
+            let parts: Option<Vec<_>> = manifest.parts.iter().map(take_part).collect();
+            let Some(parts) = parts else { continue };
+            let respondents = resolved.respondents.get_members();
+            let holders = parts.iter().fold(respondents, |common, part| common & part.holders);
+            let is_planned = ((holders & candidates) - self.failed_members).len() >= WRITE_QUORUM;
+            if holders.len() >= WRITE_QUORUM && !is_planned {
+                let mut stored = StoredManifest::send_manifest(self.key, manifest, holders);
+                if stored.wait_for_quorum().await.is_ok() {
+                    return stored;
+                }
+            }
+            let replaced = candidates - self.choose_candidates(&parts, respondents);
+            is_obsolete.fetch_or(!replaced.is_empty(), Relaxed);
+        }
+    }
+
+    /// Returns `None` if some rebuilds failed but others succeeded, so that the members still work,
+    /// or if `is_obsolete` has kept some from starting.
+    async fn store_on_candidates(
         &self,
         manifest: &Manifest,
         parts: &[ResolvedPart],
         respondents: MemberSet,
+        candidates: MemberSet,
+        is_obsolete: &AtomicBool,
     ) -> Result<Option<StoredManifest>, RoundFailure> {
-        let health = self.key.set.get_health();
-        let candidates =
-            choose_holders(parts, respondents, self.failed_members, health.slow | health.failed);
         if candidates.len() < WRITE_QUORUM {
             let error = StoreError::from_write_quorum(self.key.set.id, candidates.len());
             return Err(RoundFailure(MemberSet::EMPTY, error));
         }
-        let has_failed = &AtomicBool::new(false);
         let results: Vec<_> = stream::iter(0..parts.len())
-            .take_while(|_| ready(!has_failed.load(Relaxed)))
-            .map(|index| self.rebuild_shards(&parts[index], candidates))
+            .take_while(|_| ready(!is_obsolete.load(Relaxed)))
+            .map(|index| self.rebuild_shards(&parts[index], respondents, candidates))
             .buffer_unordered(Rebuild::compute_concurrency(parts, IoClass::Client))
-            .inspect(|result| _ = has_failed.fetch_or(result.is_err(), Relaxed))
+            .inspect(|result| _ = is_obsolete.fetch_or(result.is_err(), Relaxed))
             .collect()
             .await;
         let has_progress = results.iter().flatten().any(|rebuilt| !rebuilt.is_empty());
+        let has_skipped_parts = results.len() < parts.len();
         if let Some(failure) = results.into_iter().find_map(Result::err) {
             return if has_progress { Ok(None) } else { Err(failure) };
+        }
+        if has_skipped_parts {
+            return Ok(None);
         }
 
         let mut stored = StoredManifest::send_manifest(self.key, manifest, candidates);
@@ -97,14 +145,20 @@ impl<'a> HolderSearch<'a> {
     async fn rebuild_shards(
         &self,
         part: &ResolvedPart,
+        respondents: MemberSet,
         candidates: MemberSet,
     ) -> Result<MemberSet, RoundFailure> {
         let (set, targets) = (&self.key.set, part.select_missing(candidates));
         let rebuild = Rebuild::new(self.upload, &part.info, part.holders, targets, IoClass::Client);
-        let outcome = set
-            .rebuild_missing_shards(rebuild)
-            .await
-            .map_err(|error| RoundFailure(targets, error))?;
+        let outcome = match set.rebuild_missing_shards(rebuild).await {
+            Ok(outcome) => outcome,
+            Err(_)
+                if set.check_part(self.upload, part, respondents).await == Availability::Lost =>
+            {
+                return Err(RoundFailure(targets, describe_loss(part)));
+            }
+            Err(error) => return Err(RoundFailure(targets, error)),
+        };
         if !outcome.rebuilt.is_empty() {
             mark_rare_branch!("Complete rebuilds a shard");
         }
@@ -121,7 +175,9 @@ impl<'a> HolderSearch<'a> {
 /// Fails only if a part would lack 8 shards even if every silent member had one.
 fn check_parts_not_lost(parts: &[ResolvedPart], respondents: MemberSet) -> Result<(), StoreError> {
     let is_lost = |part: &&ResolvedPart| part.is_unreadable(!respondents);
-    parts.iter().find(is_lost).map_or(Ok(()), |part| {
-        Err(StoreError::InvalidPart { number: part.info.number, defect: PartDefect::Lost })
-    })
+    parts.iter().find(is_lost).map_or(Ok(()), |part| Err(describe_loss(part)))
+}
+
+fn describe_loss(part: &ResolvedPart) -> StoreError {
+    StoreError::InvalidPart { number: part.info.number, defect: PartDefect::Lost }
 }

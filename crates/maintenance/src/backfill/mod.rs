@@ -162,7 +162,7 @@ impl MaintainedReplica {
         let mut resolved = self.set.resolve_parts(upload).await?;
         resolved.remove_abandoned_parts();
         let ResolvedParts { respondents, mut parts, undecided, .. } = resolved;
-        // These may have been acknowledged. They have too few shards for a rebuild.
+        // These may have been acknowledged.
         parts.extend(undecided);
         Ok((respondents.get_members(), parts.into_values().collect()))
     }

@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use barrow_disk::IoClass;
+use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_set_client::Rebuild;
 use barrow_types::{MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::POLL_INTERVAL;
 use crate::maintained::MaintainedReplica;
@@ -93,7 +94,7 @@ impl<'a> BackfillRound<'a> {
     /// Returns `None` if no rebuild was started, and an error if all of them failed.
     async fn backfill_upload(&self, upload: UploadRef) -> Option<Result<(), String>> {
         let (respondents, mut parts) = self.replica.examine_upload(upload).await.ok()?;
-        parts.retain(|part| part.holders.len() >= READ_QUORUM);
+        parts.retain(|part| part.get_sources().len() >= READ_QUORUM);
         parts.sort_by_key(|part| (part.holders | part.pending).len());
         let health = self.replica.set.get_health();
         let live = respondents - health.failed;
@@ -106,7 +107,24 @@ impl<'a> BackfillRound<'a> {
             let members = live - self.excluded;
             result = self.rebuild_parts(upload, &parts, members, IoClass::Repair).await.or(result);
         }
+        if let Some(Err(_)) = result {
+            let _ = timeout(ROUND_DURATION, self.record_losses(upload, &parts, respondents)).await;
+        }
         result
+    }
+
+    /// Tells the tracker which of `parts` have a stripe that their discarded shards cannot complete.
+    async fn record_losses(
+        &self,
+        upload: UploadRef,
+        parts: &[ResolvedPart],
+        respondents: MemberSet,
+    ) {
+        for part in parts {
+            if self.replica.set.check_part(upload, part, respondents).await == Availability::Lost {
+                self.replica.backfill.tracker.lock().record_loss(upload, part);
+            }
+        }
     }
 
     async fn rebuild_parts(

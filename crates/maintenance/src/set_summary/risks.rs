@@ -8,7 +8,7 @@ use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
 use barrow_protocol::records::{ALL_OBJECTS_SCOPE, ObjectName};
 use barrow_protocol::reports::{Availability, KeyAtRisk, LATE_THRESHOLD};
 use barrow_replica::DiskHandler;
-use barrow_types::{Limit, MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_types::{Limit, MemberSet, UploadRef, WRITE_QUORUM};
 use tokio::time::{Instant, sleep};
 
 use super::PROGRESS_POLL_INTERVAL;
@@ -73,8 +73,7 @@ impl MaintainedReplica {
             }
             let record = self.read_local_record(upload.upload.register).await?;
             let mut entry = KeyAtRisk::new(record.get_key(), self.set.id, upload.live_holders);
-            let unknown_count = upload.unexamined_count + (!live).len();
-            if upload.live_holders + unknown_count < READ_QUORUM {
+            if upload.is_lost {
                 entry.availability = Availability::Lost;
             }
             let upload_id = Some(upload.upload.id.to_string());

@@ -35,7 +35,7 @@ impl Tracker {
                 Copies {
                     durable: durable & unsuspected,
                     expected: possible & unsuspected,
-                    possible,
+                    possible: possible | part.get_sources(),
                 }
             };
             let parts = entry.parts.iter().filter(|part| part.may_precede(barrier));

@@ -71,10 +71,24 @@ struct Part {
     unneeded_at: Option<Instant>,
     holders: MemberSet,
     pending: MemberSet,
+    corrupt: MemberSet,
+    /// Members that together have under 8 intact blocks of some stripe.
+    insufficient_sources: MemberSet,
     /// Until then, its missing shards are work in progress.
     overdue_at: Instant,
     /// Whether it was so new at the latest examination that it may have been unacknowledged.
     is_committing: bool,
+}
+
+impl Part {
+    /// Returns the holders and, unless the part is proven lost, the members with a discarded shard.
+    fn get_sources(&self) -> MemberSet {
+        let sources = self.holders | self.corrupt;
+        if (sources - self.insufficient_sources).is_empty() && self.holders.len() < READ_QUORUM {
+            return self.holders;
+        }
+        sources
+    }
 }
 
 #[derive(Default)]
@@ -324,7 +338,7 @@ impl Tracker {
             .filter(|_| (respondents - continuous).is_empty());
         // Of two overlapping examinations, the later one may have the older inventory of a member.
         let is_overlapping = entry.recorded_at.replace(Instant::now()) > Some(started_at);
-        let track_part = |&ResolvedPart { ref info, holders, pending, .. }| {
+        let track_part = |&ResolvedPart { ref info, holders, pending, corrupt }| {
             let attempt = (info.number, info.version);
             let index = entry.parts.binary_search_by_key(&attempt, |part| part.attempt);
             if let Ok(index) = index {
@@ -334,6 +348,7 @@ impl Tracker {
                 return Part {
                     holders: holders | (known.holders & retained),
                     pending: pending | (known.pending & retained),
+                    corrupt: corrupt | (known.corrupt & retained),
                     overdue_at: if has_lost_shard { started_at } else { known.overdue_at },
                     is_committing: started_at < known.arrival.present_at + MIN_RETRY_DELAY,
                     ..*known
@@ -358,6 +373,8 @@ impl Tracker {
                 arrival: Arrival { signed_at: info.modified, absent_at, present_at: started_at },
                 holders,
                 pending,
+                corrupt,
+                insufficient_sources: MemberSet::EMPTY,
                 overdue_at: stored_at.map_or(started_at, |time| time + LATE_THRESHOLD),
                 is_committing: true,
             }
@@ -390,7 +407,7 @@ impl Tracker {
         let rank_upload = |(&upload, entry): (&UploadRef, &Entry)| {
             let examined =
                 entry.respondents & select_continuous(&self.members, entry.examined_poll);
-            let parts = entry.parts.iter().filter(|part| part.holders.len() >= READ_QUORUM);
+            let parts = entry.parts.iter().filter(|part| part.get_sources().len() >= READ_QUORUM);
             let copies = parts.map(|part| (part.holders | part.pending) & self.live);
             let common = copies.clone().reduce(|common, members| common & members)?;
             let is_due = entry.rebuild_due_at.is_none_or(|due_at| due_at <= now);
@@ -406,6 +423,14 @@ impl Tracker {
         let parts = self.entries.values().flat_map(|entry| &entry.parts);
         let readable = parts.filter(|part| part.holders.len() >= READ_QUORUM);
         readable.map(|part| (!(part.holders | part.pending)).len()).sum()
+    }
+
+    /// Records that the sources of `lost` have under 8 intact blocks of some stripe.
+    pub(crate) fn record_loss(&mut self, upload: UploadRef, lost: &ResolvedPart) {
+        let mut parts = self.entries.get_mut(&upload).into_iter().flat_map(|it| &mut it.parts);
+        if let Some(part) = parts.find(|it| it.attempt == (lost.info.number, lost.info.version)) {
+            part.insufficient_sources = lost.get_sources();
+        }
     }
 
     pub(crate) fn find_repair_error(&self) -> Option<String> {

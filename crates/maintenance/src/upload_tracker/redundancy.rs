@@ -23,6 +23,8 @@ pub struct UploadRedundancy {
     pub live_holders: usize,
     /// The live members whose files are yet to be examined or checked.
     pub unexamined_count: usize,
+    /// Whether a part cannot be read, whatever the members have that are down or unexamined.
+    pub is_lost: bool,
     /// Whether an examination is due, or a live member lacks a shard that can be rebuilt.
     pub is_pending: bool,
     pub repair_error: Option<String>,
@@ -75,14 +77,17 @@ impl Tracker {
             let live_holders = (parts.clone().map(|part| (part.holders & trusted).len()).min())
                 .or((examined != live || live.len() < READ_QUORUM).then_some(examined.len()))?;
             let is_repairable = entry.parts.iter().any(|part| {
-                (part.holders & live).len() >= READ_QUORUM
+                (part.get_sources() & live).len() >= READ_QUORUM
                     && !(examined - part.holders - part.pending).is_empty()
             });
+            let is_lost =
+                |part: &Part| (part.get_sources() | part.pending | !examined).len() < READ_QUORUM;
             Some(UploadRedundancy {
                 key: entry.key.clone(),
                 upload: *upload,
                 live_holders,
                 unexamined_count: (live - trusted).len(),
+                is_lost: parts.clone().any(is_lost),
                 is_pending: is_repairable || entry.requested_at > entry.examined_at,
                 repair_error: entry.repair_error.clone(),
             })

@@ -56,6 +56,7 @@ fn finish_examination(
         info: PartInfo { number, version, size: 1, md5: [0; 16], checksum: None, modified },
         holders: (0..holder_count).collect(),
         pending: writers - (0..holder_count).collect(),
+        corrupt: MemberSet::EMPTY,
     };
     let parts: Vec<_> = (1..).zip(holder_counts).map(create_part).collect();
     tracker.record_inventories(

@@ -44,11 +44,7 @@ mod tests {
     fn create_part(missing_member: MemberIndex) -> ResolvedPart {
         let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
         let info = PartInfo { number: 1, version, size: 1, md5: [0; 16], checksum: None, modified };
-        ResolvedPart {
-            info,
-            holders: !MemberSet::from_iter([missing_member]),
-            pending: MemberSet::EMPTY,
-        }
+        ResolvedPart::new(info, !MemberSet::from_iter([missing_member]), MemberSet::EMPTY)
     }
 
     #[test]

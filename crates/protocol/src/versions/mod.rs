@@ -17,6 +17,10 @@
 //! A first attempt whose gateway dies can win with too few shards to be read, and then looks like
 //! an acknowledged one that has lost the others. A member therefore stores a *refusal* of a first
 //! attempt when its commit can never count. Four of them prove that it was not acknowledged.
+//!
+//! Catch-up stores a refusal of each later attempt that has not won. A marker follows 9 commits, so
+//! 5 members always keep some file of its attempt. Fewer prove more than 4 losses at a time. The
+//! attempt may then have been acknowledged, and wins, so that Complete publishes no replaced body.
 
 mod holders;
 mod ordering;
@@ -52,12 +56,23 @@ pub struct ResolvedPart {
     pub holders: MemberSet,
     /// Members that are still writing theirs.
     pub pending: MemberSet,
+    /// Members that have discarded theirs. Any of its blocks may be intact.
+    pub corrupt: MemberSet,
 }
 
 impl ResolvedPart {
+    pub fn new(info: PartInfo, holders: MemberSet, pending: MemberSet) -> Self {
+        Self { info, holders, pending, corrupt: MemberSet::EMPTY }
+    }
+
+    /// Returns the members from which a rebuild can read.
+    pub fn get_sources(&self) -> MemberSet {
+        self.holders | self.corrupt
+    }
+
     /// Returns whether the attempt would lack 8 shards even if every `silent` member had one.
     pub fn is_unreadable(&self, silent: MemberSet) -> bool {
-        (self.holders | self.pending | silent).len() < READ_QUORUM
+        (self.get_sources() | self.pending | silent).len() < READ_QUORUM
     }
 }
 
@@ -89,6 +104,32 @@ pub enum PartListing<'a> {
 }
 
 impl Resolution {
+    /// Makes each unreadable part undecided, unless `previous` already has its attempt.
+    ///
+    /// Inventories are no snapshot: a member may have answered before the attempt reached it. Only
+    /// those that were requested after `previous` had shown the attempt prove that it lacks shards.
+    pub fn defer_unproven_losses(&mut self, previous: &Self) {
+        let has_few_shards = |part: &&ResolvedPart| {
+            self.unreadable.contains(&part.info.number)
+                || !part.corrupt.is_empty() && part.holders.len() < READ_QUORUM
+        };
+        let is_new = |part: &&ResolvedPart| {
+            previous.find_attempt(part.info.number).is_none_or(|it| it.info != part.info)
+        };
+        let parts = self.winners.values().chain(self.undecided.values());
+        for part in Vec::from_iter(parts.filter(has_few_shards).filter(is_new).cloned()) {
+            let number = part.info.number;
+            self.winners.remove(&number);
+            self.unreadable.remove(&number);
+            self.undecided.insert(number, ResolvedPart { pending: !part.holders, ..part });
+        }
+    }
+
+    /// Returns the attempt of part `number` that has won, or may have.
+    pub fn find_attempt(&self, number: PartNumber) -> Option<&ResolvedPart> {
+        self.winners.get(&number).or(self.undecided.get(&number))
+    }
+
     pub fn list_part(&self, number: PartNumber) -> PartListing<'_> {
         match (self.winners.get(&number), self.undecided.get(&number)) {
             _ if self.unreadable.contains(&number) => PartListing::Omitted,
@@ -117,7 +158,8 @@ impl<'a> Evidence<'a> {
     }
 
     fn to_resolved_part(&self) -> ResolvedPart {
-        ResolvedPart { info: self.info.clone(), holders: self.holders, pending: self.pending }
+        let Self { holders, pending, committers, .. } = *self;
+        ResolvedPart { info: self.info.clone(), holders, pending, corrupt: committers - holders }
     }
 
     fn is_unsettled(&self) -> bool {
@@ -130,10 +172,16 @@ impl<'a> Evidence<'a> {
             // wins at once while it is readable, and backfill keeps it so.
             !self.markers.is_empty()
                 && ((self.markers | silent).len() >= WINNING_VOTE_COUNT
-                    || self.holders.len() >= READ_QUORUM)
+                    || self.holders.len() >= READ_QUORUM
+                    || self.exceeds_tolerated_losses(silent))
         } else {
             !self.markers.is_empty() || self.committers.len() >= WINNING_VOTE_COUNT
         }
+    }
+
+    /// Returns whether more than 4 of the 9 members that committed a marked attempt have no file of it.
+    fn exceeds_tolerated_losses(&self, silent: MemberSet) -> bool {
+        (self.committers | self.markers | self.refusals | silent).len() < WINNING_VOTE_COUNT
     }
 
     /// Returns false if the attempt has never had the votes to win, whatever `silent` members have.
@@ -144,8 +192,8 @@ impl<'a> Evidence<'a> {
     }
 
     fn is_abandoned(&self, silent: MemberSet) -> bool {
-        self.holders.len() < READ_QUORUM
-            && ((!self.refusals).len() < WRITE_QUORUM || !self.may_have_won(silent))
+        let is_refused = !needs_markers(self.info.version) && (!self.refusals).len() < WRITE_QUORUM;
+        self.holders.len() < READ_QUORUM && (is_refused || !self.may_have_won(silent))
     }
 
     /// Returns whether this attempt, which is above `winner`, may have been acknowledged with other
@@ -178,7 +226,10 @@ impl<'a> Attempts<'a> {
         let winner = self.find_winner();
         let mut higher = self.all.iter().rev().take_while(|it| !it.can_win(self.silent));
         // Settling an unreadable replacement could hide a usable body permanently.
-        let is_unreadable = |it| self.select_readable(it).holders.len() < READ_QUORUM;
+        let is_unreadable = |it| {
+            self.select_readable(it).holders.len() < READ_QUORUM
+                && !it.exceeds_tolerated_losses(self.silent)
+        };
         (higher.find(|attempt| attempt.is_undecided(winner, self.silent)))
             .or(winner.filter(|&it| it.is_unsettled() && is_unreadable(it)))
     }
@@ -192,6 +243,7 @@ impl<'a> Attempts<'a> {
             (
                 is_readable(it.holders),
                 is_readable(it.holders | self.silent),
+                is_readable(it.committers | it.pending | self.silent),
                 it.can_win(self.silent),
             )
         });
@@ -291,6 +343,29 @@ pub fn select_markers(
     };
     let winners = decided.iter().filter_map(Attempts::find_winner).map(|winner| winner.info);
     (winners.filter(|part| !has_vote(part)).cloned().collect(), undecided.is_empty())
+}
+
+/// Returns the refusals that a member with the inventory `own` stores when it catches up: one for
+/// each attempt that a marker on a silent member could still let win.
+pub fn select_refusals(
+    inventories: &[(MemberIndex, &Inventory)],
+    own: &Inventory,
+) -> Vec<PartInfo> {
+    let list_attempts = |inventory| {
+        let files = iterate_durable(inventory).chain(&inventory.refusals);
+        let marked = files.filter(|part| needs_markers(part.version));
+        BTreeSet::from_iter(marked.map(|part| (part.number, part.version)))
+    };
+    let evidence = collect_evidence(inventories);
+    let winners: BTreeMap<_, _> = split_by_part(&evidence, find_silent(inventories))
+        .filter_map(|attempts| attempts.find_winner())
+        .map(|winner| (winner.info.number, winner.info.version))
+        .collect();
+    let attempts = BTreeSet::from_iter(inventories.iter().flat_map(|it| list_attempts(it.1)));
+    (attempts.difference(&list_attempts(own)))
+        .filter(|(number, version)| winners.get(number) < Some(version))
+        .map(|&(number, version)| describe_abandonment(number, version))
+        .collect()
 }
 
 fn find_silent(inventories: &[(MemberIndex, &Inventory)]) -> MemberSet {

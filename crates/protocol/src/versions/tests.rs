@@ -9,7 +9,7 @@ use super::ordering::{
 };
 use super::{
     FIRST_COUNTER, MIN_REPLACEMENT_COUNTER, Resolution, find_highest_other, get_next_counter,
-    is_overtaken, may_commit, resolve_versions, select_markers,
+    is_overtaken, may_commit, resolve_versions, select_markers, select_refusals,
 };
 
 const MAX_SIGNING_TIME: Timestamp = Timestamp(100_000);
@@ -66,8 +66,10 @@ impl Set {
     }
 
     fn catch_up_member(&mut self, member: MemberIndex, peers: Range<usize>) {
-        let (markers, _) = select_markers(&self.list_inventories(peers), &self.0[member]);
+        let (markers, _) = select_markers(&self.list_inventories(peers.clone()), &self.0[member]);
+        let refusals = select_refusals(&self.list_inventories(peers), &self.0[member]);
         self.0[member].markers.extend(markers);
+        self.0[member].refusals.extend(refusals);
     }
 }
 
@@ -293,4 +295,20 @@ fn open_sees_uncommitted_versions_of_other_attempts_only() {
     let in_progress = vec![(1, version(2, 7)), (1, version(3, 9)), (2, version(5, 8))];
     let inventory = Inventory { in_progress, ..Inventory::default() };
     assert_eq!(find_highest_other(&inventory, 1, version(4, 9)), Some(version(2, 7)));
+}
+
+#[test]
+fn replacement_with_one_file_left_wins_only_if_its_members_lost_it_at_once() {
+    for (has_caught_up, expected) in [(true, FIRST_COUNTER), (false, MIN_REPLACEMENT_COUNTER)] {
+        let mut set = Set::default();
+        set.commit_attempt(FIRST_COUNTER, b'a', 0..12);
+        set.commit_replacement(0, b'b', 0, 0..1);
+        for member in 1..12 {
+            set.0[member].committed.pop();
+            if has_caught_up {
+                set.catch_up_member(member, 1..12);
+            }
+        }
+        assert_eq!(set.resolve_counter(0..12), Ok(Some(expected)));
+    }
 }

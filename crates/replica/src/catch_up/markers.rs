@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_protocol::messages::{ListOpenUploads, ReadInventoryForCatchUp};
-use barrow_protocol::versions::select_markers;
+use barrow_protocol::versions::{select_markers, select_refusals};
 use barrow_types::{Limit, MemberSet, UploadRef, mark_rare_branch};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -119,6 +119,9 @@ impl Replica {
         if !markers.is_empty() {
             mark_rare_branch!("catch-up copies the markers of a part");
             self.disk.store_markers(upload, markers).await?;
+        }
+        for refusal in select_refusals(&inventories, &own) {
+            self.disk.store_refusal(upload, refusal).await?;
         }
         self.update_backlog(|backlog| {
             backlog.deferred_uploads.remove(&upload);

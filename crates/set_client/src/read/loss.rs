@@ -11,6 +11,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::ListFiles;
 use barrow_protocol::reports::Availability;
+use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{
     MemberIndex, MemberSet, ObjectData, ObjectInfo, PartInfo, RegisterId, UploadRef,
 };
@@ -134,6 +135,22 @@ impl SetClient {
             };
             required.remove(member);
             inventories.extend(reply.map(|reply| (member, reply.value)));
+        }
+    }
+
+    /// Judges a part of an open upload, as the inventories of `respondents` have shown it.
+    pub async fn check_part(
+        &self,
+        upload: UploadRef,
+        part: &ResolvedPart,
+        respondents: MemberSet,
+    ) -> Availability {
+        let (&ResolvedPart { holders, corrupt, .. }, unknown) = (part, part.pending | !respondents);
+        match Availability::from_members(holders, corrupt | unknown) {
+            Availability::Unavailable if !corrupt.is_empty() => {
+                self.check_stripes(upload, &part.info, holders, corrupt, unknown).await
+            }
+            availability => availability,
         }
     }
 

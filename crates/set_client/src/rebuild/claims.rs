@@ -125,7 +125,7 @@ mod tests {
             let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
             let info =
                 PartInfo { number: 1, version, size, md5: [0; 16], checksum: None, modified };
-            let part = ResolvedPart { info, holders: MemberSet::ALL, pending: MemberSet::EMPTY };
+            let part = ResolvedPart::new(info, MemberSet::ALL, MemberSet::EMPTY);
             assert_eq!(Rebuild::compute_concurrency(&[part], class), expected);
         }
     }

@@ -100,7 +100,7 @@ impl SetClient {
         let (info, segments) = self.finish_body(&mut fanout, body, encoder).await?;
         fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
         let Commit { receipts, pending } = finish_commit(fanout).await?;
-        Ok(ResolvedPart { info, holders: receipts.members, pending })
+        Ok(ResolvedPart::new(info, receipts.members, pending))
     }
 
     fn create_target(

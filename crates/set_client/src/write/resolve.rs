@@ -9,6 +9,7 @@ use barrow_disk::Inventory;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ReadInventory, ReadPartInventory, Record, ShardTarget};
+use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{
     PartListing, Resolution, ResolvedPart, find_highest_other, resolve_versions,
 };
@@ -17,7 +18,7 @@ use barrow_types::{
     SetId, UploadRef, WRITE_QUORUM,
 };
 use futures::StreamExt;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use crate::client::{MemberReplies, SetClient};
 use crate::retry::Retry;
@@ -100,15 +101,13 @@ impl SetClient {
     /// Takes the members' inventories of `upload`, and decides the winning attempt of each part. It
     /// omits the parts that provably were never acknowledged and cannot be read.
     pub async fn resolve_parts(&self, upload: UploadRef) -> Result<ResolvedParts, StoreError> {
-        let (mut respondents, mut resolution) = self.resolve_inventories(upload, true).await?;
+        let (mut respondents, mut resolution) = self.resolve_inventories(upload, None).await?;
         if !resolution.undecided.is_empty() {
             // A part is also undecided for a moment while its members commit. One that the first
             // inventories showed to be absent is newer than this call, and can stay absent.
             let first = resolution;
-            (respondents, resolution) = self.resolve_inventories(upload, false).await?;
-            resolution
-                .undecided
-                .retain(|it, _| first.undecided.contains_key(it) || first.winners.contains_key(it));
+            (respondents, resolution) = self.resolve_inventories(upload, Some(&first)).await?;
+            resolution.undecided.retain(|&number, _| first.find_attempt(number).is_some());
         }
         let Resolution { winners: parts, undecided, unreadable, abandoned, .. } = resolution;
         let absent = &abandoned & &unreadable;
@@ -123,7 +122,7 @@ impl SetClient {
         &self,
         upload: UploadRef,
     ) -> Result<Vec<PartInfo>, StoreError> {
-        let (mut respondents, mut resolution) = self.resolve_inventories(upload, true).await?;
+        let (mut respondents, mut resolution) = self.resolve_inventories(upload, None).await?;
         let mut numbers =
             Vec::from_iter(resolution.winners.keys().chain(resolution.undecided.keys()).copied());
         let mut retry = Retry::new(&self.environment, "listing the parts", COMMIT_TIMEOUT);
@@ -134,8 +133,17 @@ impl SetClient {
                     PartListing::Listed(part) => _ = parts.insert(number, part.clone()),
                     PartListing::Omitted => {}
                     PartListing::Unknown(part) => {
-                        may_change |= !part.pending.is_empty();
-                        numbers.push(number);
+                        let check = self.check_part(upload, part, respondents.get_members());
+                        match timeout_at(retry.get_deadline(), check).await {
+                            Ok(Availability::Readable) => {
+                                _ = parts.insert(number, part.info.clone())
+                            }
+                            Ok(Availability::Lost) => {}
+                            Ok(Availability::Unavailable) | Err(_) => {
+                                may_change |= !part.pending.is_empty();
+                                numbers.push(number);
+                            }
+                        }
                     }
                 }
             }
@@ -145,17 +153,19 @@ impl SetClient {
                 (false, true) => retry.wait_for_next_attempt(cause).await?,
                 (false, false) => return Err(cause),
             }
-            (respondents, resolution) = self.resolve_inventories(upload, false).await?;
+            (respondents, resolution) = self.resolve_inventories(upload, Some(&resolution)).await?;
         }
     }
 
+    /// With the `previous` result of the same request, it also waits for late members.
     async fn resolve_inventories(
         &self,
         upload: UploadRef,
-        skips_late_members: bool,
+        previous: Option<&Resolution>,
     ) -> Result<(Holders, Resolution), StoreError> {
-        let inventories = self.read_inventories(upload, skips_late_members).await?;
+        let inventories = self.read_inventories(upload, previous.is_none()).await?;
         let mut resolution = resolve_versions(&inventories.list_replies());
+        resolution.defer_unproven_losses(previous.unwrap_or(&Resolution::default()));
         if !resolution.unsettled.is_empty() {
             let markers = Record::Markers(take(&mut resolution.unsettled));
             self.store_record(upload, markers, READ_QUORUM, None).await?;

@@ -10,6 +10,7 @@ mod listing;
 mod parts;
 mod pause;
 mod publication;
+mod reads;
 mod recovery;
 mod repair_order;
 mod status;

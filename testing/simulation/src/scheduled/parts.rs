@@ -4,19 +4,65 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::ReadInventory;
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, BodyError, PartRequest, VerifiedDigests};
-use barrow_types::UploadId;
+use barrow_types::{Md5Digest, PartNumber, UploadId};
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
 use super::{ONE_SET, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
+use crate::world::{Disruption, Disruptions};
 
-async fn create_upload(workload: &Workload<'_>) -> Result<UploadId> {
+pub(super) const PART_SIZE: usize = 100;
+
+pub(super) async fn create_upload(workload: &Workload<'_>) -> Result<UploadId> {
     let (world, key) = (workload.world, workload.keys[0].name.clone());
     Ok(send_request_to(world, world.nodes[0], async move |it| it.create_upload(&key).await).await?)
+}
+
+pub(super) async fn upload_part(
+    workload: &Workload<'_>,
+    id: UploadId,
+    number: PartNumber,
+) -> Result<Md5Digest> {
+    let (world, key) = (workload.world, workload.keys[0].name.clone());
+    let (payload, now) =
+        (Payload::generate_with_size(&world.random, PART_SIZE), world.get_timestamp());
+    let request = send_request_to(world, world.nodes[1], async move |mut connection| {
+        connection.signed_at = Some(now);
+        connection.upload_part(&key, (id, number), 1, connection.open_body(payload, true)).await
+    });
+    Ok(request.await?.md5)
+}
+
+#[test]
+fn part_that_is_replaced_between_its_inventories_is_listed() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let id = create_upload(workload).await?;
+        let first = upload_part(workload, id, 1).await?;
+        let (reader, late_nodes) = (world.nodes[0], world.nodes[7..].to_vec());
+        world.network.rules.add_rule(move |message| {
+            let is_late = message.sender == reader
+                && late_nodes.contains(&message.receiver)
+                && message.get_envelope().method == ReadInventory::METHOD;
+            let request = Disruption::Delay(Duration::from_secs(6));
+            is_late.then_some(Disruptions { request, ..Default::default() })
+        });
+        let gateway = world.get_endpoint(reader).node.gateway.clone();
+        let replace_part = async {
+            sleep(Duration::from_secs(1)).await;
+            upload_part(workload, id, 1).await
+        };
+        let (listing, second) = futures::join!(gateway.list_parts(key, id), replace_part);
+        let listed = listing?.parts.pop().map(|part| part.md5);
+        ensure!([Some(first), Some(second?)].contains(&listed), "ListParts shows {listed:?}");
+        Ok(())
+    })
 }
 
 /// Yields one byte a minute.

@@ -1,0 +1,69 @@
+//! Downloads that are running when nodes pause or restart.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use barrow_gateway::{CompleteRequest, ListedPart};
+use barrow_set_client::{ObjectStream, PartCheck};
+use barrow_types::PartNumber;
+use futures::TryStreamExt;
+use tokio::time::sleep;
+
+use super::parts::{PART_SIZE, create_upload, upload_part};
+use super::pause::put_object;
+use super::{ONE_SET, run_test, run_test_with_parameters};
+use crate::workload::Workload;
+use crate::world::Parameters;
+
+/// More than a reader fetches ahead.
+const PART_COUNT: PartNumber = 20;
+
+/// Stores a master, and returns its download by node 0 once the first bytes are decoded.
+async fn start_download(workload: &Workload<'_>) -> Result<ObjectStream> {
+    let (world, key) = (workload.world, &workload.keys[0].name);
+    let (id, mut parts) = (create_upload(workload).await?, Vec::new());
+    for number in 1..=PART_COUNT {
+        let md5 = upload_part(workload, id, number).await?;
+        parts.push(ListedPart { number, md5, checksum: None });
+    }
+    let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+    gateway.complete_upload(CompleteRequest::new(key.clone(), id, parts)).await?;
+    let object = gateway.open_object(key).await?;
+    let (set, info) = (&object.key.set, &object.info);
+    Ok(set.read_object(object.key.register, info, 0..info.size, PartCheck::All).await?)
+}
+
+async fn finish_download(download: ObjectStream) -> Result<()> {
+    let size = download.try_fold(0, async |size, chunk| Ok(size + chunk.len())).await?;
+    ensure!(size == usize::from(PART_COUNT) * PART_SIZE, "the download has {size} bytes");
+    Ok(())
+}
+
+#[test]
+fn download_uses_a_restarted_node_instead_of_waiting_for_a_paused_one() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, download) = (workload.world, start_download(workload).await?);
+        world.nodes[8..].iter().for_each(|&node| world.kill_node(node));
+        world.get_endpoint(world.nodes[7]).process.pause();
+        let restart_node = async {
+            sleep(Duration::from_secs(5)).await;
+            world.start_node(world.nodes[8]);
+        };
+        futures::join!(finish_download(download), restart_node).0
+    })
+}
+
+#[test]
+fn download_with_a_long_lease_survives_an_overwrite_after_restarts() -> Result<()> {
+    let set_lease = |it: &mut Parameters| it.config.read.lease_duration = Duration::from_hours(1);
+    run_test_with_parameters(1, ONE_SET, set_lease, async |workload| {
+        let (world, download) = (workload.world, start_download(workload).await?);
+        for &node in &world.nodes[1..=5] {
+            sleep(Duration::from_secs(10)).await;
+            world.restart_node(node);
+        }
+        put_object(world, &workload.keys[0].name).await?;
+        sleep(Duration::from_mins(2)).await;
+        finish_download(download).await
+    })
+}
