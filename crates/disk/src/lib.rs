@@ -4,6 +4,7 @@
 //! is one opening of a labelled volume. It stores shards through a [`ShardWriter`], lists them in
 //! an [`Inventory`], and describes its own health in a [`DiskReport`].
 
+mod bad_sectors;
 mod disk;
 mod error;
 mod files;

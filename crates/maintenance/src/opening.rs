@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use barrow_disk::ServiceRate;
-use barrow_protocol::reports::{DiskStatus, ScrubStatus};
+use barrow_protocol::reports::{DiskStatus, SCRUB_WORKER, ScrubStatus};
 use barrow_replica::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening, Replica};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
@@ -61,6 +61,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         lagging_registers: replica.get_lagging_register_count(),
         is_behind: replica.confirmation.is_overdue() || replica.lacks_markers(),
         is_unchecked: !replica.repair_queue.has_finished_pass()
+            || replica.workers.find_status(SCRUB_WORKER).is_some_and(|it| it.has_problem())
             || replica.disk.wait_until_failed_reads_checked().now_or_never().is_none(),
         workers: replica.workers.list_statuses(),
         is_slow: report.is_slow,

@@ -1,7 +1,5 @@
 //! The part of a disk's scrub that status and the admin command reach.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_protocol::reports::ScrubStatus;
@@ -16,10 +14,9 @@ pub struct Scrubber {
     pub status: Mutex<ScrubStatus>,
     /// Notified with `status` locked.
     pub requested: Notify,
-    /// During a scheduled pass, when it should have reached its current position.
+    /// During a scheduled pass, when it should have reached its current position. A pass that an
+    /// operator requested runs as fast as it can.
     pub due_at: Mutex<Option<Instant>>,
-    /// A pass that an operator requested runs as fast as it can. Changed with `status` locked.
-    is_unpaced: AtomicBool,
 }
 
 impl Scrubber {
@@ -35,34 +32,37 @@ impl Scrubber {
     pub fn request_pass(&self) {
         let mut status = self.status.lock();
         (status.is_running, status.completed_fraction) = (true, 0.0);
-        self.is_unpaced.store(true, Relaxed);
+        status.is_requested = true;
         self.requested.notify_one();
     }
 
     /// Lets a requested pass continue at the pace of a scheduled one.
     pub fn cancel_request(&self) {
-        let _status = self.status.lock();
-        if self.is_unpaced.swap(false, Relaxed) {
+        let mut status = self.status.lock();
+        if std::mem::take(&mut status.is_requested) {
             *self.due_at.lock() = Some(Instant::now());
         }
     }
 
     /// Starts the schedule of the current pass, unless it has one or was requested.
     pub(crate) fn start_schedule(&self) {
-        let _status = self.status.lock();
-        if !self.is_unpaced.load(Relaxed) {
+        let status = self.status.lock();
+        if !status.is_requested {
             self.due_at.lock().get_or_insert_with(Instant::now);
         }
     }
 
     /// Returns whether another pass has been requested meanwhile.
-    pub(crate) fn finish_pass(&self) -> bool {
+    pub(crate) fn finish_pass(&self, has_skipped_files: bool) -> bool {
         let mut status = self.status.lock();
         *self.due_at.lock() = None;
+        if !has_skipped_files {
+            status.verified_pass = status.started_pass;
+        }
         status.completed_passes += 1;
         status.completed_fraction = 1.0;
         status.is_running = self.requested.notified().now_or_never().is_some();
-        self.is_unpaced.fetch_and(status.is_running, Relaxed);
+        status.is_requested &= status.is_running;
         status.is_running
     }
 }

@@ -12,6 +12,7 @@ mod problems;
 mod retirement;
 mod risks;
 mod salvage;
+mod scrub_wait;
 mod status;
 mod stop_check;
 mod usage;

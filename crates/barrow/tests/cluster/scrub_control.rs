@@ -1,7 +1,11 @@
-//! The options of `barrow admin scrub`.
+//! The options and the result of `barrow admin scrub`.
+
+use std::fs;
+use std::path::Path;
 
 use anyhow::Result;
 use barrow_client::Content;
+use barrow_testkit::Cluster;
 use serde_json::Value;
 
 use crate::operations::wait_for_output;
@@ -39,5 +43,65 @@ async fn scrub_of_one_disk_runs_unpaced_until_it_is_cancelled() -> Result<()> {
     cluster.run_command(&["admin", "scrub", "--disk", "node3/disk0", "--wait"]).await?;
     let scrub = get_scrub(&cluster.get_status().await?, 4);
     assert!(scrub["is_running"] == true && scrub["completed_passes"] == 0, "{scrub}");
+    Ok(())
+}
+
+async fn start_cluster_with_object() -> Result<Cluster> {
+    let (cluster, client) = start_cluster_with(configure_cluster()).await?;
+    client.put_object(BUCKET, "master", Content::new(1, MIB)).await?;
+    cluster.wait_until_healthy().await?;
+    Ok(cluster)
+}
+
+/// Returns the original contents.
+fn flip_bit(path: &Path) -> Result<Vec<u8>> {
+    let original = fs::read(path)?;
+    fs::write(path, [&[original[0] ^ 1], &original[1..]].concat())?;
+    Ok(original)
+}
+
+#[tokio::test]
+async fn scrub_that_a_restart_interrupts_is_repeated_before_the_command_succeeds() -> Result<()> {
+    let cluster = start_cluster_with_object().await?;
+    let shard_path = &cluster.find_disk("node7/disk0")?.find_files("shard")[0];
+    let shard = flip_bit(shard_path)?;
+    // The restart ends this fault.
+    cluster.set_fault("node7/disk0", "--bandwidth 1KB").await?;
+    let restart_node = async {
+        wait_for_status(&cluster, "the pass runs", |status| {
+            status["nodes"][7]["disks"][0]["scrub"]["is_running"] == true
+        })
+        .await?;
+        cluster.kill_node(7).await?;
+        cluster.start_node(7).await
+    };
+    let scrub = cluster.try_command(&["admin", "scrub", "--disk", "node7/disk0", "--wait"]);
+    let (output, ()) = tokio::try_join!(scrub, restart_node)?;
+    let is_reported = String::from_utf8(output.stderr)?.contains("every file of node7/disk0");
+    assert!(fs::read(shard_path).is_ok_and(|it| it == shard) || is_reported);
+    Ok(())
+}
+
+#[tokio::test]
+async fn scrub_rewrites_a_corrupt_label() -> Result<()> {
+    let cluster = start_cluster_with_object().await?;
+    let path = cluster.find_disk("node0/disk0")?.path.join("label");
+    let label = flip_bit(&path)?;
+    cluster.run_command(&["admin", "scrub", "--wait"]).await?;
+    assert_eq!(fs::read(path)?[0], label[0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn waiting_commands_end_with_a_stalled_disk_and_scrub_names_it() -> Result<()> {
+    let cluster = start_cluster_with_object().await?;
+    cluster.set_fault("node7/disk0", "--stall").await?;
+    let (repair, scrub) = tokio::try_join!(
+        cluster.try_command(&["admin", "repair", "--wait"]),
+        cluster.try_command(&["admin", "scrub", "--wait"]),
+    )?;
+    assert!(!repair.status.success() && !scrub.status.success());
+    let errors = String::from_utf8(scrub.stderr)?;
+    assert!(errors.ends_with("has not verified every file of node7/disk0\n"), "{errors}");
     Ok(())
 }

@@ -24,7 +24,7 @@ use crate::disk::opening::{lock_volume, prepare_volume, read_optional_record};
 use crate::disk::temporary::TemporaryFiles;
 use crate::disk::uploads::{DamageRecord, Uploads};
 use crate::disk::write_meter::WriteMeter;
-use crate::files::ignore_error;
+use crate::files::{ignore_error, remove_if_present};
 use crate::format::{DATABASE_PATH, FAILED_READS_FILE};
 use crate::format::{
     LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
@@ -52,6 +52,8 @@ pub(crate) struct OpenDisk {
     /// As it was at the opening. `stored_label` has the later changes.
     pub label: Label,
     pub stored_label: Mutex<Label>,
+    /// Held while the label file may be replaced.
+    label_lock: Arc<tokio::sync::Mutex<()>>,
     probes: Probes,
     pub space: Arc<SpaceAccount>,
     pub uploads: Uploads,
@@ -92,7 +94,13 @@ impl Disk {
         let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
         let current_label = label.clone();
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
-            probe_reads(file_system)?;
+            match probe_reads(file_system) {
+                // A label with a bad sector would fail every probe.
+                Err(DiskError::Io(_)) if !is_labelled => {
+                    remove_if_present(file_system, LABEL_FILE)?
+                }
+                result => result?,
+            }
             prepare_volume(file_system, &token, is_labelled.then_some(&current_label))?;
             let failed_reads = read_optional_record(file_system, FAILED_READS_FILE)?;
             Ok((token, DamageRecord::load(file_system)?, failed_reads, file_system.get_space()?))
@@ -106,6 +114,7 @@ impl Disk {
             environment,
             stored_label: Mutex::new(label.clone()),
             label,
+            label_lock: Arc::default(),
             probes: Probes::default(),
             space,
             uploads: Uploads::new(failed_reads.unwrap_or_default()),
@@ -124,6 +133,7 @@ impl Disk {
     pub async fn close(&self) {
         self.0.closed.cancel();
         self.0.registers.close().await;
+        drop(self.0.label_lock.lock().await);
     }
 
     pub async fn wait_until_closed(&self) {
@@ -235,6 +245,13 @@ impl Disk {
             DiskState::Serving => Ok(()),
             state => Err(DiskError::NotServing(state)),
         }
+    }
+
+    /// Verifies the files that the next opening needs on the device. It repairs the label and the
+    /// log. Damage to the register database ends its opening, and the next one repairs it.
+    pub async fn scrub_root_files(&self) -> DiskResult<()> {
+        let label_result = self.repair_label().await;
+        self.0.registers.verify_file().await.and(label_result)
     }
 
     /// Returns `None` if no intact record is stored.

@@ -24,6 +24,8 @@ use crate::{DiskError, DiskResult, DiskState, File, FileSystem, OpenMode};
 
 /// redb reads and writes whole pages, except for its header in page 0.
 const PAGE_SIZE: usize = 4096;
+/// The part of page 0 that redb uses, and that its checksum covers.
+const HEADER_SIZE: usize = 320;
 /// Bytes per step of a pass over the whole file.
 const EXTENT_SIZE: u64 = 1 << 20;
 const CLOSED_ERROR: DiskError = DiskError::NotServing(DiskState::Opening);
@@ -146,7 +148,7 @@ impl CheckedFile {
                 result => result?,
             };
             let after = self.get_checksums(offset, page_count);
-            let mut actual = compute_checksums(&extent).into_iter();
+            let mut actual = compute_checksums(&extent, offset).into_iter();
             for (index, (expected, after)) in before.into_iter().zip(after).enumerate() {
                 if actual.next() != expected && expected.is_some() && expected == after {
                     return Err(create_page_error(offset, index));
@@ -243,7 +245,7 @@ impl StorageBackend for CheckedFile {
                 Some(overlay) => overlay.lock().read_exact_at(file, buffer, offset)?,
                 None => file.read_exact_at(buffer, offset)?,
             }
-            let actual = compute_checksums(buffer);
+            let actual = compute_checksums(buffer, offset);
             let mismatch = self.access_checksums(offset, actual.len(), |checksums| {
                 let mut pairs = checksums.iter_mut().zip(actual);
                 pairs.position(|(expected, actual)| *expected.get_or_insert(actual) != actual)
@@ -262,7 +264,7 @@ impl StorageBackend for CheckedFile {
                 overlay.lock().write_all_at(file, data, offset)?;
             }
             self.0.written_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
-            let written = compute_checksums(data);
+            let written = compute_checksums(data, offset);
             self.access_checksums(offset, written.len(), |checksums| {
                 checksums.iter_mut().zip(written).for_each(|(slot, crc)| *slot = Some(crc));
             });
@@ -307,21 +309,16 @@ pub(super) fn rewrite_file(file: &dyn File) -> io::Result<()> {
     file.sync_data()
 }
 
-/// Fills the page cache in one pass. redb's check on opening would read a page per seek.
-pub(super) fn preload_file(file: &dyn File) -> io::Result<()> {
-    let file_size = file.get_size()?;
-    let mut extent = vec![0; get_extent_size(0, file_size)];
-    (0..file_size).step_by(EXTENT_SIZE as usize).try_for_each(|offset| {
-        file.read_exact_at(&mut extent[..get_extent_size(offset, file_size)], offset)
-    })
-}
-
 fn get_extent_size(offset: u64, file_size: u64) -> usize {
     file_size.saturating_sub(offset).min(EXTENT_SIZE) as usize
 }
 
-fn compute_checksums(pages: &[u8]) -> Vec<u32> {
-    pages.chunks_exact(PAGE_SIZE).map(crc_fast::crc32_iscsi).collect()
+fn compute_checksums(pages: &[u8], offset: u64) -> Vec<u32> {
+    let compute_checksum = |(index, page): (usize, &[u8])| {
+        let used_size = if (offset, index) == (0, 0) { HEADER_SIZE } else { PAGE_SIZE };
+        page.get(..used_size).map(crc_fast::crc32_iscsi)
+    };
+    pages.chunks(PAGE_SIZE).enumerate().map_while(compute_checksum).collect()
 }
 
 fn create_page_error(offset: u64, page_index: usize) -> DiskError {

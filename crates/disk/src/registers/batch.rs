@@ -28,6 +28,8 @@ pub(super) struct Batch<'a> {
     pub member_state: MemberState,
     /// The registers whose accepted proposal has changed.
     pub changed_registers: Vec<RegisterId>,
+    /// Whether the commit reads the log from the device, and replaces a damaged one by a checkpoint.
+    pub verifies_log: bool,
     /// In a frozen database, what the log will hold at most after this batch.
     log_size: u64,
 }
@@ -40,6 +42,7 @@ impl<'a> Batch<'a> {
             deltas: Vec::new(),
             member_state: database.get_member_state(),
             changed_registers: Vec::new(),
+            verifies_log: false,
             log_size,
         }
     }

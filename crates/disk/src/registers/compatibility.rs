@@ -4,9 +4,10 @@ use std::io::ErrorKind;
 
 use super::format::LOG_PATH;
 use super::log::LogFrame;
-use crate::files::{ignore_error, read_record_file};
+use crate::bad_sectors::read_around_bad_sectors;
+use crate::files::{MAX_RECORD_FILE_SIZE, ignore_error};
 use crate::format::DATABASE_PATH;
-use crate::{DiskError, DiskResult, FileSystem, OpenMode};
+use crate::{DiskError, DiskResult, FileSystem};
 
 const REDB_MAGIC: &[u8] = b"redb\x1a\x0a\xa9\x0d\x0a";
 /// The only file format that the linked redb opens. Another one needs a new cluster version.
@@ -26,7 +27,8 @@ pub(crate) fn check_register_formats(file_system: &dyn FileSystem) -> DiskResult
              {REDB_FORMAT_VERSION}"
         )));
     }
-    let log = ignore_error(ErrorKind::NotFound, read_record_file(file_system, LOG_PATH))?;
+    let log = read_around_bad_sectors(file_system, LOG_PATH, MAX_RECORD_FILE_SIZE);
+    let log = ignore_error(ErrorKind::NotFound, log)?;
     match LogFrame::decode_log(&log.unwrap_or_default()).map_err(DiskError::from) {
         Err(error @ DiskError::UnsupportedFormat(_)) => Err(error),
         _ => Ok(()),
@@ -35,12 +37,11 @@ pub(crate) fn check_register_formats(file_system: &dyn FileSystem) -> DiskResult
 
 /// Returns `None` unless both commit slots name the same version. Anything else is damage.
 fn read_redb_version(file_system: &dyn FileSystem) -> DiskResult<Option<u8>> {
-    let file = file_system.open_file(DATABASE_PATH, OpenMode::Read);
-    let Some(file) = ignore_error(ErrorKind::NotFound, file)? else { return Ok(None) };
-    // What a short file lacks stays zero, which is no version.
-    let mut header = [0; REDB_VERSION_OFFSETS[1] + 1];
-    let length = file.get_size()?.min(header.len() as u64) as usize;
-    file.read_exact_at(&mut header[..length], 0)?;
+    let length = REDB_VERSION_OFFSETS[1] + 1;
+    let header = read_around_bad_sectors(file_system, DATABASE_PATH, length as u64);
+    let Some(mut header) = ignore_error(ErrorKind::NotFound, header)? else { return Ok(None) };
+    // What a short file lacks is zero, which is no version.
+    header.resize(length, 0);
     let [first, second] = REDB_VERSION_OFFSETS.map(|offset| header[offset]);
     Ok((header.starts_with(REDB_MAGIC) && first == second && first != 0).then_some(first))
 }

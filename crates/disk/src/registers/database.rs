@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table};
 
-use super::backend::{CheckedFile, preload_file, rewrite_file};
+use super::backend::{CheckedFile, rewrite_file};
 use super::batch::{Batch, RegisterDelta};
 use super::digests::{DigestTree, RegisterVersion};
 use super::failure::Failure;
@@ -28,6 +28,7 @@ use super::log::{LogFrame, MemoryTable, RegisterMap};
 use super::scan::{IndexSnapshot, ScanStep};
 use super::totals::{EntryClassifier, EntryCounter};
 use super::{check_register_formats, create_corruption_error, starts_file};
+use crate::bad_sectors::zero_bad_sectors;
 use crate::error::is_out_of_space;
 use crate::files::{ignore_error, read_record_file};
 use crate::format::DATABASE_PATH;
@@ -113,11 +114,12 @@ impl Database {
         is_frozen: bool,
         classifier: EntryClassifier,
     ) -> DiskResult<Self> {
-        let open = |path| file_system.open_file(path, OpenMode::ReadWrite);
-        let database_file = open(DATABASE_PATH)?;
-        // redb reports a bad sector itself, if it uses that page.
-        let _ = preload_file(&*database_file);
-        let file = CheckedFile::new(database_file, Some(open(LOG_PATH)?));
+        let open = |path| {
+            let file = file_system.open_file(path, OpenMode::ReadWrite)?;
+            // This also fills the page cache. redb's check on opening would read a page per seek.
+            zero_bad_sectors(file_system, path, &*file).map(|()| file)
+        };
+        let file = CheckedFile::new(open(DATABASE_PATH)?, Some(open(LOG_PATH)?));
         if is_frozen {
             file.freeze_file()?;
         }
@@ -297,13 +299,18 @@ impl Database {
         self.run_transaction(|| {
             let mut batch = Batch::new(self, self.log_offset.load(Ordering::Acquire));
             let result = write(&mut batch)?;
-            let Batch { updates, member_state, deltas, .. } = batch;
+            let Batch { updates, member_state, deltas, verifies_log, .. } = batch;
+            let is_log_damaged = verifies_log && !self.is_log_intact(file_system);
             let logged_count = self.memory.lock().logged.len();
             let (frame, is_frozen) = (LogFrame(updates), self.file.is_frozen());
+            if is_frozen && is_log_damaged {
+                return Err(create_corruption_error("its log is damaged").into());
+            }
             if is_frozen {
                 self.store_beside_frozen_file(file_system, &frame, &member_state)?;
             }
             if member_state != self.get_member_state()
+                || is_log_damaged
                 || logged_count >= MAX_LOGGED_REGISTERS.get()
                 || !(is_frozen || self.try_append_to_log(&frame, MAX_LOG_SIZE)?)
             {
@@ -317,6 +324,16 @@ impl Database {
             self.publish_changes(&deltas, member_state);
             Ok(result)
         })
+    }
+
+    /// Returns whether a replay from the device would reach every frame.
+    fn is_log_intact(&self, file_system: &dyn FileSystem) -> bool {
+        let end = self.log_offset.load(Ordering::Acquire);
+        let find_replay_end = || {
+            let log = file_system.open_file(LOG_PATH, OpenMode::Read).ok()?;
+            Some(LogFrame::decode_log(&log.read_from_device(0, end as usize).ok()?).ok()?.1)
+        };
+        end == 0 || find_replay_end() == Some(end)
     }
 
     fn publish_changes(&self, deltas: &[RegisterDelta], member_state: MemberState) {

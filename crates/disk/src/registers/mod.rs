@@ -165,8 +165,13 @@ impl Registers {
         }
     }
 
-    /// Reads the whole file with scrub priority. Corruption ends this opening.
+    /// Repairs the log, and reads the whole file with scrub priority. Corruption ends this opening.
     pub async fn verify_file(&self) -> DiskResult<()> {
+        let request_verification = |batch: &mut batch::Batch| {
+            batch.verifies_log = true;
+            Ok(())
+        };
+        self.get_writer().submit_operation(request_verification).await?;
         let mut next_offset = Some(0);
         while let Some(offset) = next_offset {
             let file = self.get_database().file.clone();

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -16,6 +17,10 @@ use crate::*;
 pub const UPLOAD: UploadRef =
     UploadRef { register: RegisterId([7; 32]), id: UploadId { number: 1, nonce: 2 } };
 const MEMBER: MemberIndex = 3;
+pub const PAGE_SIZE: usize = 4096;
+
+/// By path and page index. A read of one fails until it is overwritten.
+type BadPages = Arc<Mutex<BTreeSet<(String, usize)>>>;
 
 /// Counts and fails selected operations of a real file system.
 pub struct Interceptor {
@@ -27,28 +32,58 @@ pub struct Interceptor {
     pub fails_removals: AtomicBool,
     /// Makes the device return zeros, while the page cache still has the data.
     pub has_erased_device: AtomicBool,
+    pub bad_pages: BadPages,
 }
 
-struct ErasedFile(Box<dyn File>);
+impl Interceptor {
+    pub fn add_bad_page(&self, path: &str, index: usize) {
+        self.bad_pages.lock().insert((path.to_owned(), index));
+    }
+}
 
-impl File for ErasedFile {
-    fn read_from_device(&self, _: u64, length: usize) -> io::Result<Bytes> {
-        Ok(vec![0; length].into())
+struct DamagedFile {
+    inner: Box<dyn File>,
+    path: String,
+    is_erased: bool,
+    bad_pages: BadPages,
+}
+
+impl DamagedFile {
+    fn list_pages(&self, offset: u64, length: usize) -> impl Iterator<Item = (String, usize)> {
+        let indexes = offset as usize / PAGE_SIZE..(offset as usize + length).div_ceil(PAGE_SIZE);
+        indexes.map(|index| (self.path.clone(), index))
+    }
+
+    fn check_pages(&self, offset: u64, length: usize) -> io::Result<()> {
+        let is_bad = self.list_pages(offset, length).any(|it| self.bad_pages.lock().contains(&it));
+        fail_if(&is_bad.into())
+    }
+}
+
+impl File for DamagedFile {
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        if self.is_erased {
+            return Ok(vec![0; length].into());
+        }
+        self.check_pages(offset, length)?;
+        self.inner.read_from_device(offset, length)
     }
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.check_pages(offset, buffer.len())?;
+        self.inner.read_exact_at(buffer, offset)
     }
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(data, offset)
+        self.list_pages(offset, data.len()).for_each(|it| _ = self.bad_pages.lock().remove(&it));
+        self.inner.write_all_at(data, offset)
     }
     fn get_size(&self) -> io::Result<u64> {
-        self.0.get_size()
+        self.inner.get_size()
     }
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.0.set_size(size)
+        self.inner.set_size(size)
     }
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.inner.sync_data()
     }
 }
 
@@ -69,17 +104,23 @@ impl FileSystem for Interceptor {
     }
     fn remove_file(&self, path: &str) -> io::Result<()> {
         fail_if(&self.fails_removals)?;
+        self.bad_pages.lock().retain(|(bad_path, _)| bad_path != path);
         self.inner.remove_file(path)
     }
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let file = self.inner.open_file(path, mode)?;
         let is_erased = self.has_erased_device.load(Ordering::SeqCst);
-        Ok(if is_erased { Box::new(ErasedFile(file)) } else { file })
+        if !is_erased && self.bad_pages.lock().is_empty() {
+            return Ok(file);
+        }
+        let (path, bad_pages) = (path.to_owned(), self.bad_pages.clone());
+        Ok(Box::new(DamagedFile { inner: file, path, is_erased, bad_pages }))
     }
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
         self.inner.get_file_size(path)
     }
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        self.bad_pages.lock().retain(|(bad_path, _)| bad_path != destination);
         self.inner.rename_file(source, destination)
     }
     fn create_directory(&self, path: &str) -> io::Result<()> {
@@ -180,6 +221,7 @@ impl Fixture {
             directory_sync_blocker: Mutex::default(),
             fails_removals: AtomicBool::default(),
             has_erased_device: AtomicBool::default(),
+            bad_pages: BadPages::default(),
         });
         let io =
             DiskIo::new(Volume::new(interceptor.clone(), volume.executor).with_fault_injection());

@@ -6,4 +6,5 @@ mod formats;
 mod migration;
 mod objects;
 mod opening;
+mod root_files;
 mod shards;

@@ -1,4 +1,4 @@
-//! Re-reads every shard, manifest and the register database from the device, to find silent damage.
+//! Re-reads every shard and manifest, the label and the registers from the device, to find silent damage.
 //!
 //! A pass visits uploads in the order of their names and stores its position, so that a disk that
 //! restarts more often than a pass takes is still covered.
@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use barrow_disk::{DiskError, DiskResult, IoClass, ScrubProgress};
 use barrow_erasure::PartLayout;
+use barrow_protocol::reports::SCRUB_WORKER;
 use barrow_replica::RepairListener;
 use barrow_set_client::Worker;
 use barrow_types::{Limit, Timestamp, UploadRef};
@@ -28,7 +29,7 @@ const MAX_TRACKED_PART_SIZE: u64 = 256 << 20;
 
 /// Runs while the disk is open.
 pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
-    let worker = replica.workers.register_worker("scrub");
+    let worker = replica.workers.register_worker(SCRUB_WORKER);
     let stored = replica.disk.read_scrub_progress().await.ok().flatten();
     // A new disk may be filled at once, and its first pass can take most of an interval.
     let config = &replica.config.scrub;
@@ -40,10 +41,12 @@ pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
         progress,
         stored,
         checkpoint_at: Instant::now(),
-        started_at: None,
+        pass: Pass::default(),
     };
     loop {
-        if worker.record_run(scrub.run_step().await).is_none() {
+        let result = scrub.run_step().await;
+        // Status reports a disk that does not serve by its state.
+        if matches!(result, Err(DiskError::NotServing(_))) || worker.record_run(result).is_none() {
             sleep(RETRY_DELAY).await;
         }
     }
@@ -59,8 +62,17 @@ struct Scrub {
     progress: ScrubProgress,
     stored: Option<ScrubProgress>,
     checkpoint_at: Instant,
-    /// Of the current pass. For one that a restart has interrupted, it is an estimate.
+    pass: Pass,
+}
+
+/// The state of the current pass that is not stored.
+#[derive(Default)]
+struct Pass {
+    /// For a pass that a restart has interrupted, it is an estimate.
     started_at: Option<Timestamp>,
+    /// `None` before the first attempt.
+    has_verified_root_files: Option<bool>,
+    has_skipped_files: bool,
 }
 
 impl Scrub {
@@ -75,19 +87,24 @@ impl Scrub {
                 let interval = self.replica.config.scrub.get_interval();
                 let delay = interval.saturating_sub(now.duration_since(time));
                 if delay.is_zero() {
-                    self.progress = ScrubProgress::RunningAfter(None);
+                    self.start_pass();
                 }
                 let requested = self.replica.scrubber.requested.notified();
                 timeout(delay.min(CHECKPOINT_INTERVAL), requested).await.is_ok()
             }
         };
         if is_requested {
-            self.progress = ScrubProgress::RunningAfter(None);
-            self.started_at = None;
+            self.start_pass();
             *self.replica.scrubber.due_at.lock() = None;
         }
         self.store_checkpoint().await;
         Ok(())
+    }
+
+    fn start_pass(&mut self) {
+        (self.progress, self.pass) = (ScrubProgress::RunningAfter(None), Pass::default());
+        let id = self.replica.environment.generate_u64();
+        self.replica.scrubber.status.lock().started_pass = Some(id);
     }
 
     /// Returns whether an operator has requested a new pass.
@@ -95,8 +112,10 @@ impl Scrub {
         self.replica.scrubber.start_schedule();
         self.replica.disk.check_serving()?;
         self.replica.scrubber.status.lock().is_running = true;
-        if after.is_none() {
-            self.replica.disk.get_registers().verify_file().await?;
+        if after.is_none() && self.pass.has_verified_root_files.is_none() {
+            // After a failure, they are tried again once the uploads are verified.
+            let result = self.replica.disk.scrub_root_files().await;
+            self.pass.has_verified_root_files = Some(result.is_ok());
             self.replica.repair_queue.request_inventory();
         }
         let (mut verified_count, upload_count) = self.count_uploads(after).await?;
@@ -104,26 +123,24 @@ impl Scrub {
         let share = pace::PLANNED_SHARE * verified_count as f64 / upload_count.max(1) as f64;
         let estimated_start =
             get_past_timestamp(&self.replica, config.get_interval().mul_f64(share));
-        let started_at = *self.started_at.get_or_insert(estimated_start);
+        let started_at = *self.pass.started_at.get_or_insert(estimated_start);
         loop {
             let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE.get()).await?;
             if uploads.is_empty() {
+                if self.pass.has_verified_root_files != Some(true) {
+                    self.replica.disk.scrub_root_files().await?;
+                }
                 let now = self.replica.environment.get_timestamp();
                 self.progress =
                     ScrubProgress::IdleSince(config.bandwidth.map_or(started_at, |_| now));
-                self.started_at = None;
                 metrics::counter!("barrow_scrub_passes_total").increment(1);
-                return Ok(self.replica.scrubber.finish_pass());
+                return Ok(self.replica.scrubber.finish_pass(self.pass.has_skipped_files));
             }
             for upload in uploads {
                 match self.scrub_upload(upload).await {
                     Ok(false) => {}
-                    // One damaged directory on a working disk must not stop the pass.
-                    Err(DiskError::Io(_)) => {
-                        self.replica.disk.check_device().await?;
-                        self.replica.report_damage(upload);
-                    }
-                    result => return result,
+                    Ok(true) => return Ok(true),
+                    Err(error) => self.skip_file(upload, error).await?,
                 }
                 after = Some(upload);
                 verified_count += 1;
@@ -133,6 +150,17 @@ impl Scrub {
                 self.store_checkpoint().await;
             }
         }
+    }
+
+    /// One damaged file or directory must not stop the pass. Fails if `error` is the whole disk's.
+    async fn skip_file(&mut self, upload: UploadRef, error: DiskError) -> DiskResult<()> {
+        if matches!(error, DiskError::NotServing(_) | DiskError::Stalled | DiskError::Overloaded) {
+            return Err(error);
+        }
+        self.replica.disk.check_device().await?;
+        self.replica.report_damage(upload);
+        self.pass.has_skipped_files = true;
+        Ok(())
     }
 
     /// Returns the number of uploads up to `last_verified`, and of all uploads.
@@ -150,8 +178,8 @@ impl Scrub {
     }
 
     /// Returns whether a request for a new pass has interrupted it.
-    async fn scrub_upload(&self, upload: UploadRef) -> DiskResult<bool> {
-        let scrubber = &self.replica.scrubber;
+    async fn scrub_upload(&mut self, upload: UploadRef) -> DiskResult<bool> {
+        let scrubber = &self.replica.clone().scrubber;
         let inventory = self.replica.disk.get_unsynced_inventory(upload).await?;
         for &hash in &inventory.manifests {
             if self.replica.disk.scrub_manifest(upload, hash).await.is_err() {
@@ -162,13 +190,17 @@ impl Scrub {
         for part in inventory.committed {
             let started_at = Instant::now();
             let check = self.replica.scrub_shard(upload, &part, IoClass::Scrub);
-            let fingerprint = if part.size <= MAX_TRACKED_PART_SIZE {
-                self.worker.track_step(check).await?
+            let result = if part.size <= MAX_TRACKED_PART_SIZE {
+                self.worker.track_step(check).await
             } else {
-                check.await?
+                check.await
             };
             let length = PartLayout::new(part.size).get_shard_length();
-            shards.extend(fingerprint.map(|fingerprint| (part, fingerprint)));
+            match result {
+                Ok(fingerprint) => shards.extend(fingerprint.map(|it| (part, it))),
+                Err(error) => self.skip_file(upload, error).await?,
+            }
+            self.worker.record_success();
             scrubber.status.lock().verified_bytes += length;
             metrics::counter!("barrow_scrub_verified_bytes_total").increment(length);
 

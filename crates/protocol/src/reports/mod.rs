@@ -24,6 +24,8 @@ use crate::usage::BucketUsages;
 /// is *overdue*, and counts as lost redundancy.
 pub const LATE_THRESHOLD: Duration = Duration::from_secs(30);
 
+pub const SCRUB_WORKER: &str = "scrub";
+
 /// Covers the nodes that answered.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -150,7 +152,7 @@ pub struct DiskStatus {
     #[serde(default)]
     pub is_behind: bool,
     /// Whether the disk has yet to compare all of its files with its records, or to check a file
-    /// whose read has failed.
+    /// whose read has failed, or whether its scrub cannot advance.
     #[serde(default)]
     pub is_unchecked: bool,
     /// Whether the disk is refused because it is from before a reset of its set.
@@ -209,6 +211,12 @@ impl DiskStatus {
     pub fn is_working(&self) -> bool {
         self.state == DiskState::Serving && !self.is_stalled && self.error.is_none()
     }
+
+    /// Returns whether the disk serves and completes I/O, and its worker `name` has no problem.
+    pub fn can_run_worker(&self, name: &str) -> bool {
+        let has_problem = self.workers.iter().any(|it| it.name == name && it.has_problem());
+        self.state == DiskState::Serving && !self.is_stalled && !has_problem
+    }
 }
 
 /// The progress of repair onto one disk, or onto all open disks.
@@ -241,6 +249,12 @@ pub struct ScrubStatus {
     pub completed_passes: u64,
     pub verified_bytes: u64,
     pub corrupt_shards: u64,
+    /// Whether a pass that an operator has requested has yet to end.
+    pub is_requested: bool,
+    /// The random id of the latest pass that started at the first file.
+    pub started_pass: Option<u64>,
+    /// The id of the latest such pass that has ended without skipping a file.
+    pub verified_pass: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -6,8 +6,8 @@
 use barrow_types::Retirements;
 use barrow_types::version::ClusterVersion;
 
-use crate::files::read_record_file;
-use crate::format::{LABEL_FILE, Label, TEMPORARY_DIRECTORY, encode_sealed};
+use crate::files::{MAX_RECORD_FILE_SIZE, read_record_file};
+use crate::format::{LABEL_FILE, Label, TEMPORARY_DIRECTORY, decode_sealed, encode_sealed};
 use crate::registers::LOG_PATH;
 use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
@@ -24,14 +24,24 @@ impl Label {
 fn update_label(file_system: &dyn FileSystem, label: &Label) -> DiskResult<()> {
     let contents = encode_sealed(label);
     if read_record_file(file_system, LABEL_FILE)? != contents {
-        let temporary_path = format!("{TEMPORARY_DIRECTORY}/{LABEL_FILE}");
-        let file = file_system.open_file(&temporary_path, OpenMode::Create)?;
-        file.write_all_at(&contents, 0)?;
-        file.sync_data()?;
-        file_system.rename_file(&temporary_path, LABEL_FILE)?;
+        replace_label_file(file_system, &contents)?;
     }
     // An equal file may come from an attempt that failed here.
     Ok(file_system.sync_directory("")?)
+}
+
+fn replace_label_file(file_system: &dyn FileSystem, contents: &[u8]) -> DiskResult<()> {
+    let temporary_path = format!("{TEMPORARY_DIRECTORY}/{LABEL_FILE}");
+    let file = file_system.open_file(&temporary_path, OpenMode::Create)?;
+    file.write_all_at(contents, 0)?;
+    file.sync_data()?;
+    Ok(file_system.rename_file(&temporary_path, LABEL_FILE)?)
+}
+
+fn read_label_from_device(file_system: &dyn FileSystem) -> DiskResult<Label> {
+    let file = file_system.open_file(LABEL_FILE, OpenMode::Read)?;
+    let length = file.get_size()?.min(MAX_RECORD_FILE_SIZE) as usize;
+    Ok(decode_sealed(&file.read_from_device(0, length)?)?)
 }
 
 /// Like [`update_label`], but also works without a free block: the label then takes some of the
@@ -55,7 +65,7 @@ impl Disk {
         self.is_labelled().then(|| self.0.stored_label.lock().cluster_version)
     }
 
-    /// Durably stores both values in the label, if the disk has one. Calls must not overlap.
+    /// Durably stores both values in the label, if the disk has one.
     pub async fn update_label(
         &self,
         cluster_version: ClusterVersion,
@@ -65,11 +75,41 @@ impl Disk {
         if !self.is_labelled() || *self.0.stored_label.lock() == label {
             return Ok(());
         }
-        self.run_job(IoClass::Metadata, move |disk, file_system| {
-            disk.check_token(file_system)?;
+        self.run_label_job(move |disk, file_system| {
             update_label(file_system, &label)?;
             *disk.0.stored_label.lock() = label;
             Ok(())
+        })
+        .await
+    }
+
+    /// Writes the label again if the device has wrong bytes or a bad sector in it.
+    pub(crate) async fn repair_label(&self) -> DiskResult<()> {
+        if !self.is_labelled() {
+            return Ok(());
+        }
+        self.run_label_job(|disk, file_system| match read_label_from_device(file_system) {
+            Err(error @ (DiskError::Corrupt(_) | DiskError::Io(_))) => {
+                tracing::error!(%error, "rewriting a damaged label");
+                let contents = encode_sealed(&*disk.0.stored_label.lock());
+                replace_label_file(file_system, &contents)?;
+                Ok(file_system.sync_directory("")?)
+            }
+            result => result.map(drop),
+        })
+        .await
+    }
+
+    async fn run_label_job(
+        &self,
+        job: impl FnOnce(&Self, &dyn FileSystem) -> DiskResult<()> + Send + 'static,
+    ) -> DiskResult<()> {
+        let guard = self.0.label_lock.clone().lock_owned().await;
+        self.run_job(IoClass::Metadata, move |disk, file_system| {
+            // The job owns the lock, because it continues if its caller is cancelled.
+            let _guard = guard;
+            disk.check_token(file_system)?;
+            job(disk, file_system)
         })
         .await
     }

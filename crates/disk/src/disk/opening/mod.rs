@@ -11,8 +11,9 @@ use std::io::ErrorKind;
 use barrow_types::encoding::{DecodeError, Versioned};
 
 use self::label::update_label_at_opening;
+use crate::bad_sectors::read_around_bad_sectors;
 use crate::disk::uploads::{DamageRecord, FailedReadRecord};
-use crate::files::{create_if_missing, ignore_error, read_record_file, remove_if_present};
+use crate::files::{MAX_RECORD_FILE_SIZE, create_if_missing, ignore_error, remove_if_present};
 use crate::format::DATABASE_PATH;
 use crate::format::{
     ACTIVITY_FILE, DAMAGE_FILE, FAILED_READS_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress,
@@ -75,7 +76,8 @@ pub fn read_root_record<R: Versioned>(
     file_system: &dyn FileSystem,
     name: &str,
 ) -> DiskResult<Option<R>> {
-    let contents = ignore_error(ErrorKind::NotFound, read_record_file(file_system, name))?;
+    let contents = read_around_bad_sectors(file_system, name, MAX_RECORD_FILE_SIZE);
+    let contents = ignore_error(ErrorKind::NotFound, contents)?;
     match contents.as_deref().map(decode_sealed).transpose() {
         Err(DecodeError::Malformed { .. }) => Ok(None),
         result => Ok(result?),
