@@ -1,7 +1,8 @@
 //! Bits that flip between nodes, and shards that match their block checksums but not their part.
 
 use std::fs;
-use std::path::PathBuf;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use barrow_client::{Content, Method, Request};
@@ -31,6 +32,11 @@ struct Fixture {
 fn find_shard_file(disk: &Disk) -> Option<PathBuf> {
     let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
     paths.find(|path| path.extension().is_some_and(|extension| extension == "shard"))
+}
+
+/// Does not truncate the file, which its running node could notice.
+fn overwrite_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    Ok(fs::File::options().write(true).open(path)?.write_all(bytes)?)
 }
 
 impl Fixture {
@@ -65,7 +71,7 @@ impl Fixture {
         let mut bytes = fs::read(path)?;
         let block = &mut bytes[stripe_index * STORED_BLOCK_SIZE + 100 * shard_index..];
         block.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
-        Ok(fs::write(path, bytes)?)
+        overwrite_file(path, &bytes)
     }
 
     fn overwrite_shards(&self, content: Content, cluster_version: u16) -> Result<()> {
@@ -73,9 +79,9 @@ impl Fixture {
         let identity = PartIdentity::new(upload.id, part.number, part.version);
         let mut encoder = PartEncoder::new(identity).with_cluster_version(cluster_version);
         encoder.push_chunk(content.to_bytes());
-        for ((path, original), segment) in self.shards.iter().zip(encoder.finish()) {
+        for ((path, _), segment) in self.shards.iter().zip(encoder.finish()) {
             let blocks = segment.concat();
-            fs::write(path, [&blocks, &original[blocks.len()..]].concat())?;
+            overwrite_file(path, &blocks)?;
         }
         Ok(())
     }
