@@ -25,6 +25,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, ReadFormatState>();
     router.add_node_call::<FormatDisk>();
     router.add_node_call::<ExchangeVersion>();
+    router.add_node_call::<ProbeAbsentNodes>();
     router.add_node_call::<AnnounceExpansions>();
     router.add_node_call::<StartRepair>();
     router.add_node_call::<ControlScrub>();

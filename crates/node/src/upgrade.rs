@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_maintenance::MaintainedReplica;
-use barrow_protocol::messages::{ExchangeVersion, VersionReport};
+use barrow_protocol::messages::{AbsenceReport, ExchangeVersion, ProbeAbsentNodes, VersionReport};
 use barrow_replica::{DiskSlot, NodeHandler};
-use barrow_set_client::Cluster;
+use barrow_set_client::{ABSENCE_TIMEOUT, Cluster};
 use barrow_types::NodeId;
 use tokio::time::sleep;
 
@@ -15,8 +15,6 @@ use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const LABEL_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Longer than a restart, so that the last node of an upgrade can still be rolled back.
-const ABSENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl NodeHandler<ExchangeVersion> for Node {
     async fn handle_call(
@@ -33,6 +31,12 @@ impl NodeHandler<ExchangeVersion> for Node {
         };
         let required_by_disks = self.slots.iter().map(find_required).collect();
         VersionReport { newest: versions.get_newest_version(), current, required_by_disks }
+    }
+}
+
+impl NodeHandler<ProbeAbsentNodes> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ProbeAbsentNodes) -> AbsenceReport {
+        self.cluster.probe_absent_nodes(&call.0).await
     }
 }
 

@@ -36,7 +36,7 @@ mod write;
 pub use barrow_hashing::Crc64;
 pub use barrow_runtime::{Worker, Workers};
 pub use client::{MemberReplies, SetClient};
-pub use cluster::{Cluster, ClusterOptions, SharedRead, UpgradeError};
+pub use cluster::{ABSENCE_TIMEOUT, Cluster, ClusterOptions, SharedRead, UpgradeError};
 pub use counted_time::CLOCK_STORE_INTERVAL;
 pub use error::CallError;
 pub use health::{SetHealth, compute_median};

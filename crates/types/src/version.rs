@@ -7,7 +7,7 @@
 //! previous version, so a node that learns late of the write version drops no field.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -43,6 +43,7 @@ pub struct NodeVersions {
     required: Arc<AtomicU16>,
     write: Arc<AtomicU16>,
     changes: watch::Sender<()>,
+    older_call_count: Arc<AtomicU64>,
 }
 
 impl Default for NodeVersions {
@@ -54,7 +55,13 @@ impl Default for NodeVersions {
 impl NodeVersions {
     pub fn with_newest(newest: u16) -> Self {
         let [required, write] = [OLDEST_VERSION; 2].map(|version| Arc::new(version.into()));
-        Self { newest, required, write, changes: watch::Sender::default() }
+        Self {
+            newest,
+            required,
+            write,
+            changes: watch::Sender::default(),
+            older_call_count: Arc::default(),
+        }
     }
 
     pub fn get_newest_version(&self) -> u16 {
@@ -96,6 +103,18 @@ impl NodeVersions {
     /// Returns whether this node still serves a peer whose program has up to `newest_version`.
     pub fn accepts_peer(&self, newest_version: u16) -> bool {
         newest_version >= self.required.load(Ordering::SeqCst)
+    }
+
+    /// Records a call from a peer whose program has up to `newest_version`.
+    pub fn record_call(&self, newest_version: u16) {
+        if newest_version < self.newest {
+            self.older_call_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns how many calls this node has received from programs older than its own.
+    pub fn get_older_call_count(&self) -> u64 {
+        self.older_call_count.load(Ordering::Relaxed)
     }
 }
 

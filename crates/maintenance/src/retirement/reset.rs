@@ -47,7 +47,7 @@ impl Administration {
     /// All 12 disks must be open, so that no survivor is overlooked.
     pub async fn reset_set(&self, id: SetId) -> Result<ResetReport, RetirementError> {
         if self.cluster.versions.get_write_version() < 3 {
-            self.cluster.raise_version(Duration::ZERO).await?;
+            self.cluster.raise_version_on_all_nodes().await?;
         }
         self.announce_retirements(&Retirements::default()).await;
         // A set that was reset through an older node can have forgotten the expansion that added `id`.

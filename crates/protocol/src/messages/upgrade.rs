@@ -1,8 +1,9 @@
-//! The message that raises the cluster version.
+//! The messages that raise the cluster version.
 
 use std::time::Duration;
 
 use barrow_disk::STALL_THRESHOLD;
+use barrow_types::NodeId;
 use barrow_types::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
@@ -26,4 +27,23 @@ impl NodeCall for ExchangeVersion {
     const METHOD: &str = "upgrade.exchange_version";
     const TIMEOUT: Duration = STALL_THRESHOLD;
     type Reply = VersionReport;
+}
+
+/// Has the receiver call the nodes that the sender cannot reach. It precedes the rise to version 4,
+/// and is sent only to programs that have that version.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeAbsentNodes(pub Vec<NodeId>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbsenceReport {
+    /// Whether any of the nodes has answered the receiver.
+    pub has_reply: bool,
+    /// The calls that the receiver has had from older programs since its start.
+    pub older_call_count: u64,
+}
+
+impl NodeCall for ProbeAbsentNodes {
+    const METHOD: &str = "upgrade.probe_absent_nodes";
+    const TIMEOUT: Duration = ExchangeVersion::TIMEOUT.saturating_mul(3);
+    type Reply = AbsenceReport;
 }

@@ -92,6 +92,7 @@ struct VersionGuard {
 #[async_trait]
 impl Service for VersionGuard {
     async fn handle_call(&self, request: Bytes) -> Bytes {
+        self.versions.record_call(self.peer_version);
         if self.versions.accepts_peer(self.peer_version) {
             return self.service.handle_call(request).await;
         }

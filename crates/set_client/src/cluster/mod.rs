@@ -22,7 +22,7 @@ use tokio::sync::{SetOnce, watch};
 
 use self::growth::View;
 pub use self::shared_read::SharedRead;
-pub use self::upgrade::UpgradeError;
+pub use self::upgrade::{ABSENCE_TIMEOUT, UpgradeError};
 use crate::Workers;
 use crate::client::SetClient;
 use crate::error::CallError;

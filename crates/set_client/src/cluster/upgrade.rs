@@ -1,7 +1,8 @@
 //! Raises the cluster version after a rolling upgrade. Any node may do so, also several at once.
 //!
-//! 1. No node that answers runs an older program. The required version rises, so the nodes store it
-//!    in their labels and refuse older peers.
+//! 1. No node that answers runs an older program. None of them has heard from the others, and no set
+//!    needs those for its write quorum. The required version rises, so the nodes store it in their
+//!    labels and refuse older peers.
 //! 2. In every set, 8 disks require the new version. An older program that was absent can then never
 //!    form a quorum, so the write version rises.
 
@@ -11,15 +12,17 @@ use std::time::Duration;
 
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::Rejection;
-use barrow_protocol::messages::{ExchangeVersion, VersionReport};
+use barrow_protocol::messages::{AbsenceReport, ExchangeVersion, ProbeAbsentNodes, VersionReport};
 use barrow_types::version::{ClusterVersion, OLDEST_VERSION, UnsupportedClusterVersion};
-use barrow_types::{DiskId, NodeId, READ_QUORUM, SetId};
-use futures::future::join_all;
+use barrow_types::{DiskId, NodeId, READ_QUORUM, SetId, WRITE_QUORUM};
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use super::Cluster;
 use crate::error::CallError;
 
+/// Longer than a restart, so that the last node of an upgrade can still be rolled back.
+pub const ABSENCE_TIMEOUT: Duration = Duration::from_secs(30);
 const ABSENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const LABEL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LABEL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,11 +35,16 @@ pub enum UpgradeError {
     #[error("nodes are stopping or starting")]
     NodesChanged,
     #[error(
-        "set {} has {disk_count} open disks with cluster version {version}, but {READ_QUORUM} are \
-         required",
+        "{node} does not answer, and may run an older program; start it, or wait until it has \
+         been absent for {ABSENCE_TIMEOUT:?}"
+    )]
+    AbsentNode { node: String },
+    #[error(
+        "set {} has {disk_count} open disks with cluster version {version}, but \
+         {required_count} are required",
         set.0
     )]
-    TooFewDisks { set: SetId, disk_count: usize, version: u16 },
+    TooFewDisks { set: SetId, disk_count: usize, required_count: usize, version: u16 },
     #[error(transparent)]
     Unsupported(#[from] UnsupportedClusterVersion),
 }
@@ -66,16 +74,19 @@ impl Survey {
         })
     }
 
-    /// Fails unless 8 disks of every set are open and require at least `version`.
-    fn check_disks(&self, version: u16) -> Result<(), UpgradeError> {
+    /// Fails unless 8 disks of every set are open and require at least `version`. A set with a disk
+    /// on an absent node needs `incomplete_set_quorum` such disks.
+    fn check_disks(&self, version: u16, incomplete_set_quorum: usize) -> Result<(), UpgradeError> {
         let find_required = |disk: &DiskId| {
             *self.reports.get(&disk.node)?.required_by_disks.get(disk.index as usize)?
         };
         for set in self.map.list_sets() {
             let members = self.map.get_members(set).iter();
+            let is_complete = members.clone().all(|disk| self.reports.contains_key(&disk.node));
+            let required_count = if is_complete { READ_QUORUM } else { incomplete_set_quorum };
             let disk_count = members.filter(|disk| find_required(disk) >= Some(version)).count();
-            if disk_count < READ_QUORUM {
-                return Err(UpgradeError::TooFewDisks { set, disk_count, version });
+            if disk_count < required_count {
+                return Err(UpgradeError::TooFewDisks { set, disk_count, required_count, version });
             }
         }
         Ok(())
@@ -106,7 +117,7 @@ impl Cluster {
                 .merge_version(ClusterVersion { required: newest, ..ClusterVersion::OLDEST })?;
         }
         let deadline = Instant::now() + LABEL_TIMEOUT;
-        while let Err(error) = self.survey_versions().await.check_disks(newest) {
+        while let Err(error) = self.survey_versions().await.check_disks(newest, READ_QUORUM) {
             if Instant::now() >= deadline {
                 return Err(error);
             }
@@ -117,40 +128,71 @@ impl Cluster {
         Ok(())
     }
 
+    /// Like [`Self::raise_version`], but fails at once if a node does not answer.
+    pub async fn raise_version_on_all_nodes(&self) -> Result<(), UpgradeError> {
+        let survey = self.survey_versions().await;
+        survey.check_programs(self.versions.get_newest_version())?;
+        if let Some(&node) = survey.list_absent_nodes().first() {
+            return Err(UpgradeError::AbsentNode { node: survey.map.get_node(node).name.clone() });
+        }
+        self.raise_version(ABSENCE_TIMEOUT).await
+    }
+
+    pub async fn probe_absent_nodes(&self, nodes: &[NodeId]) -> AbsenceReport {
+        // The caller may know of a later expansion.
+        let map = self.get_map();
+        let known_nodes = map.list_nodes().filter(|node| nodes.contains(node));
+        let reports = join_all(known_nodes.map(|node| self.exchange_version(node))).await;
+        AbsenceReport {
+            has_reply: reports.iter().any(Option::is_some),
+            older_call_count: self.versions.get_older_call_count(),
+        }
+    }
+
     async fn confirm_programs(&self, absence_timeout: Duration) -> Result<(), UpgradeError> {
-        let (absent_nodes, is_map_current) = self.find_absent_nodes(absence_timeout).await?;
+        let (survey, is_map_current) = self.survey_programs(absence_timeout).await?;
+        let absent_nodes = survey.list_absent_nodes();
         if absent_nodes.is_empty() && is_map_current {
             return Ok(());
         }
+        let initial_reports = self.confirm_absence(&survey).await?;
         let (deadline, initial) =
             (Instant::now() + absence_timeout, self.versions.get_cluster_version());
         while Instant::now() < deadline {
             sleep(ABSENCE_POLL_INTERVAL).await;
-            let reports = join_all(absent_nodes.iter().map(|&node| self.exchange_version(node)));
-            if reports.await.iter().any(Option::is_some)
+            if self.probe_absent_nodes(&absent_nodes).await.has_reply
                 || self.versions.get_cluster_version() != initial
             {
                 return Err(UpgradeError::NodesChanged);
             }
         }
-        let is_unchanged = self.find_absent_nodes(absence_timeout).await?.0 == absent_nodes;
+        let (survey, _) = self.survey_programs(absence_timeout).await?;
+        let is_unchanged = survey.list_absent_nodes() == absent_nodes
+            && self.confirm_absence(&survey).await? == initial_reports;
         if is_unchanged { Ok(()) } else { Err(UpgradeError::NodesChanged) }
     }
 
-    /// Fails unless the other nodes permit the rise. Also returns whether the map is current. If it
-    /// is not, an unknown expansion may have further absent nodes.
-    async fn find_absent_nodes(
-        &self,
-        map_timeout: Duration,
-    ) -> Result<(Vec<NodeId>, bool), UpgradeError> {
+    /// Fails unless every node that answered `survey` confirms that the others do not answer it.
+    async fn confirm_absence(&self, survey: &Survey) -> Result<Vec<AbsenceReport>, UpgradeError> {
+        let call = &ProbeAbsentNodes(survey.list_absent_nodes());
+        let read_report = |&node| async move {
+            let report = self.call_node(node, call).await.ok().filter(|it| !it.has_reply);
+            report.ok_or(UpgradeError::NodesChanged)
+        };
+        try_join_all(survey.reports.keys().map(read_report)).await
+    }
+
+    /// Fails unless the nodes that answer permit the rise. Also returns whether the map is current.
+    /// If it is not, an unknown expansion may have further absent nodes.
+    async fn survey_programs(&self, map_timeout: Duration) -> Result<(Survey, bool), UpgradeError> {
         let newest = self.versions.get_newest_version();
         // Reading the map takes 12 calls per set, so it waits until the known nodes are upgraded.
         self.survey_versions().await.check_programs(newest)?;
         let refresh = tokio::time::timeout(map_timeout, self.refresh_map()).await;
         let survey = self.survey_versions().await;
         survey.check_programs(newest)?;
-        survey.check_disks(OLDEST_VERSION)?;
-        Ok((survey.list_absent_nodes(), matches!(refresh, Ok(Ok(_)))))
+        survey.check_disks(OLDEST_VERSION, WRITE_QUORUM)?;
+        Ok((survey, matches!(refresh, Ok(Ok(_)))))
     }
 
     async fn survey_versions(&self) -> Survey {

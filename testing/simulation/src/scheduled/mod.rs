@@ -14,6 +14,7 @@ mod reads;
 mod recovery;
 mod repair_order;
 mod status;
+mod upgrade;
 mod upload_clocks;
 
 use std::rc::Rc;

@@ -180,6 +180,7 @@ impl NodeTransport {
             .ok_or_else(|| RpcError::Unreachable { reason: "connection refused".to_owned() })?;
         if !self.network.faults.lock().cut_links.contains(&(self.node, destination)) {
             exchange_versions(&self.versions, &peer.node.cluster.versions)?;
+            peer.node.cluster.versions.record_call(self.versions.get_newest_version());
         }
         Ok((Link { network: self.network.clone(), source: self.node, destination }, peer))
     }
