@@ -9,7 +9,7 @@ use futures::StreamExt;
 use tokio::time::Instant;
 
 use crate::client::SetClient;
-use crate::counted_time::CountedTime;
+use crate::counted_time::{ContinuousTime, CountedTime};
 
 /// For this long a reading is advanced by the monotonic clock instead of being repeated.
 const READING_LIFETIME: Duration = Duration::from_secs(1);
@@ -19,6 +19,7 @@ pub(crate) struct ClockState {
     /// The last time that the members reported.
     reading: Option<ClockReading>,
     pub counted: Option<CountedTime>,
+    pub continuous: Option<ContinuousTime>,
     /// How far the wall clocks were ahead of `counted` when this node last stored it.
     pub uncounted_seconds: Option<i64>,
 }

@@ -2,7 +2,8 @@
 //!
 //! The gateway chooses its first value. Each node advances it by its monotonic clock, and the
 //! members store it in a register. It therefore misses the time in which the whole set was down, and
-//! regains that slowly, or at once if an operator confirms the wall clocks.
+//! regains that slowly, or at once if an operator confirms the wall clocks. A small lead of the wall
+//! clocks is taken for such an outage, unless this node has seen them jump.
 
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::client::SetClient;
 
 /// The wall clocks are trusted while they are this close to the counted time.
 const TOLERANCE: Duration = Duration::from_mins(5);
+/// A smaller jump of the wall clocks cannot be told from late replies.
+const JUMP_TOLERANCE: Duration = Duration::from_secs(5);
 /// A node that reads the register for the first time starts behind by up to this much.
 pub const CLOCK_STORE_INTERVAL: Duration = Duration::from_mins(1);
 /// While the counted time is behind the wall clocks, it runs faster by 1 part in this many.
@@ -36,23 +39,54 @@ impl CountedTime {
     }
 }
 
+/// The time of the wall clocks, without the jumps that they have made since this node first read them.
+#[derive(Clone, Copy)]
+pub(crate) struct ContinuousTime {
+    time: Timestamp,
+    updated_at: Instant,
+}
+
+impl ContinuousTime {
+    /// Approaches `wall_time` at the rate of the slew, and at once as far as `counted_time`.
+    fn advance_time(&mut self, wall_time: Timestamp, counted_time: Timestamp) -> Timestamp {
+        let elapsed = self.updated_at.elapsed();
+        let extrapolated = self.time.add_duration(elapsed);
+        let limit = extrapolated.add_duration(elapsed / SLEW_DIVISOR).max(counted_time);
+        let time = wall_time.clamp(extrapolated, limit);
+        // More frequent updates would lose the slew to the rounding of `time`.
+        if elapsed >= CLOCK_STORE_INTERVAL {
+            *self = Self { time, updated_at: self.updated_at + elapsed };
+        }
+        time
+    }
+}
+
 impl SetClient {
     /// Returns the time of the wall clocks, widened to the counted time if they contradict it.
     /// Without a counted time, the earliest bound is the epoch.
     pub async fn read_time_bounds(&self) -> Result<TimeBounds, StoreError> {
         let wall_time = self.read_clock().await?;
-        let is_close = |time: Option<Timestamp>| {
-            time.is_some_and(|it| it.get_distance(wall_time) <= TOLERANCE)
-        };
-        if is_close(self.get_counted_time().get_time()) {
+        let is_close = |time: &Timestamp| time.get_distance(wall_time) <= TOLERANCE;
+        if let Some(counted) = self.get_counted_time().get_time().filter(is_close)
+            && self.subtract_jumps(wall_time, counted) == wall_time
+        {
             return Ok(wall_time.into());
         }
         let counted = self.read_counted_time().await?;
-        if is_close(counted) {
-            return Ok(wall_time.into());
+        if let Some(counted) = counted.filter(is_close) {
+            return Ok(TimeBounds::new(wall_time, self.subtract_jumps(wall_time, counted)));
         }
         mark_rare_branch!("the wall clocks contradict the counted time");
         Ok(TimeBounds::new(wall_time, counted.unwrap_or_default()))
+    }
+
+    /// Returns `wall_time` without the forward jumps that this node has seen, unless `counted_time`
+    /// confirms them.
+    fn subtract_jumps(&self, wall_time: Timestamp, counted_time: Timestamp) -> Timestamp {
+        let initial = ContinuousTime { time: wall_time, updated_at: Instant::now() };
+        let mut clock = self.clock.lock();
+        let time = clock.continuous.get_or_insert(initial).advance_time(wall_time, counted_time);
+        if wall_time.duration_since(time) <= JUMP_TOLERANCE { wall_time } else { time }
     }
 
     /// Returns whether this node has read a counted time of the set.
@@ -85,7 +119,8 @@ impl SetClient {
             counted = self.advance_counted_time(wall_time).await?;
         }
         self.clock.lock().uncounted_seconds = Some(wall_time.count_seconds_since(counted.time));
-        Ok(())
+        // An idle node must also see the clocks before they jump.
+        self.read_time_bounds().await.map(drop)
     }
 
     /// Returns how far the wall clocks were ahead at the last [`Self::store_counted_time`].

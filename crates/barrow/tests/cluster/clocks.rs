@@ -122,6 +122,29 @@ async fn node_without_peers_does_not_call_a_presigned_url_expired() -> Result<()
 }
 
 #[tokio::test]
+async fn jump_of_less_than_five_minutes_ends_no_retention() -> Result<()> {
+    let (cluster, _) = start_cluster_with_clocks().await?;
+    let client = cluster.create_node_client(0);
+    let format_time = |seconds| {
+        humantime::format_rfc3339_seconds(SystemTime::now() + Duration::from_secs(seconds))
+    };
+    cluster.run_command(&["admin", "confirm-clock", &format_time(0).to_string()]).await?;
+    enable_default_retention(&client).await?;
+    let request = Request::for_object(Method::PUT, BUCKET, "master")
+        .with_header("x-amz-object-lock-mode", "COMPLIANCE")
+        .with_header("x-amz-object-lock-retain-until-date", format_time(240));
+    let response = client.send(&request.with_body("locked")).await?;
+    let version = response.headers["x-amz-version-id"].to_str()?;
+
+    (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, "+250"))?;
+    // A node keeps its last reading of the clocks for a second.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_locked(&client, version).await;
+    cluster.run_command(&["admin", "confirm-clock", &format_time(250).to_string()]).await?;
+    Ok(client.delete_version(BUCKET, "master", version).await?)
+}
+
+#[tokio::test]
 async fn jump_of_most_clocks_ends_no_retention_even_across_a_restart() -> Result<()> {
     let (cluster, _) = start_cluster_with_clocks().await?;
     let client = cluster.create_node_client(0).with_options(|options| options.max_attempts = 3)?;
