@@ -45,7 +45,9 @@ impl Inventory {
             UploadFile::Marker(part) => self.markers.binary_search(part).is_ok(),
             UploadFile::Refusal(part) => self.refusals.binary_search(part).is_ok(),
             UploadFile::Manifest(hash) => self.manifests.contains(hash),
-            UploadFile::Corrupt(_) | UploadFile::Fingerprints(_) => false,
+            UploadFile::Corrupt(_)
+            | UploadFile::Fingerprints(_)
+            | UploadFile::UnkeyedFingerprints(_) => false,
         }
     }
 
@@ -56,7 +58,7 @@ impl Inventory {
             UploadFile::Refusal(part) => update_sorted_list(&mut self.refusals, part, is_present),
             UploadFile::Manifest(hash) => update_sorted_list(&mut self.manifests, hash, is_present),
             UploadFile::Corrupt(part) => update_sorted_list(&mut self.corrupt, part, is_present),
-            UploadFile::Fingerprints(_) => {}
+            UploadFile::Fingerprints(_) | UploadFile::UnkeyedFingerprints(_) => {}
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::{CHECKSUM_SIZE, STORED_BLOCK_SIZE};
 /// A digest of the upload id, part number and version of one attempt. Each block checksum covers
 /// it, the shard index and the stripe index, so an intact block at a wrong position is rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PartIdentity(u64);
+pub struct PartIdentity(pub(crate) u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("block {stripe_index} of shard {shard_index} does not match its checksum")]

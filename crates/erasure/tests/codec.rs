@@ -1,6 +1,7 @@
 //! Checks the shard format against an independent implementation, and decoding against every loss.
 
 use std::array;
+use std::collections::HashSet;
 
 use barrow_erasure::*;
 use barrow_hashing::Crc64;
@@ -318,11 +319,27 @@ fn any_nine_shards_or_fingerprints_detect_a_flipped_bit() {
                 assert_eq!(is_codeword(present), !is_wrong, "size {size}, shard {wrong_index}");
                 let fingerprints = present.map(|shard| {
                     let mut fingerprint = Fingerprint::default();
-                    fingerprint.append_blocks(shard?);
+                    fingerprint.append_blocks(identity, shard?);
                     Some(fingerprint)
                 });
                 assert_eq!(Fingerprint::has_conflict(fingerprints), is_wrong);
             }
+        }
+    }
+}
+
+/// The function is linear, so two errors cancel exactly if their own fingerprints are equal.
+#[test]
+fn equal_errors_cancel_at_no_two_offsets_of_one_part_or_of_several() {
+    let (mut fingerprints, mut block) = (HashSet::from([0]), vec![0; 8003 + CHECKSUM_SIZE]);
+    for part_number in 4..=6 {
+        let identity = PartIdentity::new(UPLOAD_ID, part_number, VERSION);
+        for offset in 0..block.len() - CHECKSUM_SIZE {
+            let mut fingerprint = Fingerprint::default();
+            block[offset] = 1;
+            fingerprint.append_blocks(identity, &block);
+            block[offset] = 0;
+            assert!(fingerprints.insert(fingerprint.0), "part {part_number}, offset {offset}");
         }
     }
 }

@@ -68,6 +68,8 @@ pub fn parse_upload_name(name: &str) -> Option<UploadRef> {
     })
 }
 
+const KEYED_PREFIX: &str = "keyed-";
+
 /// A file in the directory of an upload. It is displayed as its name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum UploadFile {
@@ -77,6 +79,8 @@ pub enum UploadFile {
     Marker(PartInfo),
     Refusal(PartInfo),
     Fingerprints(ObjectFingerprints),
+    /// Those of cluster version 3, which scrub replaces without comparing them.
+    UnkeyedFingerprints(ObjectFingerprints),
     Manifest(ManifestHash),
 }
 
@@ -91,7 +95,10 @@ impl UploadFile {
             (stem, "corrupt") => parse_part(stem).map(Self::Corrupt),
             (stem, "marker") => parse_part(stem).map(Self::Marker),
             (stem, "refusal") => parse_part(stem).map(Self::Refusal),
-            (stem, "fingerprints") => parse_fingerprints(stem).map(Self::Fingerprints),
+            (stem, "fingerprints") => match stem.strip_prefix(KEYED_PREFIX) {
+                Some(stem) => parse_fingerprints(stem).map(Self::Fingerprints),
+                None => parse_fingerprints(stem).map(Self::UnkeyedFingerprints),
+            },
             (stem, "manifest") => Some(Self::Manifest(ManifestHash(FromHex::from_hex(stem).ok()?))),
             _ => None,
         };
@@ -134,9 +141,10 @@ impl fmt::Display for UploadFile {
             Self::Corrupt(part) => (part, "corrupt"),
             Self::Marker(part) => (part, "marker"),
             Self::Refusal(part) => (part, "refusal"),
-            Self::Fingerprints(fingerprints) => {
+            Self::Fingerprints(fingerprints) | Self::UnkeyedFingerprints(fingerprints) => {
+                let prefix = if matches!(self, Self::Fingerprints(_)) { KEYED_PREFIX } else { "" };
                 let fields = fingerprints.map(|fingerprint| format!("{fingerprint:x}"));
-                return write!(formatter, "{}.fingerprints", fields.join("-"));
+                return write!(formatter, "{prefix}{}.fingerprints", fields.join("-"));
             }
             Self::Manifest(hash) => return write!(formatter, "{}.manifest", hex::encode(hash.0)),
         };

@@ -28,12 +28,11 @@ impl MaintainedReplica {
         shards: &BTreeMap<PartInfo, Fingerprint>,
     ) -> DiskResult<()> {
         let parts = Manifest::from_bytes(&self.disk.read_manifest(upload, hash).await?)?.parts;
-        let mut own = [Fingerprint::default(); SET_SIZE];
+        let mut own = ObjectFingerprints::default();
         for part in &parts {
             let Some(shard) = shards.get(part) else { return Ok(()) };
-            own[part.version.get_shard_index(self.member)].append_word(shard.0);
+            own[part.version.get_shard_index(self.member)] ^= shard.0;
         }
-        let own = own.map(|fingerprint| fingerprint.0);
         let is_unchanged = self.disk.store_fingerprints(upload, Some(own)).await == Ok(false);
         if is_unchanged && usize::from(hash.0[0]) % SET_SIZE != self.member {
             return Ok(());

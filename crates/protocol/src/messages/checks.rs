@@ -60,7 +60,7 @@ impl DiskCall for ReportCorruptShard {
 pub struct ReadFingerprints(pub UploadRef);
 
 impl DiskCall for ReadFingerprints {
-    const METHOD: &str = "scrub.read_fingerprints";
+    const METHOD: &str = "scrub.read_keyed_fingerprints";
     type Reply = Option<[u64; SET_SIZE]>;
 }
 

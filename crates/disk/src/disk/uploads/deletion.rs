@@ -74,7 +74,7 @@ impl Disk {
         let is_needed = |file: &UploadFile| match file {
             UploadFile::Shard(part) | UploadFile::Corrupt(part) => parts.contains(part),
             UploadFile::Marker(_) | UploadFile::Refusal(_) => false,
-            UploadFile::Fingerprints(_) => true,
+            UploadFile::Fingerprints(_) | UploadFile::UnkeyedFingerprints(_) => true,
             UploadFile::Manifest(other) => *other == hash,
         };
         let garbage = files.iter().filter(|file| !is_needed(file)).cloned().collect();

@@ -6,7 +6,7 @@ use crate::format::UploadFile;
 use crate::{Disk, DiskResult, OpenMode};
 
 /// An earlier program would never delete the files.
-const FIRST_CLUSTER_VERSION: u16 = 3;
+const FIRST_CLUSTER_VERSION: u16 = 4;
 
 /// By shard index, the combined fingerprint of the disk's shards of one object that have that index.
 pub type ObjectFingerprints = [u64; SET_SIZE];
@@ -34,7 +34,9 @@ impl Disk {
         self.access_directory(upload, move |access| {
             let mut stored =
                 access.disk.list_files(access.file_system, upload)?.unwrap_or_default();
-            stored.retain(|file| matches!(file, UploadFile::Fingerprints(_)));
+            stored.retain(|file| {
+                matches!(file, UploadFile::Fingerprints(_) | UploadFile::UnkeyedFingerprints(_))
+            });
             let file = fingerprints.map(UploadFile::Fingerprints);
             if stored.iter().eq(&file) {
                 return Ok(false);

@@ -159,6 +159,6 @@ fn verify_range(
     let first_stripe = range.start / STORED_BLOCK_SIZE as u64;
     let is_intact = (!is_last || footer.matches_file_tail(tail)?)
         && identity.verify_blocks(*shard_index, first_stripe, blocks).is_ok();
-    fingerprint.append_blocks(blocks);
+    fingerprint.append_blocks(identity, blocks);
     if is_intact { Ok(fingerprint) } else { Err(DiskError::Corrupt(path)) }
 }
