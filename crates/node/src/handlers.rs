@@ -8,7 +8,7 @@ use barrow_protocol::messages::{
     ChangeFaults, ControlScrub, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary,
     GetGatewayLoad, IsPutRunning, ScanIndexes, StartRepair,
 };
-use barrow_replica::{NodeHandler, RepairListener, scan_names};
+use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
 use barrow_types::encoding::encode_value;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -27,13 +27,18 @@ impl NodeHandler<GetGatewayLoad> for Node {
     }
 }
 
+/// Bounds the index rows in one reply, which all of a node's disks share.
+pub(crate) const MAX_SCAN_BYTES: usize = barrow_rpc::MAX_MESSAGE_SIZE / 4;
+
 impl NodeHandler<ScanIndexes> for Node {
     async fn handle_call(self: &Arc<Self>, call: ScanIndexes) -> Vec<Option<Bytes>> {
         let (selection, disk_timeout) = (&call.selection, call.disk_timeout);
+        let byte_limit = MAX_SCAN_BYTES / call.scans.len().max(1);
         let scan_disk = |request: DiskScanRequest| async move {
             let replica = self.find_opening(request.address).ok().filter(|it| it.is_serving())?;
-            let scan =
-                scan_names(replica.disk.get_registers(), selection, request.start, request.limit);
+            let (registers, DiskScanRequest { start, limit, .. }) =
+                (replica.disk.get_registers(), request);
+            let scan = scan_names_within(registers, selection, start, limit, byte_limit);
             Some(encode_value(&tokio::time::timeout(disk_timeout, scan).await.ok()?.ok()?))
         };
         join_all(call.scans.into_iter().map(scan_disk)).await

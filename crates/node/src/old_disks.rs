@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
+use crate::handlers::MAX_SCAN_BYTES;
 use crate::node::Node;
 
 /// An opening ends after this long, so that the operator can unmount the disk.
@@ -173,7 +174,8 @@ impl NodeHandler<FindOldDisks> for Node {
 impl NodeHandler<ScanOldIndex> for Node {
     async fn handle_call(self: &Arc<Self>, call: ScanOldIndex) -> DiskResult<DiskScan> {
         let scan = DiskScan { rows: Vec::new(), end: Position::End };
-        let visit_row = create_name_visitor(Selection::new(call.prefix, ""), call.limit);
+        let visit_row =
+            create_name_visitor(Selection::new(call.prefix, ""), call.limit, MAX_SCAN_BYTES);
         self.open_old_disk(&call.disk).await?.scan_index(call.start, scan, visit_row).await
     }
 }

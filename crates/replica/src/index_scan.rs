@@ -8,6 +8,9 @@ use barrow_protocol::selection::{Position, Selection};
 use barrow_types::UploadRef;
 use bytes::Bytes;
 
+/// Exceeds what the register id, the vote and the lengths of an encoded row take.
+const ROW_OVERHEAD_BYTES: usize = 80;
+
 /// Reads up to `limit` names. It seeks past a common prefix, so the cost does not depend on how
 /// many keys share one.
 pub async fn scan_names(
@@ -16,20 +19,33 @@ pub async fn scan_names(
     start: Bytes,
     limit: usize,
 ) -> DiskResult<DiskScan> {
-    let visit_row = create_name_visitor(selection.clone(), limit);
+    scan_names_within(registers, selection, start, limit, usize::MAX).await
+}
+
+/// Like [`scan_names`], but also ends with the row that reaches `byte_limit`.
+pub async fn scan_names_within(
+    registers: &Registers,
+    selection: &Selection,
+    start: Bytes,
+    limit: usize,
+    byte_limit: usize,
+) -> DiskResult<DiskScan> {
+    let visit_row = create_name_visitor(selection.clone(), limit, byte_limit);
     registers.scan_index(start, DiskScan { rows: Vec::new(), end: Position::End }, visit_row).await
 }
 
-/// Returns the function that collects the rows of [`scan_names`].
+/// Returns the function that collects the rows of [`scan_names_within`].
 pub fn create_name_visitor(
     selection: Selection,
     limit: usize,
+    byte_limit: usize,
 ) -> impl FnMut(&mut DiskScan, IndexRow) -> ScanStep {
+    let mut byte_count = 0;
     move |scan, row| {
         if !row.key.starts_with(&selection.prefix) {
             return ScanStep::Stop;
         }
-        if scan.rows.len() >= limit {
+        if scan.rows.len() >= limit || byte_count >= byte_limit {
             scan.end = Position::At(selection.get_name(&row.key));
             return ScanStep::Stop;
         }
@@ -37,6 +53,7 @@ pub fn create_name_visitor(
             Some(common_prefix) => ScanStep::Seek(selection.get_successor(&common_prefix)),
             None => ScanStep::Next,
         };
+        byte_count += row.key.len() + row.summary.len() + ROW_OVERHEAD_BYTES;
         scan.rows.push(row);
         step
     }

@@ -34,6 +34,6 @@ mod upload_load;
 mod write;
 
 pub use handler::{DiskHandler, NodeHandler, StreamHandler};
-pub use index_scan::{create_name_visitor, list_open_uploads, scan_names};
+pub use index_scan::{create_name_visitor, list_open_uploads, scan_names, scan_names_within};
 pub use replica::{RepairListener, Replica};
 pub use slot::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening};

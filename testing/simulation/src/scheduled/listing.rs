@@ -1,8 +1,14 @@
 //! Writes between the pages of a listing.
 
-use anyhow::{Result, bail};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
 use barrow_gateway::{ListEntry, ListRequest};
-use barrow_protocol::records::KeyRecord;
+use barrow_protocol::messages::{DiskScan, DiskScanRequest, ScanIndexes};
+use barrow_protocol::records::{ALL_OBJECTS_SCOPE, KeyRecord};
+use barrow_protocol::selection::{Position, Selection};
+use barrow_rpc::MAX_MESSAGE_SIZE;
+use barrow_types::encoding::{decode_value, encode_value};
 use barrow_types::{NodeId, ObjectData, ObjectInfo, ObjectKey, VersionId};
 
 use super::pause::put_object;
@@ -37,6 +43,34 @@ fn listing_does_not_restart_after_a_replaced_null_version_of_the_first_release()
         put_object(world, key).await?;
         request.start_after.clone_from(&key.key);
         assert_eq!(gateway.list_versions(&request, Some(last.marker)).await?.entries.len(), 0);
+        Ok(())
+    })
+}
+
+#[test]
+fn listing_of_long_keys_fits_the_replies_of_dense_nodes() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        for index in 0..300 {
+            put_object(world, &ObjectKey::new("masters", format!("{index:01024}"))).await?;
+        }
+        let cluster = world.get_endpoint(world.nodes[0]).node.cluster.clone();
+        let selection = Selection::new(ALL_OBJECTS_SCOPE, "");
+        // One disk stands in for each of 120.
+        let scans = Vec::from_iter((0..120).map(|_| DiskScanRequest {
+            address: cluster.get_set(set.id).get_address(0),
+            start: selection.prefix.clone(),
+            limit: 1000,
+        }));
+        let call = ScanIndexes { selection, scans, disk_timeout: Duration::from_secs(5) };
+        let reply = cluster.call_node(set.get_node(0), &call).await?;
+        assert!(encode_value(&reply).len() < MAX_MESSAGE_SIZE);
+        for encoded in reply {
+            let scan: DiskScan = decode_value("index scan", &encoded.context("a scan failed")?)?;
+            let Position::At(next) = scan.end else { bail!("a scan claims to be complete") };
+            assert!(!scan.rows.is_empty());
+            assert!(next.ends_with(format!("{:01024}", scan.rows.len()).as_bytes()));
+        }
         Ok(())
     })
 }
