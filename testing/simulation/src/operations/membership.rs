@@ -1,10 +1,11 @@
 //! The expansion and the rolling upgrade, in the seeds whose parameters have one.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_protocol::records::{ExpansionPhase, ExpansionRecord, RevocationRecord};
-use barrow_types::version::NEWEST_VERSION;
+use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
 use barrow_types::{NodeId, mark_rare_branch};
 use tokio::time::{sleep, timeout};
 
@@ -98,7 +99,8 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
     let max_pause = window * 2 / world.nodes.len() as u32;
     while let Some(node) = pending.pop() {
         sleep(world.random.generate_offset(max_pause)).await;
-        check_write_versions(world, world.parameters.old_version)?;
+        // A node that has just restarted has not read its labels yet.
+        check_write_versions(world, OLDEST_VERSION..=world.parameters.old_version)?;
         tracing::info!(node = node.0, "a node is upgraded");
         world.has_had_faults.set(true);
         world.old_programs.borrow_mut().remove(&node);
@@ -114,10 +116,14 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
     Ok(())
 }
 
-fn check_write_versions(world: &World, expected: u16) -> Result<()> {
+fn check_write_versions(world: &World, expected: RangeInclusive<u16>) -> Result<()> {
     for &node in world.list_installed_nodes() {
         let actual = world.get_endpoint(node).node.cluster.versions.get_write_version();
-        ensure!(actual == expected, "node {} writes version {actual}, expected {expected}", node.0);
+        ensure!(
+            expected.contains(&actual),
+            "node {} writes version {actual}, expected {expected:?}",
+            node.0
+        );
     }
     Ok(())
 }
@@ -133,8 +139,6 @@ pub fn check_membership(world: &World) -> Result<()> {
         );
     }
     let is_upgraded = world.old_programs.borrow().is_empty();
-    check_write_versions(
-        world,
-        if is_upgraded { NEWEST_VERSION } else { world.parameters.old_version },
-    )
+    let version = if is_upgraded { NEWEST_VERSION } else { world.parameters.old_version };
+    check_write_versions(world, version..=version)
 }
