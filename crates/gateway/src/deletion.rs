@@ -6,7 +6,7 @@ use barrow_protocol::records::{
     WriteConditions, WritePolicy,
 };
 use barrow_set_client::Retry;
-use barrow_types::{ObjectKey, UploadId};
+use barrow_types::{ObjectKey, UploadId, VersionId};
 
 use crate::located_key::CONTENTION_TIMEOUT;
 use crate::state::Gateway;
@@ -100,7 +100,15 @@ impl DeleteAttempt<'_> {
         let delete = |record: &mut KeyRecord| {
             record.delete_version(self.request, policy, view, confirmed).map(Effect::Deleted)
         };
-        match record.apply_once(self.invocation, delete)? {
+        let answer = match (record.apply_once(self.invocation, delete), self.request.version) {
+            // A deleted version never returns, so that answer also fits a call that reuses the id.
+            (Err(error @ KeyError::OutcomeForgotten), Some(VersionId::Unique { .. })) => {
+                let retry = self.invocation.map(|it| Invocation { has_random_id: true, ..it });
+                record.find_answer(retry).and_then(Result::ok).ok_or(error)
+            }
+            (answer, _) => answer,
+        };
+        match answer? {
             Effect::Deleted(deletion) => Ok(deletion),
             _ => Err(KeyError::InvocationReused),
         }

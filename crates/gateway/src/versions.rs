@@ -2,8 +2,8 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, Version, VersionRecord,
-    WritePolicy,
+    ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, RequestTimes, Version,
+    VersionRecord, WritePolicy,
 };
 use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, VersionId};
@@ -30,12 +30,15 @@ impl Gateway {
         id: Option<VersionId>,
         change: &AttributeChange,
         invocation: Option<Invocation>,
+        request_times: Option<RequestTimes>,
     ) -> Result<Option<VersionId>, StoreError> {
         // An id that a client reuses for another change must not suppress that.
         let invocation = invocation.map(|it| it.with_detail(change));
         let apply = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
             let change_once = |record: &mut KeyRecord| {
-                let label = record.change_attributes(id, change, policy, view)?;
+                let label = record.apply_in_order(request_times, &(id, change), |record| {
+                    record.change_attributes(id, change, policy, view)
+                })?;
                 Ok(Effect::AttributesChanged(record.has_history().then(|| label.get_version_id())))
             };
             match record.apply_once(invocation, change_once)? {

@@ -92,6 +92,9 @@ pub enum StoreError {
     RevokedKey { key_id: String },
     #[error("disk {disk} does not answer: {reason}")]
     DiskUnreachable { disk: String, reason: String },
+    /// Only the gateway of a client's request creates it, so no other node receives it.
+    #[error("a request that was signed later has changed the key; send this one again")]
+    StaleRequest,
 }
 
 impl StoreError {

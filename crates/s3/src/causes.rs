@@ -18,6 +18,7 @@ impl From<StoreError> for S3Error {
             | StoreError::SetBusy { .. }
             | StoreError::Contended
             | StoreError::RetryTimeout { .. }
+            | StoreError::StaleRequest
             | StoreError::StalePart { .. } => ServiceUnavailable,
             StoreError::OutcomeUnknown
             | StoreError::InvariantViolated { .. }
@@ -51,6 +52,7 @@ impl From<StoreError> for S3Error {
             StoreError::ObjectLockNeedsVersioning => InvalidBucketState,
         };
         let mut failure = code.with_message(format!("The request failed because {error}."));
+        failure.is_stale = error == StoreError::StaleRequest;
         if let StoreError::DeleteMarker { version, .. } = error {
             failure =
                 failure.with_header(HeaderName::from_static(VERSION_HEADER), version.to_string());

@@ -72,7 +72,13 @@ pub enum ErrorCode {
 
 impl ErrorCode {
     pub fn with_message(self, message: impl Into<String>) -> S3Error {
-        S3Error { code: self, message: message.into(), headers: Vec::new(), details: Vec::new() }
+        S3Error {
+            code: self,
+            message: message.into(),
+            headers: Vec::new(),
+            details: Vec::new(),
+            is_stale: false,
+        }
     }
 }
 
@@ -84,6 +90,8 @@ pub struct S3Error {
     pub(crate) headers: Vec<(HeaderName, String)>,
     /// The name and text of further elements of the error document.
     pub(crate) details: Vec<(&'static str, String)>,
+    /// Whether a retry succeeds only with a later signature.
+    pub(crate) is_stale: bool,
 }
 
 impl S3Error {

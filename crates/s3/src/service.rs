@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use barrow_admission::Requester;
 use barrow_config::AccessKey;
+use barrow_protocol::records::SIGNING_RESOLUTION;
 use http::header::{CONNECTION, DATE, SERVER};
 use http::request::Parts;
 use http::{Method, StatusCode};
@@ -70,6 +71,9 @@ impl Service {
         let (result, cors_headers) = tokio::join!(result.instrument(span.clone()), cors_headers);
         span.in_scope(|| exchange.record_outcome(&result));
         exchange.audit.record_response(&result);
+        if result.as_ref().is_err_and(|error| error.is_stale) {
+            tokio::time::sleep_until(arrival + SIGNING_RESOLUTION).await;
+        }
 
         let mut response = result.unwrap_or_else(|error| error.into_response(id));
         response.headers_mut().extend(cors_headers);

@@ -12,6 +12,7 @@ use barrow_testkit::{Cluster, Disk, Network, wait_until};
 use barrow_types::version::NEWEST_VERSION;
 use serde_json::{Value, json};
 
+use crate::s3_api::wait_for_newest_version;
 use crate::{BUCKET, KIB, MIB, start_cluster};
 
 const KEY: &str = "master";
@@ -43,11 +44,7 @@ impl Fixture {
     async fn new() -> Result<Self> {
         let (cluster, client) = start_cluster().await?;
         // A shard is rebuilt in the format of the current version.
-        wait_until("every node writes the newest version", || async {
-            let sum = cluster.get_metrics().await?.sum_values("barrow_write_version");
-            Ok(sum == f64::from(12 * NEWEST_VERSION))
-        })
-        .await?;
+        wait_for_newest_version(&cluster).await?;
         let content = Content::new(1, SIZE);
         client.upload_object(BUCKET, KEY, content, SIZE).await?;
         wait_until("the master has 12 holders", || async {

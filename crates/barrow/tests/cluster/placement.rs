@@ -10,6 +10,7 @@ use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
+use crate::s3_api::repeats::RequestExt;
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster_with};
 
 const PART_SIZE: u64 = 64 * KIB;
@@ -172,7 +173,7 @@ async fn moved_key_keeps_its_answers_and_corrects_cached_owners() -> Result<()> 
     let [reader, writer] = [0, 1].map(|index| site.cluster.create_node_client(index));
     let delete = |invocation: usize| {
         let request = Request::for_object(Method::DELETE, BUCKET, &key);
-        request.with_header("amz-sdk-invocation-id", invocation)
+        request.with_sdk_invocation(invocation)
     };
     let mut completions = Vec::new();
     for (index, owner) in [1, 2, 0, 1, 0, 2].into_iter().enumerate() {

@@ -53,8 +53,23 @@ impl LocatedBucket<'_> {
         let invocation =
             invocation.unwrap_or_else(|| Invocation::from_identity(&environment.generate_u64()));
         let mut retry = Retry::new(environment, "changing the bucket", CHANGE_TIMEOUT);
+        let decide = async |record: &BucketRecord| match record.get_bucket() {
+            Some(bucket) => decide(bucket.clone()).await,
+            None => Ok(Err(BucketError::NoSuchBucket)),
+        };
         loop {
             let mut record = self.read_home().await?;
+            if let Some(answer) = record.find_ambiguous_answer(invocation) {
+                let settings = record.get_bucket().map(|bucket| &bucket.settings);
+                let is_still_valid = match (answer, decide(&record).await?) {
+                    (Ok(()), Ok(BucketChange::Settings(new))) => settings == Some(&*new),
+                    (Ok(()), decision) => decision == Err(BucketError::NoSuchBucket),
+                    (Err(refusal), decision) => decision == Err(refusal),
+                };
+                if !is_still_valid {
+                    return Err(StoreError::OutcomeUnknown);
+                }
+            }
             // Only a node that writes the later version can have named the record.
             let must_freeze = record.get_changed_name().is_none()
                 && self.gateway.cluster.versions.get_write_version() < PENDING_CHANGE_VERSION;
@@ -62,10 +77,7 @@ impl LocatedBucket<'_> {
                 record = self.finish_change(record).await?;
             }
             if !record.has_invocation(invocation) {
-                let decision = match record.get_bucket() {
-                    Some(bucket) => decide(bucket.clone()).await?,
-                    None => Err(BucketError::NoSuchBucket),
-                };
+                let decision = decide(&record).await?;
                 match decision {
                     Err(refusal) if !is_repeatable => return Err(refusal.into()),
                     _ if must_freeze => {

@@ -121,8 +121,12 @@ impl Gateway {
     /// Counts versions and delete markers too. A key can only go from the first scan to the second.
     pub(crate) async fn has_objects(&self, bucket: &str) -> Result<bool, StoreError> {
         let (objects, histories) = (format_object_scope(bucket), format_history_scope(bucket));
-        Ok(!self.list_scope::<KeyRecord, ObjectSummary>(objects, 1).await?.is_empty()
-            || !self.list_scope::<KeyRecord, HistorySummary>(histories, 1).await?.is_empty())
+        if !self.list_scope::<KeyRecord, ObjectSummary>(objects, 1).await?.is_empty() {
+            return Ok(true);
+        }
+        // Releases before 0.4.0 could add delete markers to the empty key, which no listing shows.
+        let histories = self.list_scope::<KeyRecord, HistorySummary>(histories, 2).await?;
+        Ok(histories.iter().any(|(key, _)| !key.is_empty()))
     }
 
     /// Returns the uploads of every generation of `bucket`, PutObjects included.

@@ -2,7 +2,7 @@
 
 use barrow_types::ETag;
 
-use super::key::KeyError;
+use super::key::{KeyError, RequestTimes};
 
 /// The value of an `If-Match` or `If-None-Match` header.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,6 +30,8 @@ pub struct WriteConditions {
     /// Refuses an object or delete marker that would remove a noncurrent `null` version, for a caller
     /// without that right. They remove nothing else but the current version.
     pub protects_null_version: bool,
+    /// Refuses a delayed request if one that was signed later has changed the key.
+    pub request_times: Option<RequestTimes>,
 }
 
 impl WriteConditions {

@@ -17,8 +17,12 @@ use super::{
 
 const DIGEST: PartListDigest = PartListDigest([1; 32]);
 const OTHER_DIGEST: PartListDigest = PartListDigest([2; 32]);
-const ALWAYS: &WriteConditions =
-    &WriteConditions { if_match: None, if_none_match: None, protects_null_version: false };
+const ALWAYS: &WriteConditions = &WriteConditions {
+    if_match: None,
+    if_none_match: None,
+    protects_null_version: false,
+    request_times: None,
+};
 
 fn create_upload(record: &mut KeyRecord) -> Result<UploadId, KeyError> {
     let kind = UploadKind::Multipart(MultipartSettings::default());

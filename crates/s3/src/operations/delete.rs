@@ -1,22 +1,24 @@
 //! DeleteObject and DeleteObjects.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use barrow_config::Right;
 use barrow_protocol::records::{DeleteRequest, Deletion, VersioningStatus, WriteConditions};
 use barrow_types::{ObjectKey, VersionId};
 use futures::{StreamExt, TryFutureExt, stream};
 use http::StatusCode;
+use http::header::USER_AGENT;
 
 use super::object_lock::parse_bypass;
 use super::put::authorize_conditions;
 use crate::audit::Effect;
-use crate::error::{Result, S3Error};
-use crate::operations::keep_alive::respond_with_keep_alive;
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::operations::keep_alive::{KEEP_ALIVE_DELAY, respond_with_keep_alive};
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
 use crate::protocol::document::{Element, parse_document};
-use crate::protocol::invocation::compute_invocation;
+use crate::protocol::invocation::{compute_invocation, compute_request_times};
 use crate::protocol::target::check_key_length;
 use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER, parse_version_id};
 use crate::protocol::xml::XmlWriter;
@@ -51,7 +53,7 @@ impl ObjectElement {
 pub async fn delete_object(request: &Request) -> Result<Response> {
     let conditions = parse_write_conditions(&request.head.headers)?;
     let deletion =
-        delete_key(request, &request.target, request.get_version_id()?, conditions).await?;
+        delete_key(request, &request.target, request.get_version_id()?, conditions, 0).await?;
     let mut response = respond_with_status(StatusCode::NO_CONTENT);
     response.set_optional_header(VERSION_HEADER, deletion.version);
     response.set_optional_header(DELETE_MARKER_HEADER, deletion.is_delete_marker.then_some(true));
@@ -64,40 +66,69 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
         request.require_right(&request.target, Right::Delete)?;
     }
     let (objects, is_quiet) = parse_deletions(&payload.read_document(&request).await?)?;
-    // After an early 200 only single keys can fail, which every client notices.
+    // After an early 200 only single keys can fail.
     request.get_bucket().await?;
-    respond_with_keep_alive(request, None, move |request| async move {
-        let (request, key_check) = (&request, request.record_key_check());
-        // The versions of one key are deleted in turn, since they would invalidate each other's reads.
-        let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
-        for (index, object) in objects.into_iter().enumerate() {
-            versions_by_key.entry(object.key.clone()).or_default().push((index, object));
-        }
-        let deletions = stream::iter(versions_by_key.into_values())
-            .map(|versions| delete_listed_versions(request, versions, key_check.clone()));
-        let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
-        outcomes.sort_by_key(|(index, _)| *index);
-        let mut xml = XmlWriter::new("DeleteResult");
-        for (_, (result, object)) in outcomes {
-            if result.is_ok() && is_quiet {
-                continue;
+    // s3cmd, which sends no User-Agent, reads only the status. An unset signal prevents an early 200.
+    let reads_result = request.head.headers.contains_key(USER_AGENT);
+    respond_with_keep_alive(
+        request,
+        (!reads_result).then(Arc::default),
+        move |request| async move {
+            let (request, key_check) = (&request, request.record_key_check());
+            // The versions of one key are deleted in turn, since they would invalidate each other's reads.
+            let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
+            for (index, object) in objects.into_iter().enumerate() {
+                versions_by_key.entry(object.key.clone()).or_default().push((index, object));
             }
-            xml.add_parent(if result.is_ok() { "Deleted" } else { "Error" }, |xml| {
-                xml.add_key(&object.key);
-                xml.add_optional("VersionId", object.version_id);
-                match result {
-                    Ok(Deletion { version, is_delete_marker: true }) => {
-                        xml.add_element("DeleteMarker", true);
-                        xml.add_optional("DeleteMarkerVersionId", version);
-                    }
-                    Ok(_) => {}
-                    Err(error) => error.add_elements(xml),
+            let deletions = stream::iter(versions_by_key.into_values())
+                .map(|versions| delete_listed_versions(request, versions, key_check.clone()));
+            let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
+            outcomes.sort_by_key(|(index, _)| *index);
+            if !reads_result || request.arrival.elapsed() < KEEP_ALIVE_DELAY {
+                check_server_errors(outcomes.iter().map(|(_, (result, _))| result), reads_result)?;
+            }
+            let mut xml = XmlWriter::new("DeleteResult");
+            for (_, (result, object)) in outcomes {
+                if result.is_ok() && is_quiet {
+                    continue;
                 }
-            });
-        }
-        Ok(xml.into())
-    })
+                xml.add_parent(if result.is_ok() { "Deleted" } else { "Error" }, |xml| {
+                    xml.add_key(&object.key);
+                    xml.add_optional("VersionId", object.version_id);
+                    match result {
+                        Ok(Deletion { version, is_delete_marker: true }) => {
+                            xml.add_element("DeleteMarker", true);
+                            xml.add_optional("DeleteMarkerVersionId", version);
+                        }
+                        Ok(_) => {}
+                        Err(error) => error.add_elements(xml),
+                    }
+                });
+            }
+            Ok(xml.into())
+        },
+    )
     .await
+}
+
+/// Fails the whole request if it needs a retry, which no client sends for the error of one key.
+fn check_server_errors<'a>(
+    mut results: impl ExactSizeIterator<Item = &'a Result<Deletion>> + Clone,
+    reads_result: bool,
+) -> Result<()> {
+    let errors = results.clone().filter_map(|result| result.as_ref().err());
+    let errors: Vec<_> = errors
+        .filter(|it| it.get_status().is_server_error() && it.code != ErrorCode::NotImplemented)
+        .collect();
+    let is_stale = errors.iter().any(|error| error.is_stale);
+    let needs_retry = is_stale || !reads_result || errors.len() == results.len();
+    let worst_error = errors.iter().max_by_key(|error| error.code == ErrorCode::InternalError);
+    let Some(&error) = worst_error.filter(|_| needs_retry) else { return Ok(()) };
+    let message =
+        format!("{} of {} deletions failed. {}", errors.len(), results.len(), error.message);
+    // Any other code would promise that nothing has been deleted.
+    let code = if results.any(Result::is_ok) { ErrorCode::InternalError } else { error.code };
+    Err(S3Error { is_stale, ..code.with_message(message) })
 }
 
 /// Returns the listed objects, and whether the answer omits those that were deleted.
@@ -114,12 +145,14 @@ async fn delete_listed_versions(
     versions: Vec<(usize, ObjectElement)>,
     mut key_check: KeyCheck,
 ) -> Vec<(usize, (Result<Deletion>, ObjectElement))> {
-    let mut outcomes = Vec::new();
+    let (mut outcomes, mut repetition_counts) = (Vec::new(), BTreeMap::new());
     for (index, object) in versions {
+        let entry = repetition_counts.entry(object.version_id.clone());
+        let repetition_count = *entry.and_modify(|count| *count += 1).or_insert(0);
         let audit = request.audit.split_off_key(&object.key, object.version_id.as_deref());
         let result = key_check
             .repeat_before_write()
-            .and_then(|()| delete_listed_object(request, &object))
+            .and_then(|()| delete_listed_object(request, &object, repetition_count))
             .await;
         audit.record_outcome(result.as_ref().map(|deletion| Effect {
             version_id: deletion.version.map(|id| id.to_string()),
@@ -130,25 +163,37 @@ async fn delete_listed_versions(
     outcomes
 }
 
-async fn delete_listed_object(request: &Request, object: &ObjectElement) -> Result<Deletion> {
+async fn delete_listed_object(
+    request: &Request,
+    object: &ObjectElement,
+    repetition_count: usize,
+) -> Result<Deletion> {
     check_key_length(&object.key)?;
     let version = parse_version_id("VersionId", object.version_id.as_deref())?;
+    if object.key.is_empty() {
+        return Err(ErrorCode::InvalidArgument.with_message("Key must not be empty."));
+    }
     if object.has_unsupported_condition {
         return Err(S3Error::from_unsupported("A condition on Size or LastModifiedTime"));
     }
     let key = ObjectKey::new(&request.target.bucket, &object.key);
     let if_match = object.etag.as_deref().map(parse_etag_pattern);
     let conditions = WriteConditions { if_match, ..Default::default() };
-    delete_key(request, &key, version, conditions).await
+    delete_key(request, &key, version, conditions, repetition_count).await
 }
 
+/// `repetition_count` is the number of earlier entries of the request with this `key` and `version`.
 async fn delete_key(
     request: &Request,
     key: &ObjectKey,
     version: Option<VersionId>,
     mut conditions: WriteConditions,
+    repetition_count: usize,
 ) -> Result<Deletion> {
-    let invocation = compute_invocation(request, version);
+    let invocation = compute_invocation(request, version).map(|invocation| {
+        if repetition_count == 0 { invocation } else { invocation.with_detail(&repetition_count) }
+    });
+    conditions.request_times = Some(compute_request_times(request));
     let version = authorize_deletion(request, key, version).await?;
     authorize_conditions(request, key, &conditions)?;
     conditions.protects_null_version = request.require_right(key, Right::DeleteVersion).is_err();

@@ -12,7 +12,7 @@ use crate::payload::{Payload, UploadSource};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::ChecksumFields;
 use crate::protocol::conditions::{format_etag, parse_write_conditions};
-use crate::protocol::invocation::compute_invocation;
+use crate::protocol::invocation::{compute_invocation, compute_request_times};
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::request::Request;
 use crate::response::{Response, ResponseExt};
@@ -30,6 +30,7 @@ impl WriteGuard {
         let mut conditions = parse_write_conditions(&request.head.headers)?;
         authorize_conditions(request, &request.target, &conditions)?;
         let denial = request.require_right(&request.target, Right::Overwrite).err();
+        conditions.request_times = Some(compute_request_times(request));
         conditions.protects_null_version = denial.is_some();
         let denial = denial.filter(|_| conditions.if_none_match != Some(ETagPattern::Any));
         if denial.is_some() {

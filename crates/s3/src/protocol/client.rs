@@ -63,14 +63,19 @@ pub enum InvocationIdKind {
 
 impl InvocationIdKind {
     pub fn from_headers(headers: &HeaderMap) -> Self {
-        const RANDOM_ID_AGENTS: [&str; 7] = [
+        const RANDOM_ID_AGENTS: [&str; 12] = [
             "Botocore/",
             "aws-cli/",
+            "aws-sdk-dotnet",
             "aws-sdk-go-v2",
             "aws-sdk-java",
             "aws-sdk-js",
+            "aws-sdk-kotlin",
+            "aws-sdk-ruby",
             "aws-sdk-rust",
+            "aws-sdk-swift",
             "CRTS3NativeClient",
+            "rclone/",
         ];
         match headers.get_text("user-agent") {
             Ok(Some(agent)) if agent.contains("aws-sdk-cpp") => Self::Repeating,

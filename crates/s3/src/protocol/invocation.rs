@@ -1,6 +1,6 @@
 //! `amz-sdk-invocation-id`, which an SDK repeats in every attempt of one call.
 
-use barrow_protocol::records::{Attempt, Invocation, InvocationId};
+use barrow_protocol::records::{Attempt, Invocation, InvocationId, RequestTimes};
 use barrow_types::{Timestamp, VersionId};
 
 use super::client::{InvocationIdKind, find_attempt_number};
@@ -33,4 +33,13 @@ pub fn compute_invocation(request: &Request, version: Option<VersionId>) -> Opti
 /// `document` is a different invocation.
 pub fn compute_bucket_invocation(request: &Request, document: &[u8]) -> Option<Invocation> {
     Some(compute_invocation(request, None)?.with_detail(&(request.head.uri.query(), document)))
+}
+
+/// A presigned URL does not tell when it was sent, so it counts as signed at its arrival.
+pub fn compute_request_times(request: &Request) -> RequestTimes {
+    let now = request.get_gateway().cluster.peer_clocks.compare_clocks().median;
+    let arrived_at = now.subtract_duration(request.arrival.elapsed());
+    let signed_at =
+        find_signing_time(&request.head.headers).map_or(arrived_at, Timestamp::from_system_time);
+    RequestTimes::new(signed_at, arrived_at, compute_invocation(request, None).map(|it| it.id))
 }

@@ -10,6 +10,7 @@ use barrow_gateway::PutRequest;
 use barrow_node::Node;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
+pub use barrow_protocol::records::SIGNING_RESOLUTION;
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, PartRequest};
 use barrow_types::{NodeId, ObjectKey, PartInfo, PartNumber, Timestamp, UploadId};
@@ -22,8 +23,6 @@ pub use self::calls::{Invocations, Reply};
 use crate::world::admission::CheckedAdmission;
 use crate::world::{Endpoint, Random, World};
 
-/// Signatures state whole seconds.
-pub const SIGNING_RESOLUTION: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a Create waits for a set, as in the S3 API.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(25);

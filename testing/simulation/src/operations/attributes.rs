@@ -85,7 +85,7 @@ pub async fn change_attributes(
 ) -> Result<Option<()>> {
     let (name, sent_change) = (key.name.clone(), change.clone());
     let send = move |connection: Connection, invocation| async move {
-        connection.node.gateway.change_attributes(&name, id, &sent_change, invocation).await
+        connection.node.gateway.change_attributes(&name, id, &sent_change, invocation, None).await
     };
     let reply = workload.run_call(&key.invocations, send).await?;
     tracing::info!(key = %key.name, ?id, ?change, ?reply, "attribute change");

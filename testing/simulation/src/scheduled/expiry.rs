@@ -44,7 +44,7 @@ fn paused_expiry_spares_a_version_that_is_released_after_its_rule_is_removed() -
         workload.set_rules(Vec::new()).await?;
         for &id in held {
             gateway
-                .change_attributes(key, Some(id), &AttributeChange::LegalHold(false), None)
+                .change_attributes(key, Some(id), &AttributeChange::LegalHold(false), None, None)
                 .await?;
         }
         coordinator.resume();
@@ -69,7 +69,7 @@ fn paused_expiry_spares_a_version_that_is_held_until_its_rule_is_removed() -> Re
         let gateway = world.get_endpoint(set.get_node(1)).node.gateway.clone();
         let set_hold = async |id, is_held| {
             let change = AttributeChange::LegalHold(is_held);
-            gateway.change_attributes(key, Some(id), &change, None).await
+            gateway.change_attributes(key, Some(id), &change, None, None).await
         };
         // The locks then have the same value before and after the pause.
         for &id in &ids {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use barrow_client::{Method, Request};
 
-use super::repeats::INVOCATION_HEADER;
+use super::repeats::RequestExt;
 use super::{build_request, get_code, start_small_cluster};
 use crate::BUCKET;
 
@@ -47,10 +47,10 @@ async fn repeated_change_of_a_setting_does_not_undo_a_later_one() -> Result<()> 
             result.map(|it| it.body).map_err(|error| error.get_code().to_owned())
         };
         // The id is the same for all changes, none of which may suppress another.
-        let earlier = earlier.with_header(INVOCATION_HEADER, "id");
+        let earlier = earlier.with_sdk_invocation("id");
         client.send(&earlier).await?;
         let replaced = read_setting().await;
-        client.send(&later.with_header(INVOCATION_HEADER, "id")).await?;
+        client.send(&later.with_sdk_invocation("id")).await?;
         let expected = read_setting().await;
         assert_ne!(expected, replaced, "{name}");
         cluster.create_node_client(1).send(&earlier).await?;
@@ -62,7 +62,7 @@ async fn repeated_change_of_a_setting_does_not_undo_a_later_one() -> Result<()> 
 #[tokio::test]
 async fn refused_change_of_a_setting_is_not_applied_by_a_later_attempt() -> Result<()> {
     let (_cluster, client) = start_small_cluster(&[]).await?;
-    let change = build_default_retention(1).with_header(INVOCATION_HEADER, "id");
+    let change = build_default_retention(1).with_sdk_invocation("id");
     assert_eq!(get_code(client.send(&change).await), "InvalidBucketState");
     client.set_versioning(BUCKET, "Enabled").await?;
     client.send(&build_default_retention(90)).await?;
@@ -73,7 +73,7 @@ async fn refused_change_of_a_setting_is_not_applied_by_a_later_attempt() -> Resu
 #[tokio::test]
 async fn repeated_deletion_spares_a_later_bucket_and_its_uploads() -> Result<()> {
     let (_cluster, client) = start_small_cluster(&[]).await?;
-    let deletion = build_request(Method::DELETE, "").with_header(INVOCATION_HEADER, "id");
+    let deletion = build_request(Method::DELETE, "").with_sdk_invocation("id");
     client.send(&deletion).await?;
     client.create_bucket(BUCKET).await?;
     let upload = client.create_upload(BUCKET, "master").await?;
@@ -87,7 +87,7 @@ async fn repeated_deletion_spares_a_later_bucket_and_its_uploads() -> Result<()>
 async fn refused_deletion_is_not_applied_by_a_later_attempt() -> Result<()> {
     let (_cluster, client) = start_small_cluster(&[]).await?;
     let [first, second] =
-        ["1", "2"].map(|id| build_request(Method::DELETE, "").with_header(INVOCATION_HEADER, id));
+        ["1", "2"].map(|id| build_request(Method::DELETE, "").with_sdk_invocation(id));
     client.put_object(BUCKET, "key", "content").await?;
     assert_eq!(get_code(client.send(&first).await), "BucketNotEmpty");
     client.delete_object(BUCKET, "key").await?;

@@ -6,10 +6,12 @@ mod access;
 pub mod audit_log;
 mod bad_input;
 mod bucket_repeats;
+mod bulk_deletions;
 mod configuration;
 mod connections;
 mod copies;
 mod dates;
+mod delayed_writes;
 mod extreme_values;
 mod framing;
 mod health;
@@ -19,14 +21,15 @@ mod limits;
 mod part_access;
 mod part_attempts;
 mod privileges;
-mod repeats;
+pub mod repeats;
 pub mod revocation;
 mod versions;
 mod wire;
 
 use anyhow::Result;
 use barrow_client::{Client, Method, Request};
-use barrow_testkit::Cluster;
+use barrow_testkit::{Cluster, wait_until};
+use barrow_types::version::NEWEST_VERSION;
 
 use crate::{BUCKET, configure_cluster, start_cluster_with};
 
@@ -37,6 +40,18 @@ async fn start_small_cluster(settings: &[(&str, &str)]) -> Result<(Cluster, Clie
         builder = builder.with_setting(key, value);
     }
     start_cluster_with(builder).await
+}
+
+/// A new cluster writes the formats of the oldest version for about a second.
+pub async fn wait_for_newest_version(cluster: &Cluster) -> Result<()> {
+    for index in cluster.list_running_nodes() {
+        wait_until("the node writes the newest version", || async {
+            let version = cluster.get_node_metrics(index).await?.sum_values("barrow_write_version");
+            Ok(version == f64::from(NEWEST_VERSION))
+        })
+        .await?;
+    }
+    Ok(())
 }
 
 fn build_request(method: Method, key: &str) -> Request {

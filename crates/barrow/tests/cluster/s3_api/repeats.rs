@@ -7,13 +7,24 @@ use barrow_client::{Content, Method, Request};
 
 use super::access::add_render_key;
 use super::privileges::build_copy;
-use super::{build_request, get_code, start_small_cluster};
+use super::{build_request, get_code, start_small_cluster, wait_for_newest_version};
 use crate::{BUCKET, KIB};
 
 pub(super) const INVOCATION_HEADER: &str = "amz-sdk-invocation-id";
 pub(super) const SDK_AGENT: &str = "Botocore/1.45";
 /// Of an inline object and of a sharded one.
 const OBJECT_SIZES: [u64; 2] = [100, 300 * KIB];
+
+pub(crate) trait RequestExt {
+    /// Makes the request an attempt of the call `id`, from an SDK whose ids are random.
+    fn with_sdk_invocation(self, id: impl ToString) -> Self;
+}
+
+impl RequestExt for Request {
+    fn with_sdk_invocation(self, id: impl ToString) -> Self {
+        self.with_header(INVOCATION_HEADER, id).with_header("user-agent", SDK_AGENT)
+    }
+}
 
 fn build_put(key: &str, content: Content) -> Request {
     build_request(Method::PUT, key).with_body(content)
@@ -32,7 +43,7 @@ async fn repeated_invocation_gets_its_answer_and_undoes_no_later_write() -> Resu
         build_request(Method::POST, "").with_query("delete", "").with_body(deletion_list),
     ];
     for (index, request) in requests.into_iter().enumerate() {
-        let request = request.with_header(INVOCATION_HEADER, index);
+        let request = request.with_sdk_invocation(index);
         client.put_object(BUCKET, "source", "source").await?;
         client.delete_object(BUCKET, "object").await?;
         let original = cluster.create_node_client(0).send(&request).await?;
@@ -95,12 +106,13 @@ async fn calls_that_share_an_id_and_a_second_are_all_applied() -> Result<()> {
 async fn earlier_and_later_attempts_change_nothing_after_many_other_calls() -> Result<()> {
     let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
     let [first, later] = [1, 2].map(|seed| Content::new(seed, KIB));
-    client.send(&add_attempt(build_put("object", first), 2, now)).await?;
+    let put = build_put("object", first).with_header("user-agent", SDK_AGENT);
+    client.send(&add_attempt(put.clone(), 2, now)).await?;
     for id in 0..150 {
         client.send(&build_put("object", later).with_header(INVOCATION_HEADER, id)).await?;
     }
     for (number, signed_at) in [(1, now - Duration::from_secs(1)), (3, now)] {
-        client.send(&add_attempt(build_put("object", first), number, signed_at)).await?;
+        client.send(&add_attempt(put.clone(), number, signed_at)).await?;
         client.verify_object(BUCKET, "object", later).await?;
     }
     Ok(())
@@ -113,10 +125,10 @@ async fn upload_only_key_can_repeat_a_put_but_change_nothing() -> Result<()> {
     for size in OBJECT_SIZES {
         let (key, content) = (&format!("object-{size}"), Content::new(1, size));
         let put = || build_put(key, content);
-        render.send(&put().with_header(INVOCATION_HEADER, "first")).await?;
+        render.send(&put().with_sdk_invocation("first")).await?;
         for (request, expected) in [
-            (put().with_header(INVOCATION_HEADER, "first"), "OK"),
-            (put().with_header(INVOCATION_HEADER, "second"), "OK"),
+            (put().with_sdk_invocation("first"), "OK"),
+            (put().with_sdk_invocation("second"), "OK"),
             (put(), "OK"),
             (put().with_header("if-none-match", "*"), "PreconditionFailed"),
             (put().with_header("x-amz-meta-take", "2"), "AccessDenied"),
@@ -164,7 +176,7 @@ async fn repeated_release_of_a_legal_hold_does_not_undo_a_later_hold() -> Result
         let release = build_request(Method::PUT, "object")
             .with_query("legal-hold", "")
             .with_query("versionId", &id)
-            .with_header(INVOCATION_HEADER, &id)
+            .with_sdk_invocation(&id)
             .with_body("<LegalHold><Status>OFF</Status></LegalHold>");
         client.send(&release).await?;
         client.set_legal_hold(BUCKET, "object", &id, true).await?;
@@ -183,7 +195,7 @@ async fn refused_release_of_a_legal_hold_is_not_applied_by_a_later_attempt() -> 
     for key in ["absent", "deleted"] {
         let release = build_request(Method::PUT, key)
             .with_query("legal-hold", "")
-            .with_header(INVOCATION_HEADER, key)
+            .with_sdk_invocation(key)
             .with_body("<LegalHold><Status>OFF</Status></LegalHold>");
         let refusal = client.send(&release).await.unwrap_err();
         let id = client.put_version(BUCKET, key, "held").await?;
@@ -210,7 +222,7 @@ async fn copy_that_its_source_has_refused_is_not_applied_by_a_delayed_attempt() 
     .into_iter()
     .enumerate()
     {
-        let copy = copy.with_header(INVOCATION_HEADER, index).with_header("user-agent", SDK_AGENT);
+        let copy = copy.with_sdk_invocation(index);
         let build_attempt = |text| copy.clone().with_header("amz-sdk-request", text);
         let delayed = build_attempt("attempt=1").with_signing_time(SystemTime::now());
         assert_eq!(get_code(client.send(&build_attempt("attempt=2")).await), expected);
@@ -233,5 +245,31 @@ async fn retry_with_the_number_of_the_first_attempt_undoes_no_later_write() -> R
         client.send(&add_attempt(request, 1, SystemTime::now())).await?;
         client.verify_object(BUCKET, "object", master).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn reused_id_of_an_unknown_client_gets_its_answer_only_while_nothing_has_changed()
+-> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    wait_for_newest_version(&cluster).await?;
+    let [first, later] = [1, 2].map(|seed| Content::new(seed, KIB));
+    for request in [build_put("object", first), build_request(Method::DELETE, "object")] {
+        let build_attempt = |number| add_attempt(request.clone(), number, SystemTime::now());
+        client.send(&build_attempt(1)).await?;
+        client.send(&build_attempt(2)).await?;
+        client.put_object(BUCKET, "object", later).await?;
+        for repeat in [build_attempt(2), request.clone().with_header(INVOCATION_HEADER, "id")] {
+            assert_eq!(get_code(client.send(&repeat).await), "InternalError");
+        }
+        client.verify_object(BUCKET, "object", later).await?;
+    }
+
+    client.delete_object(BUCKET, "object").await?;
+    let deletion = build_request(Method::DELETE, "").with_header(INVOCATION_HEADER, "id");
+    client.send(&deletion).await?;
+    client.send(&deletion).await?;
+    client.create_bucket(BUCKET).await?;
+    assert_eq!(get_code(client.send(&deletion).await), "InternalError");
     Ok(())
 }

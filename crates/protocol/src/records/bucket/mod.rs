@@ -168,6 +168,11 @@ impl BucketRecord {
         answer.or_else(|| self.find_version_2_refusal(invocation).map(Err))
     }
 
+    /// Like [`Self::find_answer`], but only if the request may also be a new call with the same id.
+    pub fn find_ambiguous_answer(&self, invocation: Invocation) -> Option<Result<(), BucketError>> {
+        self.invocations.find_ambiguous_age(invocation).and(self.find_answer(invocation))
+    }
+
     /// Returns whether `invocation` has an answer, or has begun the pending change.
     pub fn has_invocation(&self, invocation: Invocation) -> bool {
         let mut log = InvocationLog::default();

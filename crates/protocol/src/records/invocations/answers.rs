@@ -110,10 +110,10 @@ impl InvocationLog {
         })
     }
 
-    /// Records `answer` if it is final.
-    pub fn record_answer(&mut self, invocation: Invocation, answer: &Answer) {
+    /// Records `answer` if it is final, and returns whether it is.
+    pub fn record_answer(&mut self, invocation: Invocation, answer: &Answer) -> bool {
         match KeyAnswer::from_answer(answer) {
-            None => return,
+            None => return false,
             Some(KeyAnswer::NullVersionProtected) if invocation.attempt.is_none() => {
                 let refusal = KeyAnswer::V2(LoggedAnswer::Locked);
                 self.add_entry(derive_null_version_invocation(invocation), refusal);
@@ -121,6 +121,7 @@ impl InvocationLog {
             Some(answer) => self.add_entry(invocation, answer),
         }
         self.iterate_answers_mut().skip(FULL_ANSWER_COUNT).for_each(KeyAnswer::abridge_answer);
+        true
     }
 
     /// Returns whether many more answers fit before any is abridged.

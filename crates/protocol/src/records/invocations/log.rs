@@ -69,6 +69,16 @@ impl<A> InvocationLog<A> {
         self.0.iter().rfind(|(caller, _)| caller.is_same_call(invocation)).map(|(_, answer)| answer)
     }
 
+    /// Returns how many entries follow that of `invocation`, if the request may also be a later call
+    /// that reuses the id.
+    pub fn find_ambiguous_age(&self, invocation: Invocation) -> Option<usize> {
+        let attempt = invocation.attempt.filter(|_| !invocation.has_random_id)?;
+        let mut callers = self.0.iter().rev().map(|(caller, _)| caller).enumerate();
+        let (age, caller) = callers.find(|(_, caller)| caller.is_same_call(invocation))?;
+        let logged = caller.get_attempt()?;
+        (attempt != *logged && attempt.signed_second >= logged.signed_second).then_some(age)
+    }
+
     /// Keeps the length of cluster version 2 until an entry has an attempt.
     pub fn add_entry(&mut self, invocation: Invocation, answer: A) {
         let is_version_2_log = self.0.len() <= v2::LOG_LENGTH
@@ -94,7 +104,7 @@ impl<A> InvocationLog<A> {
         }
     }
 
-    pub(super) fn get_entry_count(&self) -> usize {
+    pub fn get_entry_count(&self) -> usize {
         self.0.len()
     }
 

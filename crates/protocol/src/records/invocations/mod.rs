@@ -4,7 +4,9 @@
 //! an attempt that a proxy has delayed would undo what the client did after the retry succeeded.
 //!
 //! Forked processes can draw equal ids. Unless the SDK is known to avoid that, an equal id does not
-//! prove that a request is a repeat: its attempt number and signing time must fit too.
+//! prove that a request is a repeat: its attempt number and signing time must fit too. Where they
+//! fit a new call as well, the request is *ambiguous*. It gets the logged answer only if a new call
+//! would change nothing, and otherwise fails.
 
 mod answers;
 mod log;

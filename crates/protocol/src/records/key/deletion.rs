@@ -62,6 +62,22 @@ impl KeyRecord {
         view: &ArchiveView,
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
+        let times = request.conditions.request_times;
+        let delete = |record: &mut Self| record.apply_deletion(request, policy, view, confirmed);
+        match request.version {
+            // No later write has this id, so the request cannot undo one.
+            Some(VersionId::Unique { .. }) => delete(self).inspect(|_| self.record_change(times)),
+            version => self.apply_in_order(times, &version, delete),
+        }
+    }
+
+    fn apply_deletion(
+        &mut self,
+        request: &DeleteRequest,
+        policy: &WritePolicy,
+        view: &ArchiveView,
+        confirmed: Option<(UploadId, CompletionEpoch)>,
+    ) -> Result<Deletion, KeyError> {
         let target = self.find_version(request.version, view)?;
         self.check_expectation(request, target.as_ref(), policy, view)?;
         let status = self.adopt_policy(policy);

@@ -6,9 +6,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
+use super::signing_order::SigningOrder;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Extension {}
+pub(super) struct Extension {
+    pub signing_order: SigningOrder,
+    /// How many of the logged answers no change has followed. `None` stands for all of them.
+    pub current_answer_count: Option<usize>,
+}
 
 impl Extension {
     pub fn is_empty(&self) -> bool {

@@ -18,6 +18,7 @@ mod history;
 mod invariants;
 mod ownership;
 mod restoration;
+mod signing_order;
 mod unflushed;
 mod upload;
 mod v1;
@@ -45,6 +46,7 @@ use self::history::History;
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
 pub use self::restoration::{RetiredVersion, VersionPresence};
+pub use self::signing_order::{RequestTimes, SIGNING_RESOLUTION};
 use self::unflushed::CommitTime;
 pub use self::upload::*;
 pub use self::v2::KeyRecord as KeyRecordV2;
@@ -92,6 +94,8 @@ pub enum KeyError {
     BucketUnconfirmed,
     /// The version that a copy has read from this key has been replaced or deleted since.
     SourceChanged,
+    /// A request that was signed later has changed the key.
+    StaleRequest,
 }
 
 /// The result of [`KeyRecord::begin_completion`].
@@ -203,8 +207,18 @@ impl KeyRecord {
     }
 
     /// Returns the answer that `invocation` got, if the log retains it.
+    ///
+    /// A request that may also be a new call gets that answer only while the key is unchanged.
+    /// Afterwards, neither repeating the answer nor applying the request is safe.
     pub fn find_answer(&self, invocation: Option<Invocation>) -> Option<Answer> {
-        self.invocations.find_answer(invocation?)
+        let answer = self.invocations.find_answer(invocation?)?;
+        let age = self.invocations.find_ambiguous_age(invocation?);
+        let is_outdated =
+            age.zip(self.extension.current_answer_count).is_some_and(|(age, count)| age >= count);
+        if is_outdated {
+            return Some(Err(KeyError::OutcomeForgotten));
+        }
+        Some(answer)
     }
 
     /// Applies `change` and remembers its answer, even a refusal, unless `invocation` has one.
@@ -220,8 +234,10 @@ impl KeyRecord {
         let answer = change(self);
         if let Some(invocation) = invocation
             && (self.invocations.has_spare_capacity() || !self.is_repeatable(&answer))
+            && self.invocations.record_answer(invocation, &answer)
+            && let Some(count) = &mut self.extension.current_answer_count
         {
-            self.invocations.record_answer(invocation, &answer);
+            *count = count.saturating_add(1);
         }
         answer
     }
@@ -321,7 +337,9 @@ impl KeyRecord {
         self.check_conditions(conditions)?;
         self.check_null_version(conditions, policy)?;
         let initiated = self.uploads[index].get_settings().map_or(object.modified, |it| it.created);
-        self.add_object(object, initiated, policy)?;
+        let etag = object.etag;
+        let add_object = |record: &mut Self| record.add_object(object, initiated, policy);
+        self.apply_in_order(conditions.request_times, &etag, add_object)?;
         let published = self.describe_object().expect("the object has just been added");
         if self.uploads.remove(index).get_settings().is_some() {
             let completion = LoggedCompletion { id, digest, object: published.clone() };
@@ -435,6 +453,7 @@ impl From<KeyError> for StoreError {
                 Self::DeleteMarker { version, is_named }
             }
             KeyError::Locked => Self::Locked,
+            KeyError::StaleRequest => Self::StaleRequest,
             KeyError::ObjectLockDisabled => Self::ObjectLockDisabled,
             KeyError::ViewOutdated | KeyError::BucketUnconfirmed | KeyError::SourceChanged => {
                 Self::Contended

@@ -16,6 +16,7 @@
 use barrow_types::{ObjectKey, SetId, Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
 
+use super::signing_order::SigningOrder;
 use super::{ChangeLog, KeyRecord};
 use crate::records::invocations::InvocationLog;
 
@@ -57,16 +58,25 @@ pub(super) struct Placement {
 struct TransferredState {
     invocations: InvocationLog,
     removed_modified: Option<Timestamp>,
+    signing_order: SigningOrder,
+    current_answer_count: Option<usize>,
 }
 
 impl TransferredState {
     fn from_record(record: &KeyRecord) -> Self {
-        Self { invocations: record.invocations.clone(), removed_modified: record.removed_modified }
+        Self {
+            invocations: record.invocations.clone(),
+            removed_modified: record.removed_modified,
+            signing_order: record.extension.signing_order.clone(),
+            current_answer_count: record.extension.current_answer_count,
+        }
     }
 
     fn update_record(&self, record: &mut KeyRecord) {
         record.invocations.clone_from(&self.invocations);
         record.removed_modified = self.removed_modified;
+        record.extension.signing_order.clone_from(&self.signing_order);
+        record.extension.current_answer_count = self.current_answer_count;
     }
 }
 

@@ -1,0 +1,57 @@
+//! DeleteObjects with unusual entries, and with keys that cannot be deleted now.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use barrow_client::Method;
+
+use super::privileges::build_deletion;
+use super::repeats::RequestExt;
+use super::{build_request, get_code, start_small_cluster, wait_for_newest_version};
+use crate::BUCKET;
+
+#[tokio::test]
+async fn empty_key_is_refused_and_adds_no_delete_marker() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let text = client.send(&build_deletion(&[""])).await?.get_text();
+    assert!(text.contains("<Code>InvalidArgument<"), "{text}");
+    Ok(client.delete_bucket(BUCKET).await?)
+}
+
+#[tokio::test]
+async fn each_entry_of_a_key_is_evaluated_once() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    let etag = client.put_object(BUCKET, "object", "content").await?;
+    let entries =
+        ["other", &etag].map(|it| format!("<Object><Key>object</Key><ETag>{it}</ETag></Object>"));
+    let deletion = build_request(Method::POST, "")
+        .with_query("delete", "")
+        .with_sdk_invocation("id")
+        .with_body(format!("<Delete>{}</Delete>", entries.concat()));
+    let text = client.send(&deletion).await?.get_text();
+    assert!(text.contains("<Code>PreconditionFailed<") && text.contains("<Deleted>"), "{text}");
+    assert_eq!(get_code(client.get_object(BUCKET, "object").await), "NoSuchKey");
+
+    client.put_object(BUCKET, "object", "content").await?;
+    assert_eq!(client.send(&deletion).await?.get_text(), text);
+    assert_eq!(client.get_object(BUCKET, "object").await?, "content");
+    Ok(())
+}
+
+#[tokio::test]
+async fn request_fails_if_its_client_must_repeat_it() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    wait_for_newest_version(&cluster).await?;
+    let (client, deletion) = (cluster.create_node_client(0), build_deletion(&["first", "second"]));
+    cluster.create_client().put_object(BUCKET, "first", "content").await?;
+    let stale = deletion.clone().with_signing_time(SystemTime::now() - Duration::from_mins(10));
+    assert_eq!(get_code(client.send(&stale.with_sdk_invocation("stale")).await), "InternalError");
+
+    cluster.kill_node(2).await?;
+    for request in [deletion.clone(), deletion.with_sdk_invocation("id")] {
+        let code = get_code(client.send(&request).await);
+        assert!(["ServiceUnavailable", "InternalError"].contains(&&*code), "{code}");
+    }
+    Ok(())
+}

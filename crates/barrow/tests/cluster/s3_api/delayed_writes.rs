@@ -1,0 +1,67 @@
+//! Changes of a key that arrive after one with a later signature.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use barrow_client::{Content, Method, Request};
+
+use super::privileges::{build_copy, build_deletion};
+use super::{build_request, get_code, start_small_cluster, wait_for_newest_version};
+use crate::{BUCKET, KIB};
+
+fn sign_earlier(request: &Request, age_seconds: u64) -> Request {
+    request.clone().with_signing_time(SystemTime::now() - Duration::from_secs(age_seconds))
+}
+
+#[tokio::test]
+async fn delayed_change_is_refused_and_a_client_whose_clock_is_behind_can_retry() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    wait_for_newest_version(&cluster).await?;
+    client.put_object(BUCKET, "source", "source").await?;
+    let upload = client.create_upload(BUCKET, "completed").await?;
+    let etag = client.upload_part(&upload, 1, "part").await?.etag;
+    let parts = format!(
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>\
+         </CompleteMultipartUpload>"
+    );
+    let later = Content::new(1, KIB);
+    for (key, request) in [
+        ("inline", build_request(Method::PUT, "inline").with_body("earlier")),
+        ("sharded", build_request(Method::PUT, "sharded").with_body(Content::new(2, 300 * KIB))),
+        ("copied", build_copy("source", "copied")),
+        ("completed", upload.build_request(Method::POST).with_body(parts)),
+        ("deleted", build_request(Method::DELETE, "deleted")),
+        ("listed", build_deletion(&["listed"])),
+        ("untagged", build_request(Method::DELETE, "untagged").with_query("tagging", "")),
+    ] {
+        let has_tag = async || {
+            let head = client.send(&build_request(Method::HEAD, key)).await;
+            head.is_ok_and(|head| head.get_header("x-amz-tagging-count").is_some())
+        };
+        let put = build_request(Method::PUT, key).with_header("x-amz-tagging", "state=final");
+        client.send(&put.with_body(later)).await?;
+        let refusal = cluster.create_node_client(0).send(&sign_earlier(&request, 600)).await;
+        assert_eq!(get_code(refusal), "ServiceUnavailable", "{key}");
+        client.verify_object(BUCKET, key, later).await?;
+        assert!(has_tag().await, "{key}");
+
+        let retry =
+            async |node| cluster.create_node_client(node).send(&sign_earlier(&request, 600)).await;
+        if retry(1).await.is_err() {
+            retry(2).await?;
+        }
+        assert!(!has_tag().await, "{key}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn delayed_put_does_not_undo_the_deletion_of_an_absent_key() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    wait_for_newest_version(&cluster).await?;
+    let delayed = sign_earlier(&build_request(Method::PUT, "object"), 2);
+    client.delete_object(BUCKET, "object").await?;
+    assert_eq!(get_code(client.send(&delayed).await), "ServiceUnavailable");
+    assert_eq!(get_code(client.get_object(BUCKET, "object").await), "NoSuchKey");
+    Ok(())
+}

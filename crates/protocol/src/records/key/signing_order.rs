@@ -1,0 +1,202 @@
+//! Keeps a delayed request from undoing a change of its key that was signed later.
+//!
+//! Such a request is *stale*, unless it has arrived promptly: concurrent writers also overtake each
+//! other. A client whose clock is behind sends stale requests too, but it receives the refusal and
+//! signs the change again. The key therefore remembers its refusals, and accepts that retry.
+
+use std::time::Duration;
+
+use barrow_types::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::{KeyError, KeyRecord};
+use crate::records::invocations::{ANSWER_LIFETIME, InvocationId};
+
+/// Signatures state whole seconds. The refusal of a stale request must not be sent until this long
+/// after its arrival, so that the retry has a later signature.
+pub const SIGNING_RESOLUTION: Duration = Duration::from_secs(1);
+/// A prompt request arrives within this distance of the middle of the second that it states.
+const MAX_PROMPT_DISTANCE: Duration = Duration::from_secs(1);
+/// The attempts that a proxy releases together arrive closer than this.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Covers [`SIGNING_RESOLUTION`], and the difference that two gateways' clocks can have unnoticed.
+const MAX_OFFSET_VARIATION: Duration = Duration::from_secs(3);
+const MAX_REFUSAL_COUNT: usize = 64;
+
+/// When a request was signed, by its client's clock, and when it arrived, by its gateway's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestTimes {
+    signed_second: u64,
+    arrived_at: Timestamp,
+    /// Of the SDK's call.
+    invocation_id: Option<InvocationId>,
+}
+
+impl RequestTimes {
+    pub fn new(
+        signed_at: Timestamp,
+        arrived_at: Timestamp,
+        invocation_id: Option<InvocationId>,
+    ) -> Self {
+        Self { signed_second: signed_at.0 / 1000, arrived_at, invocation_id }
+    }
+
+    fn is_prompt(&self) -> bool {
+        let signed_at = Timestamp(self.signed_second * 1000).add_duration(SIGNING_RESOLUTION / 2);
+        self.arrived_at.get_distance(signed_at) < MAX_PROMPT_DISTANCE
+    }
+
+    /// Returns whether the clock that signed `refused` can have signed this request after that reply.
+    fn follows_refusal(&self, refused: &Self) -> bool {
+        let interval = self.signed_second.saturating_sub(refused.signed_second);
+        let expected_arrival = refused.arrived_at.add_duration(Duration::from_secs(interval));
+        interval > 0
+            && self.arrived_at >= refused.arrived_at.add_duration(MIN_RETRY_INTERVAL)
+            && self.arrived_at.get_distance(expected_arrival) <= MAX_OFFSET_VARIATION
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Refusal {
+    request: RequestTimes,
+    /// Identifies a retry without the same invocation id. It is `None` once a prompt request has made
+    /// that change, because the client's clock is then probably right.
+    change_digest: Option<InvocationId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct SigningOrder {
+    /// The latest of all requests that have changed the key.
+    signed_second: u64,
+    /// Oldest first.
+    refusals: Vec<Refusal>,
+}
+
+impl SigningOrder {
+    /// Records a refusal and fails if `request`, which asks for `change`, is stale.
+    fn check_request(
+        &mut self,
+        request: RequestTimes,
+        change: &impl Serialize,
+    ) -> Result<(), KeyError> {
+        let compute_digest = || Some(InvocationId::from_identity(change));
+        if request.is_prompt() {
+            if !self.refusals.is_empty() {
+                let change_digest = compute_digest();
+                for refusal in &mut self.refusals {
+                    refusal.change_digest.take_if(|it| Some(*it) == change_digest);
+                }
+            }
+            return Ok(());
+        }
+        let refusal = Refusal { request, change_digest: compute_digest() };
+        let is_retried = |earlier: &Refusal| {
+            let has_same_id = request.invocation_id.is_some()
+                && request.invocation_id == earlier.request.invocation_id;
+            (has_same_id || earlier.change_digest == refusal.change_digest)
+                && request.follows_refusal(&earlier.request)
+        };
+        if request.signed_second >= self.signed_second || self.refusals.iter().any(is_retried) {
+            return Ok(());
+        }
+        if !self.refusals.contains(&refusal) {
+            self.refusals.push(refusal);
+            self.refusals.drain(..self.refusals.len().saturating_sub(MAX_REFUSAL_COUNT));
+        }
+        Err(KeyError::StaleRequest)
+    }
+
+    fn record_change(&mut self, request: RequestTimes) {
+        self.signed_second = self.signed_second.max(request.signed_second);
+        let min_arrival = request.arrived_at.subtract_duration(ANSWER_LIFETIME);
+        self.refusals.retain(|refusal| refusal.request.arrived_at >= min_arrival);
+    }
+}
+
+impl KeyRecord {
+    /// Applies `change` unless `request` is stale. `description` must be equal in its retries.
+    pub fn apply_in_order<T>(
+        &mut self,
+        request: Option<RequestTimes>,
+        description: &impl Serialize,
+        change: impl FnOnce(&mut Self) -> Result<T, KeyError>,
+    ) -> Result<T, KeyError> {
+        if let Some(request) = request {
+            self.extension.signing_order.check_request(request, description)?;
+        }
+        change(self).inspect(|_| self.record_change(request))
+    }
+
+    /// Makes requests that were signed before `request` stale, and every logged answer outdated.
+    pub(super) fn record_change(&mut self, request: Option<RequestTimes>) {
+        if let Some(request) = request {
+            self.extension.signing_order.record_change(request);
+        }
+        self.extension.current_answer_count = (self.invocations.get_entry_count() > 0).then_some(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_MS: u64 = 1_800_000_000_000;
+
+    /// Returns whether the request is applied.
+    fn send_request(
+        record: &mut KeyRecord,
+        (signed_ms, arrival_ms): (u64, u64),
+        change: &str,
+        call: Option<u32>,
+    ) -> bool {
+        let [signed_at, arrived_at] = [signed_ms, arrival_ms].map(|it| Timestamp(START_MS + it));
+        let id = call.map(|call| InvocationId::from_identity(&call));
+        let request = RequestTimes::new(signed_at, arrived_at, id);
+        record.apply_in_order(Some(request), &change, |_| Ok(())).is_ok()
+    }
+
+    #[test]
+    fn earlier_signature_is_stale_unless_it_arrives_promptly() {
+        for (last_change, request, expected) in [
+            ((10_000, 10_000), (9_999, 10_400), true),
+            ((10_000, 10_000), (9_000, 10_500), false),
+            ((10_000, 10_000), (10_000, 99_000), true),
+            // The clock of the last writer is ahead.
+            ((600_000, 10_000), (11_000, 11_000), true),
+            ((600_000, 10_000), (597_000, 11_000), false),
+        ] {
+            let record = &mut KeyRecord::default();
+            assert!(send_request(record, last_change, "put", None));
+            assert_eq!(send_request(record, request, "delete", None), expected, "{request:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_retry_that_follows_the_refusal_is_accepted() {
+        for (retry, change, expected) in [
+            ((1_000, 61_000), "delete", true),
+            ((20_000, 81_500), "delete", true),
+            ((1_000, 61_000), "other", false),
+            ((0, 61_000), "delete", false),
+            ((1_000, 60_010), "delete", false),
+            ((30_000, 61_000), "delete", false),
+        ] {
+            let record = &mut KeyRecord::default();
+            assert!(send_request(record, (59_000, 59_000), "put", None));
+            assert!(!send_request(record, (0, 60_000), "delete", None));
+            assert!(send_request(record, (60_005, 60_005), "put", None));
+            assert_eq!(send_request(record, retry, change, None), expected, "{retry:?} {change}");
+        }
+    }
+
+    #[test]
+    fn retry_needs_its_invocation_id_after_a_prompt_request_for_the_same_change() {
+        for (call, expected) in [(None, false), (Some(1), true)] {
+            let record = &mut KeyRecord::default();
+            assert!(send_request(record, (4_000, 4_000), "put", None));
+            assert!(!send_request(record, (0, 5_000), "delete", call));
+            assert!(send_request(record, (8_000, 8_000), "delete", None));
+            assert_eq!(send_request(record, (6_000, 11_000), "delete", call), expected);
+        }
+    }
+}
