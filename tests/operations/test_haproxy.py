@@ -171,20 +171,20 @@ class DualStackResolver(socketserver.DatagramRequestHandler):
         self.wfile.write(header + 2 * question + struct.pack(">IH", 60, len(address)) + address)
 
 
-def test_a_name_with_both_address_families_reaches_an_ipv4_node(tmp_path):
+def test_a_name_with_both_address_families_reaches_every_ipv4_node_on_it(tmp_path):
     with ExitStack() as resources:
         resolver = resources.enter_context(
             socketserver.UDPServer(("127.0.0.1", 0), DualStackResolver)
         )
         resources.enter_context(ThreadPoolExecutor()).submit(resolver.serve_forever)
         resources.callback(resolver.shutdown)
-        node = resources.enter_context(socket.create_server(("127.0.0.1", 0)))
-        addresses = [(f"store{index}.invalid", node.getsockname()[1]) for index in range(12)]
+        nodes = [resources.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(12)]
+        addresses = [("store.invalid", node.getsockname()[1]) for node in nodes]
         options = ["--instance=1", f"--bind=127.0.0.1:{find_base_port(1)}"]
         path = Path(write_configuration(describe_nodes(tmp_path, addresses) + options, tmp_path))
         path.write_text(replace_resolver(path.read_text(), resolver.server_address[1]))
         resources.enter_context(run_process(["haproxy", "-f", path]))
-        node.settimeout(60)
-        assert (
-            resources.enter_context(node.accept()[0]).recv(1024).startswith(b"GET /_barrow/health")
-        )
+        for node in nodes:
+            node.settimeout(60)
+            connection = resources.enter_context(node.accept()[0])
+            assert connection.recv(1024).startswith(b"GET /_barrow/health")

@@ -97,8 +97,11 @@ fn format_configuration(config: &Config, arguments: &HaproxyArguments) -> String
             (IpAddr::V4(_), Err(_)) => ("ipv4@", " resolve-prefer ipv4"),
             _ => ("", ""),
         };
-        let resolvers =
-            if uses_dns(node) { format!(" resolvers system{preference}") } else { String::new() };
+        // Without `allow-dup-ip`, HAProxy gives an address to only one of the nodes that share it.
+        let resolvers = match uses_dns(node) {
+            true => format!(" resolvers system{preference} resolve-opts allow-dup-ip"),
+            false => String::new(),
+        };
         lines.push(format!("server {name} {family}{host}:{s3_port}{resolvers}"));
     }
     let resolvers = if config.nodes.iter().any(uses_dns) { RESOLVERS } else { "" };

@@ -1,16 +1,21 @@
 //! `barrow cluster issue-certificates` and `barrow cluster renew-authority`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_admin::calls::GetNodeReport;
-use barrow_config::{Config, TlsConfig};
+use barrow_config::{Config, NodeConfig, TlsConfig};
+use barrow_tls::TlsStream;
 use clap::Args;
 use futures::future::try_join_all;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::certificates::{Authority, DEFAULT_VALIDITY, normalize_name};
 use super::files::{FileMode, read_file, write_file};
 use super::name_list::{NameList, flatten_lists, parse_name_list};
+use super::rotate_secret::check_node_list;
 use super::tls_files::{
     issue_certificate, list_node_names, list_shared_names, open_authority, write_authority,
 };
@@ -18,6 +23,8 @@ use crate::ConfigArgument;
 use crate::admin::AdminClient;
 use crate::certificate_expiry::list_expiries;
 use crate::server::preparation::load_tls_identity;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 #[command(
@@ -130,9 +137,25 @@ async fn check_nodes(config: &Config, tls: &TlsConfig, authority: &str) -> Resul
     let (mut config, mut tls) = (config.clone(), tls.clone());
     tls.ca_certificate = directory.path().join("ca.crt");
     write_file(&tls.ca_certificate, authority, FileMode::Public)?;
-    config.nodes.iter().try_for_each(|node| load_tls_identity(&tls, node).map(drop))?;
-    config.tls = Some(tls);
+    config.tls = Some(tls.clone());
     let client = AdminClient::new(&config)?;
     let calls = config.map.list_nodes().map(|node| client.call_node(node, &GetNodeReport));
-    try_join_all(calls).await.map(drop)
+    try_join_all(calls).await?;
+    try_join_all(config.nodes.iter().map(|node| check_rpc_certificate(&tls, node))).await?;
+    check_node_list(&client, &config).await
+}
+
+/// Verifies the node's file, and with `tls.rpc` the certificate on its RPC port.
+async fn check_rpc_certificate(tls: &TlsConfig, node: &NodeConfig) -> Result<()> {
+    let identity = load_tls_identity(tls, node)?;
+    if !tls.rpc {
+        return Ok(());
+    }
+    let handshake = async {
+        let socket = TcpStream::connect((&*node.host, node.rpc_port)).await?;
+        TlsStream::connect(identity.client_config, node.host.clone().try_into()?, socket).await?;
+        anyhow::Ok(())
+    };
+    let result = async { timeout(HANDSHAKE_TIMEOUT, handshake).await? }.await;
+    result.with_context(|| format!("{}: rpc_port {}", node.name, node.rpc_port))
 }

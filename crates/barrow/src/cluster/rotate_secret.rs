@@ -54,12 +54,7 @@ async fn check_nodes(
     skips_unreachable: bool,
 ) -> Result<()> {
     let client = AdminClient::new(config)?;
-    let layout = client.call_cluster(&GetLayout).await?;
-    ensure!(
-        layout.map.epoch <= config.map.epoch,
-        "{} lacks nodes of the cluster; use the file of its last expansion",
-        config.path.display()
-    );
+    check_node_list(&client, config).await?;
     let (client, expected) = (&client, &secrets.compute_digests());
     let find_problem = |node| async move {
         match client.call_node(node, &GetSecretDigests).await {
@@ -79,5 +74,16 @@ async fn check_nodes(
     let problems = join_all(config.map.list_nodes().map(find_problem)).await;
     let problems: Vec<_> = problems.into_iter().flatten().collect();
     ensure!(problems.is_empty(), "the old secret is still needed:\n  {}", problems.join("\n  "));
+    Ok(())
+}
+
+/// Fails unless `config` has every node of the cluster.
+pub(super) async fn check_node_list(client: &AdminClient, config: &Config) -> Result<()> {
+    let layout = client.call_cluster(&GetLayout).await?;
+    ensure!(
+        layout.map.epoch <= config.map.epoch,
+        "{} lacks nodes of the cluster; use the file of its last expansion",
+        config.path.display()
+    );
     Ok(())
 }

@@ -134,3 +134,16 @@ async fn bad_file_keeps_the_previous_certificate_but_not_the_previous_keys() -> 
     assert_eq!(get_failure_flag().await?, 0.0);
     Ok(())
 }
+
+#[tokio::test]
+async fn old_authority_stays_while_an_rpc_port_has_its_certificate() -> Result<()> {
+    let builder = configure_cluster().with_nodes(NODE_COUNT).with_argument("--tls");
+    let cluster = builder.with_disks_per_node(2).with_setting("tls.s3", false).start().await?;
+    run_command(&cluster, "renew-authority --new-key").await?;
+    reload_nodes(&cluster, 0..NODE_COUNT).await?;
+    run_command(&cluster, "issue-certificates").await?;
+    reload_nodes(&cluster, 1..NODE_COUNT).await?;
+    expect_failure(&cluster, "renew-authority --remove-old", "still needed: node0").await?;
+    reload_nodes(&cluster, 0..1).await?;
+    run_command(&cluster, "renew-authority --remove-old").await.map(drop)
+}
