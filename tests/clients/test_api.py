@@ -4,6 +4,7 @@ import base64
 import hashlib
 import zlib
 from datetime import timedelta
+from email.header import decode_header
 
 import pytest
 from botocore.config import Config
@@ -114,8 +115,9 @@ def test_multipart_object_has_etag_composite_checksum_and_parts_as_on_s3(s3, tar
         assert (part["PartsCount"], part["Body"].read() == content) == (3, True)
         assert part["ChecksumSHA256"] == encode_digest(hashlib.sha256(content).digest())
     attributes = s3.get_object_attributes(
-        **target, ObjectAttributes=["ObjectSize", "ObjectParts"], PartNumberMarker=2
+        **target, ObjectAttributes=["Checksum", "ObjectSize", "ObjectParts"], PartNumberMarker=2
     )
+    assert attributes["Checksum"]["ChecksumSHA256"] == encode_digest(sha256.digest())
     assert attributes["ObjectSize"] == sum(map(len, PARTS))
     assert [part["Size"] for part in attributes["ObjectParts"]["Parts"]] == [4]
 
@@ -227,3 +229,44 @@ def test_bucket_is_deleted_only_without_objects(s3, bucket, target):
     s3.delete_bucket(Bucket=bucket)
     assert get_error_code(s3.get_object, **target) == "NoSuchBucket"
     assert bucket not in list_pages(s3, "list_buckets", "Buckets[].Name")
+
+
+def test_master_with_non_ascii_metadata_is_copied_in_parts(cluster, s3, bucket):
+    title = "é" * 1000
+
+    def add_title(params, **_):
+        params["headers"]["x-amz-meta-title"] = title
+
+    writer = cluster.create_client()
+    writer.meta.events.register("before-call.s3.PutObject", add_title)
+    writer.put_object(Bucket=bucket, Key="master", Body=b"".join(PARTS))
+    s3.copy({"Bucket": bucket, "Key": "master"}, bucket, "copy")
+    metadata = s3.head_object(Bucket=bucket, Key="copy")["Metadata"]
+    assert decode_header(metadata["title"]) == [(title.encode(), "utf-8")]
+
+
+def test_listed_part_numbers_select_their_parts_although_the_upload_skipped_numbers(s3, target):
+    upload = {**target, "UploadId": s3.create_multipart_upload(**target)["UploadId"]}
+    parts = []
+    for number, content in zip([1, 3, 4], PARTS, strict=True):
+        etag = s3.upload_part(**upload, PartNumber=number, Body=content)["ETag"]
+        parts.append({"PartNumber": number, "ETag": etag})
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    listed = s3.get_object_attributes(**target, ObjectAttributes=["ObjectParts"])["ObjectParts"]
+    for part, content in zip(listed["Parts"], PARTS, strict=True):
+        assert s3.get_object(**target, PartNumber=part["PartNumber"])["Body"].read() == content
+
+
+def test_unsigned_if_range_cannot_widen_a_presigned_range(cluster, target):
+    s3 = cluster.create_client(config=Config(signature_version="s3v4"))
+    s3.put_object(**target, Body=b"trailer and film")
+    headers = {"Range": "bytes=0-6"}
+    url = s3.generate_presigned_url("get_object", target | headers)
+    assert cluster.send_request("GET", url, headers=headers) == (206, b"trailer")
+    assert cluster.send_request("GET", url, headers=headers | {"If-Range": '"other"'})[0] == 403
+
+
+def test_version_2_url_may_have_the_checksum_of_an_empty_body(cluster, target):
+    s3 = cluster.create_client(config=Config(signature_version="s3"))
+    url = s3.generate_presigned_url("put_object", target | {"ChecksumCRC32": "AAAAAA=="})
+    assert cluster.send_request("PUT", url, body=b"")[0] == 200

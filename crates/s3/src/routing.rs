@@ -96,6 +96,10 @@ const FIXED_SETTINGS: &[(&str, FixedSetting)] = {
     ]
 };
 
+/// A client would read the list of buckets as an empty listing of a bucket.
+const OBJECT_LISTING_ARGUMENTS: [&str; 6] =
+    ["list-type", "delimiter", "encoding-type", "marker", "max-keys", "start-after"];
+
 pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
     check_headers(request)?;
     check_arguments(request)?;
@@ -103,6 +107,13 @@ pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
     if omit_null_version(request.get_version_id()?).is_some() && !operation.accepts_version_id() {
         let message = format!("{} does not accept a versionId.", operation.get_name());
         return Err(ErrorCode::InvalidArgument.with_message(message));
+    }
+    if operation == ListBuckets
+        && let Some(name) = OBJECT_LISTING_ARGUMENTS.iter().find(|it| request.query.contains(it))
+    {
+        return Err(ErrorCode::InvalidArgument.with_message(format!(
+            "The parameter {name} needs a bucket. If the host name has it, add the domain to s3.domains."
+        )));
     }
     check_lock_headers(request, operation)?;
     let headers = &request.head.headers;

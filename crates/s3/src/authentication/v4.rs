@@ -57,7 +57,7 @@ pub(super) fn verify_request(
     if signer.get_scope() != scope {
         return Err(create_scope_error());
     }
-    check_signed_headers(&head.headers, claim.signed_headers)?;
+    check_signed_headers(&head.headers, query, claim.signed_headers)?;
     let headers = complete_signed_headers(&head.headers, query, claim.signed_headers)?;
     let signature = signer.sign_request(&CanonicalRequest {
         method: &head.method,
@@ -189,12 +189,16 @@ fn parse_presigned_claim<'a>(
 }
 
 /// Refuses unsigned `x-amz-*` headers, which could turn a presigned PUT into a copy of any object.
-fn check_signed_headers(headers: &HeaderMap, signed_headers: &str) -> Result<()> {
+fn check_signed_headers(headers: &HeaderMap, query: &Query, signed_headers: &str) -> Result<()> {
     let names = headers.keys().map(HeaderName::as_str);
     // The payload hash has its own line in the canonical request.
     let names = names.filter(|&name| name.starts_with("x-amz-") && name != PAYLOAD_HASH_HEADER);
     let is_signed = |name| signed_headers.split(';').any(|signed| signed == name);
-    match names.chain(["host"]).find(|&name| !is_signed(name)) {
+    // An `If-Range` that does not match would turn a presigned range into the whole object.
+    let has_signed_range = query.contains("X-Amz-Signature")
+        && (is_signed("range") || query.iter().any(|(name, _)| name.eq_ignore_ascii_case("range")));
+    let condition = (has_signed_range && headers.contains_key("if-range")).then_some("if-range");
+    match names.chain(["host"]).chain(condition).find(|&name| !is_signed(name)) {
         Some(name) => {
             Err(ErrorCode::AccessDenied.with_message(format!("The header {name} is not signed.")))
         }

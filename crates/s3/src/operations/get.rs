@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use barrow_gateway::OpenObject;
-use barrow_types::Manifest;
+use barrow_types::{ETag, Manifest, PartInfo};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, LAST_MODIFIED};
 use http::{Method, StatusCode};
@@ -185,13 +185,18 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
             "storageclass" => xml.add_storage_class(),
             "checksum" if object.checksum.is_none() => {}
             "checksum" => xml.add_parent("Checksum", |xml| {
-                ChecksumFields::from_object(&object.checksum, object.etag).add_elements(xml);
+                // Only this operation omits the part count of a composite checksum.
+                let etag = ETag { part_count: None, ..object.etag };
+                ChecksumFields::from_object(&object.checksum, etag).add_elements(xml);
             }),
             "objectparts" => {
                 if let Some(manifest) = load_multipart_manifest(&opened).await? {
                     xml.add_parent("ObjectParts", |xml| {
                         xml.add_element("PartsCount", manifest.parts.len());
-                        page.add_parts(xml, &manifest.parts, |_, _| {});
+                        // These are the numbers that `select_part` accepts.
+                        let parts = manifest.parts.iter().cloned().zip(1..);
+                        let parts = parts.map(|(part, number)| PartInfo { number, ..part });
+                        page.add_parts(xml, &Vec::from_iter(parts), |_, _| {});
                     });
                 }
             }

@@ -8,6 +8,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 
 use super::multipart::add_upload_elements;
 use crate::error::{ErrorCode, Result, S3Error};
+use crate::protocol::client::is_botocore;
 use crate::protocol::conditions::format_etag;
 use crate::protocol::query::parse_page_size;
 use crate::protocol::time::{format_iso_date, format_precise_date};
@@ -25,7 +26,7 @@ pub async fn list_objects(request: &Request) -> Result<Response> {
     let mut xml = XmlWriter::new("ListBucketResult");
     xml.add_element("Name", bucket);
     // Of all the names in all listings, botocore does not decode this one.
-    if is_representable(prefix) {
+    if is_botocore(&request.head.headers) && is_representable(prefix) {
         xml.add_element("Prefix", prefix);
     } else {
         listing.add_name(&mut xml, "Prefix", prefix);
@@ -121,10 +122,15 @@ pub async fn list_object_versions(request: &Request) -> Result<Response> {
 }
 
 pub async fn list_uploads(request: &Request) -> Result<Response> {
-    let listing = Listing::parse(request, "key-marker", "max-uploads")?;
-    let id_text = request.query.get_value("upload-id-marker").unwrap_or_default();
+    // s3cmd spells the markers like the elements of the response.
+    let (key_name, id_name) = match request.query.contains("KeyMarker") {
+        true => ("KeyMarker", "UploadIdMarker"),
+        false => ("key-marker", "upload-id-marker"),
+    };
+    let listing = Listing::parse(request, key_name, "max-uploads")?;
+    let id_text = request.query.get_value(id_name).unwrap_or_default();
     let id_marker = (!id_text.is_empty()).then(|| id_text.parse::<UploadId>()).transpose();
-    let id_marker = id_marker.map_err(|_| S3Error::from_invalid_value("upload-id-marker", id_text));
+    let id_marker = id_marker.map_err(|_| S3Error::from_invalid_value(id_name, id_text));
     let page = request.get_gateway().list_uploads(&listing.request, id_marker?).await?;
 
     let mut xml = XmlWriter::new("ListMultipartUploadsResult");

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use barrow_types::{ObjectAttributes, ObjectLock};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, HeaderValue};
 
 use super::headers::{HeaderMapExt, create_header};
 use super::query::Query;
@@ -51,6 +52,9 @@ fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {
                 continue;
             }
         }
+        if metadata_name.is_some() {
+            value = decode_metadata_value(&value).unwrap_or(value);
+        }
         metadata_size += metadata_name.map_or(0, |name| name.len() + value.len());
         stored_size += name.len() + value.len();
         stored.insert(name.to_owned(), value.into());
@@ -62,6 +66,22 @@ fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {
         )));
     }
     Ok(stored)
+}
+
+/// Returns the encoded word of RFC 2047 for a `value` that is not ASCII. botocore sends only ASCII, so
+/// it could not copy the raw bytes.
+fn encode_metadata_value(value: &[u8]) -> Option<Vec<u8>> {
+    (!value.is_ascii()).then(|| {
+        let charset = if str::from_utf8(value).is_ok() { "UTF-8" } else { "ISO-8859-1" };
+        format!("=?{charset}?B?{}?=", BASE64_STANDARD.encode(value)).into()
+    })
+}
+
+/// The inverse of [`encode_metadata_value`], so that a copy's metadata has the size of its source's.
+fn decode_metadata_value(word: &[u8]) -> Option<Vec<u8>> {
+    let value = BASE64_STANDARD.decode(word.split(|&byte| byte == b'?').nth(3)?).ok()?;
+    (HeaderValue::from_bytes(&value).is_ok() && encode_metadata_value(&value)? == word)
+        .then_some(value)
 }
 
 /// `aws-chunked` describes the request, not the object.
@@ -85,7 +105,8 @@ pub fn add_stored_headers(
         .filter_map(|(name, value)| Some((name.strip_prefix("response-")?, value.as_bytes())))
         .filter(|(name, value)| CONTENT_HEADERS.contains(name) && !value.is_empty());
     for (name, value) in default.into_iter().chain(stored).chain(overrides) {
-        let (name, value) = create_header(name, value)?;
+        let encoded = encode_metadata_value(value).filter(|_| name.starts_with(METADATA_PREFIX));
+        let (name, value) = create_header(name, encoded.as_deref().unwrap_or(value))?;
         headers.insert(name, value);
     }
     Ok(())

@@ -85,6 +85,12 @@ impl InvocationIdKind {
     }
 }
 
+/// Returns whether the client is boto3, the AWS CLI or another user of botocore.
+pub fn is_botocore(headers: &HeaderMap) -> bool {
+    let agent = headers.get_text("user-agent").ok().flatten().unwrap_or_default();
+    agent.contains("Botocore/") || agent.contains("aws-cli/")
+}
+
 /// Returns the attempt in `amz-sdk-request: attempt=2; max=3`.
 pub fn find_attempt_number(headers: &HeaderMap) -> Option<u32> {
     let fields = headers.get_text("amz-sdk-request").ok()??;

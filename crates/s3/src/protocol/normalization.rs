@@ -31,9 +31,11 @@ pub fn copy_query_to_headers(
     is_query_signed: bool,
     headers: &mut HeaderMap,
 ) -> Result<()> {
-    // The JavaScript SDK adds the checksum of an empty body to every URL that it presigns.
-    let placeholder = ("x-amz-checksum-crc32", "AAAAAA==");
-    let parameters = query.iter().filter(|&it| it != placeholder && is_query_header(it.0));
+    // The JavaScript SDK adds the checksum of an empty body to every URL that it presigns. It has no
+    // Signature Version 2.
+    let placeholder =
+        (!query.contains("AWSAccessKeyId")).then_some(("x-amz-checksum-crc32", "AAAAAA=="));
+    let parameters = query.iter().filter(|&it| Some(it) != placeholder && is_query_header(it.0));
     let mut moved = HeaderMap::new();
     for (name, value) in parameters {
         let (name, value) = create_header(name, value.trim_ascii().as_bytes())?;

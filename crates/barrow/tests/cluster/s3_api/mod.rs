@@ -18,6 +18,7 @@ mod health;
 mod identical_puts;
 mod in_place_copies;
 mod limits;
+mod listing_arguments;
 mod part_access;
 mod part_attempts;
 mod privileges;

@@ -1,0 +1,45 @@
+//! Listings as particular clients request and read them.
+
+use anyhow::Result;
+use barrow_testkit::Cluster;
+
+use super::start_small_cluster;
+use super::wire::{RawConnection, sign_head};
+use crate::BUCKET;
+
+async fn get_listing(cluster: &Cluster, target: &str, agent: &str) -> Result<String> {
+    let head = sign_head(cluster, &format!("GET {target}"), &[("user-agent", agent)])?;
+    RawConnection::open(cluster, &head).await?.read_response().await
+}
+
+#[tokio::test]
+async fn prefix_is_encoded_for_every_client_that_decodes_it() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    for (agent, expected) in [("aws-sdk-java/1.12", "a%2Bb"), ("Boto3/1 Botocore/1", "a+b")] {
+        let listing =
+            get_listing(&cluster, "/masters?encoding-type=url&prefix=a%2Bb", agent).await?;
+        assert!(listing.contains(&format!("<Prefix>{expected}</Prefix>")), "{listing}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn listing_of_objects_without_a_bucket_is_refused() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    for target in ["/?list-type=2", "/?encoding-type=url", "/?delimiter=%2F&prefix="] {
+        let response = get_listing(&cluster, target, "Botocore/1").await?;
+        assert!(response.contains("400 Bad") && response.contains("s3.domains"), "{response}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn uploads_are_listed_after_the_markers_of_s3cmd() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let first = client.create_upload(BUCKET, "master").await?;
+    let second = client.create_upload(BUCKET, "master").await?;
+    let target = format!("/masters?uploads&KeyMarker=master&UploadIdMarker={}", first.id);
+    let listing = get_listing(&cluster, &target, "s3cmd").await?;
+    assert!(listing.contains(&second.id) && listing.matches("<Upload>").count() == 1, "{listing}");
+    Ok(())
+}
