@@ -257,10 +257,8 @@ impl AdminApi {
 
 fn convert_format_error(error: FormatError) -> S3Error {
     let code = match error {
-        FormatError::DisksUnavailable { .. } | FormatError::Disk { .. } => {
-            ErrorCode::ServiceUnavailable
-        }
-        _ => ErrorCode::InvalidRequest,
+        FormatError::SetLost { .. } => ErrorCode::InvalidRequest,
+        _ => ErrorCode::ServiceUnavailable,
     };
     code.with_message(error.to_string())
 }

@@ -79,11 +79,13 @@ impl Node {
         } else if next_number < number {
             return Err(JoinError::EarlierExpansion(next_number));
         }
-        let sets: Vec<_> = cluster.map.list_sets().map(|id| cluster.get_set(id)).collect();
+        let list_sets = || Vec::from_iter(cluster.map.list_sets().map(|id| cluster.get_set(id)));
         let first_node = self.get_first_node(expansion);
-        let added_sets = &sets[sets.partition_point(|set| set.disks[0].node < first_node)..];
+        let first_index = list_sets().partition_point(|set| set.disks[0].node < first_node);
         // Until the decision, the added nodes can be removed or configured differently.
-        self.administration.format_added_sets(added_sets).await?;
+        self.administration.format_added_sets(&list_sets()[first_index..]).await?;
+        let sets = list_sets();
+        let added_sets = &sets[first_index..];
         let propose = |record: &mut ExpansionRecord| Ok(record.propose_expansion(expansion));
         let id = ExpansionRecord::get_register_id(number);
         let listed = cluster.get_set(DECIDING_SET).change_register(id, propose).await?;

@@ -201,7 +201,10 @@ impl<O: Opening> DiskSlot<O> {
         self.detect_retired_data().await?;
         let set = self.get_set();
         if label.generation != set.generation {
-            let reason = format!("the disk is from before the reset of set {}", set.id.0);
+            let reason = format!(
+                "the disk is from before the reset of set {}, or from an earlier format",
+                set.id.0
+            );
             return Err(ClosedDisk {
                 is_retired: true,
                 ..ClosedDisk::new(DiskState::Foreign, reason)

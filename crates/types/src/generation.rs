@@ -2,7 +2,8 @@
 //!
 //! A reset *retires* a lost set, and formats a *successor* on the same disk positions. The successor
 //! has the same [`SetId`] and a higher [`SetGeneration`]. Every message to a disk and every label
-//! names a generation, so the state of two generations never mixes.
+//! names a generation, so the state of two generations never mixes. A format also chooses a
+//! generation, because disks of an earlier format may exist.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::Versioned;
 use crate::{SetId, Timestamp};
 
-/// The default value is the generation of a set that has never been reset.
+/// The default value is the generation that formats gave every set before cluster version 4.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -22,7 +23,9 @@ impl SetGeneration {
     pub const FIRST: Self = Self(0);
     /// No disk has this generation. Every other is lower, so 60 bits suffice.
     pub const INVALID: Self = Self((1 << 60) - 1);
-    const RANDOM_BITS: u32 = 24;
+    /// The bits below the counter: 10 for the milliseconds, and the random ones.
+    const FRACTION_BITS: u32 = 24;
+    const RANDOM_BITS: u32 = 14;
 
     /// Returns a generation above this one, with some bits of `random`.
     ///
@@ -30,14 +33,16 @@ impl SetGeneration {
     /// were replaced. The new generation then still outranks a disk of the forgotten one.
     pub fn generate_successor(self, now: Timestamp, random: u64) -> Self {
         let seconds = (now.0 / 1000).min(u32::MAX.into());
-        let counter = ((self.0 >> Self::RANDOM_BITS) + 1).max(seconds);
-        Self(counter << Self::RANDOM_BITS | random >> (u64::BITS - Self::RANDOM_BITS))
+        let counter = ((self.0 >> Self::FRACTION_BITS) + 1).max(seconds);
+        let milliseconds = (now.0 % 1000) << Self::RANDOM_BITS;
+        let random = random >> (u64::BITS - Self::RANDOM_BITS);
+        Self(counter << Self::FRACTION_BITS | milliseconds | random)
     }
 
     /// Returns what this generation adds to the time in the sequences of new versions. That exceeds
     /// any time of [`Self::FIRST`], and grows by 24 days for each second between two resets.
     pub fn get_sequence_offset(self) -> u64 {
-        self.0 >> Self::RANDOM_BITS << 31
+        self.0 >> Self::FRACTION_BITS << 31
     }
 }
 
@@ -55,7 +60,10 @@ pub struct Successor {
     pub is_active: bool,
 }
 
-/// The successors of all sets that have been reset.
+/// The entry of [`Retirements`] for the latest format. It is pending while that has not finished.
+const FORMAT_ENTRY: SetId = SetId(u32::MAX);
+
+/// The latest generations of all sets that have left [`SetGeneration::FIRST`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Retirements(BTreeMap<SetId, Successor>);
 
@@ -74,7 +82,21 @@ impl Retirements {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SetId, Successor)> {
-        self.0.iter().map(|(&set, &successor)| (set, successor))
+        self.0.range(..FORMAT_ENTRY).map(|(&set, &successor)| (set, successor))
+    }
+
+    pub fn from_format(generation: SetGeneration, is_finished: bool) -> Self {
+        Self::from_successor(FORMAT_ENTRY, generation, is_finished)
+    }
+
+    /// Returns the generation of a format that another may continue, because it has no data yet.
+    pub fn find_unfinished_format(&self) -> Option<SetGeneration> {
+        self.is_pending(FORMAT_ENTRY).then(|| self.get_format_generation())
+    }
+
+    /// Returns the generation of the initial sets that have not been reset.
+    pub fn get_format_generation(&self) -> SetGeneration {
+        self.get_generation(FORMAT_ENTRY)
     }
 
     pub fn get_generation(&self, set: SetId) -> SetGeneration {
@@ -93,7 +115,7 @@ impl Retirements {
     /// Adopts the later state of each set, and returns whether any has changed.
     pub fn merge_retirements(&mut self, other: &Self) -> bool {
         let mut has_changed = false;
-        for (set, successor) in other.iter() {
+        for (&set, &successor) in &other.0 {
             if self.0.get(&set) < Some(&successor) {
                 self.0.insert(set, successor);
                 has_changed = true;
@@ -115,5 +137,12 @@ mod tests {
             assert!(generation < successor && successor < SetGeneration::INVALID);
             generation = successor;
         }
+    }
+
+    #[test]
+    fn one_millisecond_orders_forgotten_generations() {
+        let generate =
+            |now, random| SetGeneration::FIRST.generate_successor(Timestamp(now), random);
+        assert!((5000..7000).all(|now| generate(now, u64::MAX) < generate(now + 1, 0)));
     }
 }

@@ -32,7 +32,7 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
         wait_for_disks(&client, *arguments.timeout, has_settled).await?;
     } else {
         let disks = summarize_lines(&report.unavailable_disks);
-        eprintln!("warning: these disks are unavailable, and join when they appear:{disks}");
+        eprintln!("warning: these disks are unavailable, and join if they appear blank:{disks}");
     }
     match report.formatted_count {
         0 => println!("The cluster is already formatted. No disk was changed."),

@@ -31,6 +31,7 @@ mod s3_api;
 mod salvage;
 mod salvage_damage;
 mod scrub_control;
+mod second_format;
 mod setup;
 mod slow_readers;
 mod status;

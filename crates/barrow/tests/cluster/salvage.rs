@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use barrow_client::{Client, Content};
-use barrow_testkit::{Cluster, Disk, wait_until};
+use barrow_testkit::{Cluster, Disk};
 use serde_json::Value;
 
+use crate::clocks::{install_clock_files, set_clock_offset};
 use crate::lost_objects::{reset_set, save_list};
 use crate::repair::{upload_master, verify_master, wait_for_status};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
+use crate::second_format::format_cluster;
 use crate::{BUCKET, KIB, start_cluster};
 
 /// Gives `nodes` empty disks, and returns the old ones, whose paths end with `suffix`.
@@ -277,14 +279,13 @@ async fn salvage_of_disks_that_have_only_a_deletion_preserves_it() -> Result<()>
 
 #[tokio::test]
 async fn disks_of_a_forgotten_higher_generation_do_not_retire_the_set() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
+    let (cluster, client) = &mut start_cluster().await?;
     replace_disks(cluster, 0..5, "first").await?;
     reset_set(cluster).await?;
+    install_clock_files(cluster)?;
+    (0..12).try_for_each(|index| set_clock_offset(cluster, index, "-10m"))?;
     let old_disks = replace_disks(cluster, 0..12, "second").await?;
-    wait_until("the cluster is formatted", || async {
-        cluster.run_command(&["cluster", "format"]).await.map(|_| true)
-    })
-    .await?;
+    format_cluster(cluster).await?;
     cluster.wait_until_healthy().await?;
     check_salvage(cluster, &old_disks, "--yes", (2, "a higher generation than set 0")).await?;
     client.create_bucket(BUCKET).await?;

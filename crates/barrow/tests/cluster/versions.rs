@@ -21,9 +21,12 @@ const KEY: &str = "master";
 /// Each version of this size has a shard and a manifest on each disk.
 const SIZE: u64 = 100 * KIB;
 
+fn configure_versions() -> barrow_testkit::ClusterBuilder {
+    configure_garbage("500ms").with_setting("garbage.lifecycle_day", "2s")
+}
+
 async fn start_versioned_cluster() -> Result<(Cluster, Client)> {
-    let builder = configure_garbage("500ms").with_setting("garbage.lifecycle_day", "2s");
-    let (cluster, client) = start_cluster_with(builder).await?;
+    let (cluster, client) = start_cluster_with(configure_versions()).await?;
     client.set_versioning(BUCKET, "Enabled").await?;
     Ok((cluster, client))
 }

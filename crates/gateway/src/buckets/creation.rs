@@ -30,6 +30,8 @@ impl Gateway {
             Err(StoreError::NoSuchBucket) => {}
             result => return result,
         }
+        // An interrupted format may have formatted enough disks for this request.
+        self.cluster.finish_format();
         let bucket = self.locate_bucket(name);
         let created = bucket.home.read_clock().await?;
         let create = |record: &mut BucketRecord| {

@@ -6,7 +6,7 @@
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketRecord, CLOCK_REGISTER, ClockRecord, decode_record};
 use barrow_set_client::SetClient;
-use barrow_types::{SET_SIZE, SetGeneration, Timestamp};
+use barrow_types::{SET_SIZE, Timestamp};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -71,7 +71,7 @@ impl Gateway {
 
     /// An added set takes its time from the others. A successor can get locked versions by salvage.
     fn is_original_set(&self, set: &SetClient) -> bool {
-        set.generation == SetGeneration::FIRST
+        set.generation == self.cluster.get_retirements().get_format_generation()
             && self.cluster.map.get_initial_map().list_sets().any(|id| id == set.id)
     }
 }

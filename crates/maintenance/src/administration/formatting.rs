@@ -1,16 +1,26 @@
 //! Formats the disks of a new cluster or an expansion, which lets a blank disk count as one that has
 //! lost nothing.
+//!
+//! Disks of an earlier format may be offline, so the sets first get a new generation. A repeated or
+//! concurrent format continues an unfinished one instead of retiring its disks.
 
 use std::time::Duration;
 
+use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskFormatState, FormatDisk, ReadFormatState};
-use barrow_set_client::{CallError, SetClient};
-use barrow_types::{Incarnation, MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+use barrow_set_client::{CallError, Retry, SetClient, UpgradeError};
+use barrow_types::{
+    Incarnation, MemberIndex, MemberSet, READ_QUORUM, Retirements, SET_SIZE, SetGeneration,
+    WRITE_QUORUM,
+};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::Administration;
+
+/// How long blank disks may take to reopen with a new generation.
+const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
@@ -22,12 +32,16 @@ pub enum FormatError {
     )]
     DisksUnavailable { set: u32, required_count: usize, disks: Vec<String> },
     #[error(
-        "the cluster holds data, and only {formatted_count} disks of set {set} are formatted; \
-         restore its other disks, or reset the set if they are lost"
+        "the cluster holds data or may have lost it, and only {formatted_count} disks of set {set} are \
+         formatted; restore its other disks, or reset the set if they are lost"
     )]
     SetLost { set: u32, formatted_count: usize },
     #[error("formatting {disk} failed: {source}")]
     Disk { disk: String, source: CallError },
+    #[error("all nodes of a new cluster must run the same release: {0}")]
+    Upgrade(#[from] UpgradeError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,66 +77,126 @@ impl FormatState {
 impl Administration {
     /// Formats the blank disks of a cluster that holds no data yet. It can be repeated.
     pub async fn format_cluster(&self) -> Result<FormatReport, FormatError> {
-        // An added set may have data, and may be all that remains of the cluster.
-        let sets = self.cluster.list_possible_sets();
-        let states = sets.iter().map(|set| self.read_format_state(set, WRITE_QUORUM));
-        let states: Vec<_> = sets.iter().zip(try_join_all(states).await?).collect();
+        let cluster = &self.cluster;
+        self.announce_retirements(&Retirements::default()).await;
+        let mut open_counts = Vec::new();
+        let (states, is_unfinished) = loop {
+            // An added set may have data, and may be all that remains of the cluster.
+            let sets = cluster.list_possible_sets();
+            let (known, states) = self.read_format_states(&sets, &open_counts).await;
+            states.iter().try_for_each(|(set, state)| state.require_disks(set, WRITE_QUORUM))?;
+            let generation = match known.find_unfinished_format() {
+                // Tests and the simulation run this code as an older program too.
+                _ if cluster.versions.get_newest_version() < 4 => {
+                    cluster.raise_version(Duration::ZERO).await?;
+                    break (states, true);
+                }
+                unfinished if states.iter().any(|(_, state)| !state.formatted.is_empty()) => {
+                    break (states, unfinished.is_some());
+                }
+                Some(it) if states.iter().all(|(set, _)| set.generation >= it) => {
+                    break (states, true);
+                }
+                Some(generation) => Ok(generation),
+                None => self.choose_format_generation(&states[0].0, &known).await,
+            };
+            open_counts = states.iter().map(|(_, state)| state.blank.len()).collect();
+            if cluster.get_retirements() == known {
+                let generation = generation?;
+                let mut retirements = assign_generation(&sets, generation);
+                retirements.merge_retirements(&Retirements::from_format(generation, false));
+                self.announce_retirements(&retirements).await;
+            }
+        };
         let has_data = states.iter().any(|(_, state)| state.has_data);
-        // A new cluster starts with the newest formats, unless some of its programs are older.
-        if !has_data && let Err(error) = self.cluster.raise_version(Duration::ZERO).await {
-            tracing::info!(%error, "the new cluster starts with an earlier cluster version");
-        }
+        // Any 4 disks of a set show whether it has acknowledged a write.
+        let required_count = match (has_data, is_unfinished) {
+            (true, _) => READ_QUORUM,
+            (false, false) => SET_SIZE - WRITE_QUORUM + 1,
+            (false, true) => 0,
+        };
         let (mut report, mut formatting) = (FormatReport::default(), Vec::new());
         for (set, state) in &states {
             report.unavailable_disks.extend(set.describe_members(state.get_unavailable()));
-            let formatted_count = state.formatted.len();
-            if !has_data {
+            let (formatted_count, has_joined) =
+                (state.formatted.len(), cluster.find_set(set.id).is_some());
+            if formatted_count < required_count && has_joined {
+                return Err(FormatError::SetLost { set: set.id.0, formatted_count });
+            } else if !has_data && (has_joined || is_unfinished) {
                 report.formatted_count += state.blank.len();
                 formatting.push(self.format_blank_disks(set, state));
-            } else if formatted_count < READ_QUORUM && self.cluster.find_set(set.id).is_some() {
-                return Err(FormatError::SetLost { set: set.id.0, formatted_count });
             }
         }
         try_join_all(formatting).await?;
+        cluster.finish_format();
+        self.announce_retirements(&Retirements::default()).await;
         Ok(report)
     }
 
+    /// Also raises the cluster version, so that a new cluster starts with the newest formats.
+    async fn choose_format_generation(
+        &self,
+        set: &SetClient,
+        known: &Retirements,
+    ) -> Result<SetGeneration, FormatError> {
+        self.cluster.raise_version(Duration::ZERO).await?;
+        let random = self.cluster.environment.generate_u64();
+        Ok(known.get_highest_generation().generate_successor(set.read_clock().await?, random))
+    }
+
     /// Formats the `sets` of an expansion that is not active. All disks of a set must be open,
-    /// unless it has data from an earlier attempt.
+    /// unless it has data from an earlier attempt. A blank set gets the highest generation of the
+    /// cluster, which retires its client.
     pub async fn format_added_sets(&self, sets: &[SetClient]) -> Result<(), FormatError> {
-        let format_set = async |set| {
-            let state = self.read_format_state(set, 0).await?;
-            if state.has_data {
-                return Ok(());
+        let mut open_counts = vec![0; sets.len()];
+        loop {
+            let (known, mut states) = self.read_format_states(sets, &open_counts).await;
+            open_counts = states.iter().map(|(_, state)| state.blank.len()).collect();
+            states.retain(|(_, state)| !state.has_data);
+            states.iter().try_for_each(|(set, state)| state.require_disks(set, SET_SIZE))?;
+            let generation = known.get_highest_generation();
+            let blank_sets = states.iter().filter(|(_, state)| state.formatted.is_empty());
+            let outdated = blank_sets.map(|(set, _)| set).filter(|set| set.generation < generation);
+            let retirements = assign_generation(outdated, generation);
+            if retirements.is_empty() {
+                let calls = states.iter().map(|(set, state)| self.format_blank_disks(set, state));
+                return try_join_all(Vec::from_iter(calls)).await.map(drop);
+            } else if self.cluster.get_retirements() == known {
+                self.announce_retirements(&retirements).await;
             }
-            state.require_disks(set, SET_SIZE)?;
-            self.format_blank_disks(set, &state).await
-        };
-        try_join_all(sets.iter().map(format_set)).await.map(drop)
+        }
+    }
+
+    /// Returns retirements, and the later states of their generations of `sets`. A disk reopens when
+    /// its node learns of a generation, so it waits for each set's number in `open_counts`, or for 9.
+    async fn read_format_states(
+        &self,
+        sets: &[SetClient],
+        open_counts: &[usize],
+    ) -> (Retirements, Vec<(SetClient, FormatState)>) {
+        let cluster = &self.cluster;
+        let mut retry = Retry::new(&cluster.environment, "reopening the disks", REOPEN_TIMEOUT);
+        loop {
+            let known = cluster.get_retirements();
+            let sets = Vec::from_iter(sets.iter().map(|set| cluster.get_latest_generation(set.id)));
+            let states = join_all(sets.iter().map(read_format_state)).await;
+            let is_open = |(index, state): (usize, &FormatState)| {
+                let open_count = (!state.get_unavailable()).len();
+                open_count >= open_counts.get(index).copied().unwrap_or(WRITE_QUORUM)
+            };
+            if cluster.get_retirements() == known
+                && (states.iter().enumerate().all(is_open)
+                    || retry.wait_for_next_attempt(StoreError::Contended).await.is_err())
+            {
+                return (known, sets.into_iter().zip(states).collect());
+            }
+        }
     }
 
     /// Returns whether all 12 disks of `set` are open, and fewer than 8 have its state.
     pub(crate) async fn is_set_lost(&self, set: &SetClient) -> bool {
-        let state = self.read_format_state(set, SET_SIZE).await;
-        state.is_ok_and(|state| state.formatted.len() < READ_QUORUM)
-    }
-
-    async fn read_format_state(
-        &self,
-        set: &SetClient,
-        required_count: usize,
-    ) -> Result<FormatState, FormatError> {
-        let mut state = FormatState::default();
-        let mut replies = set.call_members(MemberSet::ALL, &ReadFormatState);
-        while let Some((member, reply)) = replies.next().await {
-            let Ok(reply) = reply else { continue };
-            let DiskFormatState { is_blank, has_data } = reply.value;
-            state.blank_incarnations.extend(is_blank.then_some((member, reply.report.incarnation)));
-            if is_blank { &mut state.blank } else { &mut state.formatted }.insert(member);
-            state.has_data |= has_data;
-        }
-        state.require_disks(set, required_count)?;
-        Ok(state)
+        let state = read_format_state(set).await;
+        state.get_unavailable().is_empty() && state.formatted.len() < READ_QUORUM
     }
 
     async fn format_blank_disks(
@@ -141,4 +215,28 @@ impl Administration {
         let calls: Vec<_> = state.blank_incarnations.iter().map(format_disk).collect();
         join_all(calls).await.into_iter().collect()
     }
+}
+
+fn assign_generation<'a>(
+    sets: impl IntoIterator<Item = &'a SetClient>,
+    generation: SetGeneration,
+) -> Retirements {
+    let mut retirements = Retirements::default();
+    for set in sets {
+        retirements.merge_retirements(&Retirements::from_successor(set.id, generation, true));
+    }
+    retirements
+}
+
+async fn read_format_state(set: &SetClient) -> FormatState {
+    let mut state = FormatState::default();
+    let mut replies = set.call_members(MemberSet::ALL, &ReadFormatState);
+    while let Some((member, reply)) = replies.next().await {
+        let Ok(reply) = reply else { continue };
+        let DiskFormatState { is_blank, has_data } = reply.value;
+        state.blank_incarnations.extend(is_blank.then_some((member, reply.report.incarnation)));
+        if is_blank { &mut state.blank } else { &mut state.formatted }.insert(member);
+        state.has_data |= has_data;
+    }
+    state
 }

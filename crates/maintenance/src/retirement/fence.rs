@@ -90,7 +90,7 @@ impl Administration {
     }
 
     /// Returns once every node that answers has `retirements`. The others get them by gossip.
-    pub(super) async fn announce_retirements(&self, retirements: &Retirements) {
+    pub(crate) async fn announce_retirements(&self, retirements: &Retirements) {
         let cluster = &self.cluster;
         cluster.adopt_retirements(retirements);
         let map = cluster.get_largest_map();

@@ -54,7 +54,8 @@ pub enum RetirementError {
     NoOldDisk { path: String, failures: Vec<String> },
     #[error(
         "{location} cannot be salvaged, because it has a higher generation than set {set}; the \
-         cluster was formatted again since, or reset while its clocks were behind"
+         clocks were earlier at the last format or reset than at the one before, or a release before \
+         0.4.0 has formatted the cluster again"
     )]
     HigherGeneration { location: String, set: u32 },
     #[error("the cluster has no position for {0:?}")]

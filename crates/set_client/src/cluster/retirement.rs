@@ -37,6 +37,13 @@ impl Cluster {
         }
     }
 
+    /// Keeps any later format from reusing the generation of the last one.
+    pub fn finish_format(&self) {
+        if let Some(generation) = self.get_retirements().find_unfinished_format() {
+            self.adopt_retirements(&Retirements::from_format(generation, true));
+        }
+    }
+
     /// Releases the calls to disks, which wait until the starting node has adopted the retirements.
     pub fn mark_retirements_loaded(&self) {
         _ = self.resources.retirements_loaded.set(());

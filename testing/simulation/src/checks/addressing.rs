@@ -19,10 +19,12 @@ use crate::world::{DriveSet, World};
 /// Sends `node` a call and a stream for every member of every set, and for a member and a set that
 /// do not exist. The cluster must be free of faults.
 pub async fn check_addressing(world: &World, node: NodeId) -> Result<()> {
+    let retirements = world.get_endpoint(node).node.cluster.get_retirements();
     for set in 0..=world.list_installed_sets().len() {
         for member in 0..=SET_SIZE {
+            let id = SetId(set as u32);
             let address =
-                MemberAddress { set: SetId(set as u32), generation: Default::default(), member };
+                MemberAddress { set: id, generation: retirements.get_generation(id), member };
             let disk = world.list_installed_sets().get(set).and_then(|set| set.disks.get(member));
             let own_index = disk.filter(|disk| disk.node == node).map(|disk| disk.index);
             check_address(world, node, address, own_index)
@@ -35,7 +37,9 @@ pub async fn check_addressing(world: &World, node: NodeId) -> Result<()> {
 
 /// Requires that `member` of a `set` that has been reset refuses a message of the first generation.
 pub async fn check_retired_address(world: &World, set: &DriveSet, member: usize) -> Result<()> {
-    let address = MemberAddress { set: set.id, generation: Default::default(), member };
+    let cluster = &world.get_endpoint(set.get_node(member)).node.cluster.clone();
+    let generation = cluster.get_retirements().get_format_generation();
+    let address = MemberAddress { set: set.id, generation, member };
     let reply = send_ping(world, set.get_node(member), address).await?;
     ensure!(reply.is_err(), "a successor has executed a message for {address:?}");
     Ok(())

@@ -1,6 +1,6 @@
 //! Release 0.2.0 reset a set without a new generation, which can have left old records beside later
-//! ones. They must not affect what was written since. These tests create that state by formatting
-//! or rolling back the whole set.
+//! ones. They must not affect what was written since. These tests create that state by rolling
+//! back the whole set.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use barrow_client::{Client, Content, Upload};
 use barrow_testkit::{Cluster, DiskSnapshot, wait_until};
 use tokio::time::sleep;
 
-use super::{KEY, SIZE, list_ids, put_versions, start_versioned_cluster};
+use super::{KEY, SIZE, configure_versions, list_ids, put_versions};
 use crate::garbage::wait_for_sweeps;
 use crate::lost_objects::{delete_lost, save_list};
 use crate::repair::wait_for_status;
@@ -21,10 +21,15 @@ const GATEWAY: usize = 11;
 /// the disks. That would undo the rollback of the whole set.
 const ROUND_LIFETIME: Duration = Duration::from_secs(1);
 
-async fn start_cluster() -> Result<(Cluster, Client)> {
-    let (cluster, _) = start_versioned_cluster().await?;
+/// Also returns 8 disks from before the creation of the bucket.
+async fn start_cluster() -> Result<(Cluster, Client, Vec<DiskSnapshot>)> {
+    let cluster = configure_versions().start().await?;
+    let empty_disks = snapshot_disks(&cluster, 8).await?;
+    cluster.wait_until_healthy().await?;
     let client = cluster.create_node_client(GATEWAY);
-    Ok((cluster, client))
+    client.create_bucket(BUCKET).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    Ok((cluster, client, empty_disks))
 }
 
 /// Rolls the first disks back to `snapshots`, and empties the others.
@@ -36,10 +41,6 @@ async fn replace_all_disks(cluster: &Cluster, snapshots: &[DiskSnapshot]) -> Res
     snapshots.iter().try_for_each(DiskSnapshot::roll_back_disk)?;
     sleep(ROUND_LIFETIME).await;
     cluster.start_nodes(0..GATEWAY).await?;
-    wait_until("the cluster is formatted", || async {
-        cluster.run_command(&["cluster", "format"]).await.map(|_| true)
-    })
-    .await?;
     wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12).await
 }
 
@@ -72,9 +73,13 @@ async fn snapshot_disks(cluster: &Cluster, count: usize) -> Result<Vec<DiskSnaps
 }
 
 /// Empties every disk, and creates the bucket again with object lock. Returns 4 old disks.
-async fn reset_cluster(cluster: &Cluster, client: &Client) -> Result<Vec<DiskSnapshot>> {
+async fn reset_cluster(
+    cluster: &Cluster,
+    client: &Client,
+    empty_disks: &[DiskSnapshot],
+) -> Result<Vec<DiskSnapshot>> {
     let snapshots = snapshot_disks(cluster, 4).await?;
-    replace_all_disks(cluster, &[]).await?;
+    replace_all_disks(cluster, empty_disks).await?;
     wait_until("the bucket exists", || async {
         client.create_bucket(BUCKET).await?;
         client.set_versioning(BUCKET, "Enabled").await?;
@@ -114,14 +119,14 @@ async fn restore_old_disks(
 
 #[tokio::test]
 async fn deleting_orphaned_versions_hides_no_later_version() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
+    let (cluster, client, empty_disks) = &start_cluster().await?;
     let mut orphans = Vec::new();
     for seed in 0..8 {
         orphans.push(StoredVersion::put_object(client, seed).await?);
     }
     // The key's record has the current version, and the next write replaces that record.
     orphans.pop();
-    let snapshots = reset_cluster(cluster, client).await?;
+    let snapshots = reset_cluster(cluster, client, empty_disks).await?;
     let mut versions = Vec::new();
     for seed in 10..13 {
         versions.push(StoredVersion::put_object(client, seed).await?);
@@ -152,11 +157,11 @@ async fn deleting_orphaned_versions_hides_no_later_version() -> Result<()> {
 
 #[tokio::test]
 async fn orphan_that_was_restored_is_not_mistaken_for_the_current_version() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
+    let (cluster, client, empty_disks) = &start_cluster().await?;
     let orphan = StoredVersion::put_object(client, 0).await?;
     let marker = client.add_delete_marker(BUCKET, KEY).await?;
     client.delete_version(BUCKET, KEY, &marker).await?;
-    let snapshots = reset_cluster(cluster, client).await?;
+    let snapshots = reset_cluster(cluster, client, empty_disks).await?;
     StoredVersion::put_object(client, 1).await?;
     let current = StoredVersion::put_object(client, 2).await?;
     client.set_legal_hold(BUCKET, KEY, &current.id, true).await?;
@@ -170,11 +175,11 @@ async fn orphan_that_was_restored_is_not_mistaken_for_the_current_version() -> R
 
 #[tokio::test]
 async fn key_that_has_seen_versioning_suspended_keeps_versions_once_it_is_enabled() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
+    let (cluster, client, empty_disks) = &start_cluster().await?;
     let old = StoredVersion::put_object(client, 0).await?;
     client.set_versioning(BUCKET, "Suspended").await?;
     client.put_object(BUCKET, KEY, "null").await?;
-    let snapshots = reset_cluster(cluster, client).await?;
+    let snapshots = reset_cluster(cluster, client, empty_disks).await?;
     restore_old_disks(cluster, &snapshots, &old).await?;
 
     let held = StoredVersion::put_object(client, 1).await?;
@@ -208,7 +213,7 @@ async fn reopen_published_upload(
 
 /// Completes a reopened upload with other bytes, and reads them once they are noncurrent.
 async fn verify_second_publication(put_count: u64, deletes_orphan: bool) -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
+    let (cluster, client, _) = &start_cluster().await?;
     let (upload, list_path) = reopen_published_upload(cluster, client, put_count).await?;
     let content = Content::new(11, SIZE);
     let part = client.upload_part(&upload, 1, content).await?;
