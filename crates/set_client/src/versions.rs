@@ -20,7 +20,15 @@ const FLUSH_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 impl SetClient {
     /// Returns the version that `upload` has published, if it still exists.
     pub async fn read_version(&self, upload: UploadRef) -> Result<Option<Version>, StoreError> {
-        let record: KeyRecord = self.read_register(upload.register).await?;
+        self.read_upload_version(&self.read_register(upload.register).await?, upload).await
+    }
+
+    /// Like [`Self::read_version`], for a caller that has read the key's `record`.
+    pub async fn read_upload_version(
+        &self,
+        record: &KeyRecord,
+        upload: UploadRef,
+    ) -> Result<Option<Version>, StoreError> {
         if let id @ Some(_) = record.find_held_id(upload.id) {
             return Ok(record.find_version(id, &ArchiveView::default())?);
         }

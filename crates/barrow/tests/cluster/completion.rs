@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Part, Request, StatusCode, Upload};
+use barrow_protocol::records::MAX_COMPLETION_COUNT;
 use barrow_testkit::{Disk, wait_until};
 use futures::future::{join_all, try_join_all};
 
@@ -235,5 +236,25 @@ async fn upload_does_not_outlive_its_bucket() -> Result<()> {
         "NoSuchUpload"
     );
     assert!(client.list_objects(BUCKET, "").await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn repeated_complete_finds_a_version_whose_completion_is_forgotten() -> Result<()> {
+    let (_cluster, client) = start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let upload_version = async || {
+        let upload = client.create_upload(BUCKET, "master").await?;
+        let parts = [client.upload_part(&upload, 1, upload.id.clone()).await?];
+        anyhow::Ok((client.complete_upload(&upload, &parts).await?, upload, parts))
+    };
+    let (etag, upload, parts) = upload_version().await?;
+    for _ in 1..MAX_COMPLETION_COUNT {
+        upload_version().await?;
+    }
+    let (.., other_parts) = upload_version().await?;
+    assert_eq!(client.complete_upload(&upload, &parts).await?, etag);
+    let error = client.complete_upload(&upload, &other_parts).await.unwrap_err();
+    assert_eq!(error.get_code(), "NoSuchUpload");
     Ok(())
 }

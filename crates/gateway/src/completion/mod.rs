@@ -14,7 +14,7 @@ use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
-    Upload,
+    Upload, Version,
 };
 use barrow_set_client::{Retry, inherit_deadline};
 use barrow_types::{Manifest, ObjectData};
@@ -61,24 +61,23 @@ impl Completion {
         let (key, CompleteRequest { upload_id, .. }) = (&self.key, &self.request);
         // Reading first answers a repeated request, or one for an unknown key, without a write.
         // That answer acknowledges the publication, so 9 disks must have it.
-        let record = key.read_durable_record().await?;
+        let (record, upload) = (key.read_durable_record().await?, key.get_upload_ref(*upload_id));
         let settings = record.find_upload(*upload_id).and_then(Upload::get_settings);
         let object = if let Some(settings) = settings {
             check_creator(settings, self.request.required_creator.as_deref())?;
             self.run_epochs().await?
         } else if let Ok(object) = record.get_outcome(*upload_id, self.digest) {
             object
-        } else if let Some(object) = record.get_object()
+        } else if let Some(Version { label, object: Some(object), .. }) =
+            key.set.read_upload_version(&record, upload).await?
             && let ObjectData::Sharded { manifest, .. } = object.data
-            && let Some(published) = record.describe_object()
-            && object.upload_id == *upload_id
             && object.etag.part_count.map(usize::from) == Some(self.request.parts.len())
         {
-            // The publishing request may have listed the same parts with other or no checksums.
-            let upload = key.get_upload_ref(*upload_id);
+            // The key has forgotten the publishing request, or that listed other checksums.
             let manifest = self.key.set.load_manifest(upload, manifest).await?;
             self.request.check_published_parts(&manifest.parts)?;
-            published
+            let version = record.has_history().then(|| label.get_version_id());
+            PublishedObject { version, ..(&object).into() }
         } else {
             return Err(self
                 .gateway

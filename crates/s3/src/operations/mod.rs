@@ -19,11 +19,13 @@ mod versioning;
 
 use std::pin::pin;
 
+use barrow_protocol::StoreError;
 use barrow_set_client::run_with_deadline;
 
 use crate::error::Result;
 use crate::operation::Operation;
 use crate::payload::Payload;
+use crate::protocol::target::check_bucket_name;
 use crate::request::Request;
 use crate::response::Response;
 
@@ -33,6 +35,10 @@ pub(crate) async fn run_operation(
     request: Request,
     payload: Payload,
 ) -> Result<Response> {
+    // The index uses invalid names as the scopes of noncurrent versions.
+    if !matches!(operation, Operation::ListBuckets | Operation::CreateBucket) {
+        check_bucket_name(&request.target.bucket).or(Err(StoreError::NoSuchBucket))?;
+    }
     let deadline = request.get_deadline(operation);
     run_with_deadline(deadline, pin!(call_handler(operation, request, payload))).await
 }

@@ -1,7 +1,7 @@
 //! Bad input gets S3's error code, publishes nothing and changes no acknowledged data.
 
 use anyhow::Result;
-use barrow_client::{BodyFault, Content, Method, Part, PayloadMode};
+use barrow_client::{BodyFault, Content, Method, Part, PayloadMode, Request};
 
 use super::wire::{RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
@@ -156,5 +156,16 @@ async fn unsupported_feature_is_refused_and_not_ignored() -> Result<()> {
         assert_eq!(get_code(client.send(&request).await), expected, "{request:?}");
     }
     assert_eq!(client.get_object(BUCKET, "object").await?, "original");
+    Ok(())
+}
+
+#[tokio::test]
+async fn bucket_name_with_a_version_id_does_not_exist() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let id = client.put_version(BUCKET, "object", Content::new(1, 100 * KIB)).await?;
+    client.put_version(BUCKET, "object", "newer").await?;
+    let listing = Request::for_object(Method::GET, &format!("{BUCKET}?{id}"), "");
+    assert_eq!(get_code(client.send(&listing).await), "NoSuchBucket");
     Ok(())
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use barrow_client::{Content, Method};
 use futures::future::try_join_all;
 
-use super::access::add_render_key;
+use super::access::{add_key_with_rights, add_render_key};
 use super::{build_request, get_code, start_small_cluster};
 use crate::lost_objects::lose_set;
 use crate::{BUCKET, KIB, start_cluster};
@@ -69,5 +69,18 @@ async fn other_bytes_with_an_equal_md5_are_refused() -> Result<()> {
         assert_eq!(admin.send(&build_request(Method::GET, key)).await?.body, first);
         assert_eq!(admin.send(&put(&second)).await?.get_header("etag"), stored.get_header("etag"));
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn identical_put_with_a_failing_condition_is_refused() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    let writer = add_key_with_rights(&cluster, &["write", "read"]).await?;
+    let etag = writer.put_object(BUCKET, "object", "content").await?;
+    let put = build_request(Method::PUT, "object").with_body("content");
+    assert_eq!(
+        get_code(writer.send(&put.with_header("if-none-match", etag)).await),
+        "AccessDenied"
+    );
     Ok(())
 }
