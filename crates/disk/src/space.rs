@@ -4,6 +4,7 @@
 //! |---|---|
 //! | All | Shards; gateways also refuse new uploads, buckets and tags |
 //! | 3/4 | Gateways refuse inline objects of running requests, and registers of absent keys |
+//! | 5/16 | Gateways refuse the forwards of new keys to other sets |
 //! | 1/4 | Manifests, and the growth of this disk's registers |
 
 use barrow_types::Limit;
@@ -21,7 +22,7 @@ const AMPLE_BYTES: u64 = 1 << 30;
 /// preallocated blocks, so disks that another program has filled still catch up and settle reads.
 const FINAL_GROWTH_BYTES: Limit<u64> = Limit::new(256 << 10, 512);
 
-fn get_reserve(space: Space) -> u64 {
+pub(crate) fn get_reserve(space: Space) -> u64 {
     let reserve = (space.total_bytes / RESERVE_DIVISOR).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
     reserve.min(space.total_bytes / 4)
 }
@@ -49,6 +50,11 @@ impl DiskReport {
     /// Whether what is left of the reserve is needed to complete, abort and delete.
     pub fn is_reserve_low(&self) -> bool {
         self.space.available_bytes < get_reserve(self.space) / 4 * 3
+    }
+
+    /// Whether the disk is about to refuse manifests.
+    pub fn is_reserve_critical(&self) -> bool {
+        self.space.available_bytes < get_reserve(self.space) / 16 * 5
     }
 }
 

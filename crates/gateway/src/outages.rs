@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_set_client::Retry;
+use barrow_set_client::{Retry, WriteKind};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::state::Gateway;
@@ -58,11 +58,12 @@ impl Gateway {
         &self,
         result: Result<T, StoreError>,
         size: u64,
+        kind: WriteKind,
     ) -> Result<T, StoreError> {
         if let Err(StoreError::StorageFull { set }) = result
             && let Some(set) = self.cluster.find_set(set)
         {
-            return Err(Box::pin(set.explain_full_disk(size)).await);
+            return Err(Box::pin(set.explain_full_disk(size, kind)).await);
         }
         result
     }

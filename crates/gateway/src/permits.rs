@@ -15,7 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use barrow_admission::{Admission, Permit, Refusal};
 use barrow_protocol::StoreError;
-use barrow_set_client::{Body, BodyError, SetClient};
+use barrow_set_client::{Body, BodyError, SetClient, WriteKind};
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId, mark_rare_branch};
 
 use crate::state::Gateway;
@@ -97,6 +97,7 @@ impl Gateway {
             node_count: self.cluster.get_map().list_nodes().len(),
             predict_delay: Arc::new(move |bytes| predictor.predict_write_delay(upload, bytes)),
         };
+        let kind = part.map_or(WriteKind::NewUpload, |_| WriteKind::Other);
         let (mut decision, mut cause) = (admission.acquire_permit(request).await, None);
         loop {
             let permit = Arc::new(decision.map_err(|it| explain_refusal(it, cause, &set))?);
@@ -114,7 +115,7 @@ impl Gateway {
                     }
                 }
             };
-            match self.verify_storage_full(result, source.get_declared_length()).await {
+            match self.verify_storage_full(result, source.get_declared_length(), kind).await {
                 Err(error) if error.is_transient() && !source.has_started() => cause = Some(error),
                 result => return Ok(result?),
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
-use barrow_set_client::{Body, PartRequest, Retry};
+use barrow_set_client::{Body, PartRequest, Retry, WriteKind};
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, TimeBounds, UploadId,
     mark_rare_branch,
@@ -110,7 +110,7 @@ impl Gateway {
         let create = || async {
             let space = SpaceRequirement { bytes: 0, waits_for_space: Instant::now() < deadline };
             let result = self.place_and_change_key(key, space, add_upload).await;
-            Ok(self.verify_storage_full(result, 0).await?.1?)
+            Ok(self.verify_storage_full(result, 0, WriteKind::NewUpload).await?.1?)
         };
         self.retry_during_outage("creating the upload", deadline, create).await
     }

@@ -6,7 +6,7 @@ use barrow_testkit::{Cluster, wait_until};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::repair::{upload_master, verify_master, wait_for_status};
-use crate::{BUCKET, KIB, MIB, start_cluster};
+use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 const CAPACITY: u64 = 32 * MIB;
 /// Of a disk of up to [`CAPACITY`].
@@ -151,5 +151,30 @@ async fn set_without_a_reserve_deletes_the_versions_above_inline_ones() -> Resul
         client.delete_version(BUCKET, key, id).await?;
         client.verify_object(BUCKET, key, content).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn outage_beside_two_full_disks_is_not_reported_as_a_full_set() -> Result<()> {
+    let builder = configure_cluster().with_setting("admission.queue_timeout", "5s");
+    let (cluster, client) = start_cluster_with(builder).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    fill_disks_until(&cluster, &client, 1, RESERVE_BYTES / 8).await?;
+    // The full disk has no room for the last of these registers.
+    for index in 0..120 {
+        let content = Content::new(index, if index < 30 { 10_000 } else { 1 });
+        client.put_object(BUCKET, &format!("small{index}"), content).await?;
+    }
+    limit_capacity(&cluster, 2, KIB).await?;
+    cluster.kill_nodes(9..12).await?;
+    let client = cluster.create_node_client(2);
+    let statuses = [
+        get_error_status(client.upload_part(&upload, 1, Content::new(1, MIB)).await),
+        get_error_status(client.get_object(BUCKET, "small119").await),
+        get_error_status(client.delete_object(BUCKET, "small118").await),
+    ];
+    assert_eq!(statuses, [Some(503), None, Some(503)]);
+    cluster.kill_node(8).await?;
+    assert_eq!(get_error_status(client.get_object(BUCKET, "small119").await), Some(503));
     Ok(())
 }

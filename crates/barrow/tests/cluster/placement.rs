@@ -295,6 +295,20 @@ async fn new_keys_leave_a_full_home() -> Result<()> {
 }
 
 #[tokio::test]
+async fn new_keys_leave_a_home_that_has_used_half_of_its_reserve() -> Result<()> {
+    let site = Site::start(12, 2).await?;
+    let (client, mut keys) = (&site.client, site.list_keys("master", 0));
+    client.put_object(BUCKET, &keys.next().unwrap(), Content::new(1, 8 * 20 * MIB)).await?;
+    site.cluster.wait_until_healthy().await?;
+    let free_bytes = site.set_disk_capacity(0, 32 * MIB).await?;
+    site.set_disk_capacity(0, 32 * MIB - free_bytes - 900 * KIB).await?;
+    client.put_object(BUCKET, &keys.next().unwrap(), "inline").await?;
+    client.put_object(BUCKET, &keys.next().unwrap(), create_content(1)).await?;
+    assert_eq!(site.get_owner(&client.create_upload(BUCKET, &keys.next().unwrap()).await?), 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn new_keys_leave_headroom_and_wait_for_the_set_that_has_space() -> Result<()> {
     let site = Site::start(24, 1).await?;
     let client = site.create_single_attempt_client(site.list_nodes(0)[0])?;

@@ -309,6 +309,12 @@ impl Disk {
             disk.check_open()?;
             let result = job(&disk, file_system);
             disk.0.probes.record_job(request.transfer, &result);
+            // The account charges no inodes, and the gateway asks at once whether the disk is full.
+            if matches!(result, Err(DiskError::Full))
+                && let Ok(space) = file_system.get_space()
+            {
+                disk.0.space.set_space(space);
+            }
             result
         };
         self.0.io.run_request(request, job).await

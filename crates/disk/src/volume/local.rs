@@ -16,6 +16,7 @@ use rustix::fs::{
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{File, FileSystem, OpenMode, PREALLOCATED_BYTES, RootLock, Space};
+use crate::space::get_reserve;
 
 /// A file is preallocated only if that takes at most this fraction of the free space.
 const MAX_GROWTH_DIVISOR: u64 = 16;
@@ -24,6 +25,10 @@ const MAX_GROWTH_DIVISOR: u64 = 16;
 const MAX_PREALLOCATED_BYTES: u64 = 8 << 20;
 /// Free inodes limit the free space once their share is this many times smaller than that of bytes.
 const INODE_SCARCITY_FACTOR: u128 = 16;
+/// This many inodes are reserved, but at most a fraction of all. A write that fails for lack of one
+/// then leaves the disk full, although it has freed those that it had taken.
+const RESERVED_INODE_COUNT: u64 = 1024;
+const RESERVED_INODE_DIVISOR: u64 = 8;
 /// The kernel shortens a prefetch to the device's largest request, which is rarely less than this.
 const PREFETCH_STEP_BYTES: usize = 256 << 10;
 const EXT4_MAGIC: FsWord = 0xef53;
@@ -156,7 +161,13 @@ fn convert_space(statistics: &StatVfs) -> Space {
         .checked_div(statistics.f_files.into());
     let available_bytes =
         inode_limit.map_or(free_bytes, |limit| limit.min(free_bytes.into()) as u64);
-    Space { total_bytes, available_bytes }
+    let mut space = Space { total_bytes, available_bytes };
+    let reserved_count = RESERVED_INODE_COUNT.min(statistics.f_files / RESERVED_INODE_DIVISOR);
+    if statistics.f_favail < reserved_count {
+        let remaining_reserve = get_reserve(space) * statistics.f_favail / reserved_count;
+        space.available_bytes = available_bytes.min(remaining_reserve);
+    }
+    space
 }
 
 struct LocalFile {
@@ -289,5 +300,31 @@ impl File for LocalFile {
             offset += length as u64;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_system_with_too_few_inodes_for_an_object_is_full() {
+        let mut statistics = rustix::fs::statvfs("/").unwrap();
+        (statistics.f_frsize, statistics.f_blocks, statistics.f_bavail) = (4096, 1 << 30, 1 << 29);
+        for (total_count, free_count, is_full) in [
+            (120, 3, true),
+            (120, 60, false),
+            (1 << 20, 100, true),
+            (1 << 20, 5000, false),
+            (0, 0, false),
+        ] {
+            (statistics.f_files, statistics.f_favail) = (total_count, free_count);
+            let space = convert_space(&statistics);
+            assert_eq!(
+                space.available_bytes < get_reserve(space),
+                is_full,
+                "{free_count} of {total_count}"
+            );
+        }
     }
 }

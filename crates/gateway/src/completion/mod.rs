@@ -16,7 +16,7 @@ use barrow_protocol::records::{
     CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
     Upload, Version,
 };
-use barrow_set_client::{Retry, inherit_deadline};
+use barrow_set_client::{Retry, WriteKind, inherit_deadline};
 use barrow_types::{Manifest, ObjectData};
 
 use self::holders::HolderSearch;
@@ -45,7 +45,12 @@ impl Gateway {
         self.environment.spawn_task(inherit_deadline(async move {
             _ = sender.send(completion.run_request().await)
         }));
-        self.verify_storage_full(receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown)), 0).await
+        self.verify_storage_full(
+            receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown)),
+            0,
+            WriteKind::Other,
+        )
+        .await
     }
 }
 

@@ -5,7 +5,7 @@ use barrow_erasure::PartLayout;
 use barrow_types::{MemberSet, ObjectData, ObjectInfo, RegisterId};
 
 use super::bucket::BucketRecord;
-use super::key::KeyRecord;
+use super::key::{KeyRecord, Ownership};
 use super::register::decode_record;
 
 /// What a change adds to its set.
@@ -13,6 +13,8 @@ use super::register::decode_record;
 pub enum SpaceDemand {
     /// Little or nothing. A full set accepts it.
     Essential,
+    /// The forward of a new key to a set with space. A full set accepts it until its reserve is critical.
+    Forward,
     /// An inline object, a bucket or a new register. A full set accepts it until its reserve is low.
     Optional,
     /// An upload or tags. A full set refuses it.
@@ -41,7 +43,10 @@ impl SpaceDemand {
                 Self::Shards { size, holders: holders.get_members() }
             }
             // Even a change without any effect creates the register.
-            _ if *previous == KeyRecord::default() => Self::Optional,
+            _ if *previous == KeyRecord::default() => match record.get_ownership() {
+                Ownership::Forwarded(_) => Self::Forward,
+                _ => Self::Optional,
+            },
             _ => Self::Essential,
         }
     }

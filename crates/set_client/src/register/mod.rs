@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use self::contention::Contention;
 use self::phases::PhaseError;
+use self::space::WriteKind;
 use crate::client::SetClient;
 use crate::retry::Retry;
 
@@ -92,9 +93,14 @@ impl SetClient {
         // Only a prepare phase learns of starts before anything is sent. A member that has missed
         // one would accept an outdated result, and the next round would have to adopt it.
         let previous = lock.take_committed_round().filter(|_| fence.is_none());
-        let commit = self
-            .run_proposer(id, WRITE_QUORUM, previous, fence, retry, &mut change_payload)
-            .await?;
+        let result =
+            self.run_proposer(id, WRITE_QUORUM, previous, fence, retry, &mut change_payload).await;
+        let commit = match result {
+            Err(StoreError::StorageFull { .. }) => {
+                return Err(Box::pin(self.explain_full_disk(0, WriteKind::Other)).await);
+            }
+            result => result?,
+        };
         lock.save_committed_round(commit.proposal);
         results.swap_remove(commit.outcome)
     }
@@ -121,9 +127,15 @@ impl SetClient {
         }
         mark_rare_branch!("a read settles an undecided register");
         metrics::counter!("barrow_register_write_backs_total").increment(1);
-        let commit =
-            self.run_proposer(id, quorum, None, None, retry, &mut |_, _| (None, 0)).await?;
-        Ok(commit.proposal.value.payload)
+        match self.run_proposer(id, quorum, None, None, retry, &mut |_, _| (None, 0)).await {
+            // A read stores nothing for its client, and can succeed once other members answer.
+            Err(StoreError::StorageFull { set }) => Err(StoreError::NoQuorum {
+                set,
+                available_count: quorum - 1,
+                required_count: quorum,
+            }),
+            result => Ok(result?.proposal.value.payload),
+        }
     }
 
     /// Runs rounds until one commits. The first continues the round of `previous`, if there is one.

@@ -11,7 +11,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Ping;
 use barrow_protocol::records::{RegisterRecord, SpaceDemand};
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
@@ -26,6 +26,14 @@ const AMPLE_SPACE_LIFETIME: Duration = Duration::from_secs(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest wait for members that are not known to have failed, once a quorum has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Decides how many disks must have room for a write.
+#[derive(Clone, Copy)]
+pub enum WriteKind {
+    /// A PutObject, a copy or a CreateMultipartUpload.
+    NewUpload,
+    Other,
+}
 
 impl SetClient {
     /// Fails if the set has no space for what `change` would add.
@@ -44,6 +52,7 @@ impl SetClient {
         let demand = record.get_space_demand(&previous);
         let full_disks = scarce_disks.iter().filter(|(member, report)| match demand {
             SpaceDemand::Essential => false,
+            SpaceDemand::Forward => report.is_reserve_critical(),
             SpaceDemand::Optional => report.is_reserve_low(),
             SpaceDemand::NewData => report.is_full,
             SpaceDemand::Shards { size, holders } => {
@@ -60,20 +69,29 @@ impl SetClient {
     /// Returns whether the set may be unable to store a part of `size` bytes beside a few others
     /// that it is receiving. It needs no message while the set is far from full.
     pub async fn lacks_room(&self, size: u64) -> bool {
-        let required_bytes = PartLayout::new(size).get_shard_length() * CONCURRENT_PART_COUNT;
-        let scarce_disks = self.find_scarce_disks().await;
-        scarce_disks.iter().filter(|(_, it)| !it.has_room(required_bytes)).count() > MAX_FULL_DISKS
+        self.count_full_disks(size).await > MAX_FULL_DISKS
     }
 
-    /// Returns the error for a write of `size` bytes that a full disk has refused. One full disk
-    /// does not make a set full: the write then failed because others were unavailable.
-    pub async fn explain_full_disk(&self, size: u64) -> StoreError {
+    /// Returns the error for a write of `size` bytes that a full disk has refused. While as many disks
+    /// have room as `kind` needs, the write has failed because others were unavailable.
+    pub async fn explain_full_disk(&self, size: u64, kind: WriteKind) -> StoreError {
+        let required_count = match kind {
+            WriteKind::NewUpload => MIN_NEW_HOLDERS,
+            WriteKind::Other => WRITE_QUORUM,
+        };
         *self.ample_space_until.lock() = None;
-        if self.lacks_room(size).await {
+        let full_count = self.count_full_disks(size).await;
+        if SET_SIZE - full_count < required_count {
             return StoreError::StorageFull { set: self.id };
         }
-        let usable_count = (!self.get_health().failed).len().saturating_sub(MAX_FULL_DISKS);
+        let usable_count = (!self.get_health().failed).len().saturating_sub(full_count);
         StoreError::from_write_quorum(self.id, usable_count.min(WRITE_QUORUM - 1))
+    }
+
+    async fn count_full_disks(&self, size: u64) -> usize {
+        let required_bytes = PartLayout::new(size).get_shard_length() * CONCURRENT_PART_COUNT;
+        let scarce_disks = self.find_scarce_disks().await;
+        scarce_disks.iter().filter(|(_, it)| !it.has_room(required_bytes)).count()
     }
 
     /// Returns the members without ample space. It may omit a single one.
