@@ -12,6 +12,7 @@ use barrow_replica::NodeHandler;
 use barrow_set_client::Cluster;
 use barrow_types::{NodeId, Retirements};
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
@@ -48,9 +49,11 @@ impl Node {
     }
 
     async fn load_labels(&self) {
-        let load_all = || {
-            let loads = join_all(self.slots.iter().map(|slot| slot.load_retirements()));
-            run_with_startup_timeout(LABEL_TIMEOUT, loads)
+        let load_all = || async {
+            let mut maps = Vec::new();
+            let loads = FuturesUnordered::from_iter(self.slots.iter().map(|it| it.load_label()));
+            run_with_startup_timeout(LABEL_TIMEOUT, loads.map(|it| maps.extend(it)).count()).await;
+            self.cluster.check_stored_maps(&maps);
         };
         self.labels_loaded.get_or_init(load_all).await;
     }

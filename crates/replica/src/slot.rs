@@ -143,11 +143,13 @@ impl<O: Opening> DiskSlot<O> {
         opening.get_replica().disk.update_label(version, retirements).await
     }
 
-    /// Adopts the retirements in the disk's label, if it has one of this cluster.
-    pub async fn load_retirements(&self) {
-        if let Ok(contents @ VolumeContents::Labelled(_)) = self.io.inspect_volume().await {
-            _ = self.choose_label(contents);
-        }
+    /// Adopts the retirements in the disk's label, and returns its map, if it is of this cluster.
+    pub async fn load_label(&self) -> Option<ClusterMap> {
+        let contents = self.io.inspect_volume().await.ok()?;
+        let VolumeContents::Labelled(label) = &contents else { return None };
+        let map = ClusterMap::from_bytes(&label.cluster_map).ok();
+        _ = self.choose_label(contents);
+        map.filter(|map| map.cluster_id == self.cluster.map.cluster_id)
     }
 
     /// Keeps the disk in service. It never returns.
@@ -272,17 +274,15 @@ impl<O: Opening> DiskSlot<O> {
             Ok(stored_map) => stored_map,
             Err(error) => return Some(error.to_string()),
         };
-        if let Some(conflict) = self.cluster.map.find_conflict(&stored_map) {
-            if stored_map.cluster_id == self.cluster.map.cluster_id {
-                self.cluster.report_layout_conflict(conflict.clone());
-            }
-            return Some(conflict);
+        if label.disk == self.id {
+            return self.cluster.map.find_conflict(&stored_map);
         }
-        (label.disk != self.id).then(|| {
-            let name = self.cluster.map.get_disk_name(label.disk);
+        // A label has the map of the expansion that added its own node.
+        self.cluster.map.find_extension_conflict(&stored_map).or_else(|| {
+            let name = stored_map.get_disk_name(label.disk);
             let directory = self.cluster.config.disk_directories.get(&label.disk);
             let advice = directory.map(|directory| format!(", which belongs at {directory}"));
-            format!("the disk is labelled as {name}{}", advice.unwrap_or_default())
+            Some(format!("the disk is labelled as {name}{}", advice.unwrap_or_default()))
         })
     }
 }

@@ -1,6 +1,6 @@
 //! `barrow cluster check`: runs the steps of a node's start that can fail, without starting it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
@@ -11,8 +11,8 @@ use barrow_admin::calls::{GetLayout, GetNodeReport};
 use barrow_config::Config;
 use barrow_disk::{DiskIo, Volume, VolumeContents};
 use barrow_placement::ClusterMap;
-use barrow_types::NodeId;
 use barrow_types::encoding::Versioned;
+use barrow_types::{DiskId, NodeId};
 use clap::Args;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -91,29 +91,35 @@ fn reject_conflict(config: &Config, conflict: Option<String>) -> Result<()> {
 /// Compares the maps on this machine's disks as their node would, and returns those nodes.
 async fn check_labels(config: &Config, named_node: Option<NodeId>) -> Result<BTreeSet<NodeId>> {
     let nodes = config.map.list_nodes().filter(|&node| named_node.is_none_or(|it| it == node));
-    let directories: BTreeSet<_> = nodes.flat_map(|node| &config.get_node(node).disks).collect();
+    let list_disks = |node| config.map.list_disks(node).zip(&config.get_node(node).disks);
+    let disks: BTreeMap<_, _> = nodes.flat_map(list_disks).collect();
+    let directories: BTreeSet<_> = disks.values().copied().collect();
     let labels = join_all(directories.iter().map(|directory| read_label(directory))).await;
     let mut labelled_nodes = BTreeSet::new();
     for (directory, label) in directories.iter().zip(labels) {
-        let Some((owner, stored)) = label else { continue };
+        let Some((disk, stored)) = label else { continue };
         if stored.cluster_id != config.map.cluster_id {
             eprintln!("warning: {} is a disk of another cluster.id", directory.display());
             continue;
         }
-        let node = named_node.or(config.map.list_nodes().find(|&node| node == owner));
-        let configured = node.map_or(&config.map, |node| config.get_start_map(node));
-        reject_conflict(config, configured.find_conflict(&stored))?;
-        labelled_nodes.extend(node);
+        if disks.get(&disk) == Some(directory) {
+            reject_conflict(config, config.get_start_map(disk.node).find_conflict(&stored))?;
+            labelled_nodes.insert(disk.node);
+        } else {
+            check_extension(config, &stored)?;
+            let (directory, name) = (directory.display(), stored.get_disk_name(disk));
+            eprintln!("warning: {directory} is labelled as {name}, so its node will not use it");
+        }
     }
     Ok(labelled_nodes)
 }
 
 /// Returns `None` unless `directory` is a formatted disk that this user can read.
-async fn read_label(directory: &Path) -> Option<(NodeId, ClusterMap)> {
+async fn read_label(directory: &Path) -> Option<(DiskId, ClusterMap)> {
     let io = DiskIo::new(directory.exists().then(|| Volume::from_directory(directory))?);
     match timeout(LABEL_TIMEOUT, io.inspect_volume()).await.ok()?.ok()? {
         VolumeContents::Labelled(label) => {
-            Some((label.disk.node, ClusterMap::from_bytes(&label.cluster_map).ok()?))
+            Some((label.disk, ClusterMap::from_bytes(&label.cluster_map).ok()?))
         }
         _ => None,
     }

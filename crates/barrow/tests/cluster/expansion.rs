@@ -11,8 +11,10 @@ use barrow_config::Config;
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 use barrow_types::SetId;
 use futures::FutureExt;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::process::Command;
 
+use crate::operations::wait_for_output;
 use crate::{BUCKET, KIB, configure_cluster, start_cluster_with};
 
 fn get_content() -> Content {
@@ -212,6 +214,27 @@ async fn node_of_a_competing_expansion_exits() -> Result<()> {
     cluster.kill_node(4).await?;
     assert_refused(&other_path, "server --node other4", expected).await?;
     cluster.start_node(4).await?;
+    cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn disks_of_different_expansions_are_foreign_when_swapped() -> Result<()> {
+    let (mut cluster, _) = start_cluster_with(configure_one_set()).await?;
+    cluster.expand_cluster(4).await?;
+    cluster.wait_until_healthy().await?;
+    let [first, second] = [1, 5].map(|index| &cluster.nodes[index].disks[0].path);
+    renameat_with(CWD, first, CWD, second, RenameFlags::EXCHANGE)?;
+    for restarted_nodes in [vec![], vec![1, 5]] {
+        cluster.kill_nodes(restarted_nodes.clone()).await?;
+        cluster.start_nodes(restarted_nodes).await?;
+        for (node, owner) in [(1, 5), (5, 1)] {
+            let expected = &format!("is labelled as node{owner}/disk0");
+            wait_for_output(&cluster, "admin status", 1, expected).await?;
+            let check = format!("cluster check --node node{node}");
+            wait_for_output(&cluster, &check, 0, expected).await?;
+        }
+    }
+    renameat_with(CWD, first, CWD, second, RenameFlags::EXCHANGE)?;
     cluster.wait_until_healthy().await
 }
 

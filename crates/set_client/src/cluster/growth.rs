@@ -168,8 +168,17 @@ impl Cluster {
     }
 
     /// Records that this node's configuration contradicts a disk or the cluster.
-    pub fn report_layout_conflict(&self, description: String) {
+    fn report_layout_conflict(&self, description: String) {
         _ = self.layout_conflict.set(description);
+    }
+
+    /// Reports a layout conflict if all `maps` on a starting node's disks contradict its
+    /// configuration. If any agrees, only the other disks are wrong.
+    pub fn check_stored_maps(&self, maps: &[ClusterMap]) {
+        let conflicts = maps.iter().map(|map| self.map.find_extension_conflict(map));
+        if let Some(conflict) = conflicts.reduce(Option::and).flatten() {
+            self.report_layout_conflict(conflict);
+        }
     }
 
     pub async fn wait_for_layout_conflict(&self) -> String {
