@@ -25,6 +25,13 @@ pub struct Payload {
     pub index_entries: Vec<IndexEntry>,
 }
 
+impl Payload {
+    pub fn count_bytes(&self) -> usize {
+        let entry_sizes = self.index_entries.iter().map(|it| it.key.len() + it.summary.len());
+        self.body.len() + entry_sizes.sum::<usize>()
+    }
+}
+
 /// States that the changes from `first_sequence` up to the next entry came from round `round_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct OutcomeEntry {

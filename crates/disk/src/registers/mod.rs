@@ -140,7 +140,7 @@ impl Registers {
     pub async fn clear_blank_marker(&self) -> DiskResult<()> {
         let writer = self.get_writer();
         writer.database.check_blank_marker_writable()?;
-        let cleared = writer.submit_operation(|batch| {
+        let cleared = writer.submit_operation(0, |batch| {
             batch.member_state.is_blank = false;
             Ok(())
         });
@@ -171,7 +171,7 @@ impl Registers {
             batch.verifies_log = true;
             Ok(())
         };
-        self.get_writer().submit_operation(request_verification).await?;
+        self.get_writer().submit_operation(0, request_verification).await?;
         let mut next_offset = Some(0);
         while let Some(offset) = next_offset {
             let file = self.get_database().file.clone();
@@ -222,7 +222,11 @@ impl Registers {
         let writer = self.get_writer();
         writer.database.check_voting()?;
         let limit = GrowthLimit { space: self.0.space.clone(), is_deletion };
-        let reply = writer.submit_operation(move |batch| {
+        let byte_count = match &request {
+            Request::Prepare(_) => 0,
+            Request::Accept(proposal) => proposal.value.payload.count_bytes(),
+        };
+        let reply = writer.submit_operation(byte_count, move |batch| {
             let starts = batch.member_state.starts.clone();
             if fence.is_some_and(|fence| !fence.includes(&starts)) {
                 return Ok(Ok((Reply::Rejected(request.get_ballot()), starts)));
@@ -307,7 +311,7 @@ impl Registers {
         if known_starts.includes(&starts) {
             return Ok(known_starts);
         }
-        let merged = writer.submit_operation(move |batch| {
+        let merged = writer.submit_operation(0, move |batch| {
             batch.member_state.starts.merge(&starts);
             Ok(batch.member_state.starts.clone())
         });
@@ -382,7 +386,8 @@ impl Registers {
     ) -> DiskResult<()> {
         let writer = self.get_writer();
         let limit = GrowthLimit { space: self.0.space.clone(), is_deletion };
-        let merged = writer.submit_operation(move |batch| {
+        let sizes = copies.iter().map(|(_, copy)| copy.accepted.value.payload.count_bytes());
+        let merged = writer.submit_operation(sizes.sum(), move |batch| {
             // The copies that fit are merged in any case, because deletions are among them.
             let mut result = Ok(());
             for (id, copy) in copies {

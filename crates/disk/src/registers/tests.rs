@@ -338,3 +338,15 @@ async fn scan_includes_the_log_without_a_checkpoint() {
         assert!(has_logged_changes(&directory));
     }
 }
+
+/// The runtime has one thread, so the writer cannot run before every accept has been submitted.
+#[tokio::test]
+async fn queued_records_are_bounded_in_bytes() {
+    let (_directory, registers) = create_voting_registers(0, 0).await;
+    let proposal = create_proposal(1, "key", writer::MAX_QUEUED_BYTES / 8 - "key".len());
+    let accept = || registers.handle_request(create_id(0), Request::Accept(proposal.clone()));
+    let results = futures::future::join_all((0..12).map(|_| accept())).await;
+    let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+    assert_eq!(errors, vec![DiskError::Overloaded; 4]);
+    accept().await.unwrap();
+}

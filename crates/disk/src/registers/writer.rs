@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use barrow_runtime::Environment;
 use barrow_types::RegisterId;
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::batch::Batch;
@@ -13,8 +13,10 @@ use super::failure::Failure;
 use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, IoClass};
 
-/// Bounds the memory that waits for a stalled disk.
+/// Bounds the operations that wait for a stalled disk.
 const QUEUE_CAPACITY: usize = 2048;
+/// Bounds their records, including those of the batch that is being written.
+pub(super) const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_BATCH_SIZE: usize = 256;
 
 /// Edits the batch, and returns the function that replies once the batch is durable.
@@ -27,6 +29,7 @@ pub(super) struct Writer {
     pub database: Arc<Database>,
     pub opened_at: Instant,
     queue: mpsc::Sender<Operation>,
+    queue_bytes: Arc<Semaphore>,
 }
 
 impl Writer {
@@ -41,19 +44,28 @@ impl Writer {
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (io, space, changes) = (io.clone(), space.clone(), changes.clone());
         environment.spawn_task(run_writer(database.clone(), io, space, receiver, changes));
-        Self { database, opened_at: Instant::now(), queue }
+        let queue_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+        Self { database, opened_at: Instant::now(), queue, queue_bytes }
     }
 
-    /// Returns the result of `operation` once its effect is durable.
+    /// Returns the result of `operation` once its effect is durable. It holds `byte_count` bytes of
+    /// records.
     pub async fn submit_operation<T: Send + 'static>(
         &self,
+        byte_count: usize,
         operation: impl FnOnce(&mut Batch) -> Result<T, Failure> + Send + 'static,
     ) -> DiskResult<T> {
+        let byte_count = byte_count.min(MAX_QUEUED_BYTES) as u32;
+        let permit = self.queue_bytes.clone().try_acquire_many_owned(byte_count);
+        let permit = permit.map_err(|_| DiskError::Overloaded)?;
         let (sender, receiver) = oneshot::channel();
         let queued = self.queue.try_send(Box::new(move |batch| {
             let result = operation(batch)?;
             // The caller may have stopped waiting.
-            Ok(Box::new(move || drop(sender.send(result))))
+            Ok(Box::new(move || {
+                drop(permit);
+                _ = sender.send(result);
+            }))
         }));
         if queued.is_err() {
             return Err(DiskError::Overloaded);
