@@ -2,6 +2,7 @@
 
 mod audit_log;
 mod descriptors;
+mod first_release;
 pub mod preparation;
 mod reload;
 mod scheduling;
@@ -73,6 +74,7 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let log_guard = telemetry::install_logger(arguments.log_format, &config)?;
     let metrics = telemetry::install_metrics_recorder()?;
     let transport = create_transport(&config, node_id, &credentials);
+    first_release::check_first_release_peers(&config, node_id, &transport).await?;
     let node = start_node(&config, node_id, &transport, listeners.rpc);
     telemetry::start_workers(&node.cluster.workers, &log_guard, metrics.clone());
     let reloader = Reloader::new(config.clone(), credentials, node.clone(), transport);

@@ -4,7 +4,6 @@ mod names;
 mod records;
 
 pub use names::*;
-#[cfg(test)]
 pub(crate) use records::v1;
 pub use records::v2::Label as LabelV2;
 pub use records::{Label, ScrubProgress, ShardFooter};

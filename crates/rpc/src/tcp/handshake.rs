@@ -200,15 +200,29 @@ impl Authenticator {
         handshake.await.map_err(|_| HandshakeError::Timeout)?
     }
 
-    async fn run_client(
+    /// Returns whether the peer runs release 0.1.0, which only answers a hello of its own version.
+    pub(super) async fn has_unnegotiated_version(&self, endpoint: &Endpoint) -> bool {
+        let exchange_hellos = async {
+            let (mut socket, _) = self.open_socket(endpoint).await?;
+            // Such a hello lacks `newest_version`. The reply precedes the check of its other fields.
+            let fields = [0; Hello::SIZE - size_of::<u16>()];
+            let hello = [&MAGIC[..], &UNNEGOTIATED_VERSION.to_be_bytes(), &fields].concat();
+            write_message(&mut socket, &hello).await?;
+            Hello::read_from(&mut socket).await
+        };
+        let result = timeout(HANDSHAKE_TIMEOUT, exchange_hellos).await;
+        matches!(result, Ok(Err(HandshakeError::UnnegotiatedVersion)))
+    }
+
+    /// Also returns the secrets that belong to the socket's TLS identity.
+    async fn open_socket(
         &self,
         endpoint: &Endpoint,
-        kind: ConnectionKind,
-    ) -> Result<(Connection, Hello), HandshakeError> {
+    ) -> io::Result<(PendingSocket, [Arc<SharedSecret>; 2])> {
         let stream = connect_socket(endpoint.resolver.resolve_addresses().await?).await?;
         stream.set_nodelay(true)?;
         let Credentials { secrets, tls } = self.credentials.get_credentials();
-        let mut socket = match tls {
+        let socket = match tls {
             None => Either::Left(stream),
             Some(tls) => {
                 let name = ServerName::try_from(endpoint.host.clone()).map_err(io::Error::other)?;
@@ -216,6 +230,15 @@ impl Authenticator {
                 Either::Right(Box::new(TlsStream::connect(config, name, stream).await?))
             }
         };
+        Ok((socket, secrets))
+    }
+
+    async fn run_client(
+        &self,
+        endpoint: &Endpoint,
+        kind: ConnectionKind,
+    ) -> Result<(Connection, Hello), HandshakeError> {
+        let (mut socket, secrets) = self.open_socket(endpoint).await?;
         let client_hello = self.create_hello(kind);
         write_message(&mut socket, &client_hello.to_bytes()).await?;
         let server_hello = Hello::read_from(&mut socket).await?;

@@ -127,6 +127,18 @@ impl TcpTransport {
         }
     }
 
+    /// Returns the names of the peers that answer as release 0.1.0.
+    pub async fn list_first_release_peers(&self) -> Vec<String> {
+        let mut peers = self.directory.list_peers();
+        peers.retain(|peer| peer.endpoint.node != self.authenticator.options.local_node);
+        let probes = peers.iter().map(|peer| async {
+            let is_first_release =
+                self.authenticator.has_unnegotiated_version(&peer.endpoint).await;
+            is_first_release.then(|| peer.endpoint.name.clone())
+        });
+        future::join_all(probes).await.into_iter().flatten().collect()
+    }
+
     /// Applies to new connections, and interrupts no call or stream.
     pub fn set_credentials(&self, secrets: &ClusterSecrets, tls: Option<TlsIdentity>) {
         self.authenticator.credentials.set_credentials(secrets, tls);

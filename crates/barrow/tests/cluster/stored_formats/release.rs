@@ -5,12 +5,14 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use barrow_client::{Client, Method, PayloadMode, Request, Upload};
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 use futures::future::try_join_all;
+use tokio::time::timeout;
 
 use super::state::{UploadState, VisibleState};
 use super::{
@@ -210,10 +212,24 @@ async fn first_release_refuses_newer_peers_and_migrated_disks() -> Result<()> {
     write_objects(&client).await?;
     let expected = VisibleState::read_from(&client).await?;
 
+    cluster.stop_node(0).await?;
+    let expected_files = read_files(&cluster.nodes[0].disks)?;
+    let mut server = tokio::process::Command::new(new_binary);
+    server.args(["server", "--node=node0", "--config"]).arg(&cluster.config_path);
+    let output = timeout(Duration::from_mins(1), server.kill_on_drop(true).output()).await??;
+    assert!(str::from_utf8(&output.stderr)?.contains("node1 still runs release 0.1.0"));
+    assert!(read_files(&cluster.nodes[0].disks)? == expected_files);
+
+    cluster.kill_nodes(1..12).await?;
     restart_with(&mut cluster, 0, new_binary).await?;
+    let is_converted = || async { Ok(read_files(&cluster.nodes[0].disks)? != expected_files) };
+    wait_until("node0 has opened its disk", is_converted).await?;
+    cluster.start_nodes(1..12).await?;
     wait_for_log(&cluster, 1, "the peer has protocol version 2").await?;
-    assert_eq!(VisibleState::read_from(&cluster.create_node_client(1)).await?, expected);
     wait_for_log(&cluster, 0, "the peer has protocol version 1").await?;
+    let client = cluster.create_node_client(1);
+    let is_readable = || async { Ok(VisibleState::read_from(&client).await? == expected) };
+    wait_until("the other nodes have the same state", is_readable).await?;
 
     cluster.stop_node(0).await?;
     let expected_files = read_files(&cluster.nodes[0].disks)?;
@@ -222,10 +238,9 @@ async fn first_release_refuses_newer_peers_and_migrated_disks() -> Result<()> {
     assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
     assert!(read_files(&cluster.nodes[0].disks)? == expected_files);
 
+    cluster.kill_nodes(0..12).await?;
     for index in 0..12 {
         restart_with(&mut cluster, index, new_binary).await?;
     }
-    let client = cluster.create_client();
-    let is_readable = || async { Ok(VisibleState::read_from(&client).await? == expected) };
     wait_until("the upgraded cluster has the same state", is_readable).await
 }
