@@ -9,6 +9,7 @@
 //! | `clock` | The time by the clocks of the members |
 //! | `register` | Linearizable reads and changes of a register |
 //! | `versions` | The registers of noncurrent versions |
+//! | `expiries` | Cancels the expiries of a removed lifecycle rule |
 //! | `write` | One attempt to write a part, and the resolution of all attempts |
 //! | `read` | Byte ranges from any 8 members |
 //! | `rebuild` | Shards from 8 others |
@@ -22,6 +23,7 @@ mod coordinator;
 mod counted_time;
 mod directories;
 mod error;
+mod expiries;
 mod health;
 mod nodes;
 mod peer_clocks;

@@ -12,6 +12,7 @@ use barrow_protocol::records::{
 };
 use barrow_set_client::Retry;
 use barrow_types::{RegisterId, mark_rare_branch};
+use futures::future::try_join_all;
 
 use super::LocatedBucket;
 use crate::state::Gateway;
@@ -22,7 +23,8 @@ const PENDING_CHANGE_VERSION: u16 = 3;
 
 impl Gateway {
     /// Applies `change` to the current settings, which stay as they are if it fails. It may be
-    /// called more than once. After success, every writer uses the result. Needs every set.
+    /// called more than once. After success, every writer uses the result, and the previous rules
+    /// expire nothing more. Needs every set.
     pub async fn change_bucket_settings(
         &self,
         name: &str,
@@ -33,7 +35,13 @@ impl Gateway {
             let result = change(&mut settings);
             std::future::ready(Ok(result.map(|()| BucketChange::Settings(Box::new(settings)))))
         };
-        self.locate_bucket(name).run_change(invocation, decide).await
+        self.locate_bucket(name).run_change(invocation, decide).await?;
+        let sets = self.cluster.list_sets();
+        let result = try_join_all(sets.iter().map(|set| set.cancel_expiries(name))).await;
+        result.map(drop).map_err(|error| {
+            tracing::warn!(bucket = name, %error, "cannot cancel the running expiries of a bucket");
+            StoreError::OutcomeUnknown
+        })
     }
 }
 

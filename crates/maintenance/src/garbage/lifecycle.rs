@@ -12,8 +12,8 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::DiskScan;
 use barrow_protocol::records::{
     ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ALL_UPLOADS_SCOPE, BucketInfo, DeleteRequest,
-    ExpectedVersion, Expirable, HistorySummary, KeyRecord, LifecycleRule, ObjectSummary,
-    VersionLabel, VersionSummary, WritePolicy, decode_summary, format_history_scope,
+    ExpectedVersion, Expirable, ExpiryBatch, HistorySummary, KeyRecord, LifecycleRule,
+    ObjectSummary, VersionLabel, VersionSummary, WritePolicy, decode_summary, format_history_scope,
     format_object_scope, format_unflushed_scope, format_upload_scope, format_version_scope,
     parse_indexed_key,
 };
@@ -28,6 +28,8 @@ use super::{AuditedDeletion, SweepError};
 use crate::maintained::MaintainedReplica;
 
 const PAGE_LENGTH: Limit<usize> = Limit::new(1024, 2);
+/// A change of the bucket's settings may have to swap this many keys on each set.
+const BATCH_LENGTH: usize = 32;
 const EXPIRY_CONCURRENCY: usize = 8;
 
 /// The index entries in which rules find something to expire, in the order in which they must.
@@ -56,9 +58,33 @@ impl Scope {
     }
 }
 
+#[derive(Clone, Copy)]
 enum Expiry {
     Version { label: VersionLabel, replaced: Option<Timestamp> },
-    Upload(RegisterId, UploadId),
+    Upload(UploadId),
+}
+
+/// An expiry, and the counters of its key's record from before the rule is read.
+struct PreparedExpiry {
+    key: ObjectKey,
+    item: Expirable,
+    expiry: Expiry,
+    lock_change_count: u64,
+    fence_count: u64,
+}
+
+/// Runs all `steps`, even if some fail. Returns the values of the others, and the first error.
+async fn run_steps<T>(
+    worker: &Worker,
+    steps: Vec<impl Future<Output = Result<T, SweepError>>>,
+) -> (Vec<T>, Result<(), SweepError>) {
+    let steps = Vec::from_iter(steps.into_iter().map(|step| worker.track_step(step)));
+    let mut results = stream::iter(steps).buffer_unordered(EXPIRY_CONCURRENCY);
+    let (mut values, mut result) = (Vec::new(), Ok(()));
+    while let Some(step_result) = results.next().await {
+        result = result.and(step_result.map(|value| values.push(value)));
+    }
+    (values, result)
 }
 
 impl MaintainedReplica {
@@ -115,19 +141,19 @@ impl MaintainedReplica {
             let registers = self.disk.get_registers();
             let DiskScan { rows, end } =
                 scan_names(registers, &selection, start, PAGE_LENGTH.get()).await?;
-            let expire_row = |row: IndexRow| {
+            let prepare_row = async |row: &IndexRow| {
                 let key = ObjectKey::new(bucket, parse_indexed_key(&row.key[prefix.len()..]));
-                worker.track_step(async move {
-                    for (item, expiry) in self.find_expired(scope, &row, &key, rule, now).await? {
-                        self.expire_item(&key, item, expiry, now).await?;
-                    }
-                    Ok(())
-                })
+                let mut expiries = Vec::new();
+                for (item, expiry) in self.find_expired(scope, row, &key, rule, now).await? {
+                    expiries.extend(self.prepare_expiry(key.clone(), item, expiry, now).await?);
+                }
+                Ok(expiries)
             };
-            let mut results =
-                stream::iter(rows).map(expire_row).buffer_unordered(EXPIRY_CONCURRENCY);
-            while let Some(row_result) = results.next().await {
-                result = result.and(row_result);
+            for rows in rows.chunks(BATCH_LENGTH) {
+                let (expiries, preparation) =
+                    run_steps(worker, rows.iter().map(&prepare_row).collect()).await;
+                let expiration = self.expire_batch(worker, bucket, &expiries, now).await;
+                result = result.and(preparation).and(expiration);
             }
             position = end;
         }
@@ -195,7 +221,7 @@ impl MaintainedReplica {
                     // `initiated` is later if the wall clocks were behind the counted time.
                     let start = upload.get_settings()?.created.max(upload.initiated);
                     let item = Expirable::IncompleteUpload(start);
-                    Some((item, Expiry::Upload(row.register, upload.id)))
+                    Some((item, Expiry::Upload(upload.id)))
                 }));
             }
         }
@@ -203,28 +229,61 @@ impl MaintainedReplica {
         Ok(candidates)
     }
 
-    async fn expire_item(
+    /// Returns `None` if the version is locked. The lock is read before the rule, because it may be
+    /// released right after the rule is removed.
+    async fn prepare_expiry(
         &self,
-        key: &ObjectKey,
+        key: ObjectKey,
         item: Expirable,
         expiry: Expiry,
         now: Timestamp,
-    ) -> Result<(), SweepError> {
-        // The lock is read first, because it may be released right after the rule is removed.
-        let mut lock_change_count = 0;
-        if let Expiry::Version { label, .. } = expiry {
-            let (register, id) = (RegisterId::for_key(key), Some(label.get_unique_id()));
-            let mut record: KeyRecord = self.set.read_durable_register(register).await?;
-            lock_change_count = record.get_lock_change_count();
+    ) -> Result<Option<PreparedExpiry>, StoreError> {
+        let register = RegisterId::for_key(&key);
+        let mut record: KeyRecord = self.set.read_durable_register(register).await?;
+        let (lock_change_count, fence_count) =
+            (record.get_lock_change_count(), record.get_expiry_fence_count());
+        if let (Expirable::NoncurrentVersion(_), Expiry::Version { label, .. }) = (item, expiry) {
+            let id = Some(label.get_unique_id());
             let view = self.set.read_archive(register, &mut record, id).await?;
-            let version = record.find_version(id, &view).map_err(StoreError::from)?;
-            if let Expirable::NoncurrentVersion(_) = item
-                && let Some(object) = version.and_then(|it| it.object)
+            if let Some(object) = record.find_version(id, &view)?.and_then(|it| it.object)
                 && !object.attributes.lock.permits_deletion(now, false)
             {
-                return Ok(());
+                return Ok(None);
             }
         }
+        Ok(Some(PreparedExpiry { key, item, expiry, lock_change_count, fence_count }))
+    }
+
+    /// `rows` has the expiries of each index row.
+    async fn expire_batch(
+        &self,
+        worker: &Worker,
+        bucket: &str,
+        rows: &[Vec<PreparedExpiry>],
+        now: Timestamp,
+    ) -> Result<(), SweepError> {
+        let keys =
+            BTreeSet::from_iter(rows.iter().flatten().map(|it| RegisterId::for_key(&it.key)));
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let batch =
+            ExpiryBatch { id: self.environment.generate_u64(), bucket: bucket.into(), keys };
+        let steps = Vec::from_iter(rows.iter().map(|row| async move {
+            for expiry in row {
+                self.expire_item(expiry, now).await?;
+            }
+            Ok(())
+        }));
+        self.set.run_expiry_batch(&batch, async { run_steps(worker, steps).await.1 }).await
+    }
+
+    async fn expire_item(
+        &self,
+        prepared: &PreparedExpiry,
+        now: Timestamp,
+    ) -> Result<(), SweepError> {
+        let &PreparedExpiry { ref key, item, expiry, lock_change_count, fence_count } = prepared;
         // A pass can take hours, and must not outlive a rule that has been removed.
         let Some(bucket) = self.find_bucket(&key.bucket).await? else { return Ok(()) };
         let day = self.config.garbage.lifecycle_day;
@@ -247,6 +306,7 @@ impl MaintainedReplica {
                         replaced,
                         must_be_only_version: matches!(item, Expirable::OnlyDeleteMarker(_)),
                         lock_change_count,
+                        fence_count,
                         versioning: WritePolicy::new(&bucket, now.into()).state,
                     }),
                     ..Default::default()
@@ -262,14 +322,18 @@ impl MaintainedReplica {
                 result?;
                 "version"
             }
-            Expiry::Upload(register, id) => {
-                let result = self.set.change_key_record(register, |it| it.abort_upload(id)).await;
-                if let Ok(Err(_)) = result {
+            Expiry::Upload(id) => {
+                let abort = |record: &mut KeyRecord| {
+                    record.get_expiry_fence_count() == fence_count
+                        && record.abort_upload(id).is_ok()
+                };
+                let result = self.set.change_key_record(RegisterId::for_key(key), abort).await;
+                if result == Ok(false) {
                     return Ok(());
                 }
                 AuditedDeletion { upload_id: Some(id), ..create_audit("ExpireUpload") }
                     .record_outcome(result.as_ref().err(), false);
-                _ = result?;
+                result?;
                 "upload"
             }
         };

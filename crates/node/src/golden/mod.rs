@@ -17,8 +17,9 @@ use barrow_protocol::envelope::{
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
     BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, CLOCK_REGISTER, ClockRecord,
-    ExpansionRecord, KeyRecord, KeyRecordV2, KeyRecordV3, RETIREMENTS_REGISTER,
-    REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, VersionRecord, encode_record,
+    EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyRecord, KeyRecordV2, KeyRecordV3,
+    RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, VersionRecord,
+    encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::version::NEWEST_VERSION;
@@ -129,6 +130,7 @@ fn formats_match_the_golden_file() {
     digests.add_released_register::<BucketRecordV2, BucketRecord>(2);
     digests.add_register::<ClockRecord>();
     digests.add_register::<ExpansionRecord>();
+    digests.add_register::<ExpiryRecord>();
     digests.add_register::<KeyRecord>();
     digests.add_released_register::<KeyRecordV2, KeyRecord>(2);
     digests.add_released_register::<KeyRecordV3, KeyRecord>(3);
@@ -140,6 +142,7 @@ fn formats_match_the_golden_file() {
     digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));
     digests.add_register_id("clock", |()| CLOCK_REGISTER);
     digests.add_register_id("expansion", |&number| ExpansionRecord::get_register_id(number));
+    digests.add_register_id("expiries", |()| EXPIRY_REGISTER);
     digests.add_register_id("key", RegisterId::for_key);
     digests.add_register_id("retirements", |()| RETIREMENTS_REGISTER);
     digests.add_register_id("revocations", |()| REVOCATIONS_REGISTER);

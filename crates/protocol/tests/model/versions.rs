@@ -168,6 +168,7 @@ impl State {
                     replaced,
                     must_be_only_version: false,
                     lock_change_count: self.key.get_lock_change_count(),
+                    fence_count: 0,
                     versioning: policy.state,
                 };
                 let request = DeleteRequest {

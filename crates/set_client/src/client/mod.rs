@@ -17,6 +17,7 @@ use barrow_protocol::envelope::{
 };
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
+use barrow_types::version::NodeVersions;
 use barrow_types::{DiskId, MemberIndex, MemberSet, ObjectKey, SET_SIZE, SetGeneration, SetId};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -76,7 +77,11 @@ pub type MemberReplies<T> = FuturesUnordered<BoxFuture<'static, (MemberIndex, Ca
 
 impl SetClient {
     pub fn get_write_version(&self) -> u16 {
-        self.nodes.transport.get_versions().get_write_version()
+        self.get_versions().get_write_version()
+    }
+
+    pub(crate) fn get_versions(&self) -> NodeVersions {
+        self.nodes.transport.get_versions()
     }
 
     pub fn new(

@@ -12,6 +12,7 @@ use barrow_protocol::records::{
     AttributeChange, BucketRecord, BucketSettings, LifecycleRule, decode_record,
 };
 use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, VersionId};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::pause::put_object;
@@ -141,6 +142,48 @@ fn paused_expiry_keeps_a_null_version_if_versioning_is_suspended_after_its_rule_
         })
     };
     (0..40).step_by(5).map(Duration::from_millis).try_for_each(run_with_pause)
+}
+
+#[test]
+fn paused_expiry_deletes_nothing_after_the_removal_of_its_rule() -> Result<()> {
+    let run_with_pause = |offset| {
+        run_test(1, ONE_SET, async |workload| {
+            let (world, set) = (workload.world, &workload.world.sets[0]);
+            let coordinator = world.get_endpoint(set.get_node(0)).process;
+            let gateway = world.get_endpoint(set.get_node(1)).node.gateway.clone();
+            let create_key = |index| ObjectKey::new("masters", format!("key-{index:02}"));
+            let keys: Vec<_> = (0..DUE_VERSION_COUNT).map(create_key).collect();
+            for key in &keys {
+                put_object(world, key).await?;
+            }
+            let count_objects = async || {
+                let lookups = join_all(keys.iter().map(|key| gateway.open_object(key))).await;
+                lookups.iter().flatten().count()
+            };
+            sleep(2 * LIFECYCLE_DAY).await;
+            workload.set_rules(vec![create_rule(1)]).await?;
+            while count_objects().await == keys.len() {}
+
+            sleep(offset).await;
+            coordinator.pause();
+            let remove_rules = |settings: &mut BucketSettings| {
+                settings.lifecycle.clear();
+                Ok(())
+            };
+            gateway.change_bucket_settings("masters", None, remove_rules).await?;
+            let expected = count_objects().await;
+            ensure!(expected > 0, "the pass ended before the pause at {offset:?}");
+            coordinator.resume();
+            sleep(LIFECYCLE_DAY).await;
+            assert_eq!(count_objects().await, expected, "after a pause at {offset:?}");
+
+            workload.set_rules(vec![create_rule(1)]).await?;
+            sleep(LIFECYCLE_DAY).await;
+            assert_eq!(count_objects().await, 0);
+            Ok(())
+        })
+    };
+    (0..10).step_by(2).map(Duration::from_millis).try_for_each(run_with_pause)
 }
 
 #[test]

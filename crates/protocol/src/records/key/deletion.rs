@@ -30,6 +30,8 @@ pub struct ExpectedVersion {
     /// [`KeyRecord::get_lock_change_count`] before the rule was read. The version may otherwise have
     /// been locked until the rule's removal.
     pub lock_change_count: u64,
+    /// [`KeyRecord::get_expiry_fence_count`] before the rule was read.
+    pub fence_count: u64,
     /// Read together with the rule. A later suspension would make the expiry delete a null version.
     pub versioning: VersioningState,
 }
@@ -43,6 +45,15 @@ pub struct Deletion {
 }
 
 impl KeyRecord {
+    pub fn get_expiry_fence_count(&self) -> u64 {
+        self.extension.expiry_fence_count
+    }
+
+    /// Makes every expiry fail that has already read this record.
+    pub fn fence_expiries(&mut self) {
+        self.extension.expiry_fence_count += u64::from(!self.is_empty());
+    }
+
     /// Returns whether deleting the version `id` needs [`ArchiveView::newest`].
     pub fn needs_previous_version(&self, id: VersionId) -> bool {
         let view = &ArchiveView::default();
@@ -134,6 +145,7 @@ impl KeyRecord {
         let Some(expected) = request.expected else { return Ok(()) };
         if target.is_none_or(|it| (it.label, it.replaced) != (expected.label, expected.replaced))
             || self.get_lock_change_count() != expected.lock_change_count
+            || self.get_expiry_fence_count() != expected.fence_count
             || policy.state != expected.versioning
         {
             return Err(KeyError::PreconditionFailed);

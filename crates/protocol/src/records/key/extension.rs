@@ -13,6 +13,8 @@ pub(super) struct Extension {
     pub signing_order: SigningOrder,
     /// How many of the logged answers no change has followed. `None` stands for all of them.
     pub current_answer_count: Option<usize>,
+    /// How often the running expiries of the key have been cancelled.
+    pub expiry_fence_count: u64,
 }
 
 impl Extension {

@@ -153,6 +153,7 @@ fn deleted_object_stays_hidden_after_a_rule_has_removed_its_marker() {
         replaced: None,
         must_be_only_version: true,
         lock_change_count: 0,
+        fence_count: 0,
         versioning: policy.state,
     });
     let expiry =
