@@ -12,7 +12,7 @@ use barrow_protocol::records::{
 };
 use barrow_set_client::Retry;
 use barrow_types::{RegisterId, mark_rare_branch};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::LocatedBucket;
 use crate::state::Gateway;
@@ -36,6 +36,11 @@ impl Gateway {
             std::future::ready(Ok(result.map(|()| BucketChange::Settings(Box::new(settings)))))
         };
         self.locate_bucket(name).run_change(invocation, decide).await?;
+        // A new lock or rule should not wait for the members, which also retry after a failure.
+        let active_sets = &self.cluster.list_active_sets();
+        let uncounted_sets = active_sets.iter().filter(|set| !set.has_counted_time());
+        join_all(uncounted_sets.map(|set| self.initialize_counted_time(set, active_sets, &[])))
+            .await;
         let sets = self.cluster.list_sets();
         let result = try_join_all(sets.iter().map(|set| set.cancel_expiries(name))).await;
         result.map(drop).map_err(|error| {
