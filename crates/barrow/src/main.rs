@@ -10,6 +10,7 @@ mod signals;
 use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use barrow_config::Config;
@@ -23,6 +24,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The exit status of a failed command. `barrow admin status` uses 1 for a degraded cluster.
 const FAILURE_EXIT_CODE: u8 = 2;
+/// A thread may be blocked on a stalled disk or in a name lookup.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An S3-compatible, erasure-coded object store
 #[derive(Parser)]
@@ -95,13 +98,17 @@ fn run_program(command: Command) -> Result<ExitCode> {
         builder.worker_threads(count.into());
     }
     let runtime = builder.enable_all().build()?;
-    let result = runtime.block_on(run_command(command));
-    // A thread may be blocked on a stalled disk or in a name lookup.
-    runtime.shutdown_background();
+    let mut log_guard = None;
+    let result = runtime.block_on(run_command(command, &mut log_guard));
+    // Cancelled tasks write audit lines, so the log ends after them.
+    runtime.shutdown_timeout(if log_guard.is_some() { SHUTDOWN_TIMEOUT } else { Duration::ZERO });
     result
 }
 
-async fn run_command(command: Command) -> Result<ExitCode> {
+async fn run_command(
+    command: Command,
+    log_guard: &mut Option<server::LogGuard>,
+) -> Result<ExitCode> {
     match command {
         Command::Admin(command) => return admin::run_command(command).await,
         Command::Bench(arguments) => return barrow_bench::run_bench(*arguments).await,
@@ -113,7 +120,7 @@ async fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Demo(arguments) => barrow_bench::run_demo(arguments).await?,
         Command::Fault(command) => fault::run_command(command).await?,
-        Command::Server(arguments) => server::run_server(arguments).await?,
+        Command::Server(arguments) => server::run_server(arguments, log_guard).await?,
     }
     Ok(ExitCode::SUCCESS)
 }

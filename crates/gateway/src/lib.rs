@@ -8,6 +8,7 @@
 //! [`Gateway::change_key`] to write, or with [`Gateway::locate_upload`] if it has an upload id. It
 //! then works on the resulting [`LocatedKey`].
 
+mod audit;
 mod buckets;
 mod cluster_records;
 mod completion;
@@ -32,6 +33,7 @@ mod state;
 mod uploads;
 mod versions;
 
+pub use audit::AuditedDeletion;
 pub use cluster_records::{ClusterRecord, RecordDisk};
 pub use listing::page::{ListEntry, ListPage, ListRequest};
 pub use listing::versions::ListedVersion;

@@ -77,11 +77,29 @@ impl Environment {
         self.0.spawn_task(task.boxed());
     }
 
-    /// Runs `task` in the background. The handle yields its output, and cancels it when dropped.
-    pub fn spawn_scoped<T: Send + 'static>(
+    /// Like [`Self::spawn_scoped`], but yields the output of `task`. It stays pending if the shutdown
+    /// of the runtime cancels `task`.
+    pub fn spawn_with_output<T: Send + 'static>(
         &self,
         task: impl Future<Output = T> + Send + 'static,
-    ) -> RemoteHandle<T> {
+    ) -> BoxFuture<'static, T> {
+        let (sender, receiver) = futures::channel::oneshot::channel();
+        let handle = self.spawn_scoped(task.map(|output| _ = sender.send(output)));
+        Box::pin(async move {
+            let _handle = handle;
+            match receiver.await {
+                Ok(output) => output,
+                Err(_) => std::future::pending().await,
+            }
+        })
+    }
+
+    /// Runs `task` in the background, until the handle is dropped. Never await the handle, which
+    /// panics if the shutdown of the runtime cancels `task`.
+    pub fn spawn_scoped(
+        &self,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> RemoteHandle<()> {
         let (task, handle) = task.remote_handle();
         self.spawn_task(task);
         handle

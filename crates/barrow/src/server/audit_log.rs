@@ -6,8 +6,8 @@
 use std::fmt::Write as _;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
-use std::os::fd::AsFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -66,16 +66,20 @@ impl LineQueue {
     fn take_text(&mut self) -> String {
         let mut text = std::mem::take(&mut self.text);
         if self.lost_line_count > 0 {
-            let gap = serde_json::json!({
-                "timestamp": humantime::format_rfc3339_micros(SystemTime::now()).to_string(),
-                "operation": "AuditGap",
-                "lost_lines": std::mem::take(&mut self.lost_line_count),
-                "target": "audit",
-            });
-            _ = writeln!(text, "{gap}");
+            _ = writeln!(text, "{}", format_gap(Some(std::mem::take(&mut self.lost_line_count))));
         }
         text
     }
+}
+
+fn format_gap(lost_line_count: Option<u64>) -> String {
+    let gap = serde_json::json!({
+        "timestamp": humantime::format_rfc3339_micros(SystemTime::now()).to_string(),
+        "operation": "AuditGap",
+        "lost_lines": lost_line_count,
+        "target": "audit",
+    });
+    gap.to_string()
 }
 
 impl AuditLog {
@@ -106,13 +110,24 @@ impl AuditLog {
         self.0.worker.clone()
     }
 
-    /// Waits up to `timeout` until all lines are durable, and logs a failure to do so.
-    pub fn flush_lines(&self, timeout: Duration) {
+    /// Records that an unknown number of lines may be missing.
+    pub fn record_unknown_gap(&self) {
+        self.add_line(&format_gap(None));
+    }
+
+    fn add_line(&self, line: &str) {
+        let mut queue = self.lock_queue();
+        queue.add_line(line);
+        if !queue.is_writing {
+            self.0.changed.notify_all();
+        }
+    }
+
+    /// Returns whether all lines have become durable within `timeout`.
+    pub fn flush_lines(&self, timeout: Duration) -> bool {
         let is_pending = |queue: &mut LineQueue| queue.is_writing || !queue.text.is_empty();
         let result = self.0.changed.wait_timeout_while(self.lock_queue(), timeout, is_pending);
-        if result.map_or(true, |(_, wait)| wait.timed_out()) {
-            tracing::error!("the last lines of the audit log are lost");
-        }
+        result.is_ok_and(|(_, wait)| !wait.timed_out())
     }
 
     fn lock_queue(&self) -> MutexGuard<'_, LineQueue> {
@@ -169,6 +184,9 @@ impl AuditLog {
             // What the previous file has of this batch is not durable.
             *offset = 0;
         }
+        if *offset == 0 && ends_within_line(file) {
+            file.write_all(b"\n")?;
+        }
         write_durably(file, batch, offset)
     }
 }
@@ -176,11 +194,7 @@ impl AuditLog {
 /// Each call takes one whole line.
 impl Write for AuditLog {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let mut queue = self.lock_queue();
-        queue.add_line(&String::from_utf8_lossy(line));
-        if !queue.is_writing {
-            self.0.changed.notify_all();
-        }
+        self.add_line(&String::from_utf8_lossy(line));
         Ok(line.len())
     }
 
@@ -216,6 +230,16 @@ fn open_file(path: &Path) -> io::Result<File> {
     let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
     sync_descriptor(File::open(get_directory(path))?)?;
     Ok(file)
+}
+
+/// Returns whether a failed write has left a part of a line in `file`, which is open only for writing.
+fn ends_within_line(file: &File) -> bool {
+    let read_last_byte = || {
+        let (offset, mut byte) = (file.metadata().ok()?.len().checked_sub(1)?, [0]);
+        let reader = File::open(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
+        reader.read_exact_at(&mut byte, offset).ok().map(|()| byte)
+    };
+    read_last_byte().is_some_and(|byte| byte != *b"\n")
 }
 
 /// Writes and fsyncs `batch` from `offset`, which after an error is where a retry must continue.

@@ -1,6 +1,7 @@
 //! `barrow server`: assembles one node from the other crates.
 
 mod audit_log;
+mod audit_marker;
 mod descriptors;
 mod first_release;
 pub mod preparation;
@@ -34,6 +35,7 @@ use self::preparation::{Credentials, find_node, prepare_node};
 use self::reload::Reloader;
 pub use self::scheduling::select_batch_scheduling;
 use self::telemetry::LogFormat;
+pub use self::telemetry::LogGuard;
 use crate::ConfigArgument;
 use crate::signals::StopSignals;
 
@@ -61,7 +63,11 @@ pub struct ServerArguments {
     exit_with_parent: bool,
 }
 
-pub async fn run_server(arguments: ServerArguments) -> Result<()> {
+/// Sets `log_guard`, which the caller must keep until the runtime has stopped.
+pub async fn run_server(
+    arguments: ServerArguments,
+    log_guard: &mut Option<LogGuard>,
+) -> Result<()> {
     if arguments.exit_with_parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;
     }
@@ -71,12 +77,16 @@ pub async fn run_server(arguments: ServerArguments) -> Result<()> {
     let node_id = find_node(&config, &arguments.node)?;
     // Binding comes first, so that a second process for the same node never opens its disks.
     let (credentials, listeners) = prepare_node(&config, node_id)?;
-    let log_guard = telemetry::install_logger(arguments.log_format, &config)?;
+    let log_guard = log_guard.insert(telemetry::install_logger(
+        arguments.log_format,
+        &config,
+        &arguments.node,
+    )?);
     let metrics = telemetry::install_metrics_recorder()?;
     let transport = create_transport(&config, node_id, &credentials);
     first_release::check_first_release_peers(&config, node_id, &transport).await?;
     let node = start_node(&config, node_id, &transport, listeners.rpc);
-    telemetry::start_workers(&node.cluster.workers, &log_guard, metrics.clone());
+    telemetry::start_workers(&node.cluster.workers, log_guard, metrics.clone());
     let reloader = Reloader::new(config.clone(), credentials, node.clone(), transport);
     let DescriptorShares { max_connections, permits } = divide_descriptors(&config);
     let AdmissionConfig { queue_limit, queue_timeout, .. } = config.admission;

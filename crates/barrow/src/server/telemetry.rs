@@ -15,6 +15,7 @@ use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, fmt};
 
 use super::audit_log::AuditLog;
+use super::audit_marker::AuditMarker;
 
 /// The target of the events that form the audit log.
 const AUDIT_TARGET: &str = "audit";
@@ -43,11 +44,16 @@ pub struct LogGuard {
     writer: Option<WorkerGuard>,
     dropped_lines: ErrorCounter,
     audit_log: AuditLog,
+    audit_marker: Option<AuditMarker>,
 }
 
 impl Drop for LogGuard {
     fn drop(&mut self) {
-        self.audit_log.flush_lines(LOG_FLUSH_TIMEOUT);
+        if self.audit_log.flush_lines(LOG_FLUSH_TIMEOUT) {
+            self.audit_marker.iter().for_each(AuditMarker::clear_marker);
+        } else {
+            tracing::error!("the last lines of the audit log are lost");
+        }
         // `WorkerGuard` reports its own timeout on standard output, which may be the blocked pipe.
         let (guard, (sender, receiver)) = (self.writer.take(), mpsc::channel::<()>());
         std::thread::spawn(|| drop((guard, sender)));
@@ -56,7 +62,7 @@ impl Drop for LogGuard {
 }
 
 /// Logs through a thread of its own, so that a reader who stops never blocks a request.
-pub fn install_logger(format: LogFormat, config: &Config) -> Result<LogGuard> {
+pub fn install_logger(format: LogFormat, config: &Config, node_name: &str) -> Result<LogGuard> {
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).finish(io::stderr());
     let dropped_lines = writer.error_counter();
@@ -77,7 +83,12 @@ pub fn install_logger(format: LogFormat, config: &Config) -> Result<LogGuard> {
         .with_writer(move || audit_writer.clone())
         .with_filter(Targets::new().with_target(AUDIT_TARGET, LevelFilter::INFO));
     tracing_subscriber::registry().with(layer.with_filter(filter)).with(audit_layer).init();
-    Ok(LogGuard { writer: Some(guard), dropped_lines, audit_log })
+    let audit_marker = config.get_audit_path().filter(|path| path.is_file()).and_then(|path| {
+        AuditMarker::set_marker(&path, node_name, || audit_log.record_unknown_gap())
+            .inspect_err(|error| tracing::warn!(%error, "a gap in s3.audit_file may go unnoticed"))
+            .ok()
+    });
+    Ok(LogGuard { writer: Some(guard), dropped_lines, audit_log, audit_marker })
 }
 
 pub fn create_log_filter() -> Result<EnvFilter> {

@@ -5,12 +5,13 @@
 //! other's mark, and ends the other's attempt before it proceeds.
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketChange, BucketError, IndexedUpload, Invocation, KeyRecord};
+use barrow_protocol::records::{BucketChange, BucketError, IndexedUpload, Invocation};
 use barrow_types::{ObjectKey, mark_rare_branch};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::LocatedBucket;
 use crate::state::Gateway;
+use crate::{AuditedDeletion, LocatedKey};
 
 /// How many key registers DeleteBucket changes at a time.
 const KEY_CONCURRENCY: usize = 32;
@@ -45,11 +46,12 @@ impl LocatedBucket<'_> {
     pub(super) async fn fence_writers(&self) -> Result<bool, StoreError> {
         let mut uploads = self.gateway.list_all_uploads(&self.name).await?;
         uploads.retain(|(_, upload)| upload.running_epoch.is_some());
-        let reopen = |record: &mut KeyRecord, upload: &IndexedUpload| {
-            if let Some(epoch) = upload.running_epoch {
-                mark_rare_branch!("DeleteBucket ends the epoch of a writer");
-                record.reopen_upload(upload.summary.id, epoch);
-            }
+        let reopen = |key: LocatedKey, upload: IndexedUpload| async move {
+            let Some(epoch) = upload.running_epoch else { return Ok(()) };
+            mark_rare_branch!("DeleteBucket ends the epoch of a writer");
+            key.change_record(|record| record.reopen_upload(upload.summary.id, epoch))
+                .await
+                .map(drop)
         };
         self.change_uploads(uploads, reopen).await?;
         Ok(!self.gateway.has_objects(&self.name).await?)
@@ -60,18 +62,21 @@ impl LocatedBucket<'_> {
         // Read last, so that no listed upload belongs to a later generation.
         let current = self.read_home().await?.get_bucket().map(|bucket| bucket.generation);
         uploads.retain(|(_, it)| it.bucket_generation.is_some() && it.bucket_generation != current);
-        self.change_uploads(uploads, |record, upload| _ = record.abort_upload(upload.summary.id))
-            .await
+        let abort = |key: LocatedKey, upload: IndexedUpload| async move {
+            let (id, reason) = (upload.summary.id, Some("deleted_bucket"));
+            let audit = AuditedDeletion { reason, ..AuditedDeletion::for_upload(&key.name, id) };
+            audit.run_abort(key.change_record(|it| it.abort_upload(id).is_ok())).await.map(drop)
+        };
+        self.change_uploads(uploads, abort).await
     }
 
-    async fn change_uploads(
+    async fn change_uploads<F: Future<Output = Result<(), StoreError>>>(
         &self,
         uploads: Vec<(ObjectKey, IndexedUpload)>,
-        change: fn(&mut KeyRecord, &IndexedUpload),
+        change: fn(LocatedKey, IndexedUpload) -> F,
     ) -> Result<(), StoreError> {
         let change_upload = |(key, upload): (ObjectKey, IndexedUpload)| async move {
-            let key = self.gateway.locate_upload(&key, upload.summary.id).await?;
-            key.change_record(|record| change(record, &upload)).await
+            change(self.gateway.locate_upload(&key, upload.summary.id).await?, upload).await
         };
         let changes = stream::iter(uploads).map(change_upload);
         changes.buffer_unordered(KEY_CONCURRENCY).try_collect().await

@@ -1,5 +1,6 @@
 //! Lists every object and open upload that is lost or at risk, and deletes lost objects.
 
+use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
 use barrow_protocol::records::{DeleteRequest, KeyRecord, Version};
@@ -11,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Administration;
 use super::responsive::Reporters;
-use crate::garbage::AuditedDeletion;
 
 const CHECK_CONCURRENCY: usize = 16;
 
@@ -81,10 +81,11 @@ impl Administration {
         }
         let version = Some(label.get_unique_id());
         let request = DeleteRequest { version, bypasses_governance: true, ..Default::default() };
-        let result = self.gateway.delete_object(key, &request, None).await;
         let (version, upload_id) = (Some(label.get_version_id()), Some(id));
-        AuditedDeletion { version, upload_id, ..AuditedDeletion::new("DeleteLostObject", key) }
-            .record_deletion(&result);
+        let result =
+            AuditedDeletion { version, upload_id, ..AuditedDeletion::new("DeleteLostObject", key) }
+                .run_deletion(self.gateway.delete_object(key, &request, None))
+                .await;
         match result {
             Err(StoreError::Locked) => return Ok(LostObjectDeletion::Locked),
             result => _ = result?,

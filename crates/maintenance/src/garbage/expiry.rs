@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use barrow_disk::DiskResult;
+use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{IsPutRunning, IsUploadIdle};
 use barrow_protocol::records::{BucketGeneration, Upload, UploadKind};
@@ -37,10 +38,17 @@ impl MaintainedReplica {
     async fn expire_upload(&self, upload: UploadRef) -> Result<(), SweepError> {
         let record = self.read_local_record(upload.register).await?;
         let (key, UploadRef { register, id }) = (record.get_key(), upload);
-        if let Some(upload) = record.find_upload(id)
-            && let Some(reason) = self.find_expiry_reason(key, upload).await?
-            && self.set.change_key_record(register, |record| record.abort_upload(id)).await?.is_ok()
-        {
+        let Some(upload) = record.find_upload(id) else { return Ok(()) };
+        let Some(reason) = self.find_expiry_reason(key, upload).await? else { return Ok(()) };
+        let abort = self.set.change_key_record(register, |record| record.abort_upload(id).is_ok());
+        let audit =
+            AuditedDeletion { reason: Some(reason), ..AuditedDeletion::for_upload(key, id) };
+        let is_aborted = match upload.kind {
+            UploadKind::Multipart(_) => audit.run_abort(abort).await?,
+            // No client has ever seen this upload.
+            UploadKind::Put { .. } => abort.await?,
+        };
+        if is_aborted {
             mark_rare_branch!("garbage collection aborts an upload");
             metrics::counter!("barrow_expired_uploads_total", "reason" => reason).increment(1);
             tracing::info!(key = ?key.to_string(), upload_id = %id, reason, "aborted an upload");

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use barrow_disk::DiskResult;
 use barrow_disk::registers::{IndexRow, ScanStep};
+use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::DiskScan;
 use barrow_protocol::records::{
@@ -24,7 +25,7 @@ use barrow_types::{Limit, ObjectKey, RegisterId, Timestamp, UploadId, UploadRef}
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::{AuditedDeletion, SweepError};
+use super::SweepError;
 use crate::maintained::MaintainedReplica;
 
 const PAGE_LENGTH: Limit<usize> = Limit::new(1024, 2);
@@ -291,10 +292,7 @@ impl MaintainedReplica {
         let Some(rule) = rules.find(|rule| rule.is_expired(&key.key, item, now, day)) else {
             return Ok(());
         };
-        let create_audit = |operation| AuditedDeletion {
-            rule: Some(&rule.id),
-            ..AuditedDeletion::new(operation, key)
-        };
+        let rule = Some(rule.id.as_str());
         let kind = match expiry {
             Expiry::Version { label, replaced } => {
                 // A current object expires as if a client deleted it.
@@ -311,14 +309,15 @@ impl MaintainedReplica {
                     }),
                     ..Default::default()
                 };
-                let result = self.gateway.delete_object(key, &request, None).await;
+                let version = Some(label.get_version_id());
+                let result =
+                    AuditedDeletion { version, rule, ..AuditedDeletion::new("ExpireObject", key) }
+                        .run_deletion(self.gateway.delete_object(key, &request, None))
+                        .await;
                 // The state has changed since it was read. The next pass decides again.
                 if matches!(result, Err(StoreError::Locked | StoreError::PreconditionFailed)) {
                     return Ok(());
                 }
-                let version = Some(label.get_version_id());
-                AuditedDeletion { version, ..create_audit("ExpireObject") }
-                    .record_deletion(&result);
                 result?;
                 "version"
             }
@@ -327,13 +326,11 @@ impl MaintainedReplica {
                     record.get_expiry_fence_count() == fence_count
                         && record.abort_upload(id).is_ok()
                 };
-                let result = self.set.change_key_record(RegisterId::for_key(key), abort).await;
-                if result == Ok(false) {
+                let abort = self.set.change_key_record(RegisterId::for_key(key), abort);
+                let audit = AuditedDeletion { rule, ..AuditedDeletion::for_upload(key, id) };
+                if !audit.run_abort(abort).await? {
                     return Ok(());
                 }
-                AuditedDeletion { upload_id: Some(id), ..create_audit("ExpireUpload") }
-                    .record_outcome(result.as_ref().err(), false);
-                result?;
                 "upload"
             }
         };

@@ -8,13 +8,11 @@
 //!
 //! [`KeyRecord::find_retention`]: barrow_protocol::records::KeyRecord::find_retention
 
-pub(crate) mod audit;
 mod expiry;
 pub(crate) mod flush;
 pub(crate) mod lifecycle;
 pub(crate) mod sweep;
 
-pub(crate) use self::audit::AuditedDeletion;
 use barrow_disk::DiskError;
 use barrow_protocol::StoreError;
 

@@ -10,7 +10,7 @@ use barrow_disk::IoClass;
 use barrow_protocol::StoreError;
 use barrow_types::{Manifest, MemberSet, UploadRef};
 use bytes::Bytes;
-use futures::future::RemoteHandle;
+use futures::future::{BoxFuture, RemoteHandle};
 use tokio::time::Instant;
 
 use super::PartCheck;
@@ -61,7 +61,7 @@ struct WindowTask {
     window: Window,
     /// Whether the window starts a part that `check` selects.
     starts_check: bool,
-    chunks: RemoteHandle<Result<Vec<Bytes>, StoreError>>,
+    chunks: BoxFuture<'static, Result<Vec<Bytes>, StoreError>>,
     reservation: Reservation,
     started_at: Instant,
 }
@@ -193,7 +193,10 @@ impl ObjectReader {
         }
     }
 
-    fn spawn_fetch(&mut self, window: Window) -> RemoteHandle<Result<Vec<Bytes>, StoreError>> {
+    fn spawn_fetch(
+        &mut self,
+        window: Window,
+    ) -> BoxFuture<'static, Result<Vec<Bytes>, StoreError>> {
         let request = FetchRequest {
             window,
             sources: MemberSet::ALL,
@@ -202,7 +205,7 @@ impl ObjectReader {
             retry_timeout: std::mem::replace(&mut self.retry_timeout, LATER_RETRY_TIMEOUT),
         };
         let (set, uses_cross_checksums) = (self.set.clone(), self.uses_cross_checksums.clone());
-        self.set.environment.spawn_scoped(async move {
+        self.set.environment.spawn_with_output(async move {
             set.fetch_correct_data(request, &uses_cross_checksums).await
         })
     }

@@ -103,7 +103,7 @@ impl SetClient {
                 retry_timeout: RETRY_TIMEOUT,
             };
             let set = self.clone();
-            Some(self.environment.spawn_scoped(async move {
+            Some(self.environment.spawn_with_output(async move {
                 set.fetch_window(&request).await.map(|shards| (request.window, shards, reservation))
             }))
         });

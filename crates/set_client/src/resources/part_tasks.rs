@@ -7,7 +7,7 @@ use barrow_protocol::StoreError;
 use barrow_runtime::Environment;
 use barrow_types::{PartNumber, PartVersion, UploadRef};
 use futures::FutureExt;
-use futures::future::{RemoteHandle, Shared};
+use futures::future::{BoxFuture, Shared};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -18,7 +18,7 @@ const CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 type Key = (UploadRef, PartNumber, PartVersion);
 type Outcome<T> = Result<Option<T>, StoreError>;
-type Task<T> = Shared<RemoteHandle<Outcome<T>>>;
+type Task<T> = Shared<BoxFuture<'static, Outcome<T>>>;
 
 /// At most one task per part. It outlives its callers, so that the retry of a request that has timed
 /// out does not start over.
@@ -46,7 +46,7 @@ impl<T: Clone + Send + Sync + 'static> PartTasks<T> {
                     tasks.lock().pop(&key);
                 }
             });
-            environment.spawn_scoped(task).shared()
+            environment.spawn_with_output(task).shared()
         };
         self.0.lock().get_or_insert(key, spawn).clone()
     }

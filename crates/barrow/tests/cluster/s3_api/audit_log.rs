@@ -4,9 +4,10 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use barrow_client::{Content, Method};
 use barrow_testkit::{Cluster, Signal, wait_until};
+use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use super::access::add_render_key;
@@ -41,6 +42,19 @@ async fn wait_for_key_in_file(path: &Path, key: &str) -> Result<()> {
     wait_until(&format!("{path:?} has {key}"), || async {
         let text = fs::read_to_string(path).unwrap_or_default();
         Ok(find_lines(&text, &json!({"key": key})).len() == 1)
+    })
+    .await
+}
+
+/// Makes the writes of node 0 to `path` fail, and leaves lines waiting.
+async fn fill_audit_file(cluster: &Cluster, path: &Path) -> Result<()> {
+    let client = cluster.create_node_client(0);
+    fs::remove_file(path)?;
+    symlink("/dev/full", path)?;
+    cluster.send_signal(0, Signal::HUP);
+    wait_until("the node reports the failure", || async {
+        client.put_object(BUCKET, "probe", "content").await?;
+        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_audit_write_failed") == 1.0)
     })
     .await
 }
@@ -247,14 +261,7 @@ async fn full_file_stops_no_request_and_its_lines_reach_the_next_file() -> Resul
     client.put_object(BUCKET, "first", "content").await?;
     wait_for_key_in_file(&path, "first").await?;
 
-    fs::remove_file(&path)?;
-    symlink("/dev/full", &path)?;
-    cluster.send_signal(0, Signal::HUP);
-    wait_until("the node reports the failure", || async {
-        client.put_object(BUCKET, "probe", "content").await?;
-        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_audit_write_failed") == 1.0)
-    })
-    .await?;
+    fill_audit_file(&cluster, &path).await?;
     client.put_object(BUCKET, "second", "content").await?;
     wait_for_output(&cluster, "admin status", 0, "node0 audit-log: failing").await?;
 
@@ -277,6 +284,82 @@ async fn line_is_fsynced_without_a_later_request() -> Result<()> {
             let is_synced = || async { Ok(count_syncs().await? > previous_count) };
             wait_until("the node has fsynced the line", is_synced).await?;
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn restart_with_a_full_file_records_a_gap_after_the_torn_line() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[("s3.audit_file", "'audit.jsonl'")]).await?;
+    let (client, path) =
+        (cluster.create_node_client(0), cluster.config_path.with_file_name("audit.jsonl"));
+    let count_gaps_after_start = async |key| {
+        cluster.start_node(0).await?;
+        client.put_object(BUCKET, key, "content").await?;
+        cluster.stop_node(0).await?;
+        let text = fs::read_to_string(&path)?;
+        assert_eq!(find_lines(&text, &json!({"key": key, "outcome": "succeeded"})).len(), 1);
+        anyhow::Ok(find_lines(&text, &json!({"operation": "AuditGap", "lost_lines": null})).len())
+    };
+    fill_audit_file(&cluster, &path).await?;
+    cluster.stop_node(0).await?;
+    fs::remove_file(&path)?;
+    fs::write(&path, r#"{"timestamp":"20"#)?;
+    assert_eq!(count_gaps_after_start("after the loss").await?, 1);
+    assert_eq!(count_gaps_after_start("after a clean stop").await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletions_that_a_stop_interrupts_have_lines() -> Result<()> {
+    let settings = [("cluster.drain_timeout", "1s"), ("garbage.lifecycle_day", "1s")];
+    let (cluster, client) = start_small_cluster(&settings).await?;
+    let create_keys = |prefix| Vec::from_iter((0..200).map(|it| format!("{prefix}/{it:03}")));
+    let [expired_keys, deleted_keys] = ["expired", "deleted"].map(create_keys);
+    for key in expired_keys.iter().chain(&deleted_keys) {
+        client.put_object(BUCKET, key, "content").await?;
+    }
+    cluster.set_fault("all", "--sync-time 200ms").await?;
+    let rules = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Prefix>expired/</Prefix>\
+                 <Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>";
+    client.configure_bucket(BUCKET, "lifecycle", rules).await?;
+    let has_line = |expected| anyhow::Ok(!find_lines(&read_logs(&cluster)?, &expected).is_empty());
+    wait_until("keys expire", || async { has_line(json!({"operation": "ExpireObject"})) }).await?;
+    let deletion = build_deletion(&Vec::from_iter(deleted_keys.iter().map(String::as_str)));
+    let stop_nodes = async {
+        let is_deleting = || async { has_line(json!({"operation": "DeleteObjects"})) };
+        wait_until("keys are deleted", is_deleting).await?;
+        try_join_all((0..cluster.nodes.len()).map(|index| cluster.stop_node(index))).await
+    };
+    tokio::join!(client.send_once(&deletion), stop_nodes).1?;
+
+    let logs = read_logs(&cluster)?;
+    assert!(has_line(json!({"operation": "DeleteObjects", "outcome": "unknown", "error": null}))?);
+    let config = fs::read_to_string(&cluster.config_path)?;
+    fs::write(&cluster.config_path, config.replace("lifecycle_day", "# lifecycle_day"))?;
+    cluster.start_nodes(0..cluster.nodes.len()).await?;
+    cluster.wait_until_healthy().await?;
+    for (operation, keys) in [("ExpireObject", expired_keys), ("DeleteObjects", deleted_keys)] {
+        let lines = find_lines(&logs, &json!({"operation": operation}));
+        for key in keys.iter().filter(|&key| lines.iter().all(|line| line["key"] != **key)) {
+            client.get_object(BUCKET, key).await.with_context(|| format!("{key} has no line"))?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn uploads_that_expiry_or_delete_bucket_aborts_have_lines() -> Result<()> {
+    for (reason, expiry) in [("idle", "2s"), ("deleted_bucket", "7d")] {
+        let settings = [("garbage.upload_expiry", expiry), ("garbage.sweep_interval", expiry)];
+        let (cluster, client) = start_small_cluster(&settings).await?;
+        let upload = client.create_upload(BUCKET, "master").await?;
+        if reason == "deleted_bucket" {
+            client.delete_bucket(BUCKET).await?;
+        }
+        let expected = json!({"operation": "ExpireUpload", "key": "master", "reason": reason,
+            "upload_id": upload.id, "outcome": "succeeded"});
+        wait_for_line(&cluster, expected).await?;
     }
     Ok(())
 }
