@@ -1,5 +1,7 @@
 //! S3's error codes, and the mapping of the other crates' errors to them.
 
+use std::borrow::Cow;
+
 use ErrorCode::*;
 use http::{HeaderName, StatusCode};
 
@@ -74,12 +76,23 @@ impl ErrorCode {
     pub fn with_message(self, message: impl Into<String>) -> S3Error {
         S3Error {
             code: self,
-            message: message.into(),
+            message: shorten_text(&message.into()).into_owned(),
             headers: Vec::new(),
             details: Vec::new(),
             is_stale: false,
         }
     }
+}
+
+/// Omits the middle of a long `text`, which may quote megabytes of a request.
+pub(crate) fn shorten_text(text: &str) -> Cow<'_, str> {
+    const MAX_LENGTH: usize = 4096;
+    if text.len() <= MAX_LENGTH {
+        return text.into();
+    }
+    let prefix = &text[..text.floor_char_boundary(MAX_LENGTH / 2)];
+    let suffix = &text[text.ceil_char_boundary(text.len() - MAX_LENGTH / 2)..];
+    format!("{prefix}[...]{suffix}").into()
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -21,7 +21,7 @@ use crate::authentication::{
     Authentication, authenticate_by_clocks, authenticate_request, find_claimed_key_id,
 };
 use crate::connection::ConnectionState;
-use crate::error::{ErrorCode, Result, S3Error};
+use crate::error::{ErrorCode, Result, S3Error, shorten_text};
 use crate::operations::run_operation;
 use crate::payload::Payload;
 use crate::protocol::query::Query;
@@ -58,7 +58,8 @@ impl Service {
         let (head, body) = request.into_parts();
         let id = RequestId::generate();
         let span = info_span!("request", request_id = %id, client = %connection.client,
-            method = %head.method, path = head.uri.path(), access_key = Empty);
+            method = %shorten_text(head.method.as_str()),
+            path = &*shorten_text(head.uri.path()), access_key = Empty);
         let payload = Payload::new(body, connection.clone());
         let (arrival, method) = (Instant::now(), head.method.clone());
         let audit = Arc::new(AuditRecord::new(id, connection.client, &head, &self.config));

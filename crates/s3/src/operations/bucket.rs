@@ -104,7 +104,7 @@ fn parse_configuration(document: &[u8], region: &str) -> Result<Tags> {
     let root = parse_document(document)?;
     let [location, tags] = root.split_fields(["LocationConstraint", "Tags"])?;
     if let Some(location) = location.find_token()?.filter(|&location| location != region) {
-        let message = format!("The region is {region:?}, not {location:.100?}.");
+        let message = format!("The region is {region:?}, not {location:?}.");
         return Err(ErrorCode::InvalidLocationConstraint.with_message(message));
     }
     tags.find_element()?.map_or(Ok(Tags::new()), |tags| parse_tag_set(tags, MAX_BUCKET_TAG_COUNT))

@@ -33,7 +33,7 @@ pub async fn put_setting(
     if let FixedSetting::Default { element: Some((name, expected)), .. } = *setting {
         let [field] = root.split_fields([name])?;
         if let Some(text) = field.find_token()?.filter(|&text| text != expected) {
-            return Err(S3Error::from_unsupported(format!("The {name} {text:.100?}")));
+            return Err(S3Error::from_unsupported(format!("The {name} {text:?}")));
         }
     } else {
         root.split_fields([])?;

@@ -71,7 +71,7 @@ fn parse_rules(document: &[u8]) -> Result<Vec<LifecycleRule>> {
     let mut ids = BTreeSet::new();
     match rules.iter().find(|rule| rule.id.len() > MAX_ID_LENGTH || !ids.insert(&rule.id)) {
         Some(LifecycleRule { id, .. }) => Err(ErrorCode::InvalidArgument.with_message(format!(
-            "The rule ID {id:.300?} must be unique and have at most {MAX_ID_LENGTH} bytes."
+            "The rule ID {id:?} must be unique and have at most {MAX_ID_LENGTH} bytes."
         ))),
         None => Ok(rules),
     }
@@ -106,7 +106,7 @@ fn parse_rule(element: &Element) -> Result<LifecycleRule> {
         check_key_length(&rule.prefix)?;
     }
     if rule.expiration.is_none() && rule.noncurrent_days.or(rule.incomplete_upload_days).is_none() {
-        let message = format!("The rule {:.300?} has no action.", rule.id);
+        let message = format!("The rule {:?} has no action.", rule.id);
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
     Ok(rule)
@@ -129,7 +129,7 @@ fn parse_expiration(element: &Element) -> Result<Expiration> {
         (Some(text), None, None | Some(false)) => parse_days(days.name, text).map(Expiration::Days),
         (None, Some(text), None | Some(false)) => {
             let date = parse_deadline(text).filter(|date| date.0 % DAY_MS == 0);
-            let message = || format!("Date is {text:.100?}, but must be a midnight in UTC.");
+            let message = || format!("Date is {text:?}, but must be a midnight in UTC.");
             date.map(Expiration::Date)
                 .ok_or_else(|| ErrorCode::InvalidArgument.with_message(message()))
         }
@@ -147,7 +147,7 @@ fn find_days(action: Field, name: &'static str) -> Result<Option<u32>> {
 }
 
 fn parse_days(name: &str, text: &str) -> Result<u32> {
-    let message = || format!("{name} is {text:.100?}, but must be a positive integer.");
+    let message = || format!("{name} is {text:?}, but must be a positive integer.");
     let days = text.trim().parse().ok().filter(|&days| days > 0);
     days.ok_or_else(|| ErrorCode::InvalidArgument.with_message(message()))
 }

@@ -76,7 +76,7 @@ fn collect_values(
     let parse_value = |element: &Element| match element.get_text()?.trim_ascii() {
         text if is_valid(text) => Ok(text.to_owned()),
         text => Err(ErrorCode::InvalidRequest
-            .with_message(format!("{} is {text:.100?}, but must be {expected}.", field.name))),
+            .with_message(format!("{} is {text:?}, but must be {expected}.", field.name))),
     };
     field.iter().map(parse_value).collect()
 }

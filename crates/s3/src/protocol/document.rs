@@ -104,13 +104,13 @@ impl Element {
         let unexpected = self.children.iter().find(|child| !names.contains(&child.name.as_str()));
         match unexpected.map(|child| child.name.as_str()) {
             Some(name) if UNSUPPORTED_ELEMENTS.contains(&name) => {
-                Err(S3Error::from_unsupported(format!("{name} in {parent:.100?}")))
+                Err(S3Error::from_unsupported(format!("{name} in {parent:?}")))
             }
             Some(name) => {
-                Err(create_malformed_error(format!("{name:.100?} is not valid in {parent:.100?}.")))
+                Err(create_malformed_error(format!("{name:?} is not valid in {parent:?}.")))
             }
             None if !self.text.trim_ascii().is_empty() => {
-                Err(create_malformed_error(format!("{parent:.100?} must not contain text.")))
+                Err(create_malformed_error(format!("{parent:?} must not contain text.")))
             }
             None => Ok(names.map(|name| self.select_field(name))),
         }
@@ -126,7 +126,7 @@ impl Element {
         if self.children.is_empty() {
             return Ok(&self.text);
         }
-        Err(create_malformed_error(format!("{:.100?} must contain only text.", self.name)))
+        Err(create_malformed_error(format!("{:?} must contain only text.", self.name)))
     }
 }
 
@@ -184,12 +184,12 @@ impl<'a> Field<'a> {
     }
 
     fn convert_token<T>(self, parse: fn(&str) -> Option<T>, expected: &str) -> Result<Option<T>> {
-        let create_error = |text| self.create_error(format!("is {text:.100?}, not {expected}"));
+        let create_error = |text| self.create_error(format!("is {text:?}, not {expected}"));
         self.find_token()?.map(|text| parse(text).ok_or_else(|| create_error(text))).transpose()
     }
 
     pub fn create_error(self, defect: impl Display) -> S3Error {
-        create_malformed_error(format!("{} in {:.100?} {defect}.", self.name, self.parent.name))
+        create_malformed_error(format!("{} in {:?} {defect}.", self.name, self.parent.name))
     }
 }
 
@@ -202,7 +202,7 @@ pub fn parse_choice<T, const N: usize>(
     let expected = choices.each_ref().map(|(name, _)| *name).join(" or ");
     let choice = choices.into_iter().find(|(name, _)| *name == text);
     choice.map(|(_, value)| value).ok_or_else(|| {
-        create_malformed_error(format!("{name} is {text:.100?}, but must be {expected}."))
+        create_malformed_error(format!("{name} is {text:?}, but must be {expected}."))
     })
 }
 

@@ -169,3 +169,23 @@ async fn bucket_name_with_a_version_id_does_not_exist() -> Result<()> {
     assert_eq!(get_code(client.send(&listing).await), "NoSuchBucket");
     Ok(())
 }
+
+#[tokio::test]
+async fn error_and_log_line_quote_only_the_ends_of_a_long_value() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let (upload, client) =
+        (client.create_upload(BUCKET, "master").await?, cluster.create_node_client(0));
+    let number = "€".repeat(300_000);
+    let document = format!(
+        "<CompleteMultipartUpload><Part><PartNumber>{number}</PartNumber><ETag>0</ETag></Part>\
+         </CompleteMultipartUpload>"
+    );
+    let request = build_request(Method::POST, "master").with_query("uploadId", &upload.id);
+    let error = client.send(&request.with_body(document)).await.err().unwrap();
+    assert_eq!(error.get_code(), "MalformedXML");
+    assert!(error.to_string().len() < 5000);
+    assert_eq!(get_code(client.get_object(BUCKET, &"k".repeat(15_000)).await), "KeyTooLongError");
+    cluster.stop_node(0).await?;
+    assert!(cluster.nodes[0].read_log()?.lines().all(|line| line.len() < 10_000));
+    Ok(())
+}
