@@ -18,6 +18,7 @@
 //! `deadlines` limits the retries of a request.
 //! `state` holds what all requests share.
 //! `audit` collects what a request did, and emits its line of the audit log.
+//! `unsent_documents` bounds the memory of large responses.
 //! `withdrawal` fails the health check of a node that is far slower than its peers.
 //! `protocol` holds the text formats of headers and documents, and does no I/O.
 
@@ -46,6 +47,7 @@ mod routing;
 mod server;
 mod service;
 mod state;
+mod unsent_documents;
 mod withdrawal;
 
 pub use admin_handler::{AdminAccess, AdminHandler, QuorumRequirement};

@@ -1,8 +1,11 @@
 //! The bounded pool of each class of request.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::{Admission, Limits, Pool, ReadCredits};
+
+use crate::unsent_documents::UnsentDocuments;
 
 /// Below the 30 s after which the Java SDK abandons a request, and the 31 s of the CRT client.
 pub(crate) const SHORT_QUEUE_TIMEOUT: Duration = Duration::from_secs(25);
@@ -22,6 +25,7 @@ pub(crate) struct Pools {
     pub monitoring: Pool,
     /// Reads of CORS rules, which need no signature either.
     pub cors: Pool,
+    pub documents: Arc<UnsentDocuments>,
 }
 
 impl Pools {
@@ -38,6 +42,7 @@ impl Pools {
             admin: create_pool("admin", 64, 256),
             monitoring: create_pool("monitoring", 64, 256),
             cors: create_pool("cors", 64, 1024),
+            documents: UnsentDocuments::new(),
         }
     }
 

@@ -116,6 +116,9 @@ impl Service {
         requester: Requester,
         exchange: &mut Exchange,
     ) -> Result<Response> {
+        let admit_response = |response| {
+            self.pools.documents.admit_response(response, &exchange.connection.slot.eviction)
+        };
         let target = parse_target(&head, &self.config.domains)?;
         let is_admin_call =
             target.bucket.starts_with('_') && head.uri.path().starts_with(ADMIN_PATH_PREFIX);
@@ -131,7 +134,7 @@ impl Service {
                 return Err(ErrorCode::ServiceUnavailable.with_message(message));
             }
             let _permit = self.pools.monitoring.acquire_permit(requester, exchange.arrival).await?;
-            return self.admin.handle_request(&head, &[], "").await;
+            return admit_response(self.admin.handle_request(&head, &[], "").await?).await;
         }
 
         if head.method == Method::OPTIONS {
@@ -182,7 +185,10 @@ impl Service {
             let _permit = self.pools.admin.acquire_permit(requester, exchange.arrival).await?;
             let body = payload.receive_document(&request).await?;
             request.check_admin_revocations().await?;
-            return self.admin.handle_request(&request.head, &body, &request.access_key.id).await;
+            return admit_response(
+                self.admin.handle_request(&request.head, &body, &request.access_key.id).await?,
+            )
+            .await;
         }
 
         let operation = revocation.and(select_operation(&request))?;
@@ -195,7 +201,7 @@ impl Service {
         // An operation that continues after its client has left owns the request, and so the permit.
         request.head.extensions.insert(permit.clone());
         let response = run_operation(operation, request, payload).await?;
-        Ok(response.hold_until_sent(permit))
+        Ok(admit_response(response).await?.hold_until_sent(permit))
     }
 }
 
