@@ -137,6 +137,14 @@ async fn jump_of_less_than_five_minutes_ends_no_retention() -> Result<()> {
     let version = response.headers["x-amz-version-id"].to_str()?;
 
     (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, "+250"))?;
+    for client in (0..NODE_COUNT).map(|index| cluster.create_node_client(index)) {
+        wait_until("the node's clock has jumped", || async {
+            let response = client.send(&Request::new(Method::GET, "/_barrow/metrics")).await?;
+            let date = jiff::fmt::rfc2822::parse(response.get_header("date").unwrap())?;
+            Ok(date.timestamp() > format_time(120).to_string().parse()?)
+        })
+        .await?;
+    }
     // A node keeps its last reading of the clocks for a second.
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_locked(&client, version).await;
