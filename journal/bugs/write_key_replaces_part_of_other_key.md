@@ -3,6 +3,7 @@
 **Found by** the versions tester, a model.
 
 **How it showed.** The key got 200 for UploadPart. The owner resumed from ListParts, and published the foreign bytes.
+The operator tester showed that it could also abort the upload (`write_key_aborts_upload_of_other_key`).
 
 **Cause.** Only Complete compared the access key with the upload's creator.
 

@@ -22,7 +22,6 @@ use barrow_types::{Manifest, ObjectData};
 use self::holders::HolderSearch;
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey};
 use crate::manifests::StoredManifest;
-use crate::policy::PolicyReading;
 use crate::requests::CompleteRequest;
 use crate::state::Gateway;
 use crate::uploads::check_creator;
@@ -144,12 +143,12 @@ impl Completion {
 
         let (summary, mut manifest) = self.store_manifest(settings).await?;
         manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
-        // Rebuilding shards may have taken minutes since the request was authorized.
+        // Rebuilding shards may have taken minutes since the request was authorized, and `bucket` read.
         if let Some(key_id) = &self.request.signer {
             self.gateway.refresh_revocations(Some(key.set.id)).await?;
             self.gateway.check_known_revocations(key_id)?;
         }
-        let policy = PolicyReading::read_policy(key, async { Ok(bucket) }).await?;
+        let policy = self.gateway.read_policy(key).await?;
         let receipts = manifest.get_receipts();
         let publish = |record: &mut KeyRecord, starts: &StartVector| {
             // If too many holders have started again, the next epoch takes a new inventory.

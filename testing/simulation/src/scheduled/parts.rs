@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
+use barrow_gateway::{CompleteRequest, ListedPart};
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::ReadInventory;
+use barrow_protocol::messages::{ReadInventory, StoreManifest};
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, BodyError, PartRequest, VerifiedDigests};
 use barrow_types::{Md5Digest, PartNumber, UploadId};
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
-use super::{ONE_SET, run_test};
+use super::pause::put_object;
+use super::{ONE_SET, delay_method, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
 use crate::world::{Disruption, Disruptions};
@@ -61,6 +63,29 @@ fn part_that_is_replaced_between_its_inventories_is_listed() -> Result<()> {
         let (listing, second) = futures::join!(gateway.list_parts(key, id), replace_part);
         let listed = listing?.parts.pop().map(|part| part.md5);
         ensure!([Some(first), Some(second?)].contains(&listed), "ListParts shows {listed:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn slow_complete_keeps_the_previous_object_once_versioning_is_enabled() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        put_object(world, key).await?;
+        let id = create_upload(workload).await?;
+        let part =
+            ListedPart { number: 1, md5: upload_part(workload, id, 1).await?, checksum: None };
+        delay_method(world, StoreManifest::METHOD, Duration::from_secs(20));
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let completion = gateway.complete_upload(CompleteRequest::new(key.clone(), id, vec![part]));
+        let enable_versioning = async {
+            sleep(Duration::from_secs(1)).await;
+            workload.enable_object_lock().await
+        };
+        let (completion, setting) = futures::join!(completion, enable_versioning);
+        setting.and(completion.map_err(Into::into))?;
+        let version_count = workload.list_versions().await?.len();
+        ensure!(version_count == 2, "the key has {version_count} versions");
         Ok(())
     })
 }
