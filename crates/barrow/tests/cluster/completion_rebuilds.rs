@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use crate::repair::wait_for_status;
-use crate::{BUCKET, KIB, MIB, start_cluster};
+use crate::{BUCKET, MIB, start_cluster};
 
 /// Uploads `upload_count` times `content` while nodes 9 to 11 are down. Node 9 then returns with a
 /// disk of `bandwidth`, and node 8 goes down, so that a Complete has to rebuild every part.
@@ -91,9 +91,9 @@ async fn complete_keeps_its_permit_after_its_client_has_left() -> Result<()> {
 #[tokio::test]
 async fn complete_stops_rebuilding_on_a_slow_disk_once_its_ninth_holder_returns() -> Result<()> {
     let (cluster, _) = start_cluster().await?;
-    // Rebuilding every shard would take 7 minutes.
-    let content = (Content::new(1, 64 * MIB), 128 * KIB);
-    let (upload, parts) = prepare_rebuilds(&cluster, 1, content, "20kB").await?.remove(0);
+    // Rebuilding every shard would take 100 s, and none takes so long that it times out.
+    let content = (Content::new(1, 400 * MIB), MIB);
+    let (upload, parts) = prepare_rebuilds(&cluster, 1, content, "500kB").await?.remove(0);
     let client = cluster.create_node_client(7);
     let restart_holder = async {
         wait_until("Complete has rebuilt a shard", || async {

@@ -1,6 +1,6 @@
 //! Uploads with slow, stalled and dead disks, and attempts of one part that overlap.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use barrow_client::{BodyFault, Client, Content, StatusCode, Upload};
@@ -108,6 +108,7 @@ async fn paused_attempt_cannot_outrank_its_retry() -> Result<()> {
     let resume = CancellationToken::new();
     // The pause follows the first extent, so that files on the disks show the attempt to be open.
     let paused = (client.build_part_request(&upload, 1, Content::new(1, 128 * MIB)))
+        .with_signing_time(SystemTime::now() - Duration::from_mins(1))
         .with_body_fault(BodyFault::Pause { offset: 127 * MIB, resume: resume.clone() });
     let retry_content = Content::new(2, PART_SIZE);
     let send_retry = async {
@@ -121,8 +122,8 @@ async fn paused_attempt_cannot_outrank_its_retry() -> Result<()> {
     };
     let (paused_response, part) = tokio::join!(client.send_once(&paused), send_retry);
 
-    // The overtaken attempt is ordered before its retry.
-    assert_eq!(paused_response?.status, StatusCode::OK);
+    // A 200 would make it the last acknowledged body.
+    assert_eq!(paused_response?.status, StatusCode::SERVICE_UNAVAILABLE);
     client.complete_upload(&upload, &[part?]).await?;
     Ok(client.verify_object(BUCKET, "master", retry_content).await?)
 }

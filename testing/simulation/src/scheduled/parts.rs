@@ -9,7 +9,7 @@ use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ReadInventory, StoreManifest};
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, BodyError, PartRequest, VerifiedDigests};
-use barrow_types::{Md5Digest, PartNumber, UploadId};
+use barrow_types::{PartNumber, UploadId};
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
@@ -30,15 +30,17 @@ pub(super) async fn upload_part(
     workload: &Workload<'_>,
     id: UploadId,
     number: PartNumber,
-) -> Result<Md5Digest> {
+) -> Result<Payload> {
     let (world, key) = (workload.world, workload.keys[0].name.clone());
     let (payload, now) =
         (Payload::generate_with_size(&world.random, PART_SIZE), world.get_timestamp());
+    let body = payload.clone();
     let request = send_request_to(world, world.nodes[1], async move |mut connection| {
         connection.signed_at = Some(now);
-        connection.upload_part(&key, (id, number), 1, connection.open_body(payload, true)).await
+        connection.upload_part(&key, (id, number), 1, connection.open_body(body, true)).await
     });
-    Ok(request.await?.md5)
+    request.await?;
+    Ok(payload)
 }
 
 #[test]
@@ -62,7 +64,10 @@ fn part_that_is_replaced_between_its_inventories_is_listed() -> Result<()> {
         };
         let (listing, second) = futures::join!(gateway.list_parts(key, id), replace_part);
         let listed = listing?.parts.pop().map(|part| part.md5);
-        ensure!([Some(first), Some(second?)].contains(&listed), "ListParts shows {listed:?}");
+        ensure!(
+            [Some(first.md5), Some(second?.md5)].contains(&listed),
+            "ListParts shows {listed:?}"
+        );
         Ok(())
     })
 }
@@ -73,8 +78,9 @@ fn slow_complete_keeps_the_previous_object_once_versioning_is_enabled() -> Resul
         let (world, key) = (workload.world, &workload.keys[0].name);
         put_object(world, key).await?;
         let id = create_upload(workload).await?;
-        let part =
-            ListedPart { number: 1, md5: upload_part(workload, id, 1).await?, checksum: None };
+        let payload = upload_part(workload, id, 1).await?;
+        let part = ListedPart { number: 1, md5: payload.md5, checksum: None };
+        workload.contents.add_multipart(&[payload], Instant::now());
         delay_method(world, StoreManifest::METHOD, Duration::from_secs(20));
         let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
         let completion = gateway.complete_upload(CompleteRequest::new(key.clone(), id, vec![part]));

@@ -23,7 +23,7 @@ async fn start_download(workload: &Workload<'_>) -> Result<ObjectStream> {
     let (world, key) = (workload.world, &workload.keys[0].name);
     let (id, mut parts) = (create_upload(workload).await?, Vec::new());
     for number in 1..=PART_COUNT {
-        let md5 = upload_part(workload, id, number).await?;
+        let md5 = upload_part(workload, id, number).await?.md5;
         parts.push(ListedPart { number, md5, checksum: None });
     }
     let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
