@@ -158,8 +158,7 @@ async fn shard_commit_of_a_disk_wiped_since_does_not_count() -> Result<()> {
     let request = client.build_part_request(&upload, 1, create_content(1, 0));
     let wipe_before_ninth_commit = async {
         wait_until("8 disks have committed", || async {
-            let inspection = cluster.inspect_upload(&upload).await?;
-            Ok(inspection["parts"][0]["holders"].as_array().map(Vec::len) == Some(8))
+            Ok(cluster.find_files("shard").len() == 8)
         })
         .await?;
         cluster.kill_node(1).await?;

@@ -28,6 +28,7 @@ async fn upload_damaged_part(
         let mut paths = list_upload_files(disks);
         paths.retain(|path| {
             path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&prefix))
+                && path.extension().is_some_and(|it| it == "shard")
         });
         paths
     };

@@ -87,12 +87,14 @@ async fn paused_gateway_does_not_replace_a_part_with_one_that_has_lost_its_shard
 /// Returns an upload whose part was sent twice, and the 12 markers of the replacement.
 async fn upload_two_bodies(cluster: &Cluster, client: &Client) -> Result<(Upload, Vec<PathBuf>)> {
     let upload = client.create_upload(BUCKET, "master").await?;
+    let mut markers = Vec::new();
     for seed in [1, 2] {
         let known_shards = cluster.find_files("shard");
         client.upload_part(&upload, 1, Content::new(seed, PART_SIZE)).await?;
         wait_for_new_files(cluster, "shard", &known_shards).await?;
+        markers = wait_for_new_files(cluster, "marker", &markers).await?;
     }
-    Ok((upload, wait_for_new_files(cluster, "marker", &[]).await?))
+    Ok((upload, markers))
 }
 
 #[tokio::test]
@@ -180,12 +182,12 @@ async fn replacement_that_failed_in_mid_commit_leaves_the_acknowledged_body_usab
         let upload = client.create_upload(BUCKET, "master").await?;
         let part = client.upload_part(&upload, 1, first).await?;
         let first_shards = wait_for_new_files(&cluster, "shard", &[]).await?;
-        assert!(cluster.find_files("marker").is_empty(), "a first attempt needs no markers");
+        let first_markers = wait_for_new_files(&cluster, "marker", &[]).await?;
 
         // Leaves the files of a gateway whose Commit reached 7 disks.
         client.upload_part(&upload, 1, second).await?;
         let shards = wait_for_new_files(&cluster, "shard", &first_shards).await?;
-        let markers = wait_for_new_files(&cluster, "marker", &[]).await?;
+        let markers = wait_for_new_files(&cluster, "marker", &first_markers).await?;
         markers.iter().chain(&shards[7..]).try_for_each(fs::remove_file)?;
         cluster.kill_node(cluster.list_disks()[11].node_index).await?;
 
@@ -202,12 +204,13 @@ async fn acknowledged_replacement_survives_four_emptied_disks() -> Result<()> {
     let upload = client.create_upload(BUCKET, "master").await?;
     let replaced = client.upload_part(&upload, 1, Content::new(1, PART_SIZE)).await?;
     let first_shards = wait_for_new_files(&cluster, "shard", &[]).await?;
+    let first_markers = wait_for_new_files(&cluster, "marker", &[]).await?;
     let content = Content::new(2, PART_SIZE);
     let part = client.upload_part(&upload, 1, content).await?;
     wait_for_new_files(&cluster, "shard", &first_shards).await?;
 
     cluster.wipe_nodes(0..4).await?;
-    wait_for_new_files(&cluster, "marker", &[]).await?;
+    wait_for_new_files(&cluster, "marker", &first_markers).await?;
 
     let error = client.complete_upload(&upload, &[replaced]).await.unwrap_err();
     assert_eq!(error.get_code(), "InvalidPart");

@@ -4,23 +4,25 @@
 //! unnoticed. So an attempt that 8 members have no vote for was never acknowledged, and one with 5
 //! votes may have been. The highest version with 5 votes wins.
 //!
-//! The first attempt of a part has nothing to hide, so its committed shards are its votes. With
-//! fewer than 12 inventories it can be undecided. The votes of a later attempt are its markers,
-//! which its gateway stores after 9 commits. It therefore hides an earlier body only once it is
-//! readable itself. With under 5 markers it wins while 8 shards are known. Otherwise silent members
-//! can leave it undecided: backfill may never have seen its markers, nor replaced its lost shards.
+//! The votes of an attempt are its markers, which its gateway stores after 9 commits. It therefore
+//! is listed, hides an earlier body or counts as a loss only once it has had 9 shards. With under 5
+//! markers it wins while 8 shards are known. Otherwise silent members can leave it undecided:
+//! backfill may never have seen its markers, nor replaced its lost shards.
 //!
 //! Catch-up also stores markers, which keep a winner from looking absent after members lose their
 //! state one after another. Only winners get those: otherwise catch-up could multiply a single
 //! commit until it hid an acknowledged attempt.
 //!
-//! A first attempt whose gateway dies can win with too few shards to be read, and then looks like
-//! an acknowledged one that has lost the others. A member therefore stores a *refusal* of a first
-//! attempt when its commit can never count. Four of them prove that it was not acknowledged.
-//!
-//! Catch-up stores a refusal of each later attempt that has not won. A marker follows 9 commits, so
+//! Catch-up stores a *refusal* of each attempt above the winner. A marker follows 9 commits, so
 //! 5 members always keep some file of its attempt. Fewer prove more than 4 losses at a time. The
 //! attempt may then have been acknowledged, and wins, so that Complete publishes no replaced body.
+//!
+//! # Before cluster version 4
+//!
+//! The votes of a part's first attempt are its committed shards. With fewer than 12 inventories it
+//! can be undecided. If its gateway dies, it can win with too few shards to be read, and then looks
+//! like an acknowledged one that has lost the others. A member therefore stores a refusal when its
+//! commit can never count. Four of them prove that the attempt was not acknowledged.
 
 mod holders;
 mod ordering;
@@ -40,8 +42,10 @@ pub use ordering::*;
 
 /// The fewest votes that leave fewer than 8 members without one.
 const WINNING_VOTE_COUNT: usize = SET_SIZE - READ_QUORUM + 1;
-/// The counter of an attempt that found no other attempt of its part.
+/// The counter of an attempt that found no other attempt of its part, before cluster version 4.
 const FIRST_COUNTER: u32 = 0;
+/// The same from cluster version 4 on.
+const MARKED_FIRST_COUNTER: u32 = PUT_OBJECT_COUNTER - 1;
 /// The lowest counter of an attempt that found another. The counters in between belong to disk
 /// format 1, whose attempts all win by their commits.
 const MIN_REPLACEMENT_COUNTER: u32 = 1_000_000_000;
@@ -256,20 +260,29 @@ pub fn get_next_counter(highest: Option<PartVersion>) -> u32 {
     highest.map_or(FIRST_COUNTER, |it| it.counter.saturating_add(1).max(MIN_REPLACEMENT_COUNTER))
 }
 
-/// Returns whether the attempt `version` wins only once its gateway has stored a marker.
-pub fn needs_markers(version: PartVersion) -> bool {
-    version.counter >= MIN_REPLACEMENT_COUNTER
+/// Returns the counter of an attempt that expects no other, in `cluster_version`.
+pub fn get_first_counter(cluster_version: u16) -> u32 {
+    if cluster_version >= 4 { MARKED_FIRST_COUNTER } else { FIRST_COUNTER }
 }
 
-/// Returns the refusal that records that a commit of the first attempt `version` can never count.
-/// The member may not know the content.
+/// Returns whether the attempt `version` wins only once its gateway has stored a marker.
+pub fn needs_markers(version: PartVersion) -> bool {
+    matches!(version.counter, MARKED_FIRST_COUNTER | MIN_REPLACEMENT_COUNTER..)
+}
+
+/// Returns whether members record that their commit of the attempt `version` can never count.
+pub fn needs_refusals(version: PartVersion) -> bool {
+    version.counter == FIRST_COUNTER
+}
+
+/// Returns the refusal of the attempt `version` for a member that may not know its content.
 pub fn describe_abandonment(number: PartNumber, version: PartVersion) -> PartInfo {
     PartInfo { number, version, size: 0, md5: [0; 16], checksum: None, modified: Timestamp(0) }
 }
 
 /// Returns whether the attempt `version` found no other attempt of its part.
 pub fn is_first(version: PartVersion) -> bool {
-    version.counter == FIRST_COUNTER
+    matches!(version.counter, FIRST_COUNTER | MARKED_FIRST_COUNTER)
 }
 
 /// Returns whether the attempt `own` may commit where `highest_other` is the highest other version.

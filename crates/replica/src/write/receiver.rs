@@ -11,7 +11,8 @@ use barrow_protocol::messages::{
     ShardTarget, StoreRecord, WriteShard,
 };
 use barrow_protocol::versions::{
-    PUT_OBJECT_COUNTER, PartState, describe_abandonment, find_highest_other, is_first, may_commit,
+    PUT_OBJECT_COUNTER, PartState, describe_abandonment, find_highest_other, may_commit,
+    needs_refusals,
 };
 use barrow_rpc::{RpcError, Stream};
 use barrow_set_client::CallError;
@@ -156,7 +157,7 @@ impl ShardReceiver<'_> {
         let ShardTarget { upload, number, version, .. } = self.target;
         self.replica.copy_deferred_markers(upload).await?;
         let mut inventory = self.replica.disk.get_part_inventory(upload, number).await?;
-        if is_first(version) && has_other_stream(&inventory, version) {
+        if needs_refusals(version) && has_other_stream(&inventory, version) {
             return Err(DiskError::InvalidArgument("the attempt has had a stream before".into()));
         }
         inventory.in_progress.retain(|(_, other)| other.attempt_id != version.attempt_id);
@@ -207,7 +208,8 @@ impl ShardReceiver<'_> {
     async fn record_lost_gateway(&self, error: CallError) -> CallError {
         let (ShardTarget { upload, number, version, .. }, disk) = (self.target, &self.replica.disk);
         // An older gateway can use the version again after its streams have failed.
-        if is_first(version) && disk.get_cluster_version().is_some_and(|it| it.required >= 3) {
+        if needs_refusals(version) && disk.get_cluster_version().is_some_and(|it| it.required >= 3)
+        {
             mark_rare_branch!("a disk records that the gateway of a first attempt has vanished");
             // Without the refusal, status only reports the attempt as a possible loss.
             _ = disk.store_refusal(upload, describe_abandonment(number, version)).await;
@@ -227,7 +229,6 @@ async fn wait_until_rebuildable(replica: &Replica, target: &ShardTarget) {
     loop {
         sleep(SILENCE_TIMEOUT).await;
         if Box::pin(replica.set.is_committed(target)).await {
-            mark_rare_branch!("a disk ends the stream of a silent gateway to admit a rebuild");
             return;
         }
     }
@@ -262,6 +263,9 @@ impl DiskHandler<StoreRecord> for Replica {
             return Ok(None);
         }
         match call.record {
+            Record::Markers(mut parts) if parts.len() == 1 => {
+                self.disk.commit_marker(call.upload, parts.remove(0)).await?
+            }
             Record::Markers(parts) => self.disk.store_markers(call.upload, parts).await?,
             Record::Refusal(part) => self.disk.store_refusal(call.upload, part).await?,
         }

@@ -9,8 +9,8 @@ use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegments};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Command, ShardTarget};
 use barrow_protocol::versions::{
-    OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, SigningTime, get_next_counter, may_commit,
-    needs_markers,
+    OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, SigningTime, get_first_counter,
+    get_next_counter, is_first, may_commit,
 };
 use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef};
 use metrics::counter;
@@ -43,7 +43,7 @@ impl SetClient {
         let target = self.create_target(upload, request, body);
         let (mut fanout, opening) = self.open_attempt(target, signing_time).await?;
         fanout.confirm_permit(permit)?;
-        let is_replacement = needs_markers(fanout.states.target.version);
+        let is_replacement = !is_first(fanout.states.target.version);
         let encoder = self.send_chunks(&mut fanout, body).await?;
         let at_body_end =
             fanout.run_alongside(self.read_part_inventories(upload, number)).await??;
@@ -71,8 +71,8 @@ impl SetClient {
             finish_commit(fanout).await?
         } else {
             permit.record_commit();
-            fanout.queue_frames(Command::StageAndCommit(part), segments);
-            self.finish_first_commit(fanout, permit.clone()).await?
+            fanout.queue_frames(Command::StageAndCommit(part.clone()), segments);
+            self.finish_first_commit(fanout, part, permit.clone()).await?
         };
         ordering.mark_attempt(commit.receipts).await
     }
@@ -111,7 +111,8 @@ impl SetClient {
     ) -> ShardTarget {
         let PartRequest { number, signing_time } = request;
         let attempt_id = signing_time.build_attempt_id(self.environment.generate_u64());
-        let version = PartVersion { counter: get_next_counter(None), attempt_id };
+        let version =
+            PartVersion { counter: get_first_counter(self.get_write_version()), attempt_id };
         let length = PartLayout::new(body.get_length()).get_shard_length();
         ShardTarget { upload, number, version, length, signed_at: signing_time.get_header_time() }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CommitReceipts, Record, ShardTarget};
-use barrow_protocol::versions::describe_abandonment;
-use barrow_types::{MemberSet, READ_QUORUM, mark_rare_branch};
+use barrow_protocol::versions::{describe_abandonment, needs_markers, needs_refusals};
+use barrow_types::{MemberSet, PartInfo, READ_QUORUM, mark_rare_branch};
 use tokio::sync::oneshot;
 
 use super::fanout::Fanout;
@@ -32,24 +32,29 @@ pub(super) async fn finish_commit(mut fanout: Fanout) -> Result<Commit, StoreErr
 }
 
 impl SetClient {
-    /// Like [`finish_commit`], but continues under `permit` if the caller is cancelled. A first
-    /// attempt wins by its commits, so one that stopped halfway could win without being readable.
+    /// Like [`finish_commit`], but also lets the first attempt `part` win, and continues under
+    /// `permit` if the caller is cancelled. Before cluster version 4 it wins by its commits, so one
+    /// that stopped halfway could win without being readable.
     pub(super) async fn finish_first_commit(
         &self,
         fanout: Fanout,
+        part: PartInfo,
         permit: Arc<Permit>,
     ) -> Result<Commit, StoreError> {
         let (set, target) = (self.clone(), fanout.states.target);
         let drain_guard = self.resources.background_writes.subscribe();
         let (sender, receiver) = oneshot::channel();
         self.environment.spawn_task(async move {
-            let result = finish_commit(fanout).await;
+            let mut result = finish_commit(fanout).await;
+            if needs_markers(part.version) && let Ok(commit) = &result {
+                result = set.store_marker(target.upload, part, &commit.receipts).await.and(result);
+            }
             drop((permit, drain_guard));
-            let has_failed = result.is_err();
+            let is_abandoned = result.is_err() && needs_refusals(target.version);
             if sender.send(result).is_err() {
                 mark_rare_branch!("a part commits after its client has left");
             }
-            if has_failed && let Err(error) = set.record_abandonment(target).await {
+            if is_abandoned && let Err(error) = set.record_abandonment(target).await {
                 tracing::warn!(%error, part = target.number, "cannot record that a part has failed");
             }
         });

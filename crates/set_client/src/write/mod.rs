@@ -29,8 +29,8 @@
 //! Two cases need fewer round trips:
 //!
 //! - **The first attempt of a part** has no earlier body to hide. It stages and commits in one
-//!   step, which finishes even if its client leaves, and usually has no Mark step.
-//! - **PutObject** does the same. Up to 2 MiB it has no Open step either, because no other request
+//!   step, and wins even if its client leaves. Before cluster version 4 it has no Mark step.
+//! - **PutObject** has no Mark step, and up to 2 MiB no Open step either, because no other request
 //!   knows its upload id. A larger one opens only to learn the disks' delay.
 //!
 //! A stream that opens after the version was chosen, and finds a version that the first 9 did not

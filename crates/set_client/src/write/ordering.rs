@@ -8,7 +8,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CommitReceipts, Record};
 use barrow_protocol::versions::{
     CLOCK_TOLERANCE, OpeningStates, Precedence, Rank, RequestTiming, SigningTime,
-    build_version_above, compare_with_overlaps, has_other_content, needs_markers, rank_attempt,
+    build_version_above, compare_with_overlaps, has_other_content, is_first, rank_attempt,
 };
 use barrow_types::{PartInfo, PartVersion, UploadRef, WRITE_QUORUM, mark_rare_branch};
 use tokio::time::{Instant, sleep};
@@ -57,15 +57,15 @@ impl AttemptOrdering {
         Ok(self.wait_for_precedence(precedence).await)
     }
 
-    /// Lets the attempt win after its 9 `commits`.
+    /// Lets a replacement win after its 9 `commits`. A first attempt has won already.
     pub async fn mark_attempt(
         mut self,
         commits: CommitReceipts,
     ) -> Result<StoredAttempt, StoreError> {
-        if needs_markers(self.part.version) {
+        if !is_first(self.part.version) {
             // Of two attempts that read after their commits, at least one sees the other.
             self.check_overlaps(&self.read_inventories().await?).await?;
-            self.store_marker(self.part.clone(), &commits).await?;
+            self.set.store_marker(self.upload, self.part.clone(), &commits).await?;
         }
         let retry = Retry::new(&self.set.environment, "ordering the attempts", OVERLAP_TIMEOUT);
         Ok(StoredAttempt { marker: self.part.clone(), ordering: self, commits, retry })
@@ -130,15 +130,6 @@ impl AttemptOrdering {
     async fn read_inventories(&self) -> Result<Inventories, StoreError> {
         self.set.read_part_inventories(self.upload, self.part.number).await
     }
-
-    async fn store_marker(
-        &self,
-        marker: PartInfo,
-        commits: &CommitReceipts,
-    ) -> Result<(), StoreError> {
-        let markers = Record::Markers(vec![marker]);
-        self.set.store_record(self.upload, markers, WRITE_QUORUM, Some(commits.clone())).await
-    }
 }
 
 /// An attempt with 9 shards and 9 votes, which an overlapping one may have overtaken.
@@ -170,7 +161,11 @@ impl StoredAttempt {
                 retry.wait_for_next_attempt(StoreError::Contended).await?;
                 let random = ordering.set.environment.generate_u64();
                 marker.version = build_version_above(version, random);
-                ordering.store_marker(marker.clone(), commits).await.map(|()| None)
+                ordering
+                    .set
+                    .store_marker(ordering.upload, marker.clone(), commits)
+                    .await
+                    .map(|()| None)
             }
         }
     }

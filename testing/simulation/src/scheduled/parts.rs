@@ -13,7 +13,6 @@ use barrow_types::{PartNumber, UploadId};
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
-use super::pause::put_object;
 use super::{ONE_SET, delay_method, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
@@ -76,7 +75,7 @@ fn part_that_is_replaced_between_its_inventories_is_listed() -> Result<()> {
 fn slow_complete_keeps_the_previous_object_once_versioning_is_enabled() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let (world, key) = (workload.world, &workload.keys[0].name);
-        put_object(world, key).await?;
+        workload.put_version(false).await?;
         let id = create_upload(workload).await?;
         let payload = upload_part(workload, id, 1).await?;
         let part = ListedPart { number: 1, md5: payload.md5, checksum: None };

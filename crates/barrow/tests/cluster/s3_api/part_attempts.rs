@@ -1,14 +1,14 @@
 //! Attempts of a part that are interrupted or overlap.
 
-use std::fs;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use barrow_client::{Content, Method, Part, Upload};
 use barrow_testkit::{Cluster, wait_until};
 
+use super::start_small_cluster;
 use super::wire::{CONTINUE, RawConnection, sign_head_at};
-use super::{get_code, start_small_cluster};
+use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB, start_cluster};
 
 /// Returns the headers of part 1, of one byte.
@@ -35,18 +35,19 @@ async fn wait_for_file_count(cluster: &Cluster, extension: &str, minimum: usize)
     wait_until(&format!("{minimum} disks have a {extension}"), has_files).await
 }
 
-/// Returns once the first 6 disks have committed part 1, while the others take `delay`.
-async fn commit_six_shards(
+/// Returns once the first `shard_count` disks have committed part 1, while the others take `delay`.
+async fn commit_shards(
     cluster: &Cluster,
     upload: &Upload,
+    shard_count: usize,
     delay: &str,
 ) -> Result<RawConnection> {
-    for disk in &cluster.list_disks()[6..] {
+    for disk in &cluster.list_disks()[shard_count..] {
         cluster.set_fault(&disk.id, &format!("--straggle-rate 1 --straggle-delay {delay}")).await?;
     }
     let mut connection = start_part(cluster, upload, 0).await?;
     connection.send_bytes(b"a").await?;
-    wait_for_file_count(cluster, "shard", 6).await?;
+    wait_for_file_count(cluster, "shard", shard_count).await?;
     Ok(connection)
 }
 
@@ -63,34 +64,47 @@ async fn complete_listed_parts(cluster: &Cluster, upload: &Upload) -> Result<Vec
 async fn commit_finishes_after_its_client_has_left() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[]).await?;
     let upload = client.create_upload(BUCKET, "master").await?;
-    drop(commit_six_shards(&cluster, &upload, "2s").await?);
+    drop(commit_shards(&cluster, &upload, 6, "2s").await?);
     wait_for_file_count(&cluster, "shard", 12).await?;
+    wait_for_file_count(&cluster, "marker", 12).await?;
     assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"a");
     Ok(())
 }
 
 #[tokio::test]
-async fn unreadable_part_of_a_dead_gateway_is_neither_listed_nor_at_risk() -> Result<()> {
+async fn part_that_a_power_failure_has_interrupted_is_neither_listed_nor_at_risk() -> Result<()> {
+    for shard_count in [5, 7] {
+        let (cluster, client) = start_cluster().await?;
+        let upload = client.create_upload(BUCKET, "master").await?;
+        let _connection = commit_shards(&cluster, &upload, shard_count, "1h").await?;
+        // No disk may see its gateway die.
+        (0..12).for_each(|index| cluster.pause_node(index));
+        cluster.kill_nodes(0..12).await?;
+        cluster.start_nodes(0..11).await?;
+        wait_for_status(&cluster, "11 disks serve", |it| it["sets"][0]["live_disk_count"] == 11)
+            .await?;
+        let client = cluster.create_node_client(1);
+        assert_eq!(client.list_parts(&upload).await?, [], "{shard_count} shards");
+
+        cluster.start_node(11).await?;
+        cluster.wait_until_healthy().await?;
+        assert_eq!(client.list_parts(&upload).await?, []);
+        client.upload_part(&upload, 1, Content::new(1, KIB)).await?;
+        complete_listed_parts(&cluster, &upload).await?;
+        client.verify_object(BUCKET, "master", Content::new(1, KIB)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn part_that_has_failed_with_eight_shards_is_not_listed() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     let upload = client.create_upload(BUCKET, "master").await?;
-    let _connection = commit_six_shards(&cluster, &upload, "5s").await?;
-    cluster.kill_node(0).await?;
-    wait_for_file_count(&cluster, "refusal", 4).await?;
-    // Leaves the files of a gateway whose last frame reached 7 disks.
-    cluster.kill_nodes(7..12).await?;
-    let late_shards =
-        cluster.list_disks().into_iter().skip(7).flat_map(|it| it.find_files("shard"));
-    Vec::from_iter(late_shards).iter().try_for_each(fs::remove_file)?;
-    cluster.start_nodes((7..11).chain([0])).await?;
-    let client = cluster.create_node_client(1);
-    assert_eq!(get_code(client.list_parts(&upload).await), "ServiceUnavailable");
-
-    cluster.start_node(11).await?;
-    cluster.wait_until_healthy().await?;
-    assert_eq!(client.list_parts(&upload).await?, []);
-    client.upload_part(&upload, 1, Content::new(1, KIB)).await?;
-    complete_listed_parts(&cluster, &upload).await?;
-    Ok(client.verify_object(BUCKET, "master", Content::new(1, KIB)).await?)
+    let mut connection = commit_shards(&cluster, &upload, 8, "1h").await?;
+    cluster.kill_nodes(8..12).await?;
+    connection.expect_response("HTTP/1.1 50").await?;
+    assert_eq!(cluster.create_node_client(1).list_parts(&upload).await?, []);
+    Ok(())
 }
 
 /// Sends the only byte of a part, and returns whether it was acknowledged or refused for a retry.

@@ -1,14 +1,16 @@
-//! Renames staged shards into their uploads' directories, and fsyncs those.
+//! Adds staged shards and markers to their uploads' directories, and fsyncs those.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use barrow_types::PartInfo;
+use barrow_types::{PartInfo, UploadRef};
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use super::directory::{Directory, DirectoryAccess};
 use super::writer::TemporaryShard;
 use crate::format::UploadFile;
-use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass};
+use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
 /// Asks a shard's group to commit it. The group listens only briefly after its fsyncs.
 pub type CommitRequester = oneshot::Sender<Arc<Directory>>;
@@ -21,38 +23,72 @@ pub struct StagedShard {
 }
 
 pub struct PendingCommit {
-    /// Weak, so that cancelling the commit removes the file.
-    shard: Weak<TemporaryShard>,
-    part: PartInfo,
+    /// `None` for a marker. Weak, so that cancelling the commit removes the file.
+    shard: Option<Weak<TemporaryShard>>,
+    file: UploadFile,
     sender: ResultSender,
 }
 
 type ResultSender = oneshot::Sender<DiskResult<()>>;
+type ResultReceiver = oneshot::Receiver<DiskResult<()>>;
 
 impl StagedShard {
     /// Makes the shard a durable part of its upload.
     pub async fn commit(self) -> DiskResult<()> {
         let Self { shard, part, requester } = self;
-        let (sender, mut receiver) = oneshot::channel();
-        let commit = PendingCommit { shard: Arc::downgrade(&shard), part, sender };
-        shard.directory.state.lock().pending_commits.push(commit);
+        let receiver = shard.directory.queue_commit(Some(&shard), UploadFile::Shard(part));
         let is_grouped = requester.is_some_and(|it| it.send(shard.directory.clone()).is_ok());
-        let own_batch = async {
-            if !is_grouped {
-                shard.disk.commit_pending_shards(vec![shard.directory.clone()]).await;
-            }
-            std::future::pending().await
-        };
-        let outcome = tokio::select! {
-            biased;
-            outcome = &mut receiver => outcome,
-            never = own_batch => never,
-        };
-        outcome.unwrap_or_else(|_| Err(DiskError::Io("the commit was aborted".into())))
+        let delay = if is_grouped { Duration::MAX } else { Duration::ZERO };
+        shard.disk.wait_for_commit(&shard.directory, receiver, delay).await
+    }
+}
+
+impl Directory {
+    fn queue_commit(
+        &self,
+        shard: Option<&Arc<TemporaryShard>>,
+        file: UploadFile,
+    ) -> ResultReceiver {
+        let (sender, receiver) = oneshot::channel();
+        let commits = &mut self.state.lock().pending_commits;
+        commits.retain(|commit| !commit.sender.is_closed());
+        commits.push(PendingCommit { shard: shard.map(Arc::downgrade), file, sender });
+        receiver
     }
 }
 
 impl Disk {
+    /// Like [`Self::store_markers`] for one `part`. It shares the fsync of the next group of shards,
+    /// if one is forming.
+    pub async fn commit_marker(&self, upload: UploadRef, part: PartInfo) -> DiskResult<()> {
+        let directory = self.0.uploads.get_directory(upload);
+        let receiver = directory.queue_commit(None, UploadFile::Marker(part));
+        let delay = self.0.uploads.group_commit.add_directory(&directory);
+        self.wait_for_commit(&directory, receiver, delay).await
+    }
+
+    /// Returns the result from `receiver`, and commits `directory` if no group has done so after `delay`.
+    async fn wait_for_commit(
+        &self,
+        directory: &Arc<Directory>,
+        receiver: ResultReceiver,
+        delay: Duration,
+    ) -> DiskResult<()> {
+        let own_batch = async {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            self.commit_pending_shards(vec![directory.clone()]).await;
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = receiver => outcome,
+            never = own_batch => never,
+        };
+        outcome.unwrap_or_else(|_| Err(DiskError::Io("the commit was aborted".into())))
+    }
+
     /// Gives every pending commit of `directories` its result. All renames precede the first fsync,
     /// so that a journalling file system makes them durable with one write.
     pub(super) async fn commit_pending_shards(&self, mut directories: Vec<Arc<Directory>>) {
@@ -85,7 +121,7 @@ impl Disk {
 /// The shards of one directory that commit together.
 struct Batch<'a> {
     access: DirectoryAccess<'a>,
-    shards: Vec<Arc<TemporaryShard>>,
+    shards: Vec<Option<Arc<TemporaryShard>>>,
     files: Vec<UploadFile>,
     senders: Vec<ResultSender>,
     result: DiskResult<()>,
@@ -98,14 +134,17 @@ impl<'a> Batch<'a> {
         let (shards, files, senders): (Vec<_>, Vec<_>, Vec<_>) = commits
             .into_iter()
             .filter_map(|commit| {
-                Some((commit.shard.upgrade()?, UploadFile::Shard(commit.part), commit.sender))
+                let shard = commit.shard.map_or(Some(None), |shard| shard.upgrade().map(Some))?;
+                Some((shard, commit.file, commit.sender))
             })
             .collect();
         if files.is_empty() {
             return None;
         }
-        let rename = |index: usize, path: &str| shards[index].rename_file(access.file_system, path);
-        let result = access.create_entries(&files, rename);
+        let result = access.create_entries(&files, |index, path| match &shards[index] {
+            Some(shard) => shard.rename_file(access.file_system, path),
+            None => access.file_system.open_file(path, OpenMode::Create).map(drop),
+        });
         Some(Self { access, shards, files, senders, result })
     }
 }

@@ -12,16 +12,19 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_types::{Limit, mark_rare_branch};
+use barrow_types::{Limit, UploadRef, mark_rare_branch};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::commit::CommitRequester;
+use super::directory::Directory;
 use crate::{Disk, DiskError, DiskResult, File, IoClass};
 
 /// A group of this size is due. It bounds how long one flush keeps other requests waiting.
@@ -53,6 +56,8 @@ pub struct GroupCommit {
 struct State {
     /// The written files that will form the next group.
     members: Vec<Member>,
+    /// The directories whose markers wait for the next commit of a group.
+    directories: BTreeMap<UploadRef, Arc<Directory>>,
     /// The size of `members` and of the groups whose fsyncs are running.
     unsynced_bytes: u64,
     /// The writes that have not started.
@@ -91,6 +96,16 @@ impl GroupCommit {
         let balance = &mut self.state.lock().quick_sync_balance;
         *balance = (*balance + step).clamp(-MAX_SYNC_BALANCE, MAX_SYNC_BALANCE);
         Ok(duration)
+    }
+
+    /// Has the next group commit `directory`, if one is forming. Returns how long to wait for that.
+    pub fn add_directory(&self, directory: &Arc<Directory>) -> Duration {
+        let mut state = self.state.lock();
+        if state.unsynced_bytes == 0 && state.queued_count + state.running_count == 0 {
+            return Duration::ZERO;
+        }
+        state.directories.insert(directory.upload, directory.clone());
+        MAX_COLLECTION_TIME
     }
 
     pub fn get_unsynced_bytes(&self) -> u64 {
@@ -269,6 +284,8 @@ async fn commit_group(disk: Disk, members: Vec<Member>) {
         request.close();
         directories.extend(request.try_recv());
     }
+    let marked = std::mem::take(&mut disk.0.uploads.group_commit.state.lock().directories);
+    directories.extend(marked.into_values());
     if !directories.is_empty() {
         let owner = disk.clone();
         let commit = async move { owner.commit_pending_shards(directories).await };

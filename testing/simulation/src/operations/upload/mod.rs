@@ -216,9 +216,11 @@ impl<'a> Upload<'a> {
         self.set.find_losses(self.start).len() > WRITE_QUORUM - READ_QUORUM
     }
 
-    /// ListParts also shows an unacknowledged part with 8 shards, which one loss makes unreadable.
+    /// Before cluster version 4, ListParts also shows an unacknowledged part with 8 shards, which
+    /// one loss makes unreadable.
     fn has_lost_unacknowledged_part(&self, part: &ListedPart) -> bool {
-        self.unacknowledged_parts.borrow().contains(&part.number)
+        self.workload.world.parameters.has_old_programs
+            && self.unacknowledged_parts.borrow().contains(&part.number)
             && !self.set.find_losses(self.start).is_empty()
             && count_shards(self.set, UploadRef::new(&self.key.name, self.id), part) < READ_QUORUM
     }
