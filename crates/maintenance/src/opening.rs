@@ -63,6 +63,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         is_unchecked: !replica.repair_queue.has_finished_pass()
             || replica.workers.find_status(SCRUB_WORKER).is_some_and(|it| it.has_problem())
             || replica.disk.wait_until_failed_reads_checked().now_or_never().is_none(),
+        watch_error: replica.disk.describe_watch_error(),
         workers: replica.workers.list_statuses(),
         is_slow: report.is_slow,
         slow_seconds: replica.activity.slow_since.lock().map(|time| time.elapsed().as_secs()),

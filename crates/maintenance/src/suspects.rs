@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_disk::DiskResult;
 use barrow_protocol::messages::{ListSuspectedFiles, SuspectedFiles};
@@ -12,12 +13,14 @@ use barrow_replica::DiskHandler;
 use barrow_set_client::CallError;
 use barrow_types::{Limit, MemberIndex, MemberSet, RegisterId, UploadRef};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use crate::maintained::MaintainedReplica;
 use crate::set_scan::SetScan;
 
 /// With more uploads and registers than this, all files of the disk are suspected.
 const MAX_LISTED_COUNT: Limit<usize> = Limit::new(256, 8);
+const CHANGE_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Suspects {
@@ -37,6 +40,14 @@ impl Suspects {
 }
 
 impl MaintainedReplica {
+    /// Suspects the files that other programs have changed, and waits briefly for their checks.
+    pub async fn check_external_changes(&self) {
+        if self.disk.collect_external_changes(|| self.repair_queue.invalidate_entries()) {
+            let _ =
+                timeout(CHANGE_CHECK_TIMEOUT, self.disk.wait_until_failed_reads_checked()).await;
+        }
+    }
+
     pub(crate) async fn fetch_suspects(&self, members: MemberSet) -> Suspects {
         let replies = join_all(members.iter().map(|member| self.fetch_suspected_files(member)));
         let mut suspects = Suspects::default();

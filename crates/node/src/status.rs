@@ -1,4 +1,4 @@
-//! What a node reports about itself, without any I/O.
+//! What a node reports about itself.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use barrow_maintenance::get_disk_status;
 use barrow_protocol::messages::GetNodeStatus;
 use barrow_protocol::reports::{DiskStatus, JsonReport, NodeStatus, convert_report, v2};
 use barrow_replica::NodeHandler;
+use futures::future::join_all;
 
 use crate::node::Node;
 
@@ -32,8 +33,11 @@ impl Node {
     }
 }
 
+/// Every command that counts holders begins with this call.
 impl NodeHandler<GetNodeStatus> for Node {
     async fn handle_call(self: &Arc<Self>, _: GetNodeStatus) -> JsonReport<NodeStatus> {
+        let openings: Vec<_> = self.slots.iter().filter_map(|slot| slot.get_opening()).collect();
+        join_all(openings.iter().map(|opening| opening.check_external_changes())).await;
         JsonReport::new(&self.get_status())
     }
 }

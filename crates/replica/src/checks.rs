@@ -76,7 +76,10 @@ impl Replica {
                 mark_rare_branch!("a shard is checked after a failed read");
                 self.scrub_shard(read.upload, part, IoClass::Repair).await?;
             }
-            None => self.report_damage(read.upload),
+            None => {
+                self.disk.audit_external_change(read.upload).await?;
+                self.report_damage(read.upload);
+            }
         }
         self.disk.remove_failed_read(read);
         Ok(())

@@ -1,5 +1,6 @@
 //! Repair, scrub, and what `barrow admin status` says meanwhile.
 
+mod external_changes;
 mod long_passes;
 mod pending_checks;
 

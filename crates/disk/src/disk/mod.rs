@@ -92,7 +92,7 @@ impl Disk {
         };
         let opening_id = environment.generate_u64();
         let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
-        let current_label = label.clone();
+        let (current_label, watcher) = (label.clone(), io.get_watcher().cloned());
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
             match probe_reads(file_system) {
                 // A label with a bad sector would fail every probe.
@@ -102,6 +102,7 @@ impl Disk {
                 result => result?,
             }
             prepare_volume(file_system, &token, is_labelled.then_some(&current_label))?;
+            watcher.inspect(|watcher| watcher.restart_watching());
             let failed_reads = read_optional_record(file_system, FAILED_READS_FILE)?;
             Ok((token, DamageRecord::load(file_system)?, failed_reads, file_system.get_space()?))
         });

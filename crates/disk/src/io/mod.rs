@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::volume::Watcher;
 use crate::{DiskError, DiskLoad, DiskResult, FaultChange, Faults, FileSystem, Volume};
 use queue::{JobId, Queue};
 
@@ -94,6 +95,10 @@ impl DiskIo {
 
     pub fn get_faults(&self) -> Faults {
         self.0.volume.injector.as_ref().map(|injector| injector.get_faults()).unwrap_or_default()
+    }
+
+    pub(crate) fn get_watcher(&self) -> Option<&Arc<Watcher>> {
+        self.0.volume.watcher.as_ref()
     }
 
     /// Runs a blocking job that moves no shard bytes. Dropping the future cancels the job unless

@@ -15,7 +15,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, ReadWriteFlags};
 
-use super::{File, FileSystem, OpenMode, PREALLOCATED_BYTES, RootLock, Space};
+use super::{File, FileSystem, OpenMode, PREALLOCATED_BYTES, RootLock, Space, Watcher};
 use crate::space::get_reserve;
 
 /// A file is preallocated only if that takes at most this fraction of the free space.
@@ -39,6 +39,7 @@ const STAT_BLOCK_SIZE: u64 = 512;
 pub struct LocalFileSystem {
     root: PathBuf,
     root_lock: Mutex<Weak<DirectoryLock>>,
+    pub(super) watcher: Arc<Watcher>,
 }
 
 struct DirectoryLock {
@@ -49,7 +50,7 @@ struct DirectoryLock {
 
 impl LocalFileSystem {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, root_lock: Mutex::default() }
+        Self { watcher: Arc::new(Watcher::new(root.clone())), root, root_lock: Mutex::default() }
     }
 
     /// Fails if the root is no longer the directory that is locked. The path then leads to a bare
@@ -96,7 +97,8 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
-        fs::rename(self.root.join(source), self.resolve_for_writing(destination)?)
+        let rename = || fs::rename(self.root.join(source), self.resolve_for_writing(destination)?);
+        self.watcher.run_own_change(&[source, destination], rename)
     }
 
     fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
@@ -104,7 +106,7 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.resolve_for_writing(path)?)
+        self.watcher.run_own_change(&[path], || fs::remove_file(self.resolve_for_writing(path)?))
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod flushes;
 mod local;
 mod retrying;
 mod thread_pool;
+mod watcher;
 
 use std::io;
 use std::path::PathBuf;
@@ -24,6 +25,7 @@ use crate::report::Space;
 
 pub use faults::{FaultChange, Faults};
 pub use flushes::RunningSyncs;
+pub(crate) use watcher::Watcher;
 
 /// What a file of [`OpenMode::ReadWrite`] keeps allocated beyond its end, at least.
 const PREALLOCATED_BYTES: u64 = 512 << 10;
@@ -123,25 +125,29 @@ pub struct Volume {
     device: Arc<dyn FileSystem>,
     pub(crate) executor: Arc<dyn Executor>,
     pub(crate) injector: Option<Arc<FaultInjector>>,
+    /// Only a directory of the host can be changed by other programs.
+    pub(crate) watcher: Option<Arc<Watcher>>,
 }
 
 impl Volume {
     pub fn new(device: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
         let file_system = Arc::new(Retrying::new(device.clone()));
-        Self { device, file_system, executor, injector: None }
+        Self { device, file_system, executor, injector: None, watcher: None }
     }
 
     /// Makes the volume accept injected faults. Without this it has no code path that injects one.
     pub fn with_fault_injection(self) -> Self {
         let injector = Arc::new(FaultInjector::default());
         let device = Arc::new(FaultyFileSystem { inner: self.device, injector: injector.clone() });
-        Self { injector: Some(injector), ..Self::new(device, self.executor) }
+        Self { injector: Some(injector), watcher: self.watcher, ..Self::new(device, self.executor) }
     }
 
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.
     pub fn from_directory(root: impl Into<PathBuf>) -> Self {
         let root = root.into();
         let threads = ThreadPool::new(tracing::error_span!("disk", directory = ?root));
-        Self::new(Arc::new(LocalFileSystem::new(root)), Arc::new(threads))
+        let file_system = LocalFileSystem::new(root);
+        let watcher = Some(file_system.watcher.clone());
+        Self { watcher, ..Self::new(Arc::new(file_system), Arc::new(threads)) }
     }
 }

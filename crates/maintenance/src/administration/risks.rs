@@ -7,6 +7,7 @@ use barrow_protocol::records::{DeleteRequest, KeyRecord, Version};
 use barrow_protocol::reports::{Availability, KeyAtRisk};
 use barrow_set_client::SetClient;
 use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, SetId, UploadId, UploadRef, VersionId};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,9 @@ impl Administration {
     ) -> Result<RiskListing, StoreError> {
         let set = self.cluster.get_set(id);
         let reporters = Reporters::from_pings(&set).await;
+        // This makes the members check the files that other programs have changed.
+        let nodes = reporters.candidates.iter().map(|member| set.disks[member].node);
+        join_all(nodes.map(|node| self.get_node_status(node))).await;
         let page = reporters.request_report(|_| ListKeysAtRisk(start.clone()), |page| page).await;
         let no_quorum = StoreError::NoQuorum { set: id, available_count: 0, required_count: 1 };
         let (mut page, live_count) = page.ok_or(no_quorum)?;

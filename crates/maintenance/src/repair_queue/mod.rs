@@ -248,7 +248,7 @@ impl RepairQueue {
         }
     }
 
-    fn invalidate_entries(&self) {
+    pub(crate) fn invalidate_entries(&self) {
         let mut state = self.state.lock();
         state.outdated_pass = state.requested_pass;
         state.requested_pass += 1;

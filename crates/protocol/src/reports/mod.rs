@@ -155,6 +155,8 @@ pub struct DiskStatus {
     /// whose read has failed, or whether its scrub cannot advance.
     #[serde(default)]
     pub is_unchecked: bool,
+    /// Why the disk would not notice at once if another program removed some of its files.
+    pub watch_error: Option<String>,
     /// Whether the disk is refused because it is from before a reset of its set.
     #[serde(default)]
     pub is_retired: bool,
@@ -189,6 +191,7 @@ impl DiskStatus {
             lagging_registers: 0,
             is_behind: false,
             is_unchecked: false,
+            watch_error: None,
             is_retired: false,
             has_retired_data: false,
             total_bytes: 0,

@@ -43,7 +43,7 @@ pub fn list_hardware_problems(
         let size_problem = sizes_by_set.get(&disk.set).and_then(|it| find_size_problem(disk, it));
         let problem =
             find_retired_disk(disk).or_else(|| find_disk_problem(disk, is_nearly_full(set_load)));
-        let disk_problems = problem.into_iter().chain(size_problem);
+        let disk_problems = problem.into_iter().chain(size_problem).chain(find_watch_problem(disk));
         problems.extend(disk_problems.chain(list_worker_problems(disk)).map(|problem| Problem {
             path: disk.path.clone(),
             set: Some(disk.set),
@@ -102,6 +102,13 @@ fn find_size_problem(disk: &DiskStatus, sizes: &[u64]) -> Option<Problem> {
         );
         Problem::new(Notice, &disk.id, "small", cause, "Replace it with one of the set's size.")
     })
+}
+
+fn find_watch_problem(disk: &DiskStatus) -> Option<Problem> {
+    let error = disk.watch_error.as_ref()?;
+    let cause = format!("{error}, so only an inventory pass finds removed files");
+    let next_step = "Raise the limit with sysctl, and restart the node.";
+    Some(Problem::new(Notice, &disk.id, "unwatched", cause, next_step))
 }
 
 /// Returns the most important problem. A set that is nearly full stands for all of its disks.

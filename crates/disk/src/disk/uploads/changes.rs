@@ -24,6 +24,12 @@ impl ChangeLog {
         self.end_offset += 1;
     }
 
+    /// Makes every observer examine all uploads again.
+    pub fn invalidate_offsets(&mut self) {
+        self.entries.clear();
+        self.end_offset += 1;
+    }
+
     fn list_changes(&self, offset: u64) -> Option<BTreeSet<UploadRef>> {
         let count = usize::try_from(self.end_offset.checked_sub(offset)?).ok()?;
         Some(self.entries.range(self.entries.len().checked_sub(count)?..).copied().collect())

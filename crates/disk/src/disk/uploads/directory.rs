@@ -151,6 +151,7 @@ impl DirectoryAccess<'_> {
         self.create_directory()?;
         let adds_shard = files.iter().any(|file| matches!(file, UploadFile::Shard(_)));
         if adds_shard && !self.directory.state.lock().has_only_own_shards {
+            self.disk.watch_upload(self.directory.upload);
             self.discard_foreign_shards()?;
             self.directory.state.lock().has_only_own_shards = true;
         }
@@ -247,6 +248,7 @@ impl DirectoryAccess<'_> {
             create_if_missing(self.file_system, &get_prefix_path(prefix))?;
             create()?;
         }
+        self.disk.watch_upload(upload);
         Ok(())
     }
 

@@ -74,7 +74,10 @@ impl Disk {
 
     /// Records that the file of `read` is intact, or that repair knows of it.
     pub fn remove_failed_read(&self, read: &FailedRead) {
-        self.0.uploads.failed_reads.send_if_modified(|reads| reads.remove(read));
+        let uploads = &self.0.uploads;
+        let has_changed_again =
+            || read.shard.is_none() && uploads.externally_changed.lock().contains(&read.upload);
+        uploads.failed_reads.send_if_modified(|reads| !has_changed_again() && reads.remove(read));
     }
 
     /// Returns the uploads with a failed read that has not been checked.

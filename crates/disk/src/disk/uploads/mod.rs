@@ -9,6 +9,7 @@ mod damage;
 mod deletion;
 mod directory;
 mod extent;
+mod external_changes;
 mod failed_reads;
 mod fingerprints;
 mod group_commit;
@@ -48,6 +49,8 @@ pub(crate) struct Uploads {
     changes: Mutex<ChangeLog>,
     failed_reads: watch::Sender<BTreeSet<FailedRead>>,
     failed_read_record: Mutex<FailedReadRecord>,
+    /// The uploads that another program has changed since their last audit began.
+    externally_changed: Mutex<BTreeSet<UploadRef>>,
     /// Which prefix directories are known to be durable.
     durable_prefixes: [AtomicBool; 256],
     pub group_commit: GroupCommit,
@@ -64,6 +67,7 @@ impl Uploads {
             changes: Mutex::default(),
             failed_reads: watch::Sender::new(failed_read_record.0.clone()),
             failed_read_record: Mutex::new(failed_read_record),
+            externally_changed: Mutex::default(),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             group_commit: GroupCommit::default(),
             writer_count: AtomicUsize::new(0),

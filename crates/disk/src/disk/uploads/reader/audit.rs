@@ -182,6 +182,9 @@ impl Audit {
     }
 
     fn check_batch(mut self, disk: &Disk, file_system: &dyn FileSystem) -> DiskResult<Self> {
+        if self.next_index == 0 {
+            disk.watch_upload(self.upload);
+        }
         for _ in 0..BATCH_SIZE.min(MAX_FOOTERS_PER_BATCH * self.footer_stride) {
             let Some(part) = self.parts.get(self.next_index) else { break };
             let is_trusted = self.has_only_own_shards && part.size >= MIN_TRUSTED_PART_SIZE;

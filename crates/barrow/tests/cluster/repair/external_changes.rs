@@ -1,0 +1,96 @@
+//! Another program changes the files of a running node.
+
+use std::path::Path;
+use std::{fs, io};
+
+use anyhow::Result;
+use barrow_client::Content;
+use barrow_testkit::Cluster;
+
+use crate::operations::run_command;
+use crate::{BUCKET, MIB, configure_cluster, start_cluster_with};
+
+/// Gets the path of a shard, and an unused path on the same file system.
+type Change = fn(&Path, &Path) -> io::Result<()>;
+
+const REMOVAL: Change = |shard, _| fs::remove_file(shard);
+const CHANGES: [Change; 5] = [
+    REMOVAL,
+    |shard, _| fs::File::options().write(true).open(shard)?.set_len(4096),
+    |shard, other| fs::rename(shard, other),
+    |shard, other| fs::write(other, "").and_then(|()| fs::rename(other, shard)),
+    |shard, other| fs::rename(shard.parent().unwrap(), other),
+];
+
+async fn start_cluster_without_passes() -> Result<Cluster> {
+    let builder = configure_cluster().with_setting("repair.inventory_interval", "1h");
+    Ok(start_cluster_with(builder).await?.0)
+}
+
+/// Stores one key per change, and applies the change to 5 shards so that repair cannot undo it.
+async fn store_and_change_keys(
+    cluster: &Cluster,
+    changes: &[Change],
+    is_completed: bool,
+) -> Result<()> {
+    let client = cluster.create_client();
+    for index in 0..changes.len() {
+        let upload = client.create_upload(BUCKET, &index.to_string()).await?;
+        let part = client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+        if is_completed {
+            client.complete_upload(&upload, &[part]).await?;
+        }
+    }
+    cluster.wait_until_healthy().await?;
+    // This disk finds the files at its start, and the others have written them.
+    cluster.kill_node(1).await?;
+    cluster.start_node(1).await?;
+    cluster.wait_until_healthy().await?;
+    (0..5).for_each(|node| cluster.pause_node(node));
+    for (node, disk) in cluster.list_disks()[..5].iter().enumerate() {
+        let mut shards = disk.find_files("shard");
+        shards.sort();
+        assert_eq!(shards.len(), changes.len());
+        for (index, change) in changes.iter().enumerate() {
+            change(&shards[index], &cluster.get_directory().join(format!("moved-{node}-{index}")))?;
+        }
+    }
+    (0..5).for_each(|node| cluster.resume_node(node));
+    Ok(())
+}
+
+#[tokio::test]
+async fn first_status_counts_no_file_that_was_removed_truncated_or_moved() -> Result<()> {
+    for (is_completed, field) in [(true, "at_risk_objects"), (false, "at_risk_uploads")] {
+        let cluster = start_cluster_without_passes().await?;
+        store_and_change_keys(&cluster, &CHANGES, is_completed).await?;
+        let status = cluster.get_status().await?;
+        assert_eq!(status[field], CHANGES.len(), "{field}");
+        let histogram = format!("{}_by_live_holders", field.trim_start_matches("at_risk_"));
+        super::wait_for_status(&cluster, "each key has 7 holders", |status| {
+            status[&histogram][7] == CHANGES.len()
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn each_command_notices_missing_files_by_itself() -> Result<()> {
+    let move_prefix: Change = |shard, other| fs::rename(shard.ancestors().nth(2).unwrap(), other);
+    for (command, change) in [
+        ("admin can-stop node11", REMOVAL),
+        ("admin at-risk", REMOVAL),
+        ("admin status", move_prefix),
+    ] {
+        let cluster = start_cluster_without_passes().await?;
+        store_and_change_keys(&cluster, &[change], true).await?;
+        if command.contains("can-stop") {
+            // `can-stop` ignores an object that it proves lost.
+            cluster.kill_node(4).await?;
+        }
+        let (exit_code, output) = run_command(&cluster, command).await?;
+        assert!(exit_code != 0 && !output.starts_with("error"), "{command}: {output}");
+    }
+    Ok(())
+}

@@ -1,0 +1,53 @@
+//! Checks the uploads whose files another program has changed while the disk was open.
+
+use barrow_types::UploadRef;
+
+use crate::{Disk, DiskError, DiskResult, FailedRead};
+
+impl Disk {
+    /// Precedes each check of the upload's files, and the first shard that an opening adds to them.
+    pub(super) fn watch_upload(&self, upload: UploadRef) {
+        self.0.io.get_watcher().inspect(|watcher| watcher.watch_upload(upload));
+    }
+
+    /// Says why changes to some files would go unnoticed.
+    pub fn describe_watch_error(&self) -> Option<String> {
+        self.0.io.get_watcher()?.describe_error()
+    }
+
+    /// Adds a [`FailedRead`] for each changed upload, and returns whether there were any. If they are
+    /// not all known, it calls `request_inventory` instead.
+    pub fn collect_external_changes(&self, request_inventory: impl FnOnce()) -> bool {
+        let Some(watcher) = self.0.io.get_watcher() else { return false };
+        // The lock keeps a concurrent call from returning before these changes have an effect.
+        let mut log = self.0.uploads.changes.lock();
+        let changes = watcher.take_changes();
+        if changes.is_incomplete {
+            log.invalidate_offsets();
+            request_inventory();
+            return false;
+        }
+        for &upload in &changes.uploads {
+            self.0.uploads.externally_changed.lock().insert(upload);
+            self.add_failed_read(FailedRead { upload, shard: None });
+        }
+        !changes.uploads.is_empty()
+    }
+
+    /// If another program has changed `upload`, discards its truncated shards and has backfill look
+    /// for missing ones.
+    pub async fn audit_external_change(&self, upload: UploadRef) -> DiskResult<()> {
+        let uploads = &self.0.uploads;
+        if !uploads.externally_changed.lock().remove(&upload) {
+            return Ok(());
+        }
+        uploads.changes.lock().record_change(upload);
+        let result = match self.get_inventory_for_catch_up(upload).await {
+            Ok(inventory) => self.audit_shards(upload, inventory.committed).await.map(drop),
+            // The shards in an unreadable directory count nowhere.
+            Err(DiskError::Io(_)) => self.check_device().await,
+            Err(error) => Err(error),
+        };
+        result.inspect_err(|_| _ = uploads.externally_changed.lock().insert(upload))
+    }
+}
