@@ -25,7 +25,9 @@ impl DiskHandler<ClaimShard> for Replica {
         if self.disk.get_report().is_full {
             return Err(DiskError::Full);
         }
+        let is_unrecorded = |register| self.repair_listener.has_unrecorded_damage(register);
         let is_granted = !inventory.in_progress.contains(&(part.number, part.version))
+            && !upload.list_registers().into_iter().any(is_unrecorded)
             && self.claims.acquire_claim(upload, part.number);
         Ok(if is_granted { Claim::Granted } else { Claim::Busy })
     }

@@ -20,6 +20,9 @@ pub trait RepairListener: Send + Sync + 'static {
     fn schedule_file_check(&self, register: RegisterId);
     /// Any file may be missing, because the disk has just caught up.
     fn request_inventory(&self);
+    /// Returns whether damage to the register's object is known, but would be forgotten in a crash.
+    /// Its repair must wait, or the next opening would trust files whose directory is not fsynced.
+    fn has_unrecorded_damage(&self, register: RegisterId) -> bool;
     /// A rebuilt shard of `size` bytes is committed.
     fn record_rebuilt_shard(&self, upload: UploadRef, size: u64);
 }

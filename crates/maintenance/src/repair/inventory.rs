@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::batch::run_batch;
 use crate::maintained::MaintainedReplica;
-use crate::repair_queue::{Check, CheckResult};
+use crate::repair_queue::{Check, CheckResult, MAX_RECORDED_DAMAGE};
 
 /// The changes of a register within this time share one check.
 pub(super) const BATCH_DELAY: Duration = Duration::from_secs(1);
@@ -94,9 +94,11 @@ pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
             continue;
         }
         worker.track_step(queue.flush_checks()).await;
+        let guard = queue.flag_lock.lock().await;
         if queue.has_stored_all_results()
             && worker.track_run(replica.disk.set_checked_flag()).await.is_some()
         {
+            drop(guard);
             queue.flag_cleared.notified().await;
         }
     }
@@ -113,7 +115,10 @@ async fn run_pending_checks(replica: &MaintainedReplica, worker: &Worker) -> Dis
         } else {
             // The next opening must not trust the old record. Unlike a new one, a removal works on
             // a full disk. The next batch of checks repeats both.
-            let _ = replica.disk.clear_checked_flag().await;
+            let _guard = replica.repair_queue.flag_lock.lock().await;
+            if replica.disk.clear_checked_flag().await.is_ok() {
+                replica.repair_queue.permit_repairs();
+            }
             replica.repair_queue.flag_cleared.notify_one();
         }
     }
@@ -176,7 +181,7 @@ async fn check_object(
         };
         // Files that cannot be checked do not count. Repair rewrites only what is really missing.
         is_holder = audit.unwrap_or(false);
-        if is_holder && may_have_unsynced_files(replica, register) {
+        if is_holder && may_have_unsynced_files(replica, register, upload) {
             let inventory = replica.disk.get_inventory_for_catch_up(upload).await;
             is_holder = inventory.is_ok_and(|synced| synced.manifests.contains(&manifest));
         }
@@ -199,10 +204,17 @@ async fn check_object(
 
 /// An audit also sees files whose directory is not fsynced. A recorded holder has those only during
 /// a repair, or after a crash that has interrupted one.
-fn may_have_unsynced_files(replica: &MaintainedReplica, register: RegisterId) -> bool {
+fn may_have_unsynced_files(
+    replica: &MaintainedReplica,
+    register: RegisterId,
+    upload: UploadRef,
+) -> bool {
     let may_have_been_damaged = || {
         let backlog = replica.backlog.lock();
-        backlog.was_checked != Some(true) || backlog.damaged_at_opening.contains(&register)
+        let damaged = &backlog.damaged_at_opening;
+        backlog.was_checked != Some(true)
+            || damaged.len() >= MAX_RECORDED_DAMAGE
+            || upload.list_registers().iter().any(|register| damaged.contains(register))
     };
     let queue = &replica.repair_queue;
     queue.has_task(register) || !queue.has_finished_pass() && may_have_been_damaged()

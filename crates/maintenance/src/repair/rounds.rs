@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use barrow_replica::RepairListener;
 use barrow_set_client::Worker;
 use barrow_types::{MemberIndex, READ_QUORUM, RegisterId, WRITE_QUORUM};
 use futures::{StreamExt, stream};
@@ -109,7 +110,10 @@ impl Round<'_> {
         let is_deferred = slow_since.is_some_and(|time| time.elapsed() >= DEFERRAL_DELAY)
             && scan.is_serving_clients
             && scan.get_sources(register).len() > WRITE_QUORUM;
-        Instant::now() < self.deadline && !is_deferred && self.replica.disk.check_serving().is_ok()
+        Instant::now() < self.deadline
+            && !is_deferred
+            && !self.replica.repair_queue.has_unrecorded_damage(register)
+            && self.replica.disk.check_serving().is_ok()
     }
 
     fn lacks_sources(&self, register: RegisterId) -> bool {

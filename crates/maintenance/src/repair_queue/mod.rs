@@ -27,7 +27,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// After this many failures in a row, status names the object and the error.
 const REPORTED_FAILURE_COUNT: u32 = 2;
 /// The most objects in a disk's damage record.
-const MAX_RECORDED_DAMAGE: usize = 4096;
+pub(crate) const MAX_RECORDED_DAMAGE: usize = 4096;
 /// The repair rate is averaged over one to two of these.
 const RATE_WINDOW: Duration = Duration::from_secs(15);
 
@@ -133,6 +133,8 @@ struct RepairQueueState {
     /// The registers whose last result was [`CheckResult::is_damaged`].
     damaged: BTreeSet<RegisterId>,
     has_unstored_damage: bool,
+    /// Those of `damaged` that neither the damage record nor a cleared checked flag covers yet.
+    unrecorded: BTreeSet<RegisterId>,
     repaired_bytes: u64,
     /// Two earlier values of `repaired_bytes`, the older one first.
     rate_samples: Option<[(Instant, u64); 2]>,
@@ -155,6 +157,8 @@ pub struct RepairQueue {
     pub check_added: Notify,
     pub check_is_urgent: Notify,
     pub flag_cleared: Notify,
+    /// Held while the checked flag is set or cleared.
+    pub flag_lock: tokio::sync::Mutex<()>,
     pass_requested: Notify,
     /// Indexed by [`Lane`].
     task_added: [Notify; 2],
@@ -289,6 +293,12 @@ impl RepairQueue {
 
     pub(crate) fn confirm_stored_damage(&self) {
         self.state.lock().has_unstored_damage = false;
+        self.permit_repairs();
+    }
+
+    /// Records that the next opening would fsync the files of every damaged object.
+    pub(crate) fn permit_repairs(&self) {
+        self.state.lock().unrecorded.clear();
     }
 
     /// Returns whether the damage record has the result of every check that was flushed.
@@ -329,7 +339,11 @@ impl RepairQueue {
         let mut state = self.state.lock();
         let previous = state.entries.remove(&register);
         state.has_unstored_damage |= match &result {
-            Some(result) if result.is_damaged => state.damaged.insert(register),
+            Some(result) if result.is_damaged => {
+                let is_new = state.damaged.insert(register);
+                state.unrecorded.extend(is_new.then_some(register));
+                is_new
+            }
             _ => state.damaged.remove(&register),
         };
         let Some(result) = result else { return };
@@ -429,6 +443,10 @@ impl RepairListener for RepairQueue {
         // A pass may be waiting for checks that were skipped while the disk did not serve.
         self.check_is_urgent.notify_one();
         self.task_added.iter().for_each(Notify::notify_one);
+    }
+
+    fn has_unrecorded_damage(&self, register: RegisterId) -> bool {
+        self.state.lock().unrecorded.contains(&register)
     }
 
     /// Counts a shard of `size` bytes as progress, if this disk is repairing its object.

@@ -6,6 +6,7 @@ mod clock;
 mod expansion;
 mod expiry;
 mod holder_counts;
+mod interrupted_repair;
 mod listing;
 mod parts;
 mod pause;
