@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use anyhow::Result;
 use barrow_client::{Content, Part, Upload};
 use barrow_testkit::{Cluster, wait_until};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -54,6 +55,40 @@ async fn part_returns_to_twelve_shards_while_clients_write() -> Result<()> {
     };
     tokio::select! {
         result = write_objects => result,
+        result = wait_for_shards => result,
+    }
+}
+
+#[tokio::test]
+async fn many_parts_regain_their_twelfth_shard_while_clients_saturate_the_disks() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let client = &cluster.create_node_client(0);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.kill_node(11).await?;
+    for number in 1..=40 {
+        client.upload_part(&upload, number, Content::new(1, 16 * KIB)).await?;
+    }
+    cluster.try_command(&["fault", "set", "--disk=all", "--bandwidth=1MB"]).await?;
+    let load = &client.create_upload(BUCKET, "load").await?;
+    let clients = Vec::from_iter((0..8).map(|node| cluster.create_node_client(node)));
+    let content = Content::new(2, 128 * KIB);
+    let saturate_disks = stream::iter((1..=10_000).zip(clients.iter().cycle()))
+        .map(|(number, client)| client.upload_part(load, number, content))
+        .buffer_unordered(160)
+        .try_for_each(async |_| Ok(()));
+    let wait_for_shards = async {
+        let disks = cluster.list_disks();
+        wait_until("the load runs", || async { Ok(disks[0].find_files("shard").len() > 64) })
+            .await?;
+        cluster.start_node(11).await?;
+        wait_until("the disk has a shard of each part", || async {
+            let (shards, size_field) = (disks[11].find_files("shard"), format!("-{}-", 16 * KIB));
+            Ok(shards.iter().filter(|it| it.to_string_lossy().contains(&size_field)).count() >= 40)
+        })
+        .await
+    };
+    tokio::select! {
+        result = saturate_disks => anyhow::bail!("the load has ended with {result:?}"),
         result = wait_for_shards => result,
     }
 }

@@ -9,7 +9,7 @@ use barrow_disk::IoClass;
 use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_set_client::Rebuild;
-use barrow_types::{MemberSet, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_types::{MemberSet, READ_QUORUM, UploadRef};
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -25,11 +25,6 @@ const ROUND_DURATION: Duration = Duration::from_secs(20);
 /// One pass restores a quorum, one adds the other members, and one records the result.
 const MAX_PASS_COUNT: usize = 3;
 const UPLOAD_CONCURRENCY: usize = 32;
-/// Above this write delay, every rebuilt shard takes the disk time of 9 shards from clients.
-const SATURATED_DELAY: Duration = Duration::from_secs(1);
-/// Uploads skip a few shards even without a fault. A set that lacks no more than this many gets them
-/// also at saturation, because it would otherwise be degraded for as long as the peak lasts.
-const MAX_UNPOSTPONED_SHARD_COUNT: usize = 32;
 
 pub(crate) async fn run_backfill_rounds(replica: &MaintainedReplica) {
     let worker = replica.workers.register_worker(BACKFILL_WORKER);
@@ -46,7 +41,6 @@ struct BackfillRound<'a> {
     deadline: Instant,
     /// The members that get no rebuilt shards. A slow one gets them when clients do not write.
     excluded: MemberSet,
-    has_small_backlog: bool,
     /// The uploads of one I/O class share `Rebuild::MAX_CONCURRENCY` permits.
     client_permits: Semaphore,
     repair_permits: Semaphore,
@@ -62,7 +56,6 @@ impl<'a> BackfillRound<'a> {
             replica,
             deadline: Instant::now() + ROUND_DURATION,
             excluded: if is_loaded { health.failed | health.slow } else { health.failed },
-            has_small_backlog: tracker.count_missing_shards() <= MAX_UNPOSTPONED_SHARD_COUNT,
             client_permits: Semaphore::new(Rebuild::MAX_CONCURRENCY),
             repair_permits: Semaphore::new(Rebuild::MAX_CONCURRENCY),
         }
@@ -145,22 +138,13 @@ impl<'a> BackfillRound<'a> {
             }
             let _permits =
                 permits.acquire_many((Rebuild::MAX_CONCURRENCY / concurrency) as u32).await;
-            if Instant::now() >= self.deadline
-                || class == IoClass::Repair && self.can_postpone(part)
-            {
+            if Instant::now() >= self.deadline {
                 return None;
             }
             Some(self.rebuild_shards(upload, part, targets, class).await)
         };
         let results = stream::iter(0..parts.len()).map(rebuild_part).buffer_unordered(concurrency);
         results.collect::<Vec<_>>().await.into_iter().flatten().reduce(Result::or)
-    }
-
-    /// While clients saturate the disks, only a part that has no shard to spare gets more.
-    fn can_postpone(&self, part: &ResolvedPart) -> bool {
-        !self.has_small_backlog
-            && (part.holders | part.pending).len() > WRITE_QUORUM
-            && self.replica.backfill.tracker.lock().get_write_delay() > SATURATED_DELAY
     }
 
     async fn rebuild_shards(

@@ -418,13 +418,6 @@ impl Tracker {
         ranked.into_iter().map(|(.., upload)| upload).collect()
     }
 
-    /// Counts the shards of readable parts that no member has or is writing.
-    pub(crate) fn count_missing_shards(&self) -> usize {
-        let parts = self.entries.values().flat_map(|entry| &entry.parts);
-        let readable = parts.filter(|part| part.holders.len() >= READ_QUORUM);
-        readable.map(|part| (!(part.holders | part.pending)).len()).sum()
-    }
-
     /// Records that the sources of `lost` have under 8 intact blocks of some stripe.
     pub(crate) fn record_loss(&mut self, upload: UploadRef, lost: &ResolvedPart) {
         let mut parts = self.entries.get_mut(&upload).into_iter().flat_map(|it| &mut it.parts);
