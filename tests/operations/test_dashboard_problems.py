@@ -93,6 +93,23 @@ def test_set_without_a_write_quorum_is_reported_as_refusing_writes():
         wait_for_problem(page, "set 0", "refusing writes", "8 of 12 disks can store shards")
 
 
+def test_no_step_replaces_a_disk_that_its_set_may_need():
+    with open_dashboard(node_count=12) as page:
+        page.cluster.create_client().put_object(Bucket=BUCKET, Key="master", Body=bytes(100_000))
+        wait_until(lambda: page.fetch_status()["health"] == "healthy")
+        for index in range(5):
+            page.set_fault(f"node{index}/disk0", "--error-rate=1")
+        for index in range(5):
+            wait_for_problem(page, f"node{index}/disk0", "failed", "do not erase")
+        steps = [*page.get_texts(".next-step"), page.run_barrow("admin", "status")]
+        assert [it for it in steps if "replace" in it.lower()] == []
+
+        for node in page.cluster.description["nodes"][:5]:
+            next(Path(node["disks"][0]["path"]).rglob("*.shard")).unlink()
+        page.run_barrow("fault", "clear", "--disk=all")
+        wait_for_problem(page, "set 0", "at risk", "Restore lost objects")
+
+
 def test_failed_requests_are_shown_and_are_not_ingest():
     def put_too_large_object():
         with pytest.raises(ClientError, match="InsufficientStorage"):

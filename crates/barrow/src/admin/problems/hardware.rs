@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 
 use barrow_admin::calls::GatewayStatus;
 use barrow_disk::DiskState;
-use barrow_protocol::reports::{ClusterStatus, DiskStatus, NodeStatus, WorkerStatus};
+use barrow_protocol::reports::{ClusterStatus, DiskStatus, NodeStatus, SetStatus, WorkerStatus};
 use barrow_set_client::compute_median;
 
 use super::Severity::{Notice, Warning};
 use super::retirement::find_retired_disk;
-use super::sets::is_nearly_full;
+use super::sets::{is_nearly_full, may_need_every_disk};
 use super::{NEARLY_FULL_FRACTION, Problem};
 use crate::admin::output::{compute_used_fraction, format_age, format_bytes, format_fullness};
 
 const REPLACE_DISK: &str = "Replace the disk, and mount an empty file system at this path.";
 const CHECK_DISK: &str = "Check dmesg and smartctl. Replace the disk if it stays so.";
+const KEEP_DISK: &str = "Correct the fault if you can, but do not erase or discard the disk: its set \
+                         may need its data. See \"Objects at risk\" in the runbook.";
 
 pub fn list_hardware_problems(
     cluster: &ClusterStatus,
@@ -39,10 +41,10 @@ pub fn list_hardware_problems(
         sizes_by_set.entry(disk.set).or_default().push(disk.total_bytes);
     }
     for disk in disks {
-        let set_load = cluster.sets.get(disk.set as usize).map(|set| set.load).unwrap_or_default();
-        let size_problem = sizes_by_set.get(&disk.set).and_then(|it| find_size_problem(disk, it));
-        let problem =
-            find_retired_disk(disk).or_else(|| find_disk_problem(disk, is_nearly_full(set_load)));
+        let set = cluster.sets.get(disk.set as usize);
+        let size_problem =
+            sizes_by_set.get(&disk.set).and_then(|it| find_size_problem(disk, set, it));
+        let problem = find_retired_disk(disk).or_else(|| find_disk_problem(disk, set));
         let disk_problems = problem.into_iter().chain(size_problem).chain(find_watch_problem(disk));
         problems.extend(disk_problems.chain(list_worker_problems(disk)).map(|problem| Problem {
             path: disk.path.clone(),
@@ -92,15 +94,21 @@ fn find_restart_problem(node: &NodeStatus) -> Option<Problem> {
     })
 }
 
+/// Returns `replacement`, which says to replace a disk, unless `set` may need that disk's data.
+fn choose_advice(set: Option<&SetStatus>, replacement: &'static str) -> &'static str {
+    if set.is_none_or(may_need_every_disk) { KEEP_DISK } else { replacement }
+}
+
 /// `sizes` are those of the disks in its set.
-fn find_size_problem(disk: &DiskStatus, sizes: &[u64]) -> Option<Problem> {
+fn find_size_problem(disk: &DiskStatus, set: Option<&SetStatus>, sizes: &[u64]) -> Option<Problem> {
     let median = compute_median(sizes.iter().copied())?;
     (1..median / 10 * 9).contains(&disk.total_bytes).then(|| {
         let [size, median] = [disk.total_bytes, median].map(format_bytes);
         let cause = format!(
             "it has {size} and the rest of its set {median}; once it is full, objects get 11 holders"
         );
-        Problem::new(Notice, &disk.id, "small", cause, "Replace it with one of the set's size.")
+        let next_step = choose_advice(set, "Replace it with one of the set's size.");
+Problem::new(Notice, &disk.id, "small", cause, next_step)
     })
 }
 
@@ -112,12 +120,15 @@ fn find_watch_problem(disk: &DiskStatus) -> Option<Problem> {
 }
 
 /// Returns the most important problem. A set that is nearly full stands for all of its disks.
-fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Problem> {
+fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Problem> {
+    let is_set_nearly_full = set.is_some_and(|set| is_nearly_full(set.load));
     let state = disk.state.to_string();
     let fullness = format_fullness(disk.available_bytes, disk.total_bytes);
     let used_fraction = compute_used_fraction(disk.available_bytes, disk.total_bytes);
     let (severity, condition, cause, next_step) = match disk.state {
-        DiskState::Failed => (Warning, &*state, "it returns I/O errors".into(), REPLACE_DISK),
+        DiskState::Failed => {
+            (Warning, &*state, "it returns I/O errors".into(), choose_advice(set, REPLACE_DISK))
+        }
         DiskState::Unmounted => {
             (Warning, &*state, "nothing is mounted".into(), "Mount the disk at this path.")
         }
@@ -127,7 +138,8 @@ fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Prob
             (Warning, &*state, "it has other data".into(), next_step)
         }
         _ if disk.is_stalled => {
-            (Warning, "stalled", "no operation has finished for seconds".into(), CHECK_DISK)
+            let cause = "no operation has finished for seconds";
+            (Warning, "stalled", cause.into(), choose_advice(set, CHECK_DISK))
         }
         DiskState::Opening => {
             (Notice, &*state, "its node is reading its metadata".into(), "None yet.")
@@ -139,20 +151,21 @@ fn find_disk_problem(disk: &DiskStatus, is_set_nearly_full: bool) -> Option<Prob
         }
         DiskState::Serving if disk.error.is_some() => {
             let next_step = "Correct the mount or its permissions, or replace the disk.";
-            (Warning, "failing", String::new(), next_step)
+            (Warning, "failing", String::new(), choose_advice(set, next_step))
         }
         DiskState::Serving if disk.is_full => {
             let cause = format!("{fullness}; it refuses new shards");
-            (Warning, "full", cause, "Delete objects, or replace the disk with a larger one.")
+            let next_step = "Delete objects, or replace the disk with a larger one.";
+            (Warning, "full", cause, choose_advice(set, next_step))
         }
         DiskState::Serving if disk.is_persistently_slow() => {
             let age = format_age(disk.slow_seconds.unwrap_or_default());
             let cause = format!("for {age} it has been slower than its set, so uploads skip it");
-            (Warning, "slow", cause, CHECK_DISK)
+            (Warning, "slow", cause, choose_advice(set, CHECK_DISK))
         }
         DiskState::Serving if used_fraction >= NEARLY_FULL_FRACTION && !is_set_nearly_full => {
             let next_step = "Remove other programs' files, or replace the disk with a larger one.";
-            (Warning, "nearly full", fullness, next_step)
+            (Warning, "nearly full", fullness, choose_advice(set, next_step))
         }
         DiskState::Serving if disk.repair.pending_objects > 0 => {
             let (count, size) = (disk.repair.pending_objects, disk.repair.pending_bytes);

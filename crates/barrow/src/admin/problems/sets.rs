@@ -34,6 +34,11 @@ pub fn is_nearly_full(load: LoadStatus) -> bool {
     compute_used_fraction(load.free_bytes, load.capacity_bytes) >= NEARLY_FULL_FRACTION
 }
 
+/// Returns whether some data of the set cannot lose another holder, or that is unknown.
+pub fn may_need_every_disk(set: &SetStatus) -> bool {
+    set.health > Health::Degraded
+}
+
 /// More nodes help only while new keys have no set with space.
 pub fn get_space_advice(cluster: &ClusterStatus) -> &'static str {
     if cluster.sets.iter().any(|set| set.load.free_bytes > 0 && !is_nearly_full(set.load))
@@ -78,6 +83,19 @@ fn find_service_problem(
     Some(Problem::new(severity, format!("set {}", set.set), condition, cause, next_step))
 }
 
+fn get_risk_advice(set: &SetStatus) -> &'static str {
+    let histograms = [set.objects_by_live_holders, set.uploads.by_live_holders];
+    if set.live_disk_count < SET_SIZE {
+        "Stop planned work, and bring back the disks that have data. `barrow admin at-risk` lists \
+         the keys."
+    } else if histograms.iter().flat_map(|it| &it[..READ_QUORUM]).any(|&count| count > 0) {
+        "`barrow admin at-risk` lists the keys. If any are lost, keep the set's old disks, and see \
+         \"Restore lost objects\" in the runbook."
+    } else {
+        "Stop planned work until repair has restored them. `barrow admin at-risk` lists the keys."
+    }
+}
+
 fn find_data_problem(set: &SetStatus) -> Option<Problem> {
     let [object_count, upload_count] = [set.objects_by_live_holders, set.uploads.by_live_holders]
         .map(|histogram| histogram[..WRITE_QUORUM].iter().sum::<u64>());
@@ -87,9 +105,7 @@ fn find_data_problem(set: &SetStatus) -> Option<Problem> {
                 "{object_count} objects and {upload_count} uploads have fewer than \
                  {WRITE_QUORUM} live holders"
             );
-            let next_step = "Stop planned work, and bring back the disks that have data. \
-                             `barrow admin at-risk` lists the keys.";
-            (Critical, "at risk", cause, next_step)
+            (Critical, "at risk", cause, get_risk_advice(set))
         }
         Health::Unknown if set.has_answered => {
             let cause = "too many of its disks are still checking their files".to_owned();
