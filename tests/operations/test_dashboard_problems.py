@@ -110,6 +110,23 @@ def test_no_step_replaces_a_disk_that_its_set_may_need():
         wait_for_problem(page, "set 0", "at risk", "Restore lost objects")
 
 
+def test_disk_that_fails_some_operations_keeps_its_warning():
+    def has_warning():
+        problems = page.fetch_status()["problems"]
+        return ("node1/disk0", "warning") in [(it["subject"], it["severity"]) for it in problems]
+
+    with open_dashboard() as page:
+        s3 = page.cluster.create_client()
+        page.set_fault("node1/disk0", "--error-rate=0.2")
+        wait_for_problem(page, "node1/disk0", "failing", "within the last minute", "smartctl")
+        for index in range(20):
+            s3.put_object(Bucket=BUCKET, Key=f"master-{index}", Body=bytes(100_000))
+            assert page.get_disk_condition("node1/disk0") in ("failing", "failed", "stalled")
+        assert has_warning()
+        page.run_barrow("fault", "clear", "--disk=node1/disk0")
+        page.wait_for_text("#health", "healthy")
+
+
 def test_failed_requests_are_shown_and_are_not_ingest():
     def put_too_large_object():
         with pytest.raises(ClientError, match="InsufficientStorage"):

@@ -46,6 +46,7 @@ pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> DiskStatus {
         is_retired: slot.get_contents().is_err_and(|closed| closed.is_retired),
         has_retired_data: slot.has_retired_data(),
         has_injected_faults: slot.io.get_faults() != Default::default(),
+        has_recent_errors: slot.io.has_recent_error(),
         ..status
     }
 }
@@ -66,7 +67,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         watch_error: replica.disk.describe_watch_error(),
         workers: replica.workers.list_statuses(),
         is_slow: report.is_slow,
-        slow_seconds: replica.activity.slow_since.lock().map(|time| time.elapsed().as_secs()),
+        slow_seconds: replica.activity.get_slow_period_start().map(|time| time.elapsed().as_secs()),
         is_stalled: report.load.is_stalled(),
         is_full: report.is_full,
         total_bytes: report.space.total_bytes,

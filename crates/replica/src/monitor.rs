@@ -78,7 +78,7 @@ fn publish_state(replica: &Replica, is_slow: bool) {
     let (directory, bytes_per_second) = (replica.get_directory(), report.writes.bytes_per_second);
     replica.disk.set_slow(is_slow);
     if is_slow != report.is_slow {
-        *replica.activity.slow_since.lock() = is_slow.then(Instant::now);
+        replica.activity.set_slow(is_slow);
     }
     if is_slow && !report.is_slow {
         metrics::counter!("barrow_disk_exclusions_total").increment(1);

@@ -1,12 +1,14 @@
 //! The parts of a replica's state that several of its modules use.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
 use barrow_disk::registers::DigestGroup;
+use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_types::{PartNumber, RegisterId, SET_SIZE, Timestamp, UploadRef};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
@@ -45,11 +47,33 @@ pub struct Activity {
     last_shard: Mutex<Option<Instant>>,
     /// Since when the disk has been slow without interruption.
     pub slow_since: Mutex<Option<Instant>>,
+    /// The last slow period that was long enough for status to report it.
+    reported_slow_period: Mutex<Option<Range<Instant>>>,
     /// When each upload last opened a shard while space was scarce.
     pub competing_uploads: Mutex<BTreeMap<UploadRef, Instant>>,
 }
 
 impl Activity {
+    /// Returns since when the disk is slow. A reported period ends only after a recovery of
+    /// [`LATE_THRESHOLD`], because a disk that uploads skip is idle, and so seems to recover.
+    pub fn get_slow_period_start(&self) -> Option<Instant> {
+        let slow_since = *self.slow_since.lock();
+        let recovery_end = slow_since.unwrap_or_else(Instant::now);
+        let reported = self.reported_slow_period.lock().clone();
+        reported
+            .filter(|it| recovery_end < it.end + LATE_THRESHOLD)
+            .map(|it| it.start)
+            .or(slow_since)
+    }
+
+    pub(crate) fn set_slow(&self, is_slow: bool) {
+        let start = self.get_slow_period_start().filter(|it| it.elapsed() >= LATE_THRESHOLD);
+        if !is_slow {
+            *self.reported_slow_period.lock() = start.map(|start| start..Instant::now());
+        }
+        *self.slow_since.lock() = is_slow.then(Instant::now);
+    }
+
     /// Wakes the monitor of a disk that is about to write a shard.
     pub(crate) fn record_shard_start(&self) {
         *self.last_shard.lock() = Some(Instant::now());
@@ -113,5 +137,29 @@ impl Claims {
 
     pub(crate) fn release_claim(&self, upload: UploadRef, number: PartNumber) {
         self.0.lock().remove(&(upload, number));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn short_recovery_ends_only_an_unreported_slow_period() {
+        let activity = Activity::default();
+        for (is_slow, seconds, expected_seconds) in [
+            (true, 20, Some(20)),
+            (false, 1, None),
+            (true, 40, Some(40)),
+            (false, 20, Some(60)),
+            (true, 15, Some(75)),
+            (false, 30, None),
+            (true, 5, Some(5)),
+        ] {
+            activity.set_slow(is_slow);
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            let start = activity.get_slow_period_start();
+            assert_eq!(start.map(|time| time.elapsed().as_secs()), expected_seconds);
+        }
     }
 }

@@ -90,6 +90,10 @@ impl Disk {
             VolumeContents::Blank { .. } => false,
             _ => return Err(DiskError::NotServing(DiskState::Foreign)),
         };
+        if !is_labelled {
+            // They may be those of the device that this one has replaced.
+            io.get_device_errors().forget_errors();
+        }
         let opening_id = environment.generate_u64();
         let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
         let (current_label, watcher) = (label.clone(), io.get_watcher().cloned());

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::volume::Watcher;
+use crate::volume::{DeviceErrors, Watcher};
 use crate::{DiskError, DiskLoad, DiskResult, FaultChange, Faults, FileSystem, Volume};
 use queue::{JobId, Queue};
 
@@ -85,7 +85,9 @@ impl DiskIo {
     /// Changes the injected faults, also for the jobs that they currently delay.
     pub fn change_faults(&self, change: &FaultChange) -> DiskResult<()> {
         match (&self.0.volume.injector, change) {
-            (Some(injector), _) => injector.change_faults(change),
+            (Some(injector), _) => {
+                injector.change_faults(change).map(|()| self.get_device_errors().forget_errors())
+            }
             (None, FaultChange::Clear) => Ok(()),
             (None, FaultChange::Set(_)) => Err(DiskError::InvalidArgument(
                 "fault injection needs faults.enabled = true in this node's configuration".into(),
@@ -95,6 +97,15 @@ impl DiskIo {
 
     pub fn get_faults(&self) -> Faults {
         self.0.volume.injector.as_ref().map(|injector| injector.get_faults()).unwrap_or_default()
+    }
+
+    /// Returns whether an operation has failed within the last minute. Call it periodically.
+    pub fn has_recent_error(&self) -> bool {
+        self.get_device_errors().has_recent_error()
+    }
+
+    pub(crate) fn get_device_errors(&self) -> &DeviceErrors {
+        &self.0.volume.errors
     }
 
     pub(crate) fn get_watcher(&self) -> Option<&Arc<Watcher>> {

@@ -3,6 +3,7 @@
 //! A [`Volume`] is a synchronous [`FileSystem`] plus an [`Executor`] that runs the jobs that call
 //! it. Production uses a directory and a thread pool; the simulation replaces both.
 
+mod device_errors;
 mod faults;
 mod flushes;
 mod local;
@@ -23,6 +24,7 @@ use thread_pool::ThreadPool;
 
 use crate::report::Space;
 
+pub(crate) use device_errors::DeviceErrors;
 pub use faults::{FaultChange, Faults};
 pub use flushes::RunningSyncs;
 pub(crate) use watcher::Watcher;
@@ -123,6 +125,7 @@ pub struct Volume {
     pub(crate) file_system: Arc<dyn FileSystem>,
     /// `file_system` without the repetition of failed operations.
     device: Arc<dyn FileSystem>,
+    pub(crate) errors: Arc<DeviceErrors>,
     pub(crate) executor: Arc<dyn Executor>,
     pub(crate) injector: Option<Arc<FaultInjector>>,
     /// Only a directory of the host can be changed by other programs.
@@ -132,7 +135,8 @@ pub struct Volume {
 impl Volume {
     pub fn new(device: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
         let file_system = Arc::new(Retrying::new(device.clone()));
-        Self { device, file_system, executor, injector: None, watcher: None }
+        let errors = file_system.errors.clone();
+        Self { device, file_system, errors, executor, injector: None, watcher: None }
     }
 
     /// Makes the volume accept injected faults. Without this it has no code path that injects one.

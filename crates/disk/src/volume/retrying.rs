@@ -13,6 +13,7 @@ use barrow_buffer::FileBytes;
 use bytes::Bytes;
 use rustix::io::Errno;
 
+use super::device_errors::DeviceErrors;
 use super::flushes::{Flushes, UnsyncedWrites};
 use crate::{File, FileSystem, OpenMode, RootLock, Space};
 
@@ -21,11 +22,12 @@ const ATTEMPT_COUNT: usize = 3;
 pub struct Retrying {
     device: Arc<dyn FileSystem>,
     flushes: Arc<Flushes>,
+    pub(super) errors: Arc<DeviceErrors>,
 }
 
 impl Retrying {
     pub fn new(device: Arc<dyn FileSystem>) -> Self {
-        Self { device, flushes: Arc::default() }
+        Self { device, flushes: Arc::default(), errors: Arc::default() }
     }
 }
 
@@ -33,6 +35,7 @@ struct RetryingFile {
     file: Box<dyn File>,
     path: String,
     unsynced: UnsyncedWrites,
+    errors: Arc<DeviceErrors>,
 }
 
 /// Errors that callers recognize by their errno, or expect in normal operation, stay as they are.
@@ -44,7 +47,11 @@ fn add_path<T>(path: &str, result: io::Result<T>) -> io::Result<T> {
     })
 }
 
-fn retry_operation<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+fn retry_operation<T>(
+    errors: &DeviceErrors,
+    mut operation: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let mut operation = || errors.record_result(operation());
     (1..ATTEMPT_COUNT).fold(operation(), |result, _| match result {
         Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => operation(),
         result => result,
@@ -53,49 +60,56 @@ fn retry_operation<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::Resul
 
 impl FileSystem for Retrying {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        let file = add_path(path, retry_operation(|| self.device.open_file(path, mode)))?;
-        let unsynced = self.flushes.track_file();
-        Ok(Box::new(RetryingFile { file, path: path.to_owned(), unsynced }))
+        let file =
+            add_path(path, retry_operation(&self.errors, || self.device.open_file(path, mode)))?;
+        let (unsynced, errors) = (self.flushes.track_file(), self.errors.clone());
+        Ok(Box::new(RetryingFile { file, path: path.to_owned(), unsynced, errors }))
     }
 
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
-        add_path(path, retry_operation(|| self.device.get_file_size(path)))
+        add_path(path, retry_operation(&self.errors, || self.device.get_file_size(path)))
     }
 
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
-        add_path(destination, self.device.rename_file(source, destination))
+        add_path(
+            destination,
+            self.errors.record_result(self.device.rename_file(source, destination)),
+        )
     }
 
     fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
-        add_path(destination, self.device.link_file(source, destination))
+        add_path(destination, self.errors.record_result(self.device.link_file(source, destination)))
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.device.remove_file(path))
+        add_path(path, self.errors.record_result(self.device.remove_file(path)))
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.device.create_directory(path))
+        add_path(path, self.errors.record_result(self.device.create_directory(path)))
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
-        add_path(path, retry_operation(|| self.device.list_directory(path)))
+        add_path(path, retry_operation(&self.errors, || self.device.list_directory(path)))
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.flushes.run_sync(|| self.device.sync_directory(path)))
+        add_path(
+            path,
+            self.errors.record_result(self.flushes.run_sync(|| self.device.sync_directory(path))),
+        )
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
-        add_path(path, self.device.remove_directory(path))
+        add_path(path, self.errors.record_result(self.device.remove_directory(path)))
     }
 
     fn get_space(&self) -> io::Result<Space> {
-        retry_operation(|| self.device.get_space())
+        retry_operation(&self.errors, || self.device.get_space())
     }
 
     fn is_mount_point(&self) -> io::Result<bool> {
-        retry_operation(|| self.device.is_mount_point())
+        retry_operation(&self.errors, || self.device.is_mount_point())
     }
 
     fn lock_root(&self) -> io::Result<RootLock> {
@@ -105,41 +119,53 @@ impl FileSystem for Retrying {
 
 impl File for RetryingFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        add_path(&self.path, retry_operation(|| self.file.read_exact_at(buffer, offset)))
+        add_path(
+            &self.path,
+            retry_operation(&self.errors, || self.file.read_exact_at(buffer, offset)),
+        )
     }
 
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
-        add_path(&self.path, retry_operation(|| self.file.read_for_sending(offset, length)))
+        add_path(
+            &self.path,
+            retry_operation(&self.errors, || self.file.read_for_sending(offset, length)),
+        )
     }
 
     fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        add_path(&self.path, retry_operation(|| self.file.read_from_device(offset, length)))
+        add_path(
+            &self.path,
+            retry_operation(&self.errors, || self.file.read_from_device(offset, length)),
+        )
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         self.unsynced.begin_write();
-        add_path(&self.path, retry_operation(|| self.file.write_all_at(data, offset)))
+        add_path(&self.path, retry_operation(&self.errors, || self.file.write_all_at(data, offset)))
     }
 
     fn write_extent_at(&self, chunks: &[&[u8]], offset: u64) -> io::Result<()> {
         self.unsynced.begin_write();
-        add_path(&self.path, retry_operation(|| self.file.write_extent_at(chunks, offset)))
+        add_path(
+            &self.path,
+            retry_operation(&self.errors, || self.file.write_extent_at(chunks, offset)),
+        )
     }
 
     fn get_size(&self) -> io::Result<u64> {
-        add_path(&self.path, retry_operation(|| self.file.get_size()))
+        add_path(&self.path, retry_operation(&self.errors, || self.file.get_size()))
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        add_path(&self.path, retry_operation(|| self.file.set_size(size)))
+        add_path(&self.path, retry_operation(&self.errors, || self.file.set_size(size)))
     }
 
     fn release_preallocation(&self) -> io::Result<()> {
-        add_path(&self.path, retry_operation(|| self.file.release_preallocation()))
+        add_path(&self.path, retry_operation(&self.errors, || self.file.release_preallocation()))
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        add_path(&self.path, self.unsynced.sync_writes(&*self.file))
+        add_path(&self.path, self.errors.record_result(self.unsynced.sync_writes(&*self.file)))
     }
 }
 

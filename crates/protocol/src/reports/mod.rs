@@ -141,11 +141,14 @@ pub struct DiskStatus {
     /// Why the disk is out of service.
     pub error: Option<String>,
     pub is_slow: bool,
-    /// For how long the disk has been slow without interruption.
+    /// For how long the disk has been slow. After 30 s, a short recovery does not interrupt that.
     pub slow_seconds: Option<u64>,
     pub is_stalled: bool,
     pub is_full: bool,
     pub has_injected_faults: bool,
+    /// Whether an operation has failed within the last minute, even if its repetition succeeded.
+    #[serde(default)]
+    pub has_recent_errors: bool,
     /// Registers in which the disk is known to be behind its peers.
     pub lagging_registers: usize,
     /// Whether the disk may lack records or checks that are overdue.
@@ -188,6 +191,7 @@ impl DiskStatus {
             is_stalled: false,
             is_full: false,
             has_injected_faults: false,
+            has_recent_errors: false,
             lagging_registers: 0,
             is_behind: false,
             is_unchecked: false,

@@ -141,6 +141,14 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
             let cause = "no operation has finished for seconds";
             (Warning, "stalled", cause.into(), choose_advice(set, CHECK_DISK))
         }
+        DiskState::Serving if disk.error.is_some() => {
+            let next_step = "Correct the mount or its permissions, or replace the disk.";
+            (Warning, "failing", String::new(), choose_advice(set, next_step))
+        }
+        _ if disk.has_recent_errors => {
+            let cause = "it has returned I/O errors within the last minute";
+            (Warning, "failing", cause.into(), choose_advice(set, CHECK_DISK))
+        }
         DiskState::Opening => {
             (Notice, &*state, "its node is reading its metadata".into(), "None yet.")
         }
@@ -148,10 +156,6 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
             let next_step = "None, unless its set has too few disks. A new cluster needs \
                              `barrow cluster format`.";
             (Notice, &*state, "it is copying its set's metadata".into(), next_step)
-        }
-        DiskState::Serving if disk.error.is_some() => {
-            let next_step = "Correct the mount or its permissions, or replace the disk.";
-            (Warning, "failing", String::new(), choose_advice(set, next_step))
         }
         DiskState::Serving if disk.is_full => {
             let cause = format!("{fullness}; it refuses new shards");
