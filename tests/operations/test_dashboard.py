@@ -6,8 +6,9 @@ from contextlib import closing
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from cluster import run_cluster, wait_until
+from cluster import find_base_port, run_cluster, wait_until
 from dashboard import BUCKET, open_dashboard, serve_dashboard, start_upload
+from programs import run_process
 
 MARKUP_KEY = "reel  <img src=x> & 映画.mov"
 LONG_KEY = "W" * 1000
@@ -92,6 +93,34 @@ def test_graph_has_axes_and_survives_a_reload_a_restart_and_the_loss_of_a_node()
             os.kill(page.cluster.description["nodes"][0]["pid"], signal.SIGKILL)
             page.browser.refresh()
             wait_for_graph()
+
+
+def test_totals_follow_an_expansion():
+    with open_dashboard() as page:
+        assert page.get_texts("#permits") == ["0 / 96"]
+        options = ["--hosts=node{3..5}", "--disks=disk{0..3}", f"--base-port={find_base_port(6)}"]
+        page.run_barrow("cluster", "expand", *options)
+        wait_until(lambda: page.get_texts("#permits") == ["0 / 192"])
+        wait_until(lambda: page.get_texts(".problem") == [])
+
+
+def test_sums_that_lack_a_node_are_marked():
+    def count_samples(is_partial):
+        report = page.browser.execute_script('return (await fetch("traffic.json")).json()')
+        return sum((it["node_count"] < 3) == is_partial for _, it in report["samples"])
+
+    with open_dashboard() as page:
+        wait_until(lambda: count_samples(is_partial=False) >= 3)
+        node = page.cluster.description["nodes"][2]
+        os.kill(node["pid"], signal.SIGKILL)
+        page.wait_for_text("#ingest", "≥")
+        # Unlike the first dashboard, this one has no samples from before the node's restart.
+        with run_process(node["command"]), serve_dashboard(page.cluster) as (url, _):
+            page.browser.get(url)
+            wait_until(lambda: page.get_texts("#ingest") == ["0 B/s"])
+            page.wait_for_text("#chart .series-partial")
+            assert count_samples(is_partial=True) >= 3
+            assert page.find_element("#chart .series-partial").get_attribute("d").count("M") >= 3
 
 
 def test_long_keys_and_narrow_windows_keep_the_layout():

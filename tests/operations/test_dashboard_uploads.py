@@ -81,3 +81,40 @@ def test_list_of_keys_at_risk_says_that_it_is_cut():
             s3.put_object(Bucket=BUCKET, Key=f"master-{index}", Body=b"content")
         os.kill(page.cluster.description["nodes"][2]["pid"], signal.SIGKILL)
         page.wait_for_text("#risk-count", "100 of 130 shown", "barrow admin at-risk")
+
+
+def test_upload_is_found_by_its_url_and_its_key_keeps_its_order():
+    with open_dashboard() as page:
+        start_upload(page.cluster.create_client(), "reel\u202evom.exe", 1000)
+        page.find_element("#search").send_keys("s3://masters/reel")
+        expected = r"masters/reel\u{202e}vom.exe"
+        page.wait_for_text("#uploads .key", expected)
+        assert expected in page.run_barrow("admin", "uploads")
+
+
+def test_parts_are_unknown_while_their_set_lacks_a_quorum():
+    with open_dashboard(node_count=12) as page:
+        start_upload(page.cluster.create_client(), "master", 1000)
+        page.wait_for_text("#uploads tr", "1.0 kB", "12 of 12")
+        for index in range(5):
+            page.set_fault(f"node{index}/disk0", "--error-rate=1")
+        wait_until(lambda: page.get_texts("#uploads td")[2:] == ["?"] * 4 + ["? of 12"])
+        wait_until(lambda: page.run_barrow("admin", "uploads").count("?") == 5)
+
+
+def test_repair_of_uploads_and_a_blocked_repair_are_shown():
+    with open_dashboard() as page:
+        s3 = page.cluster.create_client()
+        page.set_fault("node2/disk3", "--error-rate=1")
+        page.wait_for_text(".problem", "node2/disk3", "failed")
+        upload = start_upload(s3, "open", 1000)
+        for number in range(2, 100):
+            s3.upload_part(**upload, PartNumber=number, Body=bytes(800_000))
+        page.run_barrow("fault", "set", "--disk=node2/disk3", "--error-rate=0", "--bandwidth=100kB")
+        page.wait_for_text("#repair", "1 uploads to check or restore")
+
+        s3.abort_multipart_upload(**upload)
+        page.set_fault("node0/disk0", "--capacity=1MB")
+        page.wait_for_text(".problem", "node0/disk0")
+        s3.put_object(Bucket=BUCKET, Key="master", Body=bytes(100_000))
+        page.wait_for_text("#repair", "cannot finish")

@@ -1,10 +1,11 @@
 //! The store under test, and how the clients talk to it.
 
+use std::env;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use barrow_client::{Client, ClientOptions, Credentials, Endpoint, PayloadMode};
 use barrow_config::Config;
 use barrow_placement::ClusterMap;
@@ -22,14 +23,15 @@ const ROTATION_RESOLUTION: usize = 16;
 #[derive(Args, Debug)]
 #[command(next_help_heading = "Target")]
 pub(crate) struct TargetArguments {
-    /// Barrow cluster file that supplies the endpoints, the admin key, the region and the CA
+    /// Barrow cluster file that supplies the endpoints, the admin key, the region and the CA. Without
+    /// --endpoints, the default is $BARROW_CONFIG
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Comma-separated S3 URLs, which requests use in turn
-    #[arg(long, value_name = "URLS", value_delimiter = ',', required_unless_present = "config")]
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
     endpoints: Vec<Endpoint>,
     /// Key of the cluster file with which to upload. The admin key still reads and deletes
-    #[arg(long, value_name = "ID", requires = "config")]
+    #[arg(long, value_name = "ID")]
     upload_key: Option<String>,
     /// Access key, without --config
     #[arg(long, value_name = "KEY", env = "AWS_ACCESS_KEY_ID", hide_env_values = true)]
@@ -73,7 +75,14 @@ impl Target {
 
 impl TargetArguments {
     pub fn build_target(self) -> Result<Target> {
-        let config = self.config.as_deref().map(Config::load_file).transpose()?;
+        // Explicit endpoints may be another store's, which must not get requests with the admin key.
+        let default_path = env::var_os("BARROW_CONFIG").filter(|_| self.endpoints.is_empty());
+        let path = self.config.clone().or(default_path.map(PathBuf::from));
+        let config = path.as_deref().map(Config::load_file).transpose()?;
+        if config.is_none() {
+            ensure!(!self.endpoints.is_empty(), "give --config, BARROW_CONFIG or --endpoints");
+            ensure!(self.upload_key.is_none(), "--upload-key requires --config");
+        }
         let mut options = match &config {
             Some(config) => ClientOptions::from_config(config)?,
             None => ClientOptions::new(Vec::new(), self.get_credentials()?),

@@ -71,7 +71,6 @@ pub fn write_uploads(output: &mut dyn Write, list: &UploadList) -> io::Result<()
         writeln!(output, "{:width$}  {columns}", "UPLOAD")?;
     }
     for upload in &list.uploads {
-        let holders = upload.common_holder_count.map_or("?".to_owned(), |count| count.to_string());
         let (size, name) = (format_bytes(upload.size), escape_name(&upload.name));
         let (id, part_count, age) =
             (&upload.upload_id, upload.part_count, format_age(upload.age_seconds));
@@ -80,6 +79,11 @@ pub fn write_uploads(output: &mut dyn Write, list: &UploadList) -> io::Result<()
             false => format!("{}/s", format_bytes(upload.bytes_per_second)),
         };
         let last_part = upload.seconds_since_last_part.map_or("none".to_owned(), format_age);
+        let holders = upload.common_holder_count.unwrap_or_default();
+        // Without a count of holders, too few disks have reported the parts.
+        let [part_count, size, rate, last_part, holders] =
+            [part_count.to_string(), size, rate, last_part, holders.to_string()]
+                .map(|text| if upload.common_holder_count.is_some() { text } else { "?".into() });
         writeln!(
             output,
             "{id}  {age:>7}  {part_count:>5}  {size:>9}  {rate:>11}  {last_part:>9}  {holders:>7}  {name}"

@@ -54,7 +54,12 @@ pub fn warn_of_failures(failures: &[String]) {
 /// Escapes the control characters of an object's name, so that it cannot control the terminal.
 pub fn escape_name(name: &str) -> String {
     let escape_character = |character: char| {
-        if character.is_control() { character.escape_debug().to_string() } else { character.into() }
+        let is_directional = matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if character.is_control() || is_directional {
+            character.escape_debug().to_string()
+        } else {
+            character.into()
+        }
     };
     name.chars().map(escape_character).collect()
 }

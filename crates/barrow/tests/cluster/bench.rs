@@ -124,3 +124,21 @@ async fn masters_are_uploaded_with_one_key_and_verified_with_another() -> Result
     assert!(SystemTime::now() >= verification_time);
     Ok(())
 }
+
+#[tokio::test]
+async fn environment_supplies_the_configuration() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let mut command = Command::new(BINARY);
+    command.args([
+        "bench",
+        "--json",
+        "--bucket",
+        BUCKET,
+        "--clients=1",
+        "--parts=1",
+        "--part-size=16KiB",
+    ]);
+    command.env("BARROW_CONFIG", &cluster.config_path).current_dir(cluster.get_directory());
+    assert_eq!(read_report(&mut command, 0).await?["masters_verified"], 1);
+    Ok(())
+}

@@ -18,14 +18,23 @@ const MIN_SAMPLE_AGE_SECONDS: u64 = 1;
 pub struct TrafficHistory {
     /// The time of each node's latest sample.
     cursors: BTreeMap<NodeId, u64>,
-    sums: BTreeMap<u64, TrafficSample>,
+    sums: BTreeMap<u64, TrafficSum>,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+struct TrafficSum {
+    #[serde(flatten)]
+    totals: TrafficSample,
+    /// The nodes that have contributed. A restart deletes a node's samples.
+    node_count: usize,
 }
 
 #[derive(Serialize)]
 pub struct TrafficReport {
     end_unix_seconds: u64,
     sample_seconds: u64,
-    samples: Vec<(u64, TrafficSample)>,
+    node_count: usize,
+    samples: Vec<(u64, TrafficSum)>,
 }
 
 impl TrafficHistory {
@@ -42,7 +51,9 @@ impl TrafficHistory {
         for (node, reply) in replies {
             for (unix_seconds, sample) in reply.unwrap_or_default() {
                 self.cursors.insert(node, unix_seconds);
-                let sum = self.sums.entry(unix_seconds).or_default();
+                let TrafficSum { totals: sum, node_count } =
+                    self.sums.entry(unix_seconds).or_default();
+                *node_count += 1;
                 sum.stored_bytes += sample.stored_bytes;
                 sum.sent_bytes += sample.sent_bytes;
                 sum.failure_count += sample.failure_count;
@@ -51,6 +62,7 @@ impl TrafficHistory {
         self.sums = self.sums.split_off(&(end_unix_seconds - HISTORY_SECONDS));
         let samples = self.sums.range(..=end_unix_seconds).map(|(&time, &sum)| (time, sum));
         let (samples, sample_seconds) = (samples.collect(), SAMPLE_SECONDS);
-        Ok(TrafficReport { end_unix_seconds, sample_seconds, samples })
+        let node_count = client.map.list_nodes().len();
+        Ok(TrafficReport { end_unix_seconds, sample_seconds, node_count, samples })
     }
 }

@@ -6,6 +6,7 @@
 mod history;
 
 use std::convert::Infallible;
+use std::fs;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
@@ -57,13 +58,30 @@ pub struct DashboardArguments {
 }
 
 struct Dashboard {
-    client: AdminClient,
+    config: ConfigArgument,
+    /// The contents of the configuration file, and the client that was created from them.
+    client: Mutex<(Option<Vec<u8>>, Arc<AdminClient>)>,
     history: Mutex<TrafficHistory>,
 }
 
+impl Dashboard {
+    /// Follows changes of the configuration file, such as an expansion. An invalid one is skipped.
+    async fn load_client(&self) -> Arc<AdminClient> {
+        let mut current = self.client.lock().await;
+        let contents = fs::read(&self.config.config).ok();
+        if contents != current.0
+            && let Ok(client) = self.config.create_admin_client()
+        {
+            *current = (contents, Arc::new(client));
+        }
+        current.1.clone()
+    }
+}
+
 pub async fn serve_dashboard(arguments: DashboardArguments) -> Result<()> {
-    let client = arguments.config.create_admin_client()?;
-    let dashboard = Arc::new(Dashboard { client, history: Mutex::default() });
+    let config = arguments.config;
+    let client = Mutex::new((None, Arc::new(config.create_admin_client()?)));
+    let dashboard = Arc::new(Dashboard { config, client, history: Mutex::default() });
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, arguments.port)).await;
     let listener =
         listener.with_context(|| format!("cannot listen on --port {}", arguments.port))?;
@@ -84,10 +102,10 @@ pub async fn serve_dashboard(arguments: DashboardArguments) -> Result<()> {
 }
 
 async fn handle_request(dashboard: &Dashboard, request: Request<Incoming>) -> Response {
-    let Dashboard { client, history } = dashboard;
     if !has_loopback_host(&request) {
         return create_response(StatusCode::FORBIDDEN, "text/plain", "The host must be localhost.");
     }
+    let (client, history) = (&dashboard.load_client().await, &dashboard.history);
     let (content_type, content) = match request.uri().path() {
         "/" => ("text/html", include_str!("page/index.html")),
         "/dashboard.css" => ("text/css", include_str!("page/dashboard.css")),

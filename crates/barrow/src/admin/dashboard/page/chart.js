@@ -28,6 +28,7 @@ function drawChart() {
   const startTime = endTime - rangeSeconds;
   const samples = report.samples.filter(([time]) => time > startTime).map(([time, sample]) => ({
     time, stored: sample.stored_bytes / sampleSeconds, sent: sample.sent_bytes / sampleSeconds, failed: sample.failure_count,
+    isPartial: sample.node_count < report.node_count,
   }));
   const [left, right] = [MARGIN.left, chart.clientWidth - MARGIN.right];
   const [top, bottom] = [MARGIN.top, chart.clientHeight - MARGIN.bottom];
@@ -60,6 +61,9 @@ function drawChart() {
   }).join("");
   const failureMarks = samples.filter((sample) => sample.failed > 0)
     .map(({ time }) => `M${getX(time - sampleSeconds)} ${bottom}H${getX(time)}`);
+  const partialBands = samples.filter((sample) => sample.isPartial)
+    .map(({ time }) => `M${getX(time - sampleSeconds)} ${bottom}V${top}H${getX(time)}V${bottom}Z`);
+  addShape("path", { class: "series-partial", d: partialBands.join("") });
   addShape("path", { class: "series-stored", d: tracePath("stored", true) });
   addShape("path", { class: "series-sent", d: tracePath("sent", false) });
   addShape("path", { class: "series-failed", d: failureMarks.join("") });
@@ -68,6 +72,7 @@ function drawChart() {
   if (pointed) {
     addShape("line", { class: "pointer", x1: getX(pointed.time), x2: getX(pointed.time), y1: top, y2: bottom });
     addShape("text", { class: "readout", x: right, y: 11 }, joinPhrases(formatTime(pointed.time, "medium"),
+      pointed.isPartial && "partial",
       `${formatRate(pointed.stored)} in`, `${formatRate(pointed.sent)} out`, `${formatCount(pointed.failed)} failed`));
   }
   updateChildren(chart, shapes);

@@ -13,6 +13,10 @@ export const joinPhrases = (...phrases) => phrases.filter(Boolean).join(" · ");
 export const formatSetList = (sets) => `${sets.length > 1 ? "sets" : "set"} ${sets.join(", ")}`;
 export const computeUsedFraction = (freeBytes, totalBytes) => (totalBytes > 0 ? 1 - freeBytes / totalBytes : 0);
 
+// A directional control character would reorder the rest of a key.
+export const formatKey = (name) =>
+  name.replace(/\p{Bidi_Control}/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+
 export function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);
   const value = byteCount / 1000 ** exponent;

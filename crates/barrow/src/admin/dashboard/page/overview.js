@@ -41,13 +41,15 @@ export function renderOverview(status) {
   renderProblems(status);
 
   const sumField = (field) => sumValues(gateways, (gateway) => gateway[field]);
-  setText("ingest", formatRate(sumField("ingest_bytes_per_second")));
-  setText("reads", `reads: ${formatRate(sumField("sent_bytes_per_second"))}`);
+  const countedNodes = new Set(gateways.map((gateway) => gateway.node));
+  const bound = nodes.every((node) => countedNodes.has(node.name)) ? "" : "≥ ";
+  setText("ingest", bound + formatRate(sumField("ingest_bytes_per_second")));
+  setText("reads", `reads: ${bound}${formatRate(sumField("sent_bytes_per_second"))}`);
   const failureCount = sumValues(gateways.flatMap((gateway) => gateway.recent_failures), (failure) => failure.count);
-  setText("failures", formatCount(failureCount));
+  setText("failures", bound + formatCount(failureCount));
   getElement("failures").classList.toggle("alarming", failureCount > 0);
-  setText("permits", `${formatCount(sumField("permits_in_use"))} / ${formatCount(sumField("permits"))}`);
-  setText("queue", `${formatCount(sumField("queue_depth"))} waiting for a permit`);
+  setText("permits", `${bound}${formatCount(sumField("permits_in_use"))} / ${formatCount(sumField("permits"))}`);
+  setText("queue", `${bound}${formatCount(sumField("queue_depth"))} waiting for a permit`);
 
   const [freeBytes, totalBytes] = [status.usable_free_bytes, status.usable_bytes];
   setText("space", totalBytes > 0 ? `${formatPercent(computeUsedFraction(freeBytes, totalBytes))} used` : "–");

@@ -2,7 +2,8 @@
 
 import { createElement, getElement, setText, updateChildren } from "./elements.js";
 import {
-  createHolderBadge, formatBytes, formatCount, formatDuration, formatRate, formatSetList, getHolderCondition, sumValues,
+  createHolderBadge, formatBytes, formatCount, formatDuration, formatKey, formatRate, formatSetList,
+  getHolderCondition, joinPhrases, sumValues,
 } from "./format.js";
 
 const READ_QUORUM = 8;
@@ -35,30 +36,37 @@ function renderRisks({ sets }) {
     totalCount > 0 ? formatCount(totalCount) : "none known");
   updateChildren(getElement("risks"), entries.map(({ name, id, live_holders: holderCount, repair_error: error }) =>
     createElement("div", { class: "risk", "data-key": `${id} ${name}` },
-      createElement("span", { class: "key", title: name }, name),
+      createElement("span", { class: "key", title: formatKey(name) }, formatKey(name)),
       createHolderBadge(holderCount),
       id ? createElement("span", { class: "note" }, `upload ${id}`) : null,
       error ? createElement("span", { class: "note" }, `repair failed: ${error}`) : null)));
 }
 
 // The bar covers the time since this page first saw the current repair.
-function renderRepair(repair) {
+function renderRepair({ repair, sets }) {
+  const uploadCount = sumValues(sets, (set) => (set.live_disk_count >= READ_QUORUM ? set.uploads.pending_count : 0));
+  const uploadText = uploadCount > 0 && `${formatCount(uploadCount)} uploads to check or restore`;
   if (repair.pending_objects === 0) {
     repairedBytesAtStart = null;
-    getElement("repair-bar").value = 0;
-    setText("repair", repair.is_auditing ? "looking for missing shards" : "idle");
+    // The bytes that uploads lack are unknown, which a bar without a value shows.
+    if (uploadText) getElement("repair-bar").removeAttribute("value");
+    else getElement("repair-bar").value = 0;
+    setText("repair", uploadText || (repair.is_auditing ? "looking for missing shards" : "idle"));
     return;
   }
   repairedBytesAtStart = Math.min(repairedBytesAtStart ?? Infinity, repair.repaired_bytes);
   const repairedBytes = repair.repaired_bytes - repairedBytesAtStart;
   getElement("repair-bar").value = repairedBytes / Math.max(repairedBytes + repair.pending_bytes, 1);
   const estimate = repair.remaining_seconds === null ? "" :
-    ` at ${formatRate(repair.bytes_per_second)}, about ${formatDuration(repair.remaining_seconds)}`;
-  setText("repair", `${formatBytes(repair.pending_bytes)} remaining${estimate}`);
+    ` at ${formatRate(repair.bytes_per_second)}, about ${formatDuration(repair.remaining_seconds)} on the slowest disk`;
+  setText("repair", joinPhrases(
+    `${formatBytes(repair.pending_bytes)} remaining${estimate}`,
+    repair.is_blocked && "cannot finish, because a disk lacks space or an object keeps failing",
+    uploadText));
 }
 
 export function renderRedundancy(status) {
   renderHolders(status);
-  renderRepair(status.repair);
+  renderRepair(status);
   renderRisks(status);
 }

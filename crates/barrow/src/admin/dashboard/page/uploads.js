@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, getElement, setText, updateChildren } from "./elements.js";
 import {
-  createHolderBadge, formatBytes, formatCount, formatDuration, formatRate, formatSetList, joinPhrases,
+  createHolderBadge, formatBytes, formatCount, formatDuration, formatKey, formatRate, formatSetList, joinPhrases,
 } from "./format.js";
 import { bindControl, bindSelection, getViewParameter } from "./view.js";
 
@@ -25,22 +25,24 @@ function createRow(upload) {
   const { name, upload_id: id, seconds_since_last_part: lastPartSeconds } = upload;
   const isSelected = id === getViewParameter("upload");
   const createCell = (label, content) => createElement("td", { "data-label": label }, content);
+  // Without a count of holders, too few disks have reported the parts.
+  const createPartCell = (label, content) => createCell(label, upload.common_holder_count === null ? "?" : content);
   return createElement("tr", { class: isSelected ? "selected" : null, "data-key": `${id} ${name}`, "data-upload": id },
     createElement("td", {},
-      createElement("span", { class: "key" }, name),
+      createElement("span", { class: "key" }, formatKey(name)),
       isSelected ? createElement("p", { class: "note" }, `set ${upload.set} · upload ${id}`) : null),
     createCell("Age", formatDuration(upload.age_seconds)),
-    createCell("Parts", formatCount(upload.part_count)),
-    createCell("Size", formatBytes(upload.size)),
-    createCell("Rate", upload.is_idle ? createBadge("idle", "warning") : formatRate(upload.bytes_per_second)),
-    createCell("Last part", lastPartSeconds === null ? "none" : `${formatDuration(lastPartSeconds)} ago`),
+    createPartCell("Parts", formatCount(upload.part_count)),
+    createPartCell("Size", formatBytes(upload.size)),
+    createPartCell("Rate", upload.is_idle ? createBadge("idle", "warning") : formatRate(upload.bytes_per_second)),
+    createPartCell("Last part", lastPartSeconds === null ? "none" : `${formatDuration(lastPartSeconds)} ago`),
     createCell("Holders", createHolderBadge(upload.common_holder_count)));
 }
 
 function renderTable() {
   if (!report) return;
   const { uploads, upload_count: uploadCount, unavailable_sets: unavailableSets } = report;
-  const words = getSearchText().toLowerCase().split(" ");
+  const words = getSearchText().toLowerCase().split(" ").map((word) => word.replace(/^s3:\/\//, ""));
   const isMatch = (upload) => words.every((word) => `${upload.name} ${upload.upload_id}`.toLowerCase().includes(word));
   const getSortKey = SORT_KEYS[getOrder()];
   const matches = uploads.filter(isMatch).sort((first, second) => getSortKey(first) - getSortKey(second));
