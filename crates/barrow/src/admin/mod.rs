@@ -16,6 +16,7 @@ mod scrub_wait;
 mod status;
 mod stop_check;
 mod usage;
+mod v2_reports;
 
 use std::process::ExitCode;
 use std::time::SystemTime;

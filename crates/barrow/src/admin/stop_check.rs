@@ -7,12 +7,15 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use barrow_admin::CheckStop;
 use barrow_admin::calls::GetNodeReport;
+use barrow_disk::DiskState;
 use barrow_maintenance::StopCheck;
+use barrow_protocol::reports::DiskStatus;
 use barrow_types::{NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 use clap::{Args, value_parser};
 use tokio::time::{Instant, sleep};
 
 use super::output::{print_report, summarize_lines};
+use super::v2_reports::fetch_fewest_holders;
 use super::{AdminClient, ReportArguments, has_settled};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,7 +57,7 @@ pub async fn print_stop_check(arguments: CanStopArguments) -> Result<ExitCode> {
     let started_at = Instant::now();
     let (mut printed_reasons, mut next_print_at) = (Vec::new(), started_at);
     loop {
-        let result = check_stop(&client, &call, &restarted_nodes).await;
+        let result = check_stop(&client, &call, &restarted_nodes, started_at).await;
         let reasons = match &result {
             Ok(check) => check.reasons.clone(),
             Err(error) => vec![format!("{error:#}")],
@@ -71,23 +74,45 @@ pub async fn print_stop_check(arguments: CanStopArguments) -> Result<ExitCode> {
     }
 }
 
+/// Describes the `disks` of a restarted node that it must still bring into service. Dead ones are no
+/// obstacle, unless so many are out of service that the restart is the likely cause.
+fn list_missing_disks(disks: &[DiskStatus]) -> Vec<String> {
+    let is_closed =
+        |disk: &&DiskStatus| has_settled(disk.state) && disk.state != DiskState::Serving;
+    let closed: Vec<_> = disks.iter().filter(is_closed).map(|disk| disk.state).collect();
+    let has_lost_disks = 2 * closed.len() > disks.len() && closed != [DiskState::Failed];
+    let is_missing = |disk: &&DiskStatus| {
+        (has_lost_disks && is_closed(disk)) || (!has_settled(disk.state) && !disk.is_stalled)
+    };
+    disks.iter().filter(is_missing).map(|disk| format!("{}: {}", disk.id, disk.state)).collect()
+}
+
 async fn check_stop(
     client: &AdminClient,
     call: &CheckStop,
     restarted_nodes: &[NodeId],
+    started_at: Instant,
 ) -> Result<StopCheck> {
     let mut reasons = Vec::new();
     for &node in restarted_nodes {
         match client.call_node(node, &GetNodeReport).await {
-            Ok(report) => {
-                let disks = report.disks.iter();
-                let starting = disks.filter(|disk| !has_settled(disk.state) && !disk.is_stalled);
-                reasons.extend(starting.map(|disk| format!("{}: {}", disk.id, disk.state)));
-            }
+            Ok(report) => reasons.extend(list_missing_disks(&report.disks)),
             Err(error) => reasons.push(format!("{error:#}")),
         }
     }
-    let check = client.call_cluster(call).await?;
+    let mut check = client.call_cluster(call).await?;
+    let min_holders = call.min_holders.unwrap_or(WRITE_QUORUM);
+    if check.can_stop && check.fewest_holders.is_none() && min_holders > READ_QUORUM {
+        let count = fetch_fewest_holders(client, &call.nodes, started_at).await?;
+        // That may have waited, so the first answer is outdated.
+        check = client.call_cluster(call).await?;
+        let count = count.min(check.remaining_disk_count);
+        check.fewest_holders = Some(count);
+        if count < min_holders {
+            reasons
+                .push(format!("some data may keep only {count} live holders, not {min_holders}"));
+        }
+    }
     reasons.extend(check.reasons);
     Ok(StopCheck { can_stop: reasons.is_empty(), reasons, ..check })
 }
@@ -108,10 +133,9 @@ fn write_stop_check(output: &mut dyn Write, check: &StopCheck) -> io::Result<()>
         check.remaining_disk_count
     )?;
     let holder_count = check.fewest_holders.unwrap_or(READ_QUORUM);
-    let note = if check.fewest_holders.is_none() { " Nodes of 0.2 check no more." } else { "" };
     writeln!(
         output,
         "Each readable object and part keeps at least {holder_count} live holders, and reads need \
-         {READ_QUORUM}.{note}"
+         {READ_QUORUM}."
     )
 }

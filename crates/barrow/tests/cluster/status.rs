@@ -150,3 +150,19 @@ async fn status_names_a_pending_restart_a_paused_nodes_address_and_the_workers()
     assert!(exit_code == 1 && problem.is_some_and(|line| line.contains("127.0.0.1:")), "{output}");
     Ok(())
 }
+
+#[tokio::test]
+async fn blank_disk_is_no_holder_of_an_inline_object() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    cluster.create_node_client(0).put_object(BUCKET, "inline", "text").await?;
+    cluster.wait_until_healthy().await?;
+    network.set_refused_node(Some(11));
+    cluster.kill_node(11).await?;
+    cluster.list_disks()[11].wipe_files()?;
+    cluster.start_node(11).await?;
+    let command = format!("admin inspect {BUCKET}/inline");
+    wait_for_output(&cluster, &command, 0, "11 of 12, all except node11/disk0").await?;
+    network.set_refused_node(None);
+    wait_for_output(&cluster, &command, 0, "12 of 12").await
+}

@@ -155,3 +155,19 @@ async fn stop_that_leaves_eight_holders_needs_an_option() -> Result<()> {
     let command = "admin can-stop node4 --min-holders 8";
     wait_for_output(&cluster, command, 0, "at least 8 live holders").await
 }
+
+#[tokio::test]
+async fn rolling_restart_stops_after_a_node_that_returns_without_its_disks() -> Result<()> {
+    let builder = configure_cluster().with_disks_per_node(2);
+    let (cluster, _) = start_cluster_with(builder).await?;
+    cluster.kill_node(3).await?;
+    for disk in &cluster.nodes[3].disks {
+        std::fs::remove_dir_all(&disk.path)?;
+    }
+    cluster.start_node(3).await?;
+    wait_for_output(&cluster, "admin can-stop node4", 0, "Yes").await?;
+    let (exit_code, output) =
+        run_command(&cluster, "admin can-stop node4 --after node3 --wait 5s").await?;
+    assert!(exit_code == 1 && output.contains("node3/disk1"), "{output}");
+    Ok(())
+}

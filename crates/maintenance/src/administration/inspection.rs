@@ -1,6 +1,6 @@
 //! Where one object or upload is stored, and whether its shards are intact.
 
-use barrow_disk::IoClass;
+use barrow_disk::{DiskReport, DiskState, IoClass};
 use barrow_gateway::{LocatedKey, OpenObject};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Ping, VerifyManifest, VerifyRegister, VerifyShard};
@@ -32,7 +32,7 @@ impl Administration {
         let set = &key.set;
 
         let holders = match &object.data {
-            ObjectData::Inline(_) => MemberSet::ALL,
+            ObjectData::Inline(_) => exclude_outdated_disks(set).await,
             ObjectData::Sharded { holders, .. } => exclude_replaced_disks(set, holders).await,
         };
         Ok(Inspection {
@@ -181,10 +181,24 @@ async fn verify_disk(
 
 /// Returns the recorded holders, except those that answer with another incarnation.
 async fn exclude_replaced_disks(set: &SetClient, holders: &Holders) -> MemberSet {
-    let mut members = holders.get_members();
+    let is_replaced =
+        |member: MemberIndex, report: DiskReport| Some(report.incarnation) != holders.0[member];
+    exclude_members(set, holders.get_members(), is_replaced).await
+}
+
+/// Returns all members, except those that answer that they have not copied their set's records.
+async fn exclude_outdated_disks(set: &SetClient) -> MemberSet {
+    exclude_members(set, MemberSet::ALL, |_, report| report.state != DiskState::Serving).await
+}
+
+async fn exclude_members(
+    set: &SetClient,
+    mut members: MemberSet,
+    is_excluded: impl Fn(MemberIndex, DiskReport) -> bool,
+) -> MemberSet {
     let mut replies = set.call_members(members, &Ping);
     while let Some((member, reply)) = replies.next().await {
-        if reply.is_ok_and(|reply| Some(reply.report.incarnation) != holders.0[member]) {
+        if reply.is_ok_and(|reply| is_excluded(member, reply.report)) {
             members.remove(member);
         }
     }

@@ -186,6 +186,33 @@ async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the executable of a release"]
+async fn new_commands_count_recent_parts_before_any_node_is_upgraded() -> Result<()> {
+    let (cluster, client) = start_release(1).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    for index in 9..12 {
+        cluster.set_fault(&format!("node{index}/disk0"), "--bandwidth 50kB").await?;
+    }
+    client.upload_part(&upload, 1, Content::new(1, 1024 * KIB)).await?;
+    let count_shards_after = async |arguments: &[&str]| {
+        let is_success =
+            || async { Ok(run_admin(&cluster, NEW_BINARY, arguments).await?.status.success()) };
+        wait_until("the command succeeds", is_success).await?;
+        anyhow::Ok(cluster.find_files("shard").len())
+    };
+    let counts = tokio::try_join!(
+        count_shards_after(&["status"]),
+        count_shards_after(&["can-stop", "node1", "--min-holders=11"]),
+    )?;
+    assert_eq!(counts, (12, 12));
+
+    client.abort_upload(&upload).await?;
+    let arguments = ["can-stop", "node1", "node2", "--min-holders=11"];
+    assert_eq!(run_admin(&cluster, NEW_BINARY, &arguments).await?.status.code(), Some(1));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the executable of a release"]
 async fn status_waits_for_the_records_and_shards_of_nodes_that_are_not_upgraded() -> Result<()> {
     let (mut cluster, _) = start_release(1).await?;
     let network = Network::install_relays(&mut cluster).await?;
