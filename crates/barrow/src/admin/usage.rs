@@ -43,17 +43,16 @@ pub async fn print_usage(
         unavailable_sets: unavailable.map(|set| set.set).collect(),
     };
     print_report(&usage, report.json, if prometheus { write_metrics } else { write_usage })?;
-    if usage.unavailable_sets.is_empty() {
-        let sets = client.call_cluster(&ListSets).await.context("added sets may not be counted")?;
-        let (counted, total) = (status.sets.len(), sets.len());
-        ensure!(counted >= total, "only {counted} of {total} sets are counted; repeat the command");
-        return Ok(ExitCode::SUCCESS);
-    }
     let sets = usage.unavailable_sets;
-    eprintln!(
-        "warning: too few disks of sets {sets:?} answer, so their objects may not be counted"
-    );
-    Ok(Health::Unknown.get_exit_code().into())
+    if !sets.is_empty() {
+        eprintln!(
+            "warning: too few disks of sets {sets:?} answer, so their objects may not be counted"
+        );
+    }
+    let all_sets = client.call_cluster(&ListSets).await.context("added sets may not be counted")?;
+    let (counted, total) = (status.sets.len(), all_sets.len());
+    ensure!(counted >= total, "only {counted} of {total} sets are counted; repeat the command");
+    Ok(if sets.is_empty() { ExitCode::SUCCESS } else { Health::Unknown.get_exit_code().into() })
 }
 
 pub fn sum_bucket_usages(status: &ClusterStatus) -> BucketUsages {
