@@ -1,8 +1,8 @@
 //! Measures how long an upload has been idle on a disk, without a wall clock.
 //!
 //! An upload is idle for as long as the disk sees the same attempts. That time is counted on the
-//! monotonic clock and stored at every sweep, so it adds up across restarts. Downtime is not
-//! counted, since no client could upload then.
+//! monotonic clock and stored at every sweep, so it adds up across restarts. Only the time between
+//! two sweeps that both find a write quorum is counted, since no client can upload without one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,19 +14,23 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 
+#[derive(Default)]
 pub struct IdleTimes {
-    opened_at: Instant,
-    /// `None` until it is loaded. Its `uptime` is the value at `opened_at`.
+    /// The time counted in this opening, and when that last advanced unless the quorum is lost.
+    counted: Mutex<(Duration, Option<Instant>)>,
+    /// `None` until it is loaded. Its `uptime` is the value at the opening.
     record: Mutex<Option<ActivityRecord>>,
 }
 
-impl Default for IdleTimes {
-    fn default() -> Self {
-        Self { opened_at: Instant::now(), record: Mutex::default() }
-    }
-}
-
 impl IdleTimes {
+    pub(crate) fn record_quorum_check(&self, has_write_quorum: bool) {
+        let (counted, counted_at) = &mut *self.counted.lock();
+        let now = has_write_quorum.then(Instant::now);
+        if let Some((now, previous)) = now.zip(std::mem::replace(counted_at, now)) {
+            *counted += now - previous;
+        }
+    }
+
     /// Returns a lower bound of the time since `disk` last stored an attempt of `upload`, or `None`
     /// if it is receiving one.
     pub(crate) async fn measure_idle_time(
@@ -37,8 +41,11 @@ impl IdleTimes {
         let inventory = disk.get_inventory(upload).await?;
         let digest = compute_digest(&inventory);
         let mut record = self.lock_record(disk).await?;
-        let uptime = record.uptime + self.opened_at.elapsed();
-        let changed = UploadActivity { digest, unchanged_since: uptime };
+        let (counted, counted_at) = *self.counted.lock();
+        let uptime = record.uptime + counted;
+        // The next sweep may add the time that precedes this change.
+        let unchanged_since = uptime + counted_at.map_or(Duration::ZERO, |time| time.elapsed());
+        let changed = UploadActivity { digest, unchanged_since };
         let activity = record.uploads.entry(upload).or_insert(changed);
         if activity.digest != digest {
             *activity = changed;
@@ -59,7 +66,7 @@ impl IdleTimes {
                 return Ok(());
             }
             record.uploads.retain(|upload, _| open_uploads.contains(upload));
-            let uptime = record.uptime + self.opened_at.elapsed();
+            let uptime = record.uptime + self.counted.lock().0;
             ActivityRecord { uptime, uploads: record.uploads.clone() }
         };
         disk.store_activity(snapshot).await

@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskResult, DiskState};
 use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{IsPutRunning, IsUploadIdle};
+use barrow_protocol::messages::{IsPutRunning, IsUploadIdle, Ping};
 use barrow_protocol::records::{BucketGeneration, Upload, UploadKind};
 use barrow_replica::{DiskHandler, list_open_uploads};
 use barrow_set_client::Worker;
-use barrow_types::{MemberSet, NodeId, ObjectKey, READ_QUORUM, UploadRef, mark_rare_branch};
+use barrow_types::{
+    MemberSet, NodeId, ObjectKey, READ_QUORUM, UploadRef, WRITE_QUORUM, mark_rare_branch,
+};
 use futures::StreamExt;
 
 use super::SweepError;
@@ -27,12 +29,21 @@ impl MaintainedReplica {
     pub(crate) async fn expire_uploads(&self, worker: &Worker) -> Result<(), SweepError> {
         let uploads = worker.track_step(list_open_uploads(self.disk.get_registers())).await?;
         let uploads = BTreeSet::from_iter(uploads);
+        self.idle_times.record_quorum_check(!uploads.is_empty() && self.has_write_quorum().await);
         let mut result = Ok(());
         for &upload in &uploads {
             result = result.and(worker.track_step(self.expire_upload(upload)).await);
         }
         worker.track_step(self.idle_times.store_idle_times(&self.disk, &uploads)).await?;
         result
+    }
+
+    /// Full disks count, because expiry is what frees their space.
+    async fn has_write_quorum(&self) -> bool {
+        let replies: Vec<_> = self.set.call_members(MemberSet::ALL, &Ping).collect().await;
+        let reports = replies.into_iter().filter_map(|(_, reply)| Some(reply.ok()?.report));
+        let serving = reports.filter(|it| it.state == DiskState::Serving && !it.load.is_stalled());
+        serving.count() >= WRITE_QUORUM
     }
 
     async fn expire_upload(&self, upload: UploadRef) -> Result<(), SweepError> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use barrow_disk::STALL_THRESHOLD;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::FileRetention;
 use barrow_set_client::Worker;
@@ -30,7 +31,12 @@ impl MaintainedReplica {
             if self.is_serving() || self.disk.get_report().is_full {
                 sweep.record_run(self.sweep_files(&sweep).await);
             }
+            let due_at = Instant::now() + interval;
             sleep(interval).await;
+            // A process that oversleeps was frozen, and cannot know that its set took writes.
+            if !self.is_serving() || due_at.elapsed() > STALL_THRESHOLD {
+                self.idle_times.record_quorum_check(false);
+            }
         }
     }
 

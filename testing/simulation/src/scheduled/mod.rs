@@ -6,6 +6,7 @@ mod clock;
 mod expansion;
 mod expiry;
 mod holder_counts;
+mod idle_uploads;
 mod interrupted_repair;
 mod listing;
 mod parts;
