@@ -93,4 +93,4 @@ record as a holder, had renamed a manifest and crashed before the directory's fs
 | Fsync while the object has a repair task, or the previous opening's checks were unfinished | The seed still failed: a restored damage record creates no task |
 | **The same, and for the objects in that record** | Chosen |
 
-A crash in the moment between the start of a repair and the storing of the damage record is not covered.
+A crash in the moment between the start of a repair and the storing of the damage record was [covered later](bugs/crash_at_start_of_repair_hides_unsynced_file.md).

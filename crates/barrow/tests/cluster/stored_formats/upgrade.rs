@@ -189,10 +189,11 @@ async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down
 async fn new_commands_count_recent_parts_before_any_node_is_upgraded() -> Result<()> {
     let (cluster, client) = start_release(1).await?;
     let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.wait_until_healthy().await?;
     for index in 9..12 {
-        cluster.set_fault(&format!("node{index}/disk0"), "--bandwidth 50kB").await?;
+        cluster.set_fault(&format!("node{index}/disk0"), "--bandwidth 500kB").await?;
     }
-    client.upload_part(&upload, 1, Content::new(1, 1024 * KIB)).await?;
+    client.upload_part(&upload, 1, Content::new(1, 16_384 * KIB)).await?;
     let count_shards_after = async |arguments: &[&str]| {
         let is_success =
             || async { Ok(run_admin(&cluster, NEW_BINARY, arguments).await?.status.success()) };
