@@ -74,7 +74,7 @@ impl SetScan {
     pub(crate) fn is_in_progress(&self, missing: &MissingHolders) -> bool {
         let holders = self.select_holders(missing);
         !missing.is_overdue
-            && missing.suspected.is_empty()
+            && (missing.suspected - missing.lacking).is_empty()
             && holders != self.audited
             && holders.len() >= WRITE_QUORUM
     }
