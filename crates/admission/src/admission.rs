@@ -138,6 +138,11 @@ impl Permit {
         self.requested_at.elapsed()
     }
 
+    /// Returns when the request's wait times out.
+    pub fn get_deadline(&self) -> Instant {
+        self.ticket.deadline
+    }
+
     /// Returns whether the client has made an earlier attempt of this request.
     pub fn is_retry(&self) -> bool {
         self.ticket.retry_count > 0

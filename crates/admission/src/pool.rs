@@ -109,6 +109,19 @@ pub(crate) fn record_refusal(class: &'static str, refusal: Refusal) -> Refusal {
     refusal
 }
 
+impl PoolPermit {
+    /// Gives up this permit unless it is for `set`, and then waits for one that is.
+    pub async fn transfer_to_set(self, set: SetId, arrival: Instant) -> Result<Self, Refusal> {
+        let requester = Requester { set: Some(set), ..self.requester };
+        if requester == self.requester {
+            return Ok(self);
+        }
+        let pool = self.pool.clone();
+        drop(self);
+        pool.acquire_permit(requester, arrival).await
+    }
+}
+
 impl Drop for PoolPermit {
     fn drop(&mut self) {
         let mut state = self.pool.state.lock();

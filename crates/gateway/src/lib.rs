@@ -39,7 +39,10 @@ pub use listing::page::{ListEntry, ListPage, ListRequest};
 pub use listing::versions::ListedVersion;
 pub use located_key::LocatedKey;
 pub use objects::OpenObject;
-pub use permits::{BodyRequest, BodySource, UploadChecksum, WriteError};
+pub use outages::OutageDeadlines;
+pub use permits::{
+    BodyRequest, BodySource, MIN_REQUEST_TIMEOUT, MIN_START_TIMEOUT, UploadChecksum, WriteError,
+};
 pub use requests::{CompleteRequest, ListedPart, PutRequest, SourceVersion, UploadParts};
 pub use revocations::RevocationError;
 pub use state::Gateway;

@@ -74,6 +74,8 @@ impl Gateway {
         }
         if let Ownership::Forwarded(forward) = record.get_ownership() {
             key = self.follow_forward(&home, forward).await?;
+            // Admission charges the request to this set, above all while it does not answer.
+            self.cache_owner(&key);
             record = key.read_record().await?;
         }
         self.cache_owner(&key);
@@ -109,13 +111,19 @@ impl Gateway {
 
     /// Returns the set that a request for `key` or its `upload` asks first. It does no I/O.
     pub fn guess_owner(&self, key: &ObjectKey, upload: Option<UploadId>) -> LocatedKey {
+        let owner = self.get_last_owner(key, upload);
+        // A request must not wait for a failed set that the key may have left.
+        let is_usable =
+            upload.is_some() || owner.is_home() || owner.set.check_known_quorum().is_ok();
+        if is_usable { owner } else { self.locate_home(key) }
+    }
+
+    /// Like [`Self::guess_owner`], but also returns a set that has failed.
+    pub fn get_last_owner(&self, key: &ObjectKey, upload: Option<UploadId>) -> LocatedKey {
         let home = self.locate_home(key);
         let owner = match upload {
             Some(id) => id.get_set().and_then(|set| self.find_key_on_set(&home, set)),
-            // A request must not wait for a failed set that the key may have left.
-            None => {
-                self.find_cached_owner(&home).filter(|key| key.set.check_known_quorum().is_ok())
-            }
+            None => self.find_cached_owner(&home),
         };
         owner.unwrap_or(home)
     }

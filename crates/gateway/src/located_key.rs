@@ -27,7 +27,7 @@ impl LocatedKey {
         Self { set, ..self.clone() }
     }
 
-    pub(crate) fn is_home(&self) -> bool {
+    pub fn is_home(&self) -> bool {
         self.set.id == self.home
     }
 

@@ -15,22 +15,33 @@ const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// An operation is repeated after this long even if its set is still down, since another may do.
 const MAX_QUORUM_WAIT: Duration = Duration::from_secs(2);
 
+/// The end of a request's wait for a set.
+#[derive(Clone, Copy)]
+pub struct OutageDeadlines {
+    /// No attempt is repeated after this.
+    pub retry: Instant,
+    /// An attempt that still runs at this time is cancelled.
+    pub cancellation: Instant,
+}
+
 impl Gateway {
-    /// Repeats `attempt` until `deadline` while it fails transiently, and in between waits for the
-    /// set that its error names. `attempt` must recognize its own effect.
+    /// Repeats `attempt` while it fails transiently, and in between waits for the set that its error
+    /// names. `attempt` must recognize its own effect. A cancelled one counts as having had none.
     pub async fn retry_during_outage<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
         operation: &'static str,
-        deadline: Instant,
+        OutageDeadlines { retry: deadline, cancellation }: OutageDeadlines,
         attempt: impl Fn() -> F,
     ) -> Result<T, StoreError> {
         let mut retry = Retry::new(&self.environment, operation, deadline - Instant::now());
-        let mut may_take_effect = false;
+        let (mut may_take_effect, mut last_cause) = (false, StoreError::Timeout);
         let error = loop {
-            let cause = match attempt().await {
-                Ok(output) => return Ok(output),
-                Err(cause) => cause,
+            let cause = match timeout_at(cancellation, attempt()).await {
+                Ok(Ok(output)) => return Ok(output),
+                Ok(Err(cause)) => cause,
+                Err(_) => break last_cause,
             };
+            last_cause = cause.clone();
             let failed_set = match cause {
                 StoreError::NoQuorum { set, .. } => self.cluster.find_set(set),
                 _ if cause.is_transient() || cause == StoreError::OutcomeUnknown => None,

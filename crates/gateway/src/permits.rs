@@ -7,7 +7,10 @@
 //!    predictions, and reads it.
 //! 4. **Return.** Otherwise, and after any other transient failure with the body unread, the request
 //!    returns to the queue with its rank and deadline.
+//!
+//! The deadline also cancels step 2, which a silent disk would otherwise prolong by call timeouts.
 
+use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +20,17 @@ use barrow_admission::{Admission, Permit, Refusal};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, SetClient, WriteKind};
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId, mark_rare_branch};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep_until};
 
 use crate::state::Gateway;
+
+/// A permit leaves at least this long to start the body. A long queue grants most of its permits
+/// just before their deadlines, so cancelling exactly then would leave the disks idle.
+pub const MIN_START_TIMEOUT: Duration = Duration::from_secs(2);
+/// No request is cancelled sooner after its arrival, however short the queue timeout is. It suffices
+/// to end the epoch of a crashed Complete.
+pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The checksum that a multipart upload requires of every part.
 pub type UploadChecksum = (ChecksumType, ChecksumAlgorithm);
@@ -29,7 +41,7 @@ pub struct BodyRequest<'a> {
     /// The attempt number that the client declares, from 1.
     pub attempt: u32,
     /// Shortens the timeout of the queue for a client that abandons requests sooner.
-    pub queue_timeout: Option<Duration>,
+    pub deadline: Option<Instant>,
     pub source: &'a mut dyn BodySource,
 }
 
@@ -39,8 +51,12 @@ pub trait BodySource: Send {
     /// Returns zero if the length is unknown before [`Self::prepare_body`].
     fn get_declared_length(&self) -> u64;
 
-    /// Returns whether a byte was asked for. From then on the request keeps its permit.
-    fn has_started(&self) -> bool;
+    /// Returns the signal that a byte was asked for. From then on the request keeps its permit.
+    fn get_start_signal(&self) -> &Arc<SetOnce<()>>;
+
+    fn has_started(&self) -> bool {
+        self.get_start_signal().initialized()
+    }
 
     /// Runs first under each permit, because a right can end while the request waits.
     async fn authorize_request(&mut self) -> Result<(), StoreError>;
@@ -84,7 +100,7 @@ impl Gateway {
         &self,
         set: SetClient,
         part: Option<(UploadId, PartNumber)>,
-        BodyRequest { admission, attempt, queue_timeout, source }: BodyRequest<'_>,
+        BodyRequest { admission, attempt, deadline, source }: BodyRequest<'_>,
         mut write: W,
     ) -> Result<W::Output, WriteError> {
         let (upload, predictor) = (part.map(|(upload, _)| upload), set.clone());
@@ -92,12 +108,13 @@ impl Gateway {
             set: set.id,
             part,
             attempt,
-            timeout: queue_timeout,
+            timeout: deadline.map(|deadline| deadline - Instant::now()),
             size: source.get_declared_length(),
             node_count: self.cluster.get_map().list_nodes().len(),
             predict_delay: Arc::new(move |bytes| predictor.predict_write_delay(upload, bytes)),
         };
         let kind = part.map_or(WriteKind::NewUpload, |_| WriteKind::Other);
+        let start_signal = source.get_start_signal().clone();
         let (mut decision, mut cause) = (admission.acquire_permit(request).await, None);
         loop {
             let permit = Arc::new(decision.map_err(|it| explain_refusal(it, cause, &set))?);
@@ -106,6 +123,7 @@ impl Gateway {
                 tokio::select! {
                     biased;
                     result = writing => result,
+                    () = wait_for_start_timeout(&permit, &start_signal) => Err(StoreError::Timeout),
                     // The client's retry may reach another node.
                     () = admission.wait_until_isolated(), if attempt <= 1 => {
                         return Err(match permit.may_take_effect() {
@@ -140,6 +158,16 @@ async fn run_write<W: BodyWrite>(
     let output = write.write_body(permit, body).await?;
     metrics::counter!("barrow_s3_stored_bytes_total").increment(body.get_length());
     Ok(output)
+}
+
+/// Returns if `start_signal` is not set by the deadline of `permit`, and otherwise never.
+async fn wait_for_start_timeout(permit: &Permit, start_signal: &SetOnce<()>) {
+    let min_timeout =
+        MIN_START_TIMEOUT.max(MIN_REQUEST_TIMEOUT.saturating_sub(permit.get_request_age()));
+    sleep_until(permit.get_deadline().max(Instant::now() + min_timeout)).await;
+    if start_signal.initialized() {
+        pending().await
+    }
 }
 
 /// `last_error` is the failure after which the request last returned to the queue.

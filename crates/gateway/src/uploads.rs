@@ -1,6 +1,8 @@
 //! The life of a multipart upload, except for its completion.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_admission::Permit;
@@ -14,6 +16,7 @@ use barrow_types::{
 use tokio::time::Instant;
 
 use crate::located_key::LocatedKey;
+use crate::outages::OutageDeadlines;
 use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
 use crate::placing::SpaceRequirement;
 use crate::requests::UploadParts;
@@ -23,6 +26,8 @@ use crate::state::Gateway;
 /// other gateway may have crashed; if it has not, it starts a new epoch and loses no rebuilt shard.
 const COMPLETION_TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Create stops waiting for a set with space this long before its cancellation, and uses headroom.
+const HEADROOM_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A multipart upload that was open when a request looked it up.
 pub struct OpenUpload {
@@ -80,14 +85,14 @@ impl BodyWrite for PartWrite<'_> {
 }
 
 impl Gateway {
-    /// Waits until `deadline` for any set that the upload needs.
+    /// Waits until `deadlines` for any set that the upload needs.
     pub async fn create_upload(
         &self,
         key: &ObjectKey,
         attributes: ObjectAttributes,
         checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
         creator: &str,
-        deadline: Instant,
+        deadlines: OutageDeadlines,
     ) -> Result<UploadId, StoreError> {
         let read_settings = || async {
             let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
@@ -99,20 +104,27 @@ impl Gateway {
             Ok((settings, latest))
         };
         let (settings, initiated) =
-            self.retry_during_outage("reading the bucket", deadline, read_settings).await?;
+            self.retry_during_outage("reading the bucket", deadlines, read_settings).await?;
         let nonce = UploadId::build_nonce(settings.created, self.environment.generate_u64());
+        // Whether the running attempt may have sent the upload to a disk.
+        let is_proposed = AtomicBool::new(false);
         let add_upload = |record: &mut KeyRecord| {
+            is_proposed.store(true, Relaxed);
             if let Some(upload) = record.find_upload_by_nonce(nonce) {
                 return Ok(upload.id);
             }
             record.create_upload(key, nonce, initiated, UploadKind::Multipart(settings.clone()))
         };
         let create = || async {
-            let space = SpaceRequirement { bytes: 0, waits_for_space: Instant::now() < deadline };
+            let waits_for_space = Instant::now() < deadlines.retry
+                && deadlines.cancellation - Instant::now() > HEADROOM_ATTEMPT_TIMEOUT;
+            let space = SpaceRequirement { bytes: 0, waits_for_space };
             let result = self.place_and_change_key(key, space, add_upload).await;
+            is_proposed.store(false, Relaxed);
             Ok(self.verify_storage_full(result, 0, WriteKind::NewUpload).await?.1?)
         };
-        self.retry_during_outage("creating the upload", deadline, create).await
+        let result = self.retry_during_outage("creating the upload", deadlines, create).await;
+        if is_proposed.into_inner() { Err(StoreError::OutcomeUnknown) } else { result }
     }
 
     /// Stores one part. Success means that every later Complete sees this attempt or a newer one.

@@ -95,6 +95,9 @@ pub enum StoreError {
     /// Only the gateway of a client's request creates it, so no other node receives it.
     #[error("a request that was signed later has changed the key; send this one again")]
     StaleRequest,
+    /// Like [`Self::StaleRequest`], it is never sent to another node.
+    #[error("the disks did not answer within the timeout")]
+    Timeout,
 }
 
 impl StoreError {
@@ -104,8 +107,8 @@ impl StoreError {
 
     /// Returns whether the operation had no effect, and may succeed if it is repeated unchanged.
     pub fn is_transient(&self) -> bool {
-        use StoreError::{Contended, NoQuorum, RetryTimeout, SetBusy};
-        matches!(self, NoQuorum { .. } | SetBusy { .. } | Contended | RetryTimeout { .. })
+        use StoreError::{Contended, NoQuorum, RetryTimeout, SetBusy, Timeout};
+        matches!(self, NoQuorum { .. } | SetBusy { .. } | Contended | RetryTimeout { .. } | Timeout)
     }
 }
 

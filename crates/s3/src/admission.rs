@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use barrow_admission::{Admission, Download, Pool, PoolPermit, Refusal, Requester};
 use barrow_config::S3Config;
-use barrow_gateway::{BodyRequest, BodySource};
+use barrow_gateway::{BodyRequest, BodySource, MIN_START_TIMEOUT, OutageDeadlines};
 use barrow_protocol::StoreError;
 use barrow_types::{SetId, UploadId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::Operation;
+use crate::pool_permit::TransferablePermit;
 use crate::pools::SHORT_QUEUE_TIMEOUT;
-use crate::protocol::client::{ClientKind, get_attempt_number};
+use crate::protocol::client::{ClientKind, find_attempt_number, get_attempt_number};
 use crate::request::Request;
 
 /// Below the 6 s after which the Rust SDK abandons a body that is not being read.
@@ -20,7 +21,10 @@ const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Request {
     /// Returns `None` for the operations that write a body, whose permit the gateway takes.
-    pub async fn acquire_pool_permit(&self, operation: Operation) -> Result<Option<PoolPermit>> {
+    pub async fn acquire_pool_permit(
+        &self,
+        operation: Operation,
+    ) -> Result<Option<TransferablePermit>> {
         use Operation::*;
         let pools = &self.service.pools;
         let pool = match operation {
@@ -29,7 +33,8 @@ impl Request {
             CompleteMultipartUpload | AbortMultipartUpload => &pools.completions,
             _ => &pools.metadata,
         };
-        let permit = self.enter_pool(pool, self.get_set()).await?;
+        let set = self.get_gateway().get_last_owner(&self.target, self.get_upload_id().ok()).set.id;
+        let permit = self.enter_pool(pool, set).await?;
         let deadline = self.get_outage_deadline(self.arrival);
         match operation {
             CreateMultipartUpload => self.wait_for_revocations(deadline).await?,
@@ -37,9 +42,9 @@ impl Request {
                 self.wait_for_read(deadline, || self.check_upload_quorum()).await?;
                 self.wait_for_revocations(deadline).await?;
             }
-            _ => self.check_revocations().await?,
+            _ => self.read_with_timeout(MIN_START_TIMEOUT, self.check_revocations()).await?,
         }
-        Ok(Some(permit))
+        Ok(Some(TransferablePermit::new(permit, self.arrival)))
     }
 
     /// Waits for a permit of `pool` for work on `set`, and until the node reaches the cluster.
@@ -57,14 +62,26 @@ impl Request {
     }
 
     /// Returns until when a Create, Complete or Abort that waits for a set from `start` does so.
-    pub fn get_outage_deadline(&self, start: Instant) -> Instant {
-        start + SHORT_QUEUE_TIMEOUT.min(self.service.pools.bodies.get_queue_timeout())
+    pub fn get_outage_deadline(&self, start: Instant) -> OutageDeadlines {
+        let cancellation = start + SHORT_QUEUE_TIMEOUT;
+        let retry = cancellation.min(start + self.service.pools.bodies.get_queue_timeout());
+        OutageDeadlines { retry, cancellation }
+    }
+
+    /// Cancels `read` at the timeout of the request's pool, but leaves it at least `min_timeout`.
+    pub async fn read_with_timeout<T, E: From<StoreError>>(
+        &self,
+        min_timeout: Duration,
+        read: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let deadline = (self.arrival + SHORT_QUEUE_TIMEOUT).max(Instant::now() + min_timeout);
+        timeout_at(deadline, read).await.map_err(|_| StoreError::Timeout)?
     }
 
     /// Repeats `read` while its set is down, and refuses the request at `deadline`.
     pub async fn wait_for_read<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
-        deadline: Instant,
+        deadline: OutageDeadlines,
         read: impl Fn() -> F,
     ) -> Result<T> {
         let reading = Box::pin(self.get_gateway().retry_during_outage("a read", deadline, read));
@@ -72,7 +89,7 @@ impl Request {
     }
 
     /// Like [`Self::check_revocations`], but waits until `deadline` for a set that can answer.
-    pub async fn wait_for_revocations(&self, deadline: Instant) -> Result<()> {
+    pub async fn wait_for_revocations(&self, deadline: OutageDeadlines) -> Result<()> {
         self.wait_for_read(deadline, || self.refresh_revocations()).await?;
         self.check_known_revocations()
     }
@@ -98,11 +115,14 @@ impl Request {
         self.wait_for_read(deadline, || self.check_upload_quorum()).await.is_ok()
     }
 
-    /// Waits until the key's set can serve a GetObject of `size` bytes without delaying others.
-    pub async fn start_download(&self, size: u64) -> Result<Download> {
+    /// Waits until `set` can serve a GetObject of `size` bytes without delaying others.
+    pub async fn start_download(&self, set: SetId, size: u64) -> Result<Download> {
+        if let Some(permit) = &*self.get_pool_permit() {
+            permit.transfer_to_set(set).await?;
+        }
         let (credits, deadline) =
             (&self.service.pools.read_credits, self.arrival + SHORT_QUEUE_TIMEOUT);
-        Ok(credits.start_download(self.get_set(), self.client, size, deadline).await?)
+        Ok(credits.start_download(set, self.client, size, deadline).await?)
     }
 
     /// Returns the request with which `source` waits for its permit in the gateway.
@@ -114,8 +134,8 @@ impl Request {
         self.isolation.wait_for_probe(deadline).await;
         BodyRequest {
             admission: &self.service.pools.bodies,
-            attempt: get_attempt_number(&self.head.headers),
-            queue_timeout: Some(deadline.saturating_duration_since(Instant::now())),
+            attempt: self.estimate_attempt_number(),
+            deadline: Some(deadline),
             source,
         }
     }
@@ -157,7 +177,17 @@ impl Request {
     }
 
     fn is_retry(&self) -> bool {
-        get_attempt_number(&self.head.headers) > 1
+        self.estimate_attempt_number() > 1
+    }
+
+    fn estimate_attempt_number(&self) -> u32 {
+        let headers = &self.head.headers;
+        // The CRT client declares every attempt as the first.
+        let is_reliable =
+            |&number: &u32| number > 1 || ClientKind::from_headers(headers) != ClientKind::Crt;
+        find_attempt_number(headers)
+            .filter(is_reliable)
+            .unwrap_or(1 + u32::from(self.isolation.is_repeated))
     }
 }
 

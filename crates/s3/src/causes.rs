@@ -18,6 +18,7 @@ impl From<StoreError> for S3Error {
             | StoreError::SetBusy { .. }
             | StoreError::Contended
             | StoreError::RetryTimeout { .. }
+            | StoreError::Timeout
             | StoreError::StaleRequest
             | StoreError::StalePart { .. } => ServiceUnavailable,
             StoreError::OutcomeUnknown

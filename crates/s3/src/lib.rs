@@ -36,6 +36,7 @@ mod isolation;
 mod operation;
 mod operations;
 mod payload;
+mod pool_permit;
 mod pools;
 mod protocol;
 mod request;

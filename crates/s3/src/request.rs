@@ -1,11 +1,12 @@
 //! An authenticated request, and the checks of its key's rights.
 
 use std::net::IpAddr;
+use std::pin::pin;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use barrow_config::{AccessKey, Right};
-use barrow_gateway::{Gateway, OpenObject};
+use barrow_gateway::{Gateway, MIN_START_TIMEOUT, OpenObject};
 use barrow_protocol::records::{BucketInfo, BucketSettings};
 use barrow_set_client::SetClient;
 use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, SetId, UploadId, VersionId};
@@ -74,7 +75,8 @@ impl Request {
 
     /// Looks up the version that the request names, or the current object.
     pub async fn open_target(&self) -> Result<OpenObject> {
-        Ok(self.get_gateway().open_version(&self.target, self.get_version_id()?).await?)
+        let lookup = pin!(self.get_gateway().open_version(&self.target, self.get_version_id()?));
+        Ok(self.read_with_timeout(MIN_START_TIMEOUT, lookup).await?)
     }
 
     pub fn get_upload_id(&self) -> Result<UploadId> {

@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use barrow_admission::Requester;
 use barrow_config::AccessKey;
 use barrow_protocol::records::SIGNING_RESOLUTION;
-use http::header::{CONNECTION, DATE, SERVER};
+use http::header::{CONNECTION, DATE, EXPECT, SERVER};
 use http::request::Parts;
 use http::{Method, StatusCode};
+use http_body::Body;
 use hyper::body::Incoming;
 use metrics::histogram;
 use tokio::time::Instant;
@@ -60,6 +61,7 @@ impl Service {
         let span = info_span!("request", request_id = %id, client = %connection.client,
             method = %shorten_text(head.method.as_str()),
             path = &*shorten_text(head.uri.path()), access_key = Empty);
+        let expects_empty_continue = body.is_end_stream() && head.headers.contains_key(EXPECT);
         let payload = Payload::new(body, connection.clone());
         let (arrival, method) = (Instant::now(), head.method.clone());
         let audit = Arc::new(AuditRecord::new(id, connection.client, &head, &self.config));
@@ -76,6 +78,9 @@ impl Service {
             tokio::time::sleep_until(arrival + SIGNING_RESOLUTION).await;
         }
 
+        // Older versions of botocore take a status that replaces `100 Continue` for that of the
+        // connection's next response too.
+        let may_omit_continue = expects_empty_continue && result.is_err();
         let mut response = result.unwrap_or_else(|error| error.into_response(id));
         response.headers_mut().extend(cors_headers);
         response.set_header("x-amz-request-id", id);
@@ -85,7 +90,7 @@ impl Service {
         if peer_clocks.is_local_clock_wrong() {
             response.set_header(DATE, format_http_date(peer_clocks.compare_clocks().median));
         }
-        if self.should_close_connection(&exchange.connection) {
+        if may_omit_continue || self.should_close_connection(&exchange.connection) {
             response.set_header(CONNECTION, "close");
         }
         count_request(exchange.operation, response)
@@ -162,7 +167,8 @@ impl Service {
         Span::current().record("access_key", &access_key.id);
         payload.signing = signing;
         let (id, arrival, service) = (exchange.id, exchange.arrival, self.clone());
-        let (isolation, audit) = (self.isolation.start_watch(), exchange.audit.clone());
+        let isolation = self.isolation.start_watch(requester.client, &head);
+        let audit = exchange.audit.clone();
         let mut request = Request {
             id,
             arrival,

@@ -5,8 +5,10 @@ use std::time::Duration;
 use anyhow::Result;
 use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Network, wait_until};
+use futures::future::try_join_all;
 use tokio::time::Instant;
 
+use crate::s3_api::wire::{RawConnection, sign_head};
 use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 #[tokio::test]
@@ -93,4 +95,46 @@ async fn peer_that_starts_during_a_probe_counts_as_reachable() -> Result<()> {
     let (health, started) = tokio::join!(client.send(&health_request), start_peer);
     started?;
     Ok(health.map(drop)?)
+}
+
+#[tokio::test]
+async fn isolated_node_holds_the_retries_of_clients_without_attempt_numbers() -> Result<()> {
+    let (mut cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let etag = client.upload_part(&upload, 1, "content").await?.etag;
+    let network = Network::install_relays(&mut cluster).await?;
+    let body = format!(
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>\
+         </CompleteMultipartUpload>"
+    );
+    let (length, mut requests) = (body.len().to_string(), Vec::new());
+    for (line, user_agent) in [
+        (&*format!("POST /masters/master?uploadId={}", upload.id), "CRTS3NativeClient"),
+        ("POST /masters/other?uploads=", "minio-go"),
+        ("PUT /masters/object", "minio-go"),
+    ] {
+        let mut headers = vec![("content-length", &*length), ("user-agent", user_agent)];
+        headers.extend((user_agent != "minio-go").then_some(("amz-sdk-request", "attempt=1")));
+        requests.push(sign_head(&cluster, line, &headers)? + &body);
+    }
+    let send_requests =
+        || try_join_all(requests.iter().map(|it| RawConnection::open(&cluster, it)));
+    let probe_client = cluster.create_node_client(0).with_options(|it| it.max_attempts = 1)?;
+    let is_refused = async |key: &str| {
+        Ok(probe_client.get_object(BUCKET, key).await.unwrap_err().to_string().contains("cut off"))
+    };
+
+    network.isolate_nodes(0..1);
+    wait_until("the node is isolated", || is_refused("first")).await?;
+    for mut connection in send_requests().await? {
+        connection.expect_response("cut off").await?;
+    }
+    let retries = send_requests().await?;
+    // A retry that the node took for a first attempt would be refused before these are.
+    assert!(is_refused("second").await? && is_refused("third").await?);
+    network.set_blocked_links([]);
+    for mut connection in retries {
+        connection.expect_response("200 OK").await?;
+    }
+    Ok(())
 }

@@ -7,7 +7,7 @@ use barrow_client::{Client, Content, Method, Request, Upload};
 use barrow_config::Config;
 use barrow_testkit::{Cluster, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use crate::s3_api::repeats::RequestExt;
@@ -366,4 +366,36 @@ async fn emptied_keys_do_not_need_their_former_owner() -> Result<()> {
     finish_upload(&client, &client.create_upload(BUCKET, &aborted).await?, 2).await?;
     client.put_object(BUCKET, &deleted, create_content(3)).await?;
     Ok(())
+}
+
+#[tokio::test]
+async fn downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home() -> Result<()> {
+    let site = Site::start(3, 8).await?;
+    let [master_key, healthy_key] =
+        [0, 1].map(|index| site.list_keys("key", 0).nth(index).unwrap());
+    let (client, content) = (site.create_single_attempt_client(0)?, Content::new(1, MIB));
+    let upload = site.create_upload_on(&master_key, 1).await?;
+    let part = site.client.upload_part(&upload, 1, Content::new(2, 8 * MIB)).await?;
+    site.client.complete_upload(&upload, &[part]).await?;
+    site.client.put_object(BUCKET, &healthy_key, content).await?;
+    site.cluster.wait_until_healthy().await?;
+    for disk in &site.list_disks(1)[..5] {
+        site.cluster.set_fault(disk, "--stall").await?;
+    }
+    let read_healthy_set = async {
+        loop {
+            client.verify_object(BUCKET, &healthy_key, content).await?;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let downloads = join_all((0..6).map(|_| client.get_object(BUCKET, &master_key)));
+    tokio::select! {
+        result = read_healthy_set => result,
+        results = downloads => {
+            for error in results.into_iter().map(Result::unwrap_err) {
+                assert!(error.get_status().is_some_and(|it| it == 503) && error.to_string().contains("timeout"), "{error}");
+            }
+            Ok(())
+        }
+    }
 }

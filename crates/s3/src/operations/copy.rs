@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_config::Right;
-use barrow_gateway::{OpenObject, SourceVersion, WriteError};
+use barrow_gateway::{MIN_REQUEST_TIMEOUT, OpenObject, OutageDeadlines, SourceVersion, WriteError};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Invocation, KeyError, PublishedObject};
 use barrow_set_client::Retry;
@@ -237,8 +237,10 @@ async fn look_up_source(
     key: &ObjectKey,
     id: Option<VersionId>,
 ) -> Result<OpenObject> {
-    let (gateway, deadline) = (request.get_gateway(), request.get_queue_deadline());
-    let set = gateway.guess_owner(key, None).set.id;
+    let (gateway, retry) = (request.get_gateway(), request.get_queue_deadline());
+    let deadline =
+        OutageDeadlines { retry, cancellation: retry.max(request.arrival + MIN_REQUEST_TIMEOUT) };
+    let set = gateway.get_last_owner(key, None).set.id;
     let _permit = request.enter_pool(&request.service.pools.metadata, set).await?;
     request.wait_for_revocations(deadline).await?;
     let open_source = || async {

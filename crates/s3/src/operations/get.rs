@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use barrow_gateway::OpenObject;
 use barrow_types::{ETag, Manifest, PartInfo};
@@ -33,6 +35,8 @@ use crate::response::{
 };
 use crate::revocation::KeyCheck;
 
+/// Three times the delay that read credit aims for.
+const MIN_FIRST_WINDOW_TIMEOUT: Duration = Duration::from_secs(15);
 const CHECKSUM_MODES: [(&str, bool); 2] = [("ENABLED", true), ("DISABLED", false)];
 
 /// The bytes of an object that a request asks for.
@@ -103,8 +107,9 @@ async fn open_body(
     key_check: KeyCheck,
 ) -> Result<ResponseBody> {
     let (request_id, sent_bytes) = (request.id, counter!("barrow_s3_sent_bytes_total"));
-    let mut download = request.start_download(range.end - range.start).await?;
-    let mut chunks = opened.download_range(range).await?;
+    let mut download = request.start_download(opened.key.set.id, range.end - range.start).await?;
+    let first_window = pin!(opened.download_range(range));
+    let mut chunks = request.read_with_timeout(MIN_FIRST_WINDOW_TIMEOUT, first_window).await?;
     let chunks = stream::poll_fn(move |context| {
         let progress = chunks.poll_next_unpin(context);
         match &progress {

@@ -39,8 +39,13 @@ pub(crate) async fn run_operation(
     if !matches!(operation, Operation::ListBuckets | Operation::CreateBucket) {
         check_bucket_name(&request.target.bucket).or(Err(StoreError::NoSuchBucket))?;
     }
-    let deadline = request.get_deadline(operation);
-    run_with_deadline(deadline, pin!(call_handler(operation, request, payload))).await
+    let (deadline, owner_watch) = (request.get_deadline(operation), request.watch_owner());
+    let handler = pin!(call_handler(operation, request, payload));
+    tokio::select! {
+        biased;
+        result = run_with_deadline(deadline, handler) => result,
+        Err(error) = owner_watch => Err(error),
+    }
 }
 
 async fn call_handler(

@@ -1,11 +1,14 @@
 //! The body of a part, object or copy, as the gateway's permit protocol sees it.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use barrow_gateway::{BodySource, UploadChecksum, WriteError};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, VerifiedDigests};
 use barrow_types::ChecksumType;
 use bytes::Bytes;
+use tokio::sync::SetOnce;
 
 use super::{MAX_BUFFERED_SIZE, VerifiedBody};
 use crate::error::{ErrorCode, Result, S3Error};
@@ -49,8 +52,8 @@ impl BodySource for UploadSource<'_> {
         self.body.get_declared_length().unwrap_or(0)
     }
 
-    fn has_started(&self) -> bool {
-        self.body.started.initialized()
+    fn get_start_signal(&self) -> &Arc<SetOnce<()>> {
+        &self.body.started
     }
 
     async fn authorize_request(&mut self) -> Result<(), StoreError> {

@@ -6,7 +6,7 @@ mod calls;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_gateway::PutRequest;
+use barrow_gateway::{OutageDeadlines, PutRequest};
 use barrow_node::Node;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
@@ -15,7 +15,7 @@ use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, PartRequest};
 use barrow_types::{NodeId, ObjectKey, PartInfo, PartNumber, Timestamp, UploadId};
 use futures::FutureExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use self::body::{CopySource, Payload};
@@ -50,7 +50,7 @@ impl Connection {
                 Default::default(),
                 None,
                 "client",
-                tokio::time::Instant::now() + OUTAGE_TIMEOUT,
+                create_deadlines(OUTAGE_TIMEOUT),
             )
             .await
     }
@@ -167,4 +167,10 @@ pub async fn retry_request<T>(
         }
     }
     attempt(MAX_ATTEMPT_COUNT).await
+}
+
+/// Returns the deadlines of a Create that arrives now. The S3 server cancels one after the same time.
+pub fn create_deadlines(retry_timeout: Duration) -> OutageDeadlines {
+    let now = Instant::now();
+    OutageDeadlines { retry: now + retry_timeout, cancellation: now + Duration::from_secs(25) }
 }

@@ -41,7 +41,13 @@ fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()>
         let (aging, locked) = (&ObjectKey::new(bucket, "aging"), &ObjectKey::new(bucket, "locked"));
         let versions = [put_object("aging").await?, put_object("aging").await?];
         let upload = gateway
-            .create_upload(aging, Default::default(), None, "client", tokio::time::Instant::now())
+            .create_upload(
+                aging,
+                Default::default(),
+                None,
+                "client",
+                crate::client::create_deadlines(Default::default()),
+            )
             .await?;
         let default =
             DefaultRetention { mode: RetentionMode::Compliance, period: RetentionPeriod::Days(1) };

@@ -54,7 +54,13 @@ async fn upload_master_to_set(world: &World, key: &ObjectKey, set: SetId) -> Res
     let gateway = get_node(world, NodeId(0)).gateway.clone();
     for _ in 0..MAX_PLACEMENT_ATTEMPTS {
         let id = gateway
-            .create_upload(key, Default::default(), None, "client", tokio::time::Instant::now())
+            .create_upload(
+                key,
+                Default::default(),
+                None,
+                "client",
+                crate::client::create_deadlines(Default::default()),
+            )
             .await?;
         if world.find_set(key, id).id != set {
             gateway.abort_upload(key, id).await?;

@@ -16,6 +16,7 @@ mod reads;
 mod recovery;
 mod repair_order;
 mod status;
+mod timeouts;
 mod upgrade;
 mod upload_clocks;
 

@@ -18,7 +18,13 @@ fn wrong_clocks_on_all_nodes_abort_no_active_upload() -> Result<()> {
         let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
         let key = &workload.keys[0].name;
         let id = gateway
-            .create_upload(key, Default::default(), None, "client", tokio::time::Instant::now())
+            .create_upload(
+                key,
+                Default::default(),
+                None,
+                "client",
+                crate::client::create_deadlines(Default::default()),
+            )
             .await?;
 
         for (number, offset_days) in (1..).zip([8, -8, 3650, 0]) {

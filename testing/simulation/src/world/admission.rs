@@ -12,6 +12,7 @@ use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, VerifiedDigests};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use crate::world::{Process, Random};
@@ -20,6 +21,8 @@ use crate::world::{Process, Random};
 const SLOW_DOWN: StoreError = StoreError::Contended;
 /// Tokio rounds a deadline up to this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// How long after its timeout a request that has had a permit may be refused. Three timers round up.
+const MAX_START_DELAY: Duration = Duration::from_millis(2002);
 
 /// Most limits are so low that the few simulated clients wait and are refused.
 pub fn choose_limits(random: &Random) -> Limits {
@@ -56,7 +59,14 @@ impl CheckedAdmission {
     /// Returns `body` as a source that checks the limits of the queue and of the bodies in flight.
     pub fn create_source<B: Body>(&self, body: B) -> CheckedSource<'_, B> {
         let deadline = Mutex::new(None);
-        CheckedSource { checker: self, body, deadline, has_had_permit: false, guard: None }
+        CheckedSource {
+            checker: self,
+            body,
+            deadline,
+            has_had_permit: false,
+            guard: None,
+            start_signal: Arc::default(),
+        }
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -80,17 +90,13 @@ pub struct CheckedSource<'a, B> {
     has_had_permit: bool,
     /// Present from the first read.
     guard: Option<BodyGuard>,
+    start_signal: Arc<SetOnce<()>>,
 }
 
 impl<B: Body> CheckedSource<'_, B> {
     /// `attempt` counts from 1.
     pub fn create_request(&mut self, attempt: u32) -> BodyRequest<'_> {
-        BodyRequest {
-            admission: &self.checker.admission,
-            attempt,
-            queue_timeout: None,
-            source: self,
-        }
+        BodyRequest { admission: &self.checker.admission, attempt, deadline: None, source: self }
     }
 
     /// Checks a refusal, and returns the error that stands for it.
@@ -99,17 +105,18 @@ impl<B: Body> CheckedSource<'_, B> {
             return error;
         }
         assert!(!self.has_started(), "P7: a request was refused after its body was read");
-        if !self.has_had_permit {
-            self.check_wait();
-        }
+        self.check_wait(if self.has_had_permit { MAX_START_DELAY } else { Duration::ZERO });
         SLOW_DOWN
     }
 
-    fn check_wait(&self) {
+    fn check_wait(&self, max_delay: Duration) {
         let CheckedAdmission { process, limits: Limits { queue_limit, .. }, .. } = self.checker;
         let deadline = self.deadline.lock().unwrap_or_else(Instant::now);
         let delay = deadline.max(process.get_resume_time()).elapsed();
-        assert!(delay <= TIMER_RESOLUTION, "P8: a request waited {delay:?} past its timeout");
+        assert!(
+            delay <= max_delay + TIMER_RESOLUTION,
+            "P8: a request waited {delay:?} past its timeout"
+        );
         let depth = self.checker.get_status().queue_depth_peak;
         assert!(
             depth <= *queue_limit,
@@ -127,13 +134,13 @@ impl<B: Body> BodySource for CheckedSource<'_, B> {
         self.get_length()
     }
 
-    fn has_started(&self) -> bool {
-        self.guard.is_some()
+    fn get_start_signal(&self) -> &Arc<SetOnce<()>> {
+        &self.start_signal
     }
 
     async fn authorize_request(&mut self) -> Result<(), StoreError> {
         self.has_had_permit = true;
-        self.check_wait();
+        self.check_wait(Duration::ZERO);
         Ok(())
     }
 
@@ -154,6 +161,7 @@ impl<B: Body> Body for CheckedSource<'_, B> {
 
     async fn read_chunk(&mut self) -> Result<Option<Bytes>, BodyError> {
         let CheckedAdmission { body_count, limits: Limits { permits, .. }, .. } = self.checker;
+        _ = self.start_signal.set(());
         self.guard.get_or_insert_with(|| {
             let count = body_count.fetch_add(1, Ordering::Relaxed) + 1;
             assert!(count <= *permits, "P8: {count} bodies share {permits} permits");

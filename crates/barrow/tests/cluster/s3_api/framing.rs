@@ -88,3 +88,14 @@ async fn early_200_is_sent_only_where_a_later_failure_is_noticed() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn refusal_that_replaces_continue_closes_the_connection_of_an_empty_body() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    let headers = [("content-length", "0"), ("expect", "100-continue")];
+    let head = sign_head(&cluster, "PUT /absent/object", &headers)?;
+    let response =
+        RawConnection::open(&cluster, &head).await?.expect_response("NoSuchBucket").await?;
+    assert!(response.contains("connection: close"), "{response}");
+    Ok(())
+}

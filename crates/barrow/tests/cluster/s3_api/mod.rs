@@ -25,7 +25,7 @@ mod privileges;
 pub mod repeats;
 pub mod revocation;
 mod versions;
-mod wire;
+pub mod wire;
 
 use anyhow::Result;
 use barrow_client::{Client, Method, Request};
