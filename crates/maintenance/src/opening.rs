@@ -45,8 +45,8 @@ pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> DiskStatus {
         path: set.get_member_directory(slot.member).map(str::to_owned),
         is_retired: slot.get_contents().is_err_and(|closed| closed.is_retired),
         has_retired_data: slot.has_retired_data(),
-        has_injected_faults: slot.io.get_faults() != Default::default(),
-        has_recent_errors: slot.io.has_recent_error(),
+        has_injected_faults: slot.get_io().get_faults() != Default::default(),
+        has_recent_errors: slot.get_io().has_recent_error(),
         ..status
     }
 }

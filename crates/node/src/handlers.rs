@@ -50,7 +50,7 @@ impl NodeHandler<ChangeFaults> for Node {
         let slots = self.slots.iter();
         slots
             .filter(|slot| call.disk.is_none_or(|disk| disk == slot.id))
-            .try_for_each(|slot| slot.io.change_faults(&call.change))
+            .try_for_each(|slot| slot.get_io().change_faults(&call.change))
     }
 }
 

@@ -50,7 +50,7 @@ impl Node {
     fn access_volume(&self, volume: &OldVolume) -> DiskResult<DiskIo> {
         Ok(match volume {
             &OldVolume::Position(index) => {
-                self.find_disk(DiskId { node: self.cluster.node, index })?.io.clone()
+                self.find_disk(DiskId { node: self.cluster.node, index })?.get_io()
             }
             OldVolume::Path(path) => {
                 let volume = self.old_disks.mounted_volumes.lock().get(path).cloned();

@@ -11,7 +11,7 @@ use barrow_disk::{Disk, DiskError, DiskIo, DiskResult, DiskState, Label, Volume,
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::ResetAttempt;
 use barrow_protocol::usage::classify_entry;
-use barrow_set_client::{Cluster, SetClient};
+use barrow_set_client::{Cluster, SetClient, Worker};
 use barrow_types::encoding::Versioned;
 use barrow_types::version::ClusterVersion;
 use barrow_types::{DiskId, Incarnation, MemberIndex, SetId};
@@ -27,6 +27,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk that fails some of its operations still serves most reads, so it is closed only after
 /// this many checks in a row have failed.
 const MAX_FAILED_CHECKS: usize = 5;
+/// How long the jobs of a replaced disk may delay the opening of its replacement.
+const REPLACED_DISK_TIMEOUT: Duration = Duration::from_secs(3);
 pub const CATCH_UP_WORKER: &str = "catch-up";
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -71,7 +73,7 @@ pub struct DiskSlot<O> {
     pub id: DiskId,
     pub set_id: SetId,
     pub member: MemberIndex,
-    pub io: DiskIo,
+    io: Mutex<DiskIo>,
     cluster: Arc<Cluster>,
     contents: Mutex<Result<Arc<O>, ClosedDisk>>,
     has_retired_data: AtomicBool,
@@ -95,12 +97,16 @@ impl<O: Opening> DiskSlot<O> {
             id,
             set_id,
             member,
-            io: DiskIo::new(volume),
+            io: Mutex::new(DiskIo::new(volume)),
             cluster,
             contents: Mutex::new(Err(ClosedDisk::OPENING)),
             has_retired_data: AtomicBool::new(false),
             transition: tokio::sync::Mutex::default(),
         }
+    }
+
+    pub fn get_io(&self) -> DiskIo {
+        self.io.lock().clone()
     }
 
     /// Returns the latest generation of the disk's set, even if that is pending.
@@ -145,7 +151,7 @@ impl<O: Opening> DiskSlot<O> {
 
     /// Adopts the retirements in the disk's label, and returns its map, if it is of this cluster.
     pub async fn load_label(&self) -> Option<ClusterMap> {
-        let contents = self.io.inspect_volume().await.ok()?;
+        let contents = self.get_io().inspect_volume().await.ok()?;
         let VolumeContents::Labelled(label) = &contents else { return None };
         let map = ClusterMap::from_bytes(&label.cluster_map).ok();
         _ = self.choose_label(contents);
@@ -156,30 +162,47 @@ impl<O: Opening> DiskSlot<O> {
     pub async fn run_life_cycle(&self, create_opening: impl Fn(Disk, SetClient) -> O) {
         let worker = self.cluster.workers.register_worker(&format!("open-disk{}", self.id.index));
         loop {
-            let mut transition = self.transition.lock().await;
-            let opened = worker.track_step(self.open_disk()).await;
-            // Status reports why a disk is closed.
-            worker.record_success();
-            transition.disk = opened.as_ref().ok().map(|(disk, _)| disk.clone());
-            let opened = opened.map(|(disk, set)| Arc::new(create_opening(disk, set)));
-            self.publish_contents(opened.clone());
-            drop(transition);
-            let Ok(opening) = opened else {
-                sleep(MAX_RETRY_DELAY).await;
-                continue;
-            };
-            let generation = opening.get_replica().set.generation;
-            let mut retirements = self.cluster.subscribe_to_retirements();
-            let retirement =
-                retirements.wait_for(|it| it.get_generation(self.set_id) != generation);
-            self.publish_contents(Err(tokio::select! {
+            let io = self.get_io();
+            let replacement = io.wait_for_replacement(io.read_root_id().await).shared();
+            tokio::select! {
                 biased;
-                () = retirement.map(drop) => ClosedDisk::OPENING,
-                closed = serve_disk(&opening) => closed,
-            }));
-            let _transition = self.transition.lock().await;
-            worker.track_step(opening.get_replica().disk.close()).await;
+                () = self.run_opening(&worker, &create_opening, replacement.clone()) => {}
+                () = replacement.then(|()| sleep(REPLACED_DISK_TIMEOUT)) => {
+                    *self.io.lock() = io.abandon_jobs();
+                }
+            }
         }
+    }
+
+    /// Opens the disk, serves it until it fails or `replacement` is ready, and closes it.
+    async fn run_opening(
+        &self,
+        worker: &Worker,
+        create_opening: impl Fn(Disk, SetClient) -> O,
+        replacement: impl Future<Output = ()>,
+    ) {
+        let mut transition = self.transition.lock().await;
+        let opened = worker.track_step(self.open_disk()).await;
+        // Status reports why a disk is closed.
+        worker.record_success();
+        transition.disk = opened.as_ref().ok().map(|(disk, _)| disk.clone());
+        let opened = opened.map(|(disk, set)| Arc::new(create_opening(disk, set)));
+        self.publish_contents(opened.clone());
+        drop(transition);
+        let Ok(opening) = opened else {
+            return sleep(MAX_RETRY_DELAY).await;
+        };
+        let generation = opening.get_replica().set.generation;
+        let mut retirements = self.cluster.subscribe_to_retirements();
+        let retirement = retirements.wait_for(|it| it.get_generation(self.set_id) != generation);
+        self.publish_contents(Err(tokio::select! {
+            biased;
+            () = retirement.map(drop) => ClosedDisk::OPENING,
+            () = replacement => ClosedDisk::OPENING,
+            closed = serve_disk(&opening) => closed,
+        }));
+        let _transition = self.transition.lock().await;
+        worker.track_step(opening.get_replica().disk.close()).await;
     }
 
     fn publish_contents(&self, contents: Result<Arc<O>, ClosedDisk>) {
@@ -198,7 +221,7 @@ impl<O: Opening> DiskSlot<O> {
     /// The caller must hold `transition`.
     async fn open_disk(&self) -> Result<(Disk, SetClient), ClosedDisk> {
         let Cluster { environment, versions, .. } = &*self.cluster;
-        let contents = self.io.inspect_volume().await?;
+        let contents = self.get_io().inspect_volume().await?;
         let label = self.choose_label(contents.clone())?;
         self.detect_retired_data().await?;
         let set = self.get_set();
@@ -213,7 +236,7 @@ impl<O: Opening> DiskSlot<O> {
             });
         }
         let open_with = |label| {
-            Disk::open(self.io.clone(), environment.clone(), label, &contents, classify_entry)
+            Disk::open(self.get_io(), environment.clone(), label, &contents, classify_entry)
         };
         let updated_label = Label {
             cluster_version: versions.get_cluster_version(),
@@ -229,7 +252,7 @@ impl<O: Opening> DiskSlot<O> {
     }
 
     async fn detect_retired_data(&self) -> DiskResult<()> {
-        let directories = self.io.list_retired_directories().await?;
+        let directories = self.get_io().list_retired_directories().await?;
         self.has_retired_data.store(!directories.is_empty(), Ordering::Relaxed);
         Ok(())
     }

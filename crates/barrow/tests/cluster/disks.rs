@@ -1,5 +1,8 @@
 //! Disks that are replaced, swapped, foreign, locked, unmounted or full.
 
+mod replacement;
+mod xfs;
+
 use std::fs;
 
 use anyhow::Result;

@@ -2,6 +2,7 @@
 
 mod queue;
 mod rate;
+mod replacement;
 #[cfg(test)]
 mod tests;
 
@@ -109,7 +110,7 @@ impl DiskIo {
     }
 
     pub(crate) fn get_watcher(&self) -> Option<&Arc<Watcher>> {
-        self.0.volume.watcher.as_ref()
+        self.0.volume.get_watcher()
     }
 
     /// Runs a blocking job that moves no shard bytes. Dropping the future cancels the job unless

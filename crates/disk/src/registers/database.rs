@@ -5,7 +5,7 @@
 //! votes and answers, and refuses changes once its log is full.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::ops::{Bound, RangeInclusive};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -29,7 +29,7 @@ use super::scan::{IndexSnapshot, ScanStep};
 use super::totals::{EntryClassifier, EntryCounter};
 use super::{check_register_formats, create_corruption_error, starts_file};
 use crate::bad_sectors::zero_bad_sectors;
-use crate::error::is_out_of_space;
+use crate::error::{is_out_of_space, is_read_only};
 use crate::files::{ignore_error, read_record_file};
 use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
@@ -297,7 +297,8 @@ impl Database {
         write: impl FnOnce(&mut Batch) -> Result<T, Failure>,
     ) -> DiskResult<T> {
         self.run_transaction(|| {
-            let mut batch = Batch::new(self, self.log_offset.load(Ordering::Acquire));
+            let log_end = self.log_offset.load(Ordering::Acquire);
+            let mut batch = Batch::new(self, log_end);
             let result = write(&mut batch)?;
             let Batch { updates, member_state, deltas, verifies_log, .. } = batch;
             let is_log_damaged = verifies_log && !self.is_log_intact(file_system);
@@ -314,6 +315,10 @@ impl Database {
                 || logged_count >= MAX_LOGGED_REGISTERS.get()
                 || !(is_frozen || self.try_append_to_log(&frame, MAX_LOG_SIZE)?)
             {
+                if !is_frozen && let Some(error) = self.find_read_only_error(log_end)? {
+                    self.log_offset.store(log_end, Ordering::Release);
+                    return Ok(Err(error.into()));
+                }
                 self.write_checkpoint(frame.0, &member_state)?;
                 if !is_frozen {
                     self.zero_log(0)?;
@@ -322,8 +327,14 @@ impl Database {
                 self.memory.lock().logged.extend(frame.0);
             }
             self.publish_changes(&deltas, member_state);
-            Ok(result)
-        })
+            Ok(Ok(result))
+        })?
+    }
+
+    /// Writes the zero at `log_end` again. A checkpoint on a read-only file system would end this
+    /// opening, which can still answer reads, and no other could follow it.
+    fn find_read_only_error(&self, log_end: u64) -> DiskResult<Option<io::Error>> {
+        self.file.access_log(|log| Ok(log.write_all_at(&[0], log_end).err().filter(is_read_only)))
     }
 
     /// Returns whether a replay from the device would reach every frame.
@@ -360,7 +371,7 @@ impl Database {
         if self.try_append_to_log(frame, u64::MAX)? { Ok(()) } else { Err(DiskError::Full) }
     }
 
-    /// Returns `false` if the log would exceed `max_size`, or if the file system is full.
+    /// Returns `false` if the log would exceed `max_size`, or if the file system is full or read-only.
     fn try_append_to_log(&self, frame: &LogFrame, max_size: u64) -> DiskResult<bool> {
         if frame.0.is_empty() {
             return Ok(true);
@@ -376,7 +387,7 @@ impl Database {
         }
         let is_appended = self.file.access_log(|log| {
             match log.write_all_at(&bytes, offset).and_then(|()| log.sync_data()) {
-                Err(error) if is_out_of_space(&error) => Ok(false),
+                Err(error) if is_out_of_space(&error) || is_read_only(&error) => Ok(false),
                 result => result.map(|()| true),
             }
         })?;

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::symlink;
+use std::sync::atomic::Ordering;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
@@ -203,4 +204,19 @@ async fn shard_whose_audit_failed_awaits_its_check_across_openings() {
         assert_eq!(fixture.disk.wait_for_failed_reads().now_or_never(), expected);
         fixture.disk.remove_failed_read(&read);
     }
+}
+
+#[tokio::test]
+async fn check_of_a_shard_evicts_a_misread_block_from_the_page_cache() {
+    let fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 1, 1000).await.unwrap();
+    let read_start = async || {
+        let bytes = fixture.disk.read_shard(UPLOAD, &part, 0..16, IoClass::Client).await;
+        bytes.unwrap().into_bytes().unwrap()
+    };
+    let expected = read_start().await;
+    fixture.interceptor.has_wrong_cache.store(true, Ordering::SeqCst);
+    assert_ne!(read_start().await, expected);
+    assert!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Repair).await.unwrap());
+    assert_eq!(read_start().await, expected);
 }

@@ -33,6 +33,10 @@ pub struct Interceptor {
     /// Makes the device return zeros, while the page cache still has the data.
     pub has_erased_device: AtomicBool,
     pub bad_pages: BadPages,
+    /// Makes the page cache return zeros until it is evicted, while the device has the data.
+    pub has_wrong_cache: Arc<AtomicBool>,
+    /// Makes the files that are opened for reading and writing refuse writes.
+    pub is_read_only: Arc<AtomicBool>,
 }
 
 impl Interceptor {
@@ -46,6 +50,8 @@ struct DamagedFile {
     path: String,
     is_erased: bool,
     bad_pages: BadPages,
+    has_wrong_cache: Arc<AtomicBool>,
+    is_read_only: Arc<AtomicBool>,
 }
 
 impl DamagedFile {
@@ -70,9 +76,23 @@ impl File for DamagedFile {
     }
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.check_pages(offset, buffer.len())?;
+        if self.has_wrong_cache.load(Ordering::SeqCst) {
+            buffer.fill(0);
+            return Ok(());
+        }
         self.inner.read_exact_at(buffer, offset)
     }
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        self.has_wrong_cache.store(false, Ordering::SeqCst);
+        self.inner.evict_cached_pages()
+    }
+    fn release_preallocation(&self) -> io::Result<()> {
+        self.inner.release_preallocation()
+    }
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        if self.is_read_only.load(Ordering::SeqCst) {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
         self.list_pages(offset, data.len()).for_each(|it| _ = self.bad_pages.lock().remove(&it));
         self.inner.write_all_at(data, offset)
     }
@@ -109,12 +129,17 @@ impl FileSystem for Interceptor {
     }
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let file = self.inner.open_file(path, mode)?;
-        let is_erased = self.has_erased_device.load(Ordering::SeqCst);
-        if !is_erased && self.bad_pages.lock().is_empty() {
+        if mode == OpenMode::Create {
             return Ok(file);
         }
-        let (path, bad_pages) = (path.to_owned(), self.bad_pages.clone());
-        Ok(Box::new(DamagedFile { inner: file, path, is_erased, bad_pages }))
+        Ok(Box::new(DamagedFile {
+            inner: file,
+            path: path.to_owned(),
+            is_erased: self.has_erased_device.load(Ordering::SeqCst),
+            bad_pages: self.bad_pages.clone(),
+            has_wrong_cache: self.has_wrong_cache.clone(),
+            is_read_only: self.is_read_only.clone(),
+        }))
     }
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
         self.inner.get_file_size(path)
@@ -222,6 +247,8 @@ impl Fixture {
             fails_removals: AtomicBool::default(),
             has_erased_device: AtomicBool::default(),
             bad_pages: BadPages::default(),
+            has_wrong_cache: Arc::default(),
+            is_read_only: Arc::default(),
         });
         let io =
             DiskIo::new(Volume::new(interceptor.clone(), volume.executor).with_fault_injection());

@@ -1,7 +1,8 @@
-//! Wrong bytes and bad sectors in the label, the register database and its log.
+//! Wrong bytes, bad sectors and refused writes in the label, the register database and its log.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering;
 
 use barrow_consensus::{Ballot, Request};
 use barrow_types::RegisterId;
@@ -99,4 +100,19 @@ async fn device_that_fails_all_reads_for_a_time_loses_nothing() {
     fixture.interceptor.bad_pages.lock().clear();
     fixture.reopen_disk().await;
     assert!(!fixture.disk.is_blank() && has_promise(&fixture).await);
+}
+
+#[tokio::test]
+async fn read_only_disk_refuses_changes_but_keeps_its_vote() {
+    let mut fixture = Fixture::new().await;
+    let registers = fixture.disk.get_registers().clone();
+    let prepare = || registers.handle_request(REGISTER, Request::Prepare(Ballot::new(7, 0)));
+    fixture.interceptor.is_read_only.store(true, Ordering::SeqCst);
+    assert!(prepare().await.is_err());
+    assert!(registers.read_vote(REGISTER).await.is_ok() && !has_promise(&fixture).await);
+
+    fixture.interceptor.is_read_only.store(false, Ordering::SeqCst);
+    prepare().await.unwrap();
+    fixture.reopen_disk().await;
+    assert!(has_promise(&fixture).await);
 }

@@ -5,7 +5,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::num::NonZero;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::{Arc, Once, Weak};
+use std::sync::{Arc, Once, OnceLock, Weak};
 
 use barrow_buffer::{ALIGNMENT, AlignedBuffer, FileBytes};
 use bytes::Bytes;
@@ -40,26 +40,59 @@ pub struct LocalFileSystem {
     root: PathBuf,
     root_lock: Mutex<Weak<DirectoryLock>>,
     pub(super) watcher: Arc<Watcher>,
+    /// Set once another volume has taken over. The old directory stays locked while a job hangs.
+    abandoned_lock: OnceLock<Option<Arc<DirectoryLock>>>,
 }
 
 struct DirectoryLock {
     _directory: fs::File,
     /// The device and inode numbers, which differ once the disk has been replaced.
     file_id: (u64, u64),
+    mount: Arc<MountReference>,
+}
+
+/// Outlives the other descriptors of a mount. After `umount --lazy`, the last `close` writes the file
+/// system back and unmounts it, which must not block a thread of the runtime.
+struct MountReference(Option<fs::File>);
+
+impl Drop for MountReference {
+    fn drop(&mut self) {
+        let directory = self.0.take();
+        // Without a thread, it is closed here.
+        let _ = std::thread::Builder::new().name("unmount".into()).spawn(move || drop(directory));
+    }
 }
 
 impl LocalFileSystem {
     pub fn new(root: PathBuf) -> Self {
-        Self { watcher: Arc::new(Watcher::new(root.clone())), root, root_lock: Mutex::default() }
+        Self {
+            watcher: Arc::new(Watcher::new(root.clone())),
+            root,
+            root_lock: Mutex::default(),
+            abandoned_lock: OnceLock::new(),
+        }
+    }
+
+    /// Identifies the directory that has the root's path now.
+    pub fn read_root_id(&self) -> io::Result<(u64, u64)> {
+        Ok(get_file_id(&fs::metadata(&self.root)?))
+    }
+
+    /// Refuses all later changes by path, and returns the root.
+    pub fn abandon_root(&self) -> PathBuf {
+        self.abandoned_lock.get_or_init(|| self.root_lock.lock().upgrade());
+        self.root.clone()
     }
 
     /// Fails if the root is no longer the directory that is locked. The path then leads to a bare
     /// mount point or to another disk, which the disk's periodic check may not have noticed yet.
     fn resolve_for_writing(&self, path: &str) -> io::Result<PathBuf> {
         let lock = self.root_lock.lock().upgrade();
-        if let Some(lock) = lock
-            && lock.file_id != get_file_id(&fs::metadata(&self.root)?)
-        {
+        let is_replaced = match lock {
+            Some(lock) => lock.file_id != self.read_root_id()?,
+            None => false,
+        };
+        if is_replaced || self.abandoned_lock.get().is_some() {
             return Err(io::Error::other("the disk was unmounted or replaced"));
         }
         Ok(self.root.join(path))
@@ -82,11 +115,13 @@ impl FileSystem for LocalFileSystem {
             .create(mode != OpenMode::Read)
             .truncate(mode == OpenMode::Create)
             .open(path)?;
-        let file = LocalFile { file, requested_direct_io: Once::new() };
+        let lock = self.root_lock.lock().upgrade();
+        let _mount = lock.map(|lock| lock.mount.clone());
+        let file = LocalFile { file, requested_direct_io: Once::new(), _mount };
         if mode == OpenMode::ReadWrite {
             // After a failed fsync, also by an earlier process, the page cache may hold clean pages
             // that the device lacks. Recovery must see the device.
-            rustix::fs::fadvise(&file.file, 0, None, Advice::DontNeed)?;
+            file.evict_cached_pages()?;
             file.reserve_growth(file.get_size()?)?;
         }
         Ok(Box::new(file))
@@ -148,7 +183,8 @@ impl FileSystem for LocalFileSystem {
             return Ok(lock);
         }
         directory.try_lock()?;
-        let lock = Arc::new(DirectoryLock { _directory: directory, file_id });
+        let mount = Arc::new(MountReference(Some(fs::File::open(&self.root)?)));
+        let lock = Arc::new(DirectoryLock { _directory: directory, file_id, mount });
         *self.root_lock.lock() = Arc::downgrade(&lock);
         Ok(lock)
     }
@@ -175,6 +211,7 @@ fn convert_space(statistics: &StatVfs) -> Space {
 struct LocalFile {
     file: fs::File,
     requested_direct_io: Once,
+    _mount: Option<Arc<MountReference>>,
 }
 
 impl LocalFile {
@@ -279,6 +316,10 @@ impl File for LocalFile {
         self.file.set_len(size).and_then(|()| self.reserve_growth(size))
     }
 
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+
     fn release_preallocation(&self) -> io::Result<()> {
         self.file.set_len(self.get_size()?)
     }
@@ -307,7 +348,26 @@ impl File for LocalFile {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::OwnedFd;
+    use std::time::{Duration, Instant};
+
     use super::*;
+
+    #[test]
+    fn dropping_a_mount_reference_does_not_wait_for_its_close() {
+        const CLOSE_DURATION: Duration = Duration::from_mins(1);
+        // Like the last descriptor of a detached mount, a socket with unsent data blocks in `close`.
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket2::SockRef::from(&socket).set_linger(Some(CLOSE_DURATION)).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        while socket.write(&[0; 65536]).is_ok() {}
+        let started_at = Instant::now();
+        drop(MountReference(Some(OwnedFd::from(socket).into())));
+        assert!(started_at.elapsed() < CLOSE_DURATION / 2);
+    }
 
     #[test]
     fn file_system_with_too_few_inodes_for_an_object_is_full() {

@@ -92,6 +92,11 @@ pub trait File: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Makes the next reads of the file, through any handle, come from the device.
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Reads `length` bytes that are to be sent to another node.
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
         let mut buffer = vec![0; length];
@@ -128,30 +133,43 @@ pub struct Volume {
     pub(crate) errors: Arc<DeviceErrors>,
     pub(crate) executor: Arc<dyn Executor>,
     pub(crate) injector: Option<Arc<FaultInjector>>,
-    /// Only a directory of the host can be changed by other programs.
-    pub(crate) watcher: Option<Arc<Watcher>>,
+    /// The host's directory under `device`, if it has one. Other programs can change that.
+    pub(crate) directory: Option<Arc<LocalFileSystem>>,
 }
 
 impl Volume {
     pub fn new(device: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
         let file_system = Arc::new(Retrying::new(device.clone()));
         let errors = file_system.errors.clone();
-        Self { device, file_system, errors, executor, injector: None, watcher: None }
+        Self { device, file_system, errors, executor, injector: None, directory: None }
     }
 
     /// Makes the volume accept injected faults. Without this it has no code path that injects one.
     pub fn with_fault_injection(self) -> Self {
         let injector = Arc::new(FaultInjector::default());
         let device = Arc::new(FaultyFileSystem { inner: self.device, injector: injector.clone() });
-        Self { injector: Some(injector), watcher: self.watcher, ..Self::new(device, self.executor) }
+        Self {
+            injector: Some(injector),
+            directory: self.directory,
+            ..Self::new(device, self.executor)
+        }
     }
 
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.
     pub fn from_directory(root: impl Into<PathBuf>) -> Self {
         let root = root.into();
         let threads = ThreadPool::new(tracing::error_span!("disk", directory = ?root));
-        let file_system = LocalFileSystem::new(root);
-        let watcher = Some(file_system.watcher.clone());
-        Self { watcher, ..Self::new(Arc::new(file_system), Arc::new(threads)) }
+        let directory = Arc::new(LocalFileSystem::new(root));
+        Self { directory: Some(directory.clone()), ..Self::new(directory, Arc::new(threads)) }
+    }
+
+    /// Returns a new volume for the same directory, and makes this one refuse changes by path.
+    pub(crate) fn create_successor(&self) -> Option<Self> {
+        let successor = Self::from_directory(self.directory.as_ref()?.abandon_root());
+        Some(if self.injector.is_some() { successor.with_fault_injection() } else { successor })
+    }
+
+    pub(crate) fn get_watcher(&self) -> Option<&Arc<Watcher>> {
+        Some(&self.directory.as_ref()?.watcher)
     }
 }

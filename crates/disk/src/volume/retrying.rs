@@ -160,6 +160,10 @@ impl File for RetryingFile {
         add_path(&self.path, retry_operation(&self.errors, || self.file.set_size(size)))
     }
 
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        add_path(&self.path, self.file.evict_cached_pages())
+    }
+
     fn release_preallocation(&self) -> io::Result<()> {
         add_path(&self.path, retry_operation(&self.errors, || self.file.release_preallocation()))
     }

@@ -51,7 +51,7 @@ impl<O: Opening> DiskSlot<O> {
         }
         let retirement = Retirements::from_successor(self.set_id, generation, false);
         self.cluster.adopt_retirements(&retirement);
-        let contents = self.io.inspect_volume().await?;
+        let contents = self.get_io().inspect_volume().await?;
         let is_labelled = matches!(contents, VolumeContents::Labelled(_));
         let mut label = match contents {
             VolumeContents::Labelled(label) if label.generation >= generation => return Ok(()),
@@ -65,7 +65,7 @@ impl<O: Opening> DiskSlot<O> {
         if !is_labelled {
             label.generation = self.read_stored_generation().await;
         }
-        self.io.retire_contents(label).await?;
+        self.get_io().retire_contents(label).await?;
         if is_new_generation {
             let (disk, set) = self.open_disk().await?;
             let disk = transition.disk.insert(disk);
@@ -79,8 +79,7 @@ impl<O: Opening> DiskSlot<O> {
 
     /// Returns the generation that the closed disk's own records name, or else the invalid one.
     async fn read_stored_generation(&self) -> SetGeneration {
-        let state =
-            ReadOnlyDisk::new(self.io.clone(), "").read_register(RETIREMENTS_REGISTER).await;
+        let state = ReadOnlyDisk::new(self.get_io(), "").read_register(RETIREMENTS_REGISTER).await;
         let stored = state.ok().and_then(|it| decode_record(&it.accepted.value.payload).ok());
         stored.map_or(SetGeneration::INVALID, |it: Retirements| it.get_generation(self.set_id))
     }
@@ -93,15 +92,15 @@ impl<O: Opening> DiskSlot<O> {
                 return Err(DiskError::InvalidArgument("the set's reset has not finished".into()));
             }
             if self.get_contents().is_err_and(|closed| closed.is_retired) {
-                let label = self.choose_label(self.io.inspect_volume().await?)?;
+                let label = self.choose_label(self.get_io().inspect_volume().await?)?;
                 if label.generation < self.get_set().generation {
-                    self.io.retire_contents(label).await?;
+                    self.get_io().retire_contents(label).await?;
                 }
             }
-            self.io.list_retired_directories().await?
+            self.get_io().list_retired_directories().await?
         };
         for directory in directories {
-            self.io.erase_retired_directory(directory).await?;
+            self.get_io().erase_retired_directory(directory).await?;
         }
         let _transition = self.transition.lock().await;
         self.detect_retired_data().await

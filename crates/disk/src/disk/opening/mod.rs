@@ -13,6 +13,7 @@ use barrow_types::encoding::{DecodeError, Versioned};
 use self::label::update_label_at_opening;
 use crate::bad_sectors::read_around_bad_sectors;
 use crate::disk::uploads::{DamageRecord, FailedReadRecord};
+use crate::error::is_out_of_space;
 use crate::files::{MAX_RECORD_FILE_SIZE, create_if_missing, ignore_error, remove_if_present};
 use crate::format::DATABASE_PATH;
 use crate::format::{
@@ -134,7 +135,13 @@ pub fn prepare_volume(
     if let Some(label) = label {
         update_label_at_opening(file_system, label)?;
     }
-    file_system.open_file(token, OpenMode::Create)?;
+    match file_system.open_file(token, OpenMode::Create) {
+        // XFS needs free blocks for an empty file, but none for a link.
+        Err(error) if is_out_of_space(&error) && label.is_some() => {
+            file_system.link_file(LABEL_FILE, token)?
+        }
+        result => drop(result?),
+    }
     Ok(file_system.sync_directory("")?)
 }
 

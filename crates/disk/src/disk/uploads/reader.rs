@@ -145,6 +145,10 @@ fn verify_range(
     let ShardFooter { upload, part, shard_index } = footer;
     let path = UploadFile::Shard(part.clone()).get_path(*upload);
     let file = file_system.open_file(&path, OpenMode::Read)?;
+    if range.start == 0 {
+        // Readers would otherwise keep getting a block that the device has misread once.
+        file.evict_cached_pages()?;
+    }
     let file_size = file.get_size()?;
     if !footer.is_valid_file_size(file_size) {
         return Err(DiskError::Corrupt(path));

@@ -152,6 +152,10 @@ impl File for FaultyFile {
         file.set_size(size)
     }
 
+    fn evict_cached_pages(&self) -> io::Result<()> {
+        self.inner.evict_cached_pages()
+    }
+
     fn release_preallocation(&self) -> io::Result<()> {
         self.begin_operation(Operation::Lookup)?.release_preallocation()?;
         self.injector.state.lock().usage.release_preallocation(&self.path);

@@ -1,0 +1,71 @@
+//! A set on XFS, whose last blocks another program has taken.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::ensure;
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::*;
+
+fn run_script(script: &str, path: &Path) -> Result<()> {
+    let status = Command::new("sh").args(["-ec", script]).arg(path).status()?;
+    ensure!(status.success(), "{script} with {path:?}: {status}");
+    Ok(())
+}
+
+struct XfsMount(PathBuf);
+
+impl XfsMount {
+    /// Moves the contents of `path` to a new file system, which is mounted there.
+    fn replace_directory(path: &Path) -> Result<Self> {
+        let mount = Self(path.to_owned());
+        let script = r#"truncate --size=320M "$0.img"; mkfs.xfs -q "$0.img"; mv "$0" "$0.old"
+            mkdir "$0"; mount -o loop "$0.img" "$0"; cp -aT "$0.old" "$0""#;
+        run_script(script, path).map(|()| mount)
+    }
+
+    fn take_free_blocks(&self) -> Result<()> {
+        let mut file = fs::File::options().append(true).create(true).open(self.0.join("filler"))?;
+        for size in [MIB, 4096] {
+            let allocate = |end| fallocate(&file, FallocateFlags::empty(), end, size);
+            while allocate(file.metadata()?.len()).is_ok() {}
+        }
+        while file.write_all(&[1; 4096]).is_ok() {}
+        Ok(file.sync_all()?)
+    }
+}
+
+impl Drop for XfsMount {
+    fn drop(&mut self) {
+        _ = run_script(r#"umount --lazy "$0""#, &self.0);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, loop devices and mkfs.xfs"]
+async fn full_set_starts_reads_aborts_and_deletes() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    cluster.kill_nodes(0..12).await?;
+    let mounts = cluster.list_disks().into_iter().map(|it| XfsMount::replace_directory(&it.path));
+    let mounts = mounts.collect::<Result<Vec<_>>>()?;
+    cluster.start_nodes(0..12).await?;
+    cluster.wait_until_healthy().await?;
+    upload_master(&client, 0).await?;
+    let upload = client.create_upload(BUCKET, "open").await?;
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    cluster.wait_until_healthy().await?;
+
+    cluster.kill_nodes(0..12).await?;
+    mounts.iter().try_for_each(XfsMount::take_free_blocks)?;
+    cluster.start_nodes(0..12).await?;
+    for index in 0..12 {
+        wait_for_disk_state(&cluster, index, "serving", "").await?;
+    }
+    verify_master(&client, 0).await?;
+    client.abort_upload(&upload).await?;
+    client.delete_object(BUCKET, "master0").await?;
+    wait_until("the shards are deleted", || async { Ok(cluster.find_files("shard").is_empty()) })
+        .await
+}
