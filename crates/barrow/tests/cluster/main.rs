@@ -16,6 +16,7 @@ mod full_disks;
 mod garbage;
 mod integrity;
 mod isolation;
+mod known_issues;
 mod listing;
 mod lost_objects;
 mod lost_sets;

@@ -22,6 +22,7 @@ use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ExchangeStarts, QUORUMS};
+use barrow_set_client::CallError;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, WRITE_QUORUM, mark_rare_branch};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
@@ -154,20 +155,24 @@ impl Replica {
         &self,
         peers: Peers,
         starts: StartVector,
-    ) -> Result<MemberSet, StoreError> {
+    ) -> Result<MemberSet, CatchUpError> {
         let summaries = self.call_peers(peers, ExchangeStarts(starts)).await?;
-        let mut merged = MemberSet::EMPTY;
+        let (mut merged, mut is_full) = (MemberSet::EMPTY, false);
         let mut deadline = OptionalDeadline::default();
         for (peer, summary) in summaries {
             let merge = self.merge_peer(peer, summary);
             match deadline.run_step(merged.len() < peers.required_count, merge).await {
                 Some(Ok(())) => merged.insert(peer),
+                Some(Err(CallError::Disk(DiskError::Full))) => is_full = true,
                 Some(Err(error)) => tracing::debug!(peer, %error, "merging a peer failed"),
                 None => break,
             }
         }
-        peers.check_count(self, merged.len())?;
-        Ok(merged)
+        match peers.check_count(self, merged.len()) {
+            Ok(()) => Ok(merged),
+            Err(_) if is_full => Err(DiskError::Full.into()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Returns the replies of at least the required peers, in order of arrival.

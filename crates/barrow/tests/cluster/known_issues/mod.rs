@@ -1,0 +1,7 @@
+//! One test for each known issue of the README. Each asserts the promised behavior and is expected to
+//! fail.
+//!
+//! A test has `#[should_panic(expected = "known issue")]`, and only its last assertion has that text.
+//! It therefore fails once the bug is fixed, and also if anything else goes wrong.
+
+mod disks;
