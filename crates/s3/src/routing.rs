@@ -96,9 +96,10 @@ const FIXED_SETTINGS: &[(&str, FixedSetting)] = {
     ]
 };
 
-/// A client would read the list of buckets as an empty listing of a bucket.
-const OBJECT_LISTING_ARGUMENTS: [&str; 6] =
-    ["list-type", "delimiter", "encoding-type", "marker", "max-keys", "start-after"];
+/// A client would read the list of buckets as an empty listing of a bucket. WinSCP sends `max-keys`
+/// when it lists buckets.
+const OBJECT_LISTING_ARGUMENTS: [&str; 5] =
+    ["list-type", "delimiter", "encoding-type", "marker", "start-after"];
 
 pub(crate) fn select_operation(request: &Request) -> Result<Operation> {
     check_headers(request)?;

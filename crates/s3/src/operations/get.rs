@@ -59,7 +59,12 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     response.set_header(ETAG, format_etag(object.etag));
     response.set_header(LAST_MODIFIED, format_http_date(object.modified));
     response.set_optional_header(VERSION_HEADER, opened.version);
-    add_stored_headers(&object.attributes.headers, &request.query, response.headers_mut())?;
+    add_stored_headers(
+        &object.attributes.headers,
+        &request.query,
+        &request.head.headers,
+        response.headers_mut(),
+    )?;
     if evaluate_read_conditions(&request.head.headers, "", &opened)? == ReadDecision::NotModified {
         *response.status_mut() = StatusCode::NOT_MODIFIED;
         return Ok(response);

@@ -7,6 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue};
 
+use super::client::is_botocore;
 use super::headers::{HeaderMapExt, create_header};
 use super::query::Query;
 use super::tags::{MAX_OBJECT_TAG_COUNT, collect_tags};
@@ -68,8 +69,7 @@ fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {
     Ok(stored)
 }
 
-/// Returns the encoded word of RFC 2047 for a `value` that is not ASCII. botocore sends only ASCII, so
-/// it could not copy the raw bytes.
+/// Returns the encoded word of RFC 2047 for a `value` that is not ASCII.
 fn encode_metadata_value(value: &[u8]) -> Option<Vec<u8>> {
     (!value.is_ascii()).then(|| {
         let charset = if str::from_utf8(value).is_ok() { "UTF-8" } else { "ISO-8859-1" };
@@ -96,8 +96,12 @@ fn remove_transport_encoding(encodings: &[u8]) -> Vec<u8> {
 pub fn add_stored_headers(
     stored: &StoredHeaders,
     query: &Query,
+    request_headers: &HeaderMap,
     headers: &mut HeaderMap,
 ) -> Result<()> {
+    // botocore and s3cmd, which has no `User-Agent`, cannot send raw bytes again. mc and rclone do not
+    // decode.
+    let needs_ascii = is_botocore(request_headers) || !request_headers.contains_key("user-agent");
     let default = [("content-type", DEFAULT_CONTENT_TYPE.as_bytes())];
     let stored = stored.iter().map(|(name, value)| (name.as_str(), value.as_ref()));
     let overrides = query
@@ -105,7 +109,8 @@ pub fn add_stored_headers(
         .filter_map(|(name, value)| Some((name.strip_prefix("response-")?, value.as_bytes())))
         .filter(|(name, value)| CONTENT_HEADERS.contains(name) && !value.is_empty());
     for (name, value) in default.into_iter().chain(stored).chain(overrides) {
-        let encoded = encode_metadata_value(value).filter(|_| name.starts_with(METADATA_PREFIX));
+        let encoded = encode_metadata_value(value)
+            .filter(|_| needs_ascii && name.starts_with(METADATA_PREFIX));
         let (name, value) = create_header(name, encoded.as_deref().unwrap_or(value))?;
         headers.insert(name, value);
     }

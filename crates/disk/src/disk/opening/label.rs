@@ -24,18 +24,14 @@ impl Label {
 fn update_label(file_system: &dyn FileSystem, label: &Label) -> DiskResult<()> {
     let contents = encode_sealed(label);
     if read_record_file(file_system, LABEL_FILE)? != contents {
-        replace_label_file(file_system, &contents)?;
+        let temporary_path = format!("{TEMPORARY_DIRECTORY}/{LABEL_FILE}");
+        let file = file_system.open_file(&temporary_path, OpenMode::Create)?;
+        file.write_all_at(&contents, 0)?;
+        file.sync_data()?;
+        file_system.rename_file(&temporary_path, LABEL_FILE)?;
     }
     // An equal file may come from an attempt that failed here.
     Ok(file_system.sync_directory("")?)
-}
-
-fn replace_label_file(file_system: &dyn FileSystem, contents: &[u8]) -> DiskResult<()> {
-    let temporary_path = format!("{TEMPORARY_DIRECTORY}/{LABEL_FILE}");
-    let file = file_system.open_file(&temporary_path, OpenMode::Create)?;
-    file.write_all_at(contents, 0)?;
-    file.sync_data()?;
-    Ok(file_system.rename_file(&temporary_path, LABEL_FILE)?)
 }
 
 fn read_label_from_device(file_system: &dyn FileSystem) -> DiskResult<Label> {
@@ -91,9 +87,8 @@ impl Disk {
         self.run_label_job(|disk, file_system| match read_label_from_device(file_system) {
             Err(error @ (DiskError::Corrupt(_) | DiskError::Io(_))) => {
                 tracing::error!(%error, "rewriting a damaged label");
-                let contents = encode_sealed(&*disk.0.stored_label.lock());
-                replace_label_file(file_system, &contents)?;
-                Ok(file_system.sync_directory("")?)
+                let label = disk.0.stored_label.lock().clone();
+                disk.write_root_record(file_system, LABEL_FILE, &label)
             }
             result => result.map(drop),
         })
