@@ -62,12 +62,21 @@ pub fn create_name_visitor(
 /// Returns the open and completing uploads, PutObjects included, according to one disk's own
 /// index. That disk may be behind or ahead of the committed values.
 pub async fn list_open_uploads(registers: &Registers) -> DiskResult<Vec<UploadRef>> {
+    Ok(scan_open_uploads(registers, ALL_UPLOADS_SCOPE.into(), usize::MAX).await?.0)
+}
+
+/// Returns one page of [`list_open_uploads`], and the start of the next.
+pub(crate) async fn scan_open_uploads(
+    registers: &Registers,
+    start: Bytes,
+    byte_limit: usize,
+) -> DiskResult<(Vec<UploadRef>, Position)> {
     let selection = Selection::new(ALL_UPLOADS_SCOPE, "");
-    let scan = scan_names(registers, &selection, selection.prefix.clone(), usize::MAX).await?;
+    let scan = scan_names_within(registers, &selection, start, usize::MAX, byte_limit).await?;
     let mut uploads = Vec::new();
     for IndexRow { register, summary, .. } in scan.rows {
         let IndexedUploads(indexed) = decode_summary(&summary)?;
         uploads.extend(indexed.iter().map(|upload| UploadRef { register, id: upload.summary.id }));
     }
-    Ok(uploads)
+    Ok((uploads, scan.end))
 }

@@ -4,9 +4,11 @@ use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::Inventory;
 use barrow_disk::registers::{DigestGroup, Digests, RegisterVersion};
 use barrow_types::{Limit, RegisterId, UploadRef};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::DiskCall;
+use crate::selection::Position;
 
 /// A full page of [`ListVersions`] means that more may follow.
 pub const VERSION_PAGE_SIZE: Limit<usize> = Limit::new(1024, 1);
@@ -51,6 +53,18 @@ impl DiskCall for ReadCopies {
     type Reply = Vec<(RegisterId, AcceptorState)>;
 }
 
+/// Lists the open uploads from this index key on. It needs cluster version 4.
+#[derive(Serialize, Deserialize)]
+pub struct ScanOpenUploads(pub Bytes);
+
+impl DiskCall for ScanOpenUploads {
+    const METHOD: &str = "catch_up.scan_open_uploads";
+    const ALLOWS_CATCHING_UP: bool = true;
+    /// One page, and the start of the next.
+    type Reply = (Vec<UploadRef>, Position);
+}
+
+/// Like [`ScanOpenUploads`], in one reply of any size.
 #[derive(Serialize, Deserialize)]
 pub struct ListOpenUploads;
 

@@ -7,15 +7,16 @@ use barrow_disk::registers::RegisterVersion;
 use barrow_disk::{DiskError, DiskResult, DiskState, Inventory};
 use barrow_protocol::messages::{
     ExchangeStarts, ListOpenUploads, ListVersions, PeerSummary, ReadCopies,
-    ReadInventoryForCatchUp, VERSION_PAGE_SIZE,
+    ReadInventoryForCatchUp, ScanOpenUploads, VERSION_PAGE_SIZE,
 };
+use barrow_protocol::selection::Position;
 use barrow_types::{Limit, RegisterId, UploadRef};
 
 use crate::handler::DiskHandler;
-use crate::index_scan::list_open_uploads;
+use crate::index_scan::{list_open_uploads, scan_open_uploads};
 use crate::replica::Replica;
 
-/// Bytes of register bodies per reply, small enough not to delay other calls on the connection.
+/// Bytes of register bodies or index rows per reply, small enough not to delay other calls.
 const COPY_PAGE_SIZE: Limit<usize> = Limit::new(256 << 10, 256);
 
 /// Runs `read` unless the disk is blank. It checks before and after, because a disk can finish its
@@ -65,6 +66,16 @@ impl DiskHandler<ReadCopies> for Replica {
         let read =
             async { self.disk.get_registers().read_copies(call.0, COPY_PAGE_SIZE.get()).await };
         read_unless_blank(self, read).await
+    }
+}
+
+impl DiskHandler<ScanOpenUploads> for Replica {
+    async fn handle_call(
+        self: &Arc<Self>,
+        call: ScanOpenUploads,
+    ) -> DiskResult<(Vec<UploadRef>, Position)> {
+        let scan = scan_open_uploads(self.disk.get_registers(), call.0, COPY_PAGE_SIZE.get());
+        read_unless_blank(self, scan).await
     }
 }
 

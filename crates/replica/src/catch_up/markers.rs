@@ -12,7 +12,9 @@ use std::collections::BTreeSet;
 
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, DiskState};
-use barrow_protocol::messages::{ListOpenUploads, ReadInventoryForCatchUp};
+use barrow_protocol::messages::{ListOpenUploads, ReadInventoryForCatchUp, ScanOpenUploads};
+use barrow_protocol::records::ALL_UPLOADS_SCOPE;
+use barrow_protocol::selection::Position;
 use barrow_protocol::versions::{select_markers, select_refusals};
 use barrow_types::{Limit, MemberSet, UploadRef, mark_rare_branch};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -35,9 +37,7 @@ impl Replica {
         // One copy may hold a proposal that ends an upload but never commits, so an upload counts
         // as open if any copy has it open.
         let mut uploads = BTreeSet::from_iter(list_open_uploads(self.disk.get_registers()).await?);
-        for (_, peer_uploads) in self.call_peers(peers, ListOpenUploads).await? {
-            uploads.extend(peer_uploads);
-        }
+        uploads.append(&mut self.list_peer_uploads(peers).await?);
         let mut uploads = Vec::from_iter(uploads);
         // The nonce of a multipart upload starts with its creation time.
         uploads.sort_by_key(|upload| Reverse(upload.id.nonce));
@@ -54,6 +54,28 @@ impl Replica {
             tracing::debug!(%error, "the markers of some uploads stay deferred");
         }
         Ok(())
+    }
+
+    /// Returns the uploads that any of the required number of `peers` has open, for each key.
+    async fn list_peer_uploads(
+        &self,
+        mut peers: Peers,
+    ) -> Result<BTreeSet<UploadRef>, CatchUpError> {
+        if self.set.get_write_version() < 4 {
+            let replies = self.call_peers(peers, ListOpenUploads).await?;
+            return Ok(replies.into_iter().flat_map(|(_, uploads)| uploads).collect());
+        }
+        let (mut uploads, mut position) = (BTreeSet::new(), Position::At(ALL_UPLOADS_SCOPE.into()));
+        while let Position::At(start) = std::mem::replace(&mut position, Position::End) {
+            let pages = self.call_peers(peers, ScanOpenUploads(start)).await?;
+            // A peer that was too slow for one page is not waited for again.
+            peers.members = pages.iter().map(|&(peer, _)| peer).collect();
+            for (_, (page, end)) in pages {
+                uploads.extend(page);
+                position = position.min(end);
+            }
+        }
+        Ok(uploads)
     }
 
     /// Must precede every answer that depends on the markers of `upload`.

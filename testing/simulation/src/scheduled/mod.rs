@@ -2,6 +2,7 @@
 
 mod added_clocks;
 mod buckets;
+mod catch_up;
 mod clock;
 mod expansion;
 mod expiry;
