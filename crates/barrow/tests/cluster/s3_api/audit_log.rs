@@ -295,6 +295,7 @@ async fn restart_with_a_full_file_records_a_gap_after_the_torn_line() -> Result<
         (cluster.create_node_client(0), cluster.config_path.with_file_name("audit.jsonl"));
     let count_gaps_after_start = async |key| {
         cluster.start_node(0).await?;
+        cluster.wait_until_healthy().await?;
         client.put_object(BUCKET, key, "content").await?;
         cluster.stop_node(0).await?;
         let text = fs::read_to_string(&path)?;
