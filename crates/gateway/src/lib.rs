@@ -10,6 +10,7 @@
 
 mod audit;
 mod buckets;
+mod change_pages;
 mod cluster_records;
 mod completion;
 mod deletion;

@@ -138,7 +138,9 @@ impl Gateway {
     ) -> Result<(LocatedKey, VersionPresence), StoreError> {
         let (key, mut record) = self.locate_key(&retired.key).await?;
         let view = read_view(&key, &mut record, retired).await?;
+        let retired = &self.read_change_pages(&record, retired).await?;
         record.observe_generation(key.set.generation);
+        record.detect_earlier_format(retired);
         let presence = match record.check_presence(retired, key.set.read_clock().await?, &view)? {
             VersionPresence::Missing if self.is_bucket_deleted(&key, retired).await? => {
                 VersionPresence::Superseded
@@ -179,6 +181,7 @@ impl Gateway {
     ) -> Result<(LocatedKey, VersionPresence), StoreError> {
         let (nonce, now) = (self.environment.generate_u64(), self.environment.get_timestamp());
         let begin = |record: &mut KeyRecord| {
+            record.detect_earlier_format(retired);
             record.begin_put(
                 &retired.key,
                 nonce,
@@ -214,7 +217,9 @@ impl Gateway {
         }
         let mut retry = Retry::new(&self.environment, "restoring the version", CONTENTION_TIMEOUT);
         loop {
-            let view = &read_view(owner, &mut owner.read_record().await?, retired).await?;
+            let record = &mut owner.read_record().await?;
+            let view = &read_view(owner, record, retired).await?;
+            let retired = &self.read_change_pages(record, retired).await?;
             let now = owner.set.read_clock().await?;
             let restore = |record: &mut KeyRecord| match is_writable(record) {
                 true => record.restore_version(retired, owner.set.id, now, view),

@@ -60,6 +60,7 @@ impl Gateway {
         let mut retry = Retry::new(&self.environment, "changing the version", CONTENTION_TIMEOUT);
         loop {
             let (key, mut record) = self.locate_key(name).await?;
+            self.archive_changes(&key, &record).await;
             let read_view = async {
                 let mut view = key.set.read_archive(key.register, &mut record, id).await?;
                 if kind != ChangeKind::Attributes

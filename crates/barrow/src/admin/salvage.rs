@@ -151,7 +151,7 @@ async fn list_entries(
 }
 
 fn ask_for_confirmation(version_count: usize) -> Result<()> {
-    eprint!("Restore the {version_count} restorable items? [y/N] ");
+    eprint!("Restore or remove these {version_count} items? [y/N] ");
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     if !["y", "yes"].contains(&answer.trim().to_lowercase().as_str()) {
@@ -243,22 +243,26 @@ fn update_entries(
 }
 
 fn is_pending(entry: &SalvageEntry) -> bool {
-    matches!(entry.state, SalvageState::Restorable | SalvageState::Failed)
+    matches!(entry.state, SalvageState::Restorable | SalvageState::Outdated | SalvageState::Failed)
 }
 
 fn count_entries(report: &SalvageReport, state: SalvageState) -> usize {
     report.versions.iter().filter(|entry| entry.state == state).count()
 }
 
-const STATE_NAMES: [(SalvageState, &str); 5] = [
+const STATE_NAMES: [(SalvageState, &str); 8] = [
     (SalvageState::Restored, "restored"),
     (SalvageState::Restorable, "restorable"),
     (SalvageState::Superseded, "superseded"),
+    (SalvageState::Outdated, "outdated"),
+    (SalvageState::Removed, "removed"),
+    (SalvageState::Uncertain, "uncertain"),
     (SalvageState::TooFewDisks, "too few disks"),
     (SalvageState::Failed, "failed"),
 ];
 /// The states that make the exit status 2.
-const INCOMPLETE_STATES: [SalvageState; 2] = [SalvageState::TooFewDisks, SalvageState::Failed];
+const INCOMPLETE_STATES: [SalvageState; 3] =
+    [SalvageState::Uncertain, SalvageState::TooFewDisks, SalvageState::Failed];
 
 fn describe_version(entry: &SalvageEntry) -> String {
     let name = escape_name(&entry.key.to_string());

@@ -30,6 +30,7 @@ mod repair;
 mod replaced_parts;
 mod s3_api;
 mod salvage;
+mod salvage_changes;
 mod salvage_damage;
 mod scrub_control;
 mod second_format;

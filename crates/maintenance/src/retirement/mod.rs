@@ -15,6 +15,7 @@ mod files;
 mod old_files;
 mod old_member;
 mod old_set;
+mod outdated;
 pub(crate) mod reset;
 pub(crate) mod salvage;
 

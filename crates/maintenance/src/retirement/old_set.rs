@@ -9,9 +9,9 @@ use barrow_gateway::{Gateway, RecordDisk};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskScan, OldDisk, ScanClaims};
 use barrow_protocol::records::{
-    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, BucketCopy, BucketGeneration,
-    BucketRecord, CHANGE_LOG_SCOPE, KeyRecord, RegisterRecord, RetiredVersion, Version,
-    VersionRecord, decode_record, format_version_key,
+    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, BucketCopy, BucketInfo, BucketRecord,
+    CHANGE_LOG_SCOPE, CHANGE_PAGE_SCOPE, ChangePage, KeyRecord, RegisterRecord, RetiredVersion,
+    Version, VersionRecord, VersioningStatus, decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{Cluster, SetClient};
@@ -24,12 +24,14 @@ use super::old_member::{OldMember, PAGE_LENGTH};
 
 const VERSION_SCOPES: [&str; 2] = [ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE];
 /// Every acknowledged record is on one of any this many members.
-const MIN_DATABASE_COUNT: usize = SET_SIZE - WRITE_QUORUM + 1;
+pub(super) const MIN_DATABASE_COUNT: usize = SET_SIZE - WRITE_QUORUM + 1;
 
 pub(super) struct OldVersion {
     pub retired: RetiredVersion,
     /// Whether the generations that have it have 8 members. Fewer may have missed its deletion.
     pub is_from_quorum: bool,
+    /// Whether it was deleted or replaced before the loss, which a few disks have missed.
+    pub is_outdated: bool,
 }
 
 /// The old disks of one set, of any generations.
@@ -92,6 +94,13 @@ impl<'a> OldSet<'a> {
 
     /// Preserves what the keys without versions know about deletions of still older versions.
     pub async fn restore_change_logs(&self, gateway: &Gateway) -> Result<(), StoreError> {
+        for members in self.list_generations() {
+            for page in
+                read_indexed_records::<ChangePage>(members, CHANGE_PAGE_SCOPE.into()).await?
+            {
+                gateway.store_change_page(&page).await?;
+            }
+        }
         let mut next_start = Some(String::new());
         while let Some(start) = next_start {
             let keys;
@@ -112,12 +121,12 @@ impl<'a> OldSet<'a> {
     }
 
     /// A disk of an unknown generation counts for each, like one that has lost its database.
-    fn is_quorum(&self, members: MemberSet) -> bool {
+    pub fn is_quorum(&self, members: MemberSet) -> bool {
         let unknown = self.members.iter().filter(|it| !it.disk.has_known_generation());
         (members | unknown.map(|it| it.disk.member).collect()).len() >= READ_QUORUM
     }
 
-    fn list_generations(&self) -> Vec<&[OldMember<'a>]> {
+    pub fn list_generations(&self) -> Vec<&[OldMember<'a>]> {
         let generations = self.members.chunk_by(|a, b| a.disk.generation == b.disk.generation);
         generations.filter(|members| members[0].disk.has_known_generation()).collect()
     }
@@ -143,25 +152,31 @@ impl<'a> OldSet<'a> {
             let records: Vec<KeyRecord> =
                 read_records(members, vec![RegisterId::for_key(key)]).await?;
             let found = read_versions(members, &records[0]).await?;
-            let bucket_generation = read_bucket_generation(members, &key.bucket).await?;
+            let bucket = read_bucket(members, &key.bucket).await?;
             for version in found {
                 let entry = versions.entry(version.label.get_unique_id());
                 let (_, known_members) = entry.or_insert_with(|| {
                     let mut retired = RetiredVersion::new(version, &records[0], &later_records);
-                    retired.bucket_generation = bucket_generation;
+                    retired.bucket_generation = bucket.as_ref().map(|it| it.generation);
+                    retired.is_versioning_enabled |= bucket.as_ref().is_some_and(|it| {
+                        it.settings.versioning.status == VersioningStatus::Enabled
+                    });
                     (retired, MemberSet::EMPTY)
                 });
                 *known_members = *known_members | collect_members(members);
             }
             later_records.extend(records);
         }
-        let create_version =
-            |(retired, members)| OldVersion { retired, is_from_quorum: self.is_quorum(members) };
+        let create_version = |(retired, members)| OldVersion {
+            retired,
+            is_from_quorum: self.is_quorum(members),
+            is_outdated: false,
+        };
         Ok(versions.into_values().rev().map(create_version).collect())
     }
 }
 
-fn collect_members(members: &[OldMember<'_>]) -> MemberSet {
+pub(super) fn collect_members(members: &[OldMember<'_>]) -> MemberSet {
     members.iter().map(|it| it.disk.member).collect()
 }
 
@@ -201,19 +216,19 @@ fn merge_scans(scans: &[DiskScan]) -> (BTreeSet<ObjectKey>, Option<String>) {
     (names.iter().filter_map(parse_key).collect(), end)
 }
 
-async fn read_bucket_generation(
+async fn read_bucket(
     members: &[OldMember<'_>],
     name: &str,
-) -> Result<Option<BucketGeneration>, StoreError> {
+) -> Result<Option<BucketInfo>, StoreError> {
     let (records, copies) = futures::try_join!(
         read_records::<BucketRecord>(members, vec![RegisterId::for_bucket(name)]),
         read_records::<BucketCopy>(members, vec![BucketCopy::get_register_id(name)]),
     )?;
-    Ok(records[0].get_bucket().or(copies[0].get_record().get_bucket()).map(|it| it.generation))
+    Ok(records[0].get_bucket().or(copies[0].get_record().get_bucket()).cloned())
 }
 
 /// Returns the value with the highest ballot for each of `ids`. `members` have one generation.
-async fn read_records<R: RegisterRecord>(
+pub(super) async fn read_records<R: RegisterRecord>(
     members: &[OldMember<'_>],
     ids: Vec<RegisterId>,
 ) -> Result<Vec<R>, StoreError> {
@@ -225,7 +240,18 @@ async fn read_records<R: RegisterRecord>(
     merged.iter().map(|state| decode_record(&state.accepted.value.payload)).collect()
 }
 
-async fn read_versions(
+/// Returns the records that have an index key with `prefix` on any of `members`.
+async fn read_indexed_records<R: RegisterRecord>(
+    members: &[OldMember<'_>],
+    prefix: Bytes,
+) -> Result<Vec<R>, StoreError> {
+    let scans =
+        try_join_all(members.iter().map(|member| member.scan_index(prefix.clone()))).await?;
+    let ids: BTreeSet<_> = scans.iter().flatten().map(|row| row.register).collect();
+    read_records(members, Vec::from_iter(ids)).await
+}
+
+pub(super) async fn read_versions(
     members: &[OldMember<'_>],
     record: &KeyRecord,
 ) -> Result<Vec<Version>, StoreError> {
@@ -233,10 +259,7 @@ async fn read_versions(
     versions.extend(record.get_updates().iter().filter_map(|update| update.version.clone()));
     if record.get_eviction_count() > 0 {
         let prefix = format_version_key(record.get_key(), "");
-        let scans =
-            try_join_all(members.iter().map(|member| member.scan_index(prefix.clone()))).await?;
-        let ids: BTreeSet<_> = scans.iter().flatten().map(|row| row.register).collect();
-        let archived = read_records(members, Vec::from_iter(ids)).await?;
+        let archived = read_indexed_records(members, prefix).await?;
         let archived = archived.into_iter().filter_map(VersionRecord::into_version);
         versions.extend(archived.filter(|it| record.find_held_id(it.label.upload).is_none()));
     }

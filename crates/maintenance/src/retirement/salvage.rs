@@ -57,6 +57,12 @@ pub enum SalvageState {
     TooFewDisks,
     /// An error has kept it from being restored or examined.
     Failed,
+    /// No request has deleted it, but the key cannot take it. Or it is outdated, but locked.
+    Uncertain,
+    /// It was deleted or replaced before the loss, and the reset has revived it.
+    Outdated,
+    /// It is outdated, and the cluster does not have it.
+    Removed,
 }
 
 /// One version on the old disks.
@@ -187,7 +193,8 @@ impl Administration {
                 Err(error) => errors.push(format!("{key}: {error}")),
             }
         }
-        entries.retain(|entry| entry.state != SalvageState::Restored);
+        entries
+            .retain(|entry| !matches!(entry.state, SalvageState::Restored | SalvageState::Removed));
         if old_set.may_omit_keys(set) {
             errors.push(format!(
                 "too few old disks of set {} have readable records, so the list may lack keys",
@@ -229,7 +236,13 @@ impl Administration {
             let (label, object) = (old.retired.version.label, old.retired.version.object.as_ref());
             let old_files = OldFiles::new(old_set, get_upload_ref(&old));
             let deadline = step.as_ref().and_then(|step| step.deadline);
-            let result = self.salvage_version(&old_files, &old, step.as_deref_mut()).await;
+            let result = match old.is_outdated {
+                true => self
+                    .remove_outdated_version(&old.retired, step.is_some())
+                    .await
+                    .map(|it| (it, 0)),
+                false => self.salvage_version(&old_files, &old, step.as_deref_mut()).await,
+            };
             if let Some(step) = step.as_deref_mut().filter(|_| result.is_err()) {
                 // A version that fails in every call must leave the others their time.
                 step.deadline = deadline;
@@ -257,9 +270,10 @@ impl Administration {
         key: &ObjectKey,
     ) -> Result<Vec<OldVersion>, StoreError> {
         let mut versions = old_set.list_versions(key).await?;
+        old_set.add_outdated_versions(&self.cluster.get_retirements(), key, &mut versions).await?;
         let known_ids = versions.iter().map(|it| it.retired.version.label.upload).collect();
         for retired in self.gateway.list_other_versions(key, &known_ids).await? {
-            let version = OldVersion { retired, is_from_quorum: false };
+            let version = OldVersion { retired, is_from_quorum: false, is_outdated: false };
             if OldFiles::new(old_set, get_upload_ref(&version)).has_shards().await {
                 versions.push(version);
             }
@@ -271,7 +285,7 @@ impl Administration {
     async fn salvage_version(
         &self,
         old_files: &OldFiles<'_>,
-        OldVersion { retired, is_from_quorum }: &OldVersion,
+        OldVersion { retired, is_from_quorum, .. }: &OldVersion,
         step: Option<&mut Step>,
     ) -> Result<(SalvageState, u64), StoreError> {
         let object = retired.version.object.as_ref();
@@ -298,6 +312,7 @@ impl Administration {
                 mark_rare_branch!("salvage skips a version that a client has superseded");
                 return Ok((SalvageState::Superseded, 0));
             }
+            (VersionPresence::Uncertain, _) => return Ok((SalvageState::Uncertain, 0)),
             (_, Some(&ObjectData::Sharded { manifest, .. })) => manifest,
             _ if min_remaining_bytes.is_some() => {
                 return Ok((SalvageState::Restorable, size.unwrap_or(0)));

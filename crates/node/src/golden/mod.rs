@@ -128,6 +128,7 @@ fn formats_match_the_golden_file() {
     digests.add_register::<BucketRecord>();
     digests.add_released_register::<BucketCopyV1, BucketCopy>(2);
     digests.add_released_register::<BucketRecordV2, BucketRecord>(2);
+    digests.add_register::<barrow_protocol::records::ChangePage>();
     digests.add_register::<ClockRecord>();
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<ExpiryRecord>();
@@ -140,6 +141,7 @@ fn formats_match_the_golden_file() {
 
     digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));
     digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));
+    digests.add_register_id("change page", |(key, index)| RegisterId::for_change_page(key, *index));
     digests.add_register_id("clock", |()| CLOCK_REGISTER);
     digests.add_register_id("expansion", |&number| ExpansionRecord::get_register_id(number));
     digests.add_register_id("expiries", |()| EXPIRY_REGISTER);

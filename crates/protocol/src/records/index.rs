@@ -5,6 +5,7 @@
 //! | `b` bucket | [`BucketSummary`] |
 //! | `c` home set `/` bucket `/` key | None. The set owns or may adopt a key of that other set |
 //! | `d` bucket `/` key | None. The key has logged a deletion since the reset of a set |
+//! | `e` index `/` bucket `/` key | None. The set has that page of the key's log |
 //! | `r` bucket | [`BucketSummary`] of the set's copy |
 //! | `s` bucket | None. A request has changed or deleted the bucket, or tried to |
 //! | `o` bucket `/` key | [`ObjectSummary`] |

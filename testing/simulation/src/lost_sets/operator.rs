@@ -102,7 +102,10 @@ async fn run_salvage(node: Arc<Administration>, paths: Vec<String>) -> Result<()
             let page = node.list_salvage_entries(source, &start).await?;
             for entry in page.entries {
                 let mut entries = vec![entry.clone()];
-                while entries.iter().any(|it| it.state == SalvageState::Restorable) {
+                while entries
+                    .iter()
+                    .any(|it| matches!(it.state, SalvageState::Restorable | SalvageState::Outdated))
+                {
                     entries = node.salvage_key(source, &entry.key).await?;
                 }
                 tracing::info!(?entries, "salvage");

@@ -4,13 +4,29 @@
 //! it. Every record that a successor changes therefore gets a [`ChangeLog`], which follows the key
 //! to its later owners and through later resets. It orders changes by generation, not by any clock.
 
+use std::collections::BTreeSet;
+
 use barrow_types::{ObjectKey, SetGeneration, Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
 use crate::records::version::VersionLabel;
 
-pub(super) const MAX_DELETED_RANGES: usize = 256;
+/// What has happened to one version of an earlier generation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum VersionChange {
+    /// A client has named it, or a salvage has found it replaced.
+    Deletion = 0,
+    /// A rule has deleted it as the current version.
+    Expiry = 1,
+    NoncurrentExpiry = 2,
+    /// A rule has added a delete marker above it.
+    ExpiryMarker = 3,
+    Tagging = 4,
+}
+
+/// A lower sequence is 0, so the values in between can stand for a [`VersionChange`].
+const MIN_SEQUENCE: u64 = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct ChangeLog {
@@ -26,18 +42,43 @@ pub(super) struct ChangeLog {
     pub emptied_in: SetGeneration,
     /// At the last change of any version's retention or legal hold.
     pub lock_changed_in: SetGeneration,
-    /// The versions of earlier generations that requests have deleted, even absent ones. Sorted.
+    /// The changes of single versions of earlier generations, even of absent ones. Sorted.
     deleted_ranges: Vec<DeletedRange>,
     /// A delete marker that a rule has removed because the key seemed to have no other version.
     pub expired_marker: Option<VersionLabel>,
 }
 
-/// One deleted sequence or, once the log is full, all between two deleted ones.
+/// An entry in the format of cluster version 3, which ignores those with `last < first`.
+///
+/// | Fields | Meaning |
+/// |---|---|
+/// | `last` is a sequence | The versions `first` and `last` were deleted. Version 3 merged entries, and forgot those in between |
+/// | `last` is a [`VersionChange`] | That has happened to the version `first` |
+/// | `deleted_in` is [`SetGeneration::FIRST`] | The log has `first` pages |
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-struct DeletedRange {
+pub(super) struct DeletedRange {
     deleted_in: SetGeneration,
     first: u64,
     last: u64,
+}
+
+impl DeletedRange {
+    fn new(deleted_in: SetGeneration, sequence: u64, change: VersionChange) -> Self {
+        let last = if change == VersionChange::Deletion { sequence } else { change as u64 };
+        Self { deleted_in, first: sequence, last }
+    }
+
+    pub fn has_sequence(&self, sequence: u64) -> bool {
+        self.first == sequence || self.last == sequence
+    }
+
+    fn is_change(&self, change: VersionChange) -> bool {
+        change as u64 == if self.last < MIN_SEQUENCE { self.last } else { 0 }
+    }
+
+    fn is_page_count(&self) -> bool {
+        self.deleted_in == SetGeneration::FIRST
+    }
 }
 
 impl ChangeLog {
@@ -47,14 +88,39 @@ impl ChangeLog {
         self.null_changed_in = self.null_changed_in.max(other.null_changed_in);
         self.emptied_in = self.emptied_in.max(other.emptied_in);
         self.lock_changed_in = self.lock_changed_in.max(other.lock_changed_in);
-        other.deleted_ranges.iter().for_each(|&range| self.add_deletion(range));
+        other.list_entries().for_each(|entry| self.add_entry(entry));
+        self.raise_page_count(other.get_page_count());
         let markers = self.expired_marker.into_iter().chain(other.expired_marker);
         self.expired_marker = markers.max_by_key(|marker| marker.sequence);
     }
 
-    pub fn is_deleted_after(&self, generation: SetGeneration, sequence: u64) -> bool {
-        let mut ranges = self.deleted_ranges.iter().filter(|it| it.deleted_in > generation);
-        ranges.any(|it| (it.first..=it.last).contains(&sequence))
+    /// Returns whether the version with `sequence` has had `change` in a generation above `after`.
+    pub fn has_change(&self, after: SetGeneration, sequence: u64, change: VersionChange) -> bool {
+        self.list_entries()
+            .any(|it| it.deleted_in > after && it.has_sequence(sequence) && it.is_change(change))
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = DeletedRange> + Clone {
+        self.deleted_ranges.iter().copied().filter(|entry| !entry.is_page_count())
+    }
+
+    pub fn remove_entries(&mut self, entries: &BTreeSet<DeletedRange>) {
+        self.deleted_ranges.retain(|entry| !entries.contains(entry));
+    }
+
+    pub fn get_page_count(&self) -> u64 {
+        self.deleted_ranges.first().filter(|it| it.is_page_count()).map_or(0, |it| it.first)
+    }
+
+    pub fn raise_page_count(&mut self, count: u64) {
+        if count > self.get_page_count() {
+            self.deleted_ranges.retain(|entry| !entry.is_page_count());
+            self.add_entry(DeletedRange {
+                deleted_in: SetGeneration::FIRST,
+                first: count,
+                last: 0,
+            });
+        }
     }
 
     /// Returns whether a client has added the version with `sequence` in `written_in`.
@@ -68,23 +134,9 @@ impl ChangeLog {
         }
     }
 
-    fn add_deletion(&mut self, new: DeletedRange) {
-        let ranges = &mut self.deleted_ranges;
-        let includes_new = |it: &DeletedRange| {
-            it.deleted_in == new.deleted_in && it.first <= new.first && new.last <= it.last
-        };
-        if ranges.iter().any(includes_new) {
-            return;
-        }
-        ranges.insert(ranges.partition_point(|it| *it < new), new);
-        if ranges.len() > MAX_DELETED_RANGES {
-            let measure_gap = |&index: &usize| {
-                let (lower, upper) = (ranges[index - 1], ranges[index]);
-                (lower.deleted_in != upper.deleted_in, upper.first.saturating_sub(lower.last))
-            };
-            let index = (1..ranges.len()).min_by_key(measure_gap).expect("the log is full");
-            let (lower, upper) = (ranges.remove(index - 1), &mut ranges[index - 1]);
-            (upper.first, upper.last) = (upper.first.min(lower.first), upper.last.max(lower.last));
+    pub fn add_entry(&mut self, entry: DeletedRange) {
+        if let Err(index) = self.deleted_ranges.binary_search(&entry) {
+            self.deleted_ranges.insert(index, entry);
         }
     }
 }
@@ -132,7 +184,7 @@ impl KeyRecord {
     }
 
     /// Returns whether a client has added `label` since the last reset that concerned this key.
-    pub(super) fn is_written_since_reset(&self, label: VersionLabel) -> bool {
+    pub fn is_written_since_reset(&self, label: VersionLabel) -> bool {
         let changes = self.changes.as_ref();
         changes.is_none_or(|it| it.written_in == it.generation && it.is_written(label.sequence))
     }
@@ -147,13 +199,25 @@ impl KeyRecord {
     }
 
     pub(super) fn log_deletion(&mut self, id: VersionId) {
-        let Some(changes) = &mut self.changes else { return };
-        let deleted_in = changes.generation;
-        match id {
-            VersionId::Null => changes.null_changed_in = deleted_in,
-            VersionId::Unique { sequence, .. } => {
-                changes.add_deletion(DeletedRange { deleted_in, first: sequence, last: sequence });
+        match (id, &mut self.changes) {
+            (VersionId::Unique { sequence, .. }, _) => {
+                self.log_version_change(sequence, VersionChange::Deletion);
             }
+            (VersionId::Null, Some(changes)) => changes.null_changed_in = changes.generation,
+            (VersionId::Null, None) => {}
+        }
+    }
+
+    /// Logs `change` unless a client has added `label` since the last reset.
+    pub(super) fn log_restored_change(&mut self, label: VersionLabel, change: VersionChange) {
+        if !self.is_written_since_reset(label) {
+            self.log_version_change(label.sequence, change);
+        }
+    }
+
+    fn log_version_change(&mut self, sequence: u64, change: VersionChange) {
+        if let Some(changes) = &mut self.changes {
+            changes.add_entry(DeletedRange::new(changes.generation, sequence, change));
         }
     }
 

@@ -10,6 +10,7 @@
 //! object and the uploads unchanged.
 
 mod change_log;
+mod change_pages;
 mod completions;
 mod dates;
 mod deletion;
@@ -37,6 +38,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::change_log::ChangeLog;
+pub use self::change_pages::{CHANGE_PAGE_SCOPE, ChangePage};
 pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};

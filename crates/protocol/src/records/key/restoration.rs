@@ -1,14 +1,16 @@
 //! Returns a version from the disks of a retired set to its key, without undoing a later change.
 
+mod presence;
 #[cfg(test)]
 mod tests;
 
 use barrow_types::{
-    ObjectData, ObjectKey, ObjectLock, RetentionMode, SetGeneration, SetId, Timestamp, UploadId,
+    ObjectData, ObjectKey, RetentionMode, SetGeneration, SetId, Timestamp, UploadId,
 };
 
-use super::{ArchiveView, ChangeLog, History, KeyError, KeyRecord};
-use crate::records::bucket::{BucketGeneration, BucketRecord};
+use super::change_log::VersionChange;
+use super::{ArchiveView, ChangeLog, ChangePage, History, KeyError, KeyRecord};
+use crate::records::bucket::{BucketGeneration, BucketRecord, VersioningStatus};
 use crate::records::version::{Version, VersionLabel, VersioningState};
 
 /// A version as the disks of a retired set have it.
@@ -18,12 +20,19 @@ pub struct RetiredVersion {
     pub version: Version,
     /// That of the bucket on the same disks, if they have it.
     pub bucket_generation: Option<BucketGeneration>,
+    /// Whether that bucket or the key had versioning enabled.
+    pub is_versioning_enabled: bool,
+    /// What a few of the disks have instead of the key's true versions: replaced null versions, and
+    /// this one with earlier tags.
+    pub outdated_versions: Vec<Version>,
     /// `None` if the key had no history.
     versioning: Option<VersioningState>,
     /// A change in any higher generation is later than the version's record.
     generation: SetGeneration,
     /// The changes that this and later retired records know.
     changes: ChangeLog,
+    /// `changes` has the entries of this many pages about the version.
+    page_count: u64,
 }
 
 impl RetiredVersion {
@@ -41,10 +50,28 @@ impl RetiredVersion {
             key: record.key.clone(),
             version,
             bucket_generation: None,
+            is_versioning_enabled: versioning
+                .is_some_and(|it| it.versioning.status == VersioningStatus::Enabled),
+            outdated_versions: Vec::new(),
             versioning,
             generation,
             changes,
+            page_count: 0,
         }
+    }
+
+    /// Returns how many pages a comparison with `record` needs.
+    pub fn count_change_pages(&self, record: &KeyRecord) -> u64 {
+        self.changes
+            .get_page_count()
+            .max(record.changes.as_ref().map_or(0, |it| it.get_page_count()))
+    }
+
+    /// Must get each page once.
+    pub fn add_change_page(&mut self, page: &ChangePage) {
+        let entries = page.entries.iter().filter(|it| it.has_sequence(self.version.label.sequence));
+        entries.for_each(|&entry| self.changes.add_entry(entry));
+        self.page_count += 1;
     }
 
     /// Returns whether a DeleteBucket that `bucket` knows takes precedence over the version.
@@ -54,6 +81,10 @@ impl RetiredVersion {
             None => own <= *deleted.end(),
             Some(_) => deleted.contains(&own) && !self.has_compliance_retention(now),
         })
+    }
+
+    fn is_outdated(&self, other: VersionLabel) -> bool {
+        self.outdated_versions.iter().any(|version| version.label == other)
     }
 
     /// Returns whether no request could have deleted the version, had its key known it.
@@ -67,56 +98,17 @@ impl RetiredVersion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum VersionPresence {
     Present,
-    /// The key has the version from disks that had missed its retention or legal hold.
+    /// The key has the version from disks that had missed its retention, legal hold or tags.
     LockMissing,
     /// The key lacks the version, and may get it back.
     Missing,
     /// A later write or deletion takes precedence.
     Superseded,
+    /// No request has deleted the version, but it cannot be added below the key's later ones now.
+    Uncertain,
 }
 
 impl KeyRecord {
-    /// `view` must have the register of the version.
-    pub fn check_presence(
-        &self,
-        retired: &RetiredVersion,
-        now: Timestamp,
-        view: &ArchiveView,
-    ) -> Result<VersionPresence, KeyError> {
-        let label = retired.version.label;
-        if let Some(version) = self.find_version(Some(label.get_unique_id()), view)? {
-            let lock = self.find_missing_lock(&version, retired, now);
-            return Ok(lock.map_or(VersionPresence::Present, |_| VersionPresence::LockMissing));
-        }
-        // A record that has not been through a reset since lacks only what has been deleted.
-        let Some(mut changes) =
-            self.changes.clone().filter(|it| it.generation > retired.generation)
-        else {
-            return Ok(VersionPresence::Superseded);
-        };
-        let later_write = self.current.filter(|current| {
-            changes.written_in > retired.generation && changes.is_written(current.sequence)
-        });
-        changes.merge_log(&retired.changes);
-        let is_null_changed = changes.null_changed_in > retired.generation;
-        let is_deleted = changes.is_deleted_after(retired.generation, label.sequence)
-            || (is_null_changed && label.is_null);
-        let has_other_null = self.find_null_label().filter(|_| label.is_null).is_some_and(|null| {
-            // Outdated survivors may have restored the version that this one replaced.
-            let is_locked =
-                self.object.as_ref().is_some_and(|it| it.attributes.lock != Default::default());
-            is_null_changed
-                || self.current != Some(null)
-                || is_locked
-                || !self.is_newer(label, null)
-        });
-        let is_superseded = (is_deleted && !retired.has_compliance_retention(now))
-            || has_other_null
-            || self.find_held_id(label.upload).is_some()
-            || later_write.is_some_and(|current| self.is_newer(label, current));
-        Ok(if is_superseded { VersionPresence::Superseded } else { VersionPresence::Missing })
-    }
-
     /// Adds the version or its lock if that is missing, and returns its presence before. Its object has
     /// no holders on `set`, this record's set, and so counts as lost until its files are copied.
     pub fn restore_version(
@@ -126,20 +118,19 @@ impl KeyRecord {
         now: Timestamp,
         view: &ArchiveView,
     ) -> Result<VersionPresence, KeyError> {
-        let presence = self.check_presence(retired, now, view)?;
+        let (presence, label) = self.plan_restoration(retired, now, view)?;
         if presence == VersionPresence::LockMissing {
-            self.restore_lock(retired, now, view)?;
+            self.restore_attributes(retired, now, view)?;
         }
         if presence != VersionPresence::Missing {
             return Ok(presence);
         }
-        let mut version = retired.version.clone();
+        let mut version = Version { label, ..retired.version.clone() };
         if let Some(object) = &mut version.object
             && let ObjectData::Sharded { manifest, .. } = object.data
         {
             object.data = ObjectData::Sharded { set, manifest, holders: Box::default() };
         }
-        let label = version.label;
         let marker = self.find_missing_marker(retired, now);
         if marker.is_some_and(|marker| self.find_held_id(marker.upload).is_some()) {
             // Its removal must be flushed first.
@@ -151,17 +142,26 @@ impl KeyRecord {
         self.restoration_count += 1;
         self.reserve_upload_number(label.upload);
 
-        let is_newest = self.current.is_none_or(|current| self.is_newer(label, current));
+        let is_newest = self.current.is_none_or(|current| self.is_newer(retired, label, current));
         let previous = if is_newest { self.take_current() } else { Some(version.clone()) };
-        let replaces_null =
-            is_newest && label.is_null && previous.as_ref().is_some_and(|it| it.label.is_null);
+        // Only the marker that a rule has added can share a sequence.
+        let is_replaced = |it: &&Version| {
+            (it.label.is_null && label.is_null)
+                || (it.object.is_none() && it.label.sequence == label.sequence)
+        };
+        let removed =
+            previous.as_ref().filter(|it| is_newest && is_replaced(it)).map(|it| it.label);
+        if let Some(removed) = removed.filter(|it| it.sequence != label.sequence) {
+            self.log_restored_change(removed, VersionChange::Deletion);
+        }
         if is_newest {
             (self.current, self.object) = (Some(label), version.object);
         }
-        if retired.versioning.is_some() || self.has_history() || marker.is_some() {
+        if retired.versioning.is_some() || self.has_history() || marker.is_some() || !label.is_null
+        {
             let history = self.restore_history(retired, now);
             match previous {
-                Some(previous) if replaces_null => history.add_update(previous.label, None),
+                Some(previous) if removed.is_some() => history.add_update(previous.label, None),
                 Some(previous) => {
                     let replaced = previous.replaced.unwrap_or(now);
                     history.add_noncurrent(previous, replaced);
@@ -208,31 +208,7 @@ impl KeyRecord {
             .filter(|it| it.sequence > label.sequence && !(it.is_null && label.is_null))
     }
 
-    /// Returns the lock of `version` with what only `retired` has, if there is any such protection.
-    /// After a client has changed a lock of the key, that can only be a compliance retention.
-    fn find_missing_lock(
-        &self,
-        version: &Version,
-        retired: &RetiredVersion,
-        now: Timestamp,
-    ) -> Option<ObjectLock> {
-        let changes = self.changes.as_ref().filter(|it| it.generation > retired.generation)?;
-        let is_unchanged = changes.lock_changed_in <= retired.generation;
-        let current = version.object.as_ref()?.attributes.lock;
-        let old = retired.version.object.as_ref()?.attributes.lock;
-        let is_compliance = retired.has_compliance_retention(now);
-        let is_stronger = current.permits_retention(old.retention, now, is_compliance);
-        let retention = old
-            .retention
-            .filter(|it| it.until > now && is_stronger && (is_unchanged || is_compliance));
-        let lock = ObjectLock {
-            retention: retention.or(current.retention),
-            legal_hold: old.legal_hold.filter(|&it| it && is_unchanged).or(current.legal_hold),
-        };
-        (lock != current).then_some(lock)
-    }
-
-    fn restore_lock(
+    fn restore_attributes(
         &mut self,
         retired: &RetiredVersion,
         now: Timestamp,
@@ -240,11 +216,13 @@ impl KeyRecord {
     ) -> Result<(), KeyError> {
         let label = retired.version.label;
         if let Some(mut version) = self.find_version(Some(label.get_unique_id()), view)?
-            && let Some(lock) = self.find_missing_lock(&version, retired, now)
+            && let Some(attributes) = self.find_missing_attributes(&version, retired, now)
             && let Some(object) = &mut version.object
         {
-            object.attributes.lock = lock;
-            self.restore_history(retired, now);
+            if object.attributes.lock != attributes.lock || self.has_history() {
+                self.restore_history(retired, now);
+            }
+            object.attributes = attributes;
             self.store_changed_version(version, true);
         }
         Ok(())
@@ -272,10 +250,12 @@ impl KeyRecord {
         self.current.filter(|it| it.is_null).or_else(|| self.history.as_ref()?.null_label)
     }
 
-    /// Without a history, sequences follow the clock, and only the dates never fall.
-    fn is_newer(&self, label: VersionLabel, other: VersionLabel) -> bool {
+    /// `label` is that of `retired`. Without a history, sequences follow the clock, and only the dates
+    /// of acknowledged writes never fall.
+    fn is_newer(&self, retired: &RetiredVersion, label: VersionLabel, other: VersionLabel) -> bool {
         if label.is_null && other.is_null && !self.has_history() {
-            return (label.modified, label.upload) > (other.modified, other.upload);
+            return retired.is_outdated(other)
+                || (label.modified, label.upload) > (other.modified, other.upload);
         }
         label.sequence >= other.sequence
     }

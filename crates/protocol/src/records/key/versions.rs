@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use barrow_types::{ObjectInfo, ObjectLock, Retention, Timestamp, UploadId, VersionId};
 use serde::Serialize;
 
+use super::change_log::VersionChange;
 use super::history::{ArchiveView, History};
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
@@ -135,7 +136,9 @@ impl KeyRecord {
         // A writer that still believes versioning to be off must not replace a locked null version.
         self.adopt_policy(policy);
         let is_lock_changed = !matches!(change, AttributeChange::Tags(_));
-        if is_lock_changed {
+        if !is_lock_changed {
+            self.log_restored_change(label, VersionChange::Tagging);
+        } else if !self.is_written_since_reset(label) {
             self.log_lock_change();
         }
         self.store_changed_version(version, is_lock_changed);

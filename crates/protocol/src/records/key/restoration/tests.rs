@@ -2,7 +2,7 @@ use barrow_types::{ETag, ManifestHash, NodeId, ObjectInfo, Retention};
 
 use super::VersionPresence::{Missing, Present, Superseded};
 use super::*;
-use crate::records::key::change_log::MAX_DELETED_RANGES;
+use crate::records::key::change_pages::MAX_HELD_ENTRIES;
 use crate::records::{
     DeleteRequest, ExpectedVersion, FileRetention, RegisterRecord, VersioningStatus,
     WriteConditions, WritePolicy,
@@ -94,7 +94,7 @@ fn deletions_of_unknown_versions_count_after_their_log_overflows_except_under_co
     let retention = Retention { mode: RetentionMode::Compliance, until: Timestamp(10_000) };
     let policy = create_policy(true, 1000);
     let locked = put_object(old, WritePolicy { default_retention: Some(retention), ..policy });
-    let others = Vec::from_iter((0..MAX_DELETED_RANGES + 2).map(|_| put_object(old, policy)));
+    let others = Vec::from_iter((0..MAX_HELD_ENTRIES.get() + 2).map(|_| put_object(old, policy)));
     others.iter().chain([&locked]).for_each(|retired| delete_version(record, retired));
     assert!(others.iter().all(|retired| restore_version(record, retired) == Superseded));
     assert_eq!(restore_version(record, &locked), Missing);
@@ -127,7 +127,8 @@ fn deleted_later_write_does_not_keep_an_outdated_version_current() {
 fn many_deletions_supersede_neither_older_versions_nor_those_of_the_next_reset() {
     let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
     let policy = create_policy(true, 1000);
-    let versions = Vec::from_iter((0..2 * MAX_DELETED_RANGES + 8).map(|_| put_object(old, policy)));
+    let versions =
+        Vec::from_iter((0..2 * MAX_HELD_ENTRIES.get() + 8).map(|_| put_object(old, policy)));
     for (index, retired) in versions.iter().enumerate().skip(1) {
         restore_version(record, retired);
         if index % 2 == 1 {
@@ -170,4 +171,93 @@ fn deletion_in_a_bucket_that_has_lost_its_versioning_becomes_a_delete_marker() {
     record.delete_object(&WriteConditions::default()).unwrap();
     let outcomes = [&last, &first, &last].map(|retired| restore_version(record, retired));
     assert_eq!((outcomes, record.get_object()), ([Missing, Missing, Present], None));
+}
+
+/// Expires the version as a rule does.
+fn expire_version(record: &mut KeyRecord, retired: &RetiredVersion, policy: &WritePolicy) {
+    let (view, id) = (&ArchiveView::default(), retired.version.label.get_unique_id());
+    let Version { label, replaced, .. } = record.find_version(Some(id), view).unwrap().unwrap();
+    let expected = Some(ExpectedVersion {
+        label,
+        replaced,
+        must_be_only_version: false,
+        lock_change_count: record.get_lock_change_count(),
+        fence_count: 0,
+        versioning: policy.state,
+    });
+    let request = DeleteRequest { version: replaced.map(|_| id), expected, ..Default::default() };
+    let previous = record.clone();
+    record.delete_version(&request, policy, view, None).unwrap();
+    assert_eq!(record.check_transition(&previous), Ok(()));
+}
+
+#[test]
+fn expiry_of_an_outdated_version_leaves_its_replacement_current() {
+    use VersioningStatus::{Enabled, Suspended, Unversioned};
+    for status in [Unversioned, Enabled, Suspended] {
+        let [first, last, expiry] = [1000, 2000, 8000].map(|now| {
+            let mut policy = create_policy(false, now);
+            policy.state.versioning.status = status;
+            policy
+        });
+        let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+        let [first, last] = [first, last].map(|policy| put_object(old, policy));
+        restore_version(record, &first);
+        expire_version(record, &first, &expiry);
+        assert_ne!(restore_version(record, &first), Missing, "{status:?}");
+        assert_eq!(restore_version(record, &last), Missing, "{status:?}");
+        assert_eq!(record.current, Some(last.version.label), "{status:?}");
+    }
+}
+
+#[test]
+fn expiry_counts_only_if_the_rule_has_seen_the_true_state() {
+    let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+    let [current, last] = [1000, 2000].map(|now| put_object(old, create_policy(true, now)));
+    let mut noncurrent = current.clone();
+    noncurrent.version.replaced = Some(Timestamp(2000));
+    assert_eq!([&last, &noncurrent].map(|it| restore_version(record, it)), [Missing; 2]);
+    expire_version(record, &noncurrent, &create_policy(true, 9000));
+    let revision = record.get_last_revision();
+    record.history.as_mut().unwrap().evict_update(revision);
+
+    let retention = Some(Retention { mode: RetentionMode::Governance, until: Timestamp(10_000) });
+    let [held, governed] =
+        [(Some(true), None), (None, retention)].map(|(legal_hold, retention)| {
+            let mut locked = noncurrent.clone();
+            locked.version.object.as_mut().unwrap().attributes.lock =
+                barrow_types::ObjectLock { legal_hold, retention };
+            locked
+        });
+    let target = Some((current.version.label.upload, None));
+    let view = &ArchiveView { eviction_count: 1, target, newest: None };
+    let outcomes = [noncurrent, current, held, governed]
+        .map(|retired| record.check_presence(&retired, Timestamp(9000), view).unwrap());
+    assert_eq!(outcomes, [Superseded, Missing, Missing, Missing]);
+}
+
+#[test]
+fn record_of_another_format_with_the_same_generation_proves_no_deletion() {
+    let old = &mut KeyRecord::default();
+    let [first, last] = [1000, 2000].map(|now| put_object(old, create_policy(true, now)));
+    delete_version(old, &first);
+    for (record, expected) in
+        [(old, [Present, Superseded]), (&mut KeyRecord::default(), [Missing; 2])]
+    {
+        let outcomes = [&last, &first].map(|retired| {
+            record.detect_earlier_format(retired);
+            restore_version(record, retired)
+        });
+        assert_eq!(outcomes, expected);
+    }
+}
+
+#[test]
+fn acknowledged_object_replaces_a_later_write_that_was_never_chosen() {
+    let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+    let [mut master, failed] = [1000, 2000].map(|now| put_object(old, create_policy(false, now)));
+    restore_version(record, &failed);
+    master.outdated_versions.push(failed.version.clone());
+    assert_eq!([&master, &failed].map(|it| restore_version(record, it)), [Missing, Superseded]);
+    assert_eq!(record.current, Some(master.version.label));
 }

@@ -1,0 +1,130 @@
+//! Undoes what a reset has taken from survivors that had missed a key's last changes.
+
+use std::collections::BTreeMap;
+use std::slice;
+
+use barrow_gateway::AuditedDeletion;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{DeleteRequest, KeyRecord, RetiredVersion, Version};
+use barrow_types::{MemberSet, ObjectKey, RegisterId, Retirements};
+use futures::future::try_join_all;
+
+use super::old_member::OldMember;
+use super::old_set::{
+    MIN_DATABASE_COUNT, OldSet, OldVersion, collect_members, read_records, read_versions,
+};
+use super::salvage::SalvageState;
+use crate::administration::Administration;
+
+impl OldSet<'_> {
+    /// Prepends the versions of `key` that were gone before the loss but are still on a few disks,
+    /// and tells the other `versions` what such disks have instead of them.
+    pub async fn add_outdated_versions(
+        &self,
+        retirements: &Retirements,
+        key: &ObjectKey,
+        versions: &mut Vec<OldVersion>,
+    ) -> Result<(), StoreError> {
+        for members in self.list_generations() {
+            // Without a reset the live set is authoritative, and without 8 disks nothing is restored.
+            if members[0].disk.generation >= retirements.get_generation(members[0].disk.set)
+                || !self.is_quorum(collect_members(members))
+            {
+                continue;
+            }
+            let disks = members.iter().map(|member| read_key(slice::from_ref(member), key));
+            let disks = try_join_all(disks).await?;
+            if disks.iter().all(|disk| *disk == disks[0]) {
+                continue;
+            }
+            let (record, latest) = read_key(members, key).await?;
+            let (mut holders, mut readable) = (BTreeMap::new(), MemberSet::EMPTY);
+            for (member, (own_record, copies)) in members.iter().zip(disks) {
+                if member.get_database_error().is_none() {
+                    readable.insert(member.disk.member);
+                }
+                for copy in copies {
+                    let id = copy.label.upload;
+                    match latest.iter().find(|version| version.label.upload == id) {
+                        // That may be a failed restoration of a version from an earlier generation.
+                        None if !own_record.is_written_since_reset(copy.label) => {}
+                        None => holders
+                            .entry(id)
+                            .or_insert((copy, MemberSet::EMPTY))
+                            .1
+                            .insert(member.disk.member),
+                        Some(version) if get_tags(version) == get_tags(&copy) => {}
+                        Some(_) => {
+                            add_outdated_version(versions, &copy, |it| it.label.upload == id)
+                        }
+                    }
+                }
+            }
+            for (id, (version, holders)) in holders {
+                // Otherwise the request that removed it has not been acknowledged.
+                if holders.len() < MIN_DATABASE_COUNT
+                    && (readable - holders).len() >= MIN_DATABASE_COUNT
+                {
+                    versions.retain(|old| old.retired.version.label.upload != id);
+                    add_outdated_version(versions, &version, |it| {
+                        it.label.is_null && version.label.is_null
+                    });
+                    let retired = RetiredVersion::new(version, &record, &[]);
+                    versions
+                        .insert(0, OldVersion { retired, is_from_quorum: true, is_outdated: true });
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn read_key(
+    members: &[OldMember<'_>],
+    key: &ObjectKey,
+) -> Result<(KeyRecord, Vec<Version>), StoreError> {
+    let record: KeyRecord = read_records(members, vec![RegisterId::for_key(key)]).await?.remove(0);
+    let versions = read_versions(members, &record).await?;
+    Ok((record, versions))
+}
+
+fn get_tags(version: &Version) -> Option<&BTreeMap<String, String>> {
+    version.object.as_ref().map(|object| &object.attributes.tags)
+}
+
+fn add_outdated_version(
+    versions: &mut [OldVersion],
+    outdated: &Version,
+    is_concerned: impl Fn(&Version) -> bool,
+) {
+    for old in versions.iter_mut().filter(|old| is_concerned(&old.retired.version)) {
+        old.retired.outdated_versions.push(outdated.clone());
+    }
+}
+
+impl Administration {
+    /// Without `is_confirmed`, it only determines the state.
+    pub(super) async fn remove_outdated_version(
+        &self,
+        RetiredVersion { key, version: Version { label, .. }, .. }: &RetiredVersion,
+        is_confirmed: bool,
+    ) -> Result<SalvageState, StoreError> {
+        let (owner, _) = self.gateway.locate_key(key).await?;
+        if owner.set.read_version(owner.get_upload_ref(label.upload)).await?.is_none() {
+            return Ok(SalvageState::Removed);
+        } else if !is_confirmed {
+            return Ok(SalvageState::Outdated);
+        }
+        let request = DeleteRequest { version: Some(label.get_unique_id()), ..Default::default() };
+        let (version, upload_id) = (Some(label.get_version_id()), Some(label.upload));
+        let audit = AuditedDeletion {
+            version,
+            upload_id,
+            ..AuditedDeletion::new("DeleteOutdatedVersion", key)
+        };
+        match audit.run_deletion(self.gateway.delete_object(key, &request, None)).await {
+            Err(StoreError::Locked) => Ok(SalvageState::Uncertain),
+            result => result.map(|_| SalvageState::Removed),
+        }
+    }
+}
