@@ -5,3 +5,4 @@
 //! It therefore fails once the bug is fixed, and also if anything else goes wrong.
 
 mod disks;
+mod reports;
