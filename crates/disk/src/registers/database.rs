@@ -247,16 +247,26 @@ impl Database {
         mut visit: impl FnMut(&mut S, IndexRow) -> ScanStep,
     ) -> DiskResult<S> {
         self.run_transaction(|| {
-            // The lock keeps a checkpoint from forgetting registers that the snapshot lacks.
-            let memory = self.memory.lock();
-            let snapshot = IndexSnapshot::new(self.redb.begin_read()?, &memory.logged);
-            drop(memory);
+            let snapshot = self.create_index_snapshot()?;
             let mut position = Some(start);
             while let Some(start) = position {
                 position = snapshot.scan_until_seek(&start, |row| visit(&mut state, row))?;
             }
             Ok(state)
         })
+    }
+
+    fn create_index_snapshot(&self) -> Result<IndexSnapshot, Failure> {
+        loop {
+            let checkpoint_count = self.memory.lock().checkpoint_count;
+            // This waits while redb resizes its file, so it must not hold a lock that tasks take.
+            let stored = self.redb.begin_read()?;
+            let memory = self.memory.lock();
+            // A checkpoint in between has forgotten registers that `stored` may lack.
+            if memory.checkpoint_count == checkpoint_count {
+                return Ok(IndexSnapshot::new(stored, &memory.logged));
+            }
+        }
     }
 
     /// Includes the log. Anti-entropy calls this whenever a change is in progress, and a checkpoint

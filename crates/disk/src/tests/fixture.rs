@@ -21,6 +21,8 @@ pub const PAGE_SIZE: usize = 4096;
 
 /// By path and page index. A read of one fails until it is overwritten.
 type BadPages = Arc<Mutex<BTreeSet<(String, usize)>>>;
+/// The next resize of a file takes the receiver, and blocks until its sender is dropped.
+type ResizeBlocker = Arc<Mutex<Option<mpsc::Receiver<()>>>>;
 
 /// Counts and fails selected operations of a real file system.
 pub struct Interceptor {
@@ -37,6 +39,7 @@ pub struct Interceptor {
     pub has_wrong_cache: Arc<AtomicBool>,
     /// Makes the files that are opened for reading and writing refuse writes.
     pub is_read_only: Arc<AtomicBool>,
+    pub resize_blocker: ResizeBlocker,
 }
 
 impl Interceptor {
@@ -52,6 +55,7 @@ struct DamagedFile {
     bad_pages: BadPages,
     has_wrong_cache: Arc<AtomicBool>,
     is_read_only: Arc<AtomicBool>,
+    resize_blocker: ResizeBlocker,
 }
 
 impl DamagedFile {
@@ -100,6 +104,8 @@ impl File for DamagedFile {
         self.inner.get_size()
     }
     fn set_size(&self, size: u64) -> io::Result<()> {
+        let blocker = self.resize_blocker.lock().take();
+        _ = blocker.map(|receiver| receiver.recv());
         self.inner.set_size(size)
     }
     fn sync_data(&self) -> io::Result<()> {
@@ -139,6 +145,7 @@ impl FileSystem for Interceptor {
             bad_pages: self.bad_pages.clone(),
             has_wrong_cache: self.has_wrong_cache.clone(),
             is_read_only: self.is_read_only.clone(),
+            resize_blocker: self.resize_blocker.clone(),
         }))
     }
     fn get_file_size(&self, path: &str) -> io::Result<u64> {
@@ -249,6 +256,7 @@ impl Fixture {
             bad_pages: BadPages::default(),
             has_wrong_cache: Arc::default(),
             is_read_only: Arc::default(),
+            resize_blocker: Arc::default(),
         });
         let io =
             DiskIo::new(Volume::new(interceptor.clone(), volume.executor).with_fault_injection());

@@ -1,15 +1,18 @@
-//! Wrong bytes, bad sectors and refused writes in the label, the register database and its log.
+//! Wrong bytes, bad sectors, stalls and refused writes in the label, the register database and its log.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering;
+use std::sync::mpsc;
+use std::time::Duration;
 
-use barrow_consensus::{Ballot, Request};
+use barrow_consensus::{Ballot, Proposal, Request};
 use barrow_types::RegisterId;
+use tokio::time::timeout;
 
 use super::fixture::*;
 use crate::format::{DATABASE_PATH, LABEL_FILE};
-use crate::registers::LOG_PATH;
+use crate::registers::{LOG_PATH, ScanStep};
 
 const REGISTER: RegisterId = RegisterId([1; 32]);
 
@@ -115,4 +118,22 @@ async fn read_only_disk_refuses_changes_but_keeps_its_vote() {
     prepare().await.unwrap();
     fixture.reopen_disk().await;
     assert!(has_promise(&fixture).await);
+}
+
+#[tokio::test]
+async fn scan_during_a_stalled_resize_blocks_no_task() {
+    let fixture = create_fixture().await;
+    let registers = fixture.disk.get_registers().clone();
+    let (_stall, receiver) = mpsc::channel();
+    *fixture.interceptor.resize_blocker.lock() = Some(receiver);
+    let mut proposal: Proposal = Proposal { ballot: Ballot::new(8, 0), ..Proposal::default() };
+    proposal.value.payload.body = vec![1; 8 << 20].into();
+    let writer = registers.clone();
+    tokio::spawn(async move { writer.handle_request(REGISTER, Request::Accept(proposal)).await });
+    wait_until(|| fixture.interceptor.resize_blocker.lock().is_none()).await;
+
+    let scan = registers.scan_index(Default::default(), (), |(), _| ScanStep::Next);
+    _ = timeout(Duration::from_millis(500), scan).await;
+    let lookup = tokio::task::spawn_blocking(move || registers.find_local_in_memory(REGISTER));
+    assert!(timeout(Duration::from_mins(1), lookup).await.is_ok());
 }
