@@ -33,6 +33,11 @@ pub(crate) struct Suspects {
 }
 
 impl Suspects {
+    /// A slow disk also has such checks after its late shards. A sample cannot wait for their results.
+    pub(crate) fn ignore_queued_file_checks(&mut self) {
+        self.registers.clear();
+    }
+
     /// Returns the members whose shards of the open `upload` are suspected.
     pub(crate) fn select_members(&self, upload: UploadRef) -> MemberSet {
         self.members | self.uploads.get(&upload).copied().unwrap_or_default()

@@ -42,7 +42,10 @@ impl MaintainedReplica {
     pub(crate) async fn summarize_set(&self, call: SummarizeSet) -> DiskResult<SetSummary> {
         let started_at = Instant::now();
         let barrier = call.barrier.as_ref().map(|barrier| get_past_instant(barrier.age));
-        let suspects = self.fetch_suspects(call.members).await;
+        let mut suspects = self.fetch_suspects(call.members).await;
+        if barrier.is_none() {
+            suspects.ignore_queued_file_checks();
+        }
         let describe_uploads = |live| {
             let tracker = self.backfill.tracker.lock();
             let lists = [(barrier, &suspects), (None, &Suspects::default())]
