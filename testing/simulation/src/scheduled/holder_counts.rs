@@ -122,10 +122,10 @@ async fn run_with_failed_read<T>(
     let repeat_failed_read = async {
         loop {
             disk.add_failed_read(FailedRead { upload, shard: Some(shard.clone()) });
-            // The checks run in sequence, so these leave no moment without a pending one.
+            // The checks run in ascending order, so these delay that of the shard.
             for offset in 1..=32 {
                 let mut other = upload;
-                other.id.nonce += offset;
+                other.id.nonce -= offset;
                 disk.add_failed_read(FailedRead { upload: other, shard: Some(shard.clone()) });
             }
             sleep(Duration::from_millis(1)).await;
