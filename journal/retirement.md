@@ -62,8 +62,17 @@ clock per node, which follows monotonic time and jumps to every ballot that a re
 ## Disks from before a reset by 0.2.0
 
 Their labels look like those of disks that were merely away during the upgrade, which must rejoin without an operator.
-Comparing start numbers would also refuse a disk that crashed while it started. So they stay a limit, and the rules for
-orphaned versions stay for sets that 0.2.0 has reset.
+Comparing start numbers would also refuse a disk that crashed while it started. Release 0.4.0
+[records the disks that serve](bugs/disk_from_before_0_2_0_reset_undoes_later_writes.md). The rules for orphaned versions stay for sets that 0.2.0 has reset.
+
+Five reproductions of that reset's defects depend on its messages, or on old disks that serve. These tests cover their cases now:
+
+| Case | Test |
+|---|---|
+| An old disk makes a second owner; old disks destroy later masters | `old_disk_at_its_position_is_refused_until_it_is_erased`, and `return_old_drives` in the simulation |
+| A refused request discards an old master | `salvage_restores_the_disks_from_before_concurrent_formats` |
+| Disks lose their database again during a reset | `disks_that_restart_during_a_reset_do_not_serve_without_the_forwards`, and the model check with two further losses |
+| A reply to a failed reset arrives during the next | The model checks of two resets, and the simulation's concurrent resets with late calls |
 
 ## Model checks
 

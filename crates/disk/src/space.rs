@@ -52,6 +52,10 @@ impl DiskReport {
         self.space.available_bytes < get_reserve(self.space) / 4 * 3
     }
 
+    pub fn is_reserve_half_used(&self) -> bool {
+        self.space.available_bytes < get_reserve(self.space) / 2
+    }
+
     /// Whether the disk is about to refuse manifests.
     pub fn is_reserve_critical(&self) -> bool {
         self.space.available_bytes < get_reserve(self.space) / 16 * 5

@@ -181,7 +181,7 @@ impl Gateway {
     ) -> Result<(LocatedKey, VersionPresence), StoreError> {
         let (nonce, now) = (self.environment.generate_u64(), self.environment.get_timestamp());
         let begin = |record: &mut KeyRecord| {
-            record.detect_earlier_format(retired);
+            record.begin_restoration(retired);
             record.begin_put(
                 &retired.key,
                 nonce,

@@ -37,6 +37,8 @@ pub struct Backlog {
     pub start: StartVector,
     /// Whether it has stored `start` on enough peers, and merged them, to count in a write quorum.
     pub is_start_confirmed: bool,
+    /// Whether its registers are known to be from the set's current history.
+    pub is_identity_confirmed: bool,
 }
 
 /// The shard writes of one local disk.

@@ -62,6 +62,12 @@ pub struct Successor {
 
 /// The entry of [`Retirements`] for the latest format. It is pending while that has not finished.
 const FORMAT_ENTRY: SetId = SetId(u32::MAX);
+/// The lowest generation from the last reset of all known sets. That has overlooked any set with a
+/// lower one, and so has not restored the forwards to its keys.
+const TOTAL_RESET_ENTRY: SetId = SetId(u32::MAX - 1);
+/// That generation plus the number of sets up to the last overlooked one. While this entry is pending,
+/// so are the successors.
+const OVERLOOKED_SETS_ENTRY: SetId = SetId(u32::MAX - 2);
 
 /// The latest generations of all sets that have left [`SetGeneration::FIRST`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,7 +88,9 @@ impl Retirements {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SetId, Successor)> {
-        self.0.range(..FORMAT_ENTRY).map(|(&set, &successor)| (set, successor))
+        self.0.range(..OVERLOOKED_SETS_ENTRY).map(|(&set, &successor)| {
+            (set, Successor { is_active: !self.is_pending(set), ..successor })
+        })
     }
 
     pub fn from_format(generation: SetGeneration, is_finished: bool) -> Self {
@@ -91,7 +99,7 @@ impl Retirements {
 
     /// Returns the generation of a format that another may continue, because it has no data yet.
     pub fn find_unfinished_format(&self) -> Option<SetGeneration> {
-        self.is_pending(FORMAT_ENTRY).then(|| self.get_format_generation())
+        self.is_entry_pending(FORMAT_ENTRY).then(|| self.get_format_generation())
     }
 
     /// Returns the generation of the initial sets that have not been reset.
@@ -105,10 +113,52 @@ impl Retirements {
 
     /// Returns the highest generation of any set.
     pub fn get_highest_generation(&self) -> SetGeneration {
-        self.0.values().map(|successor| successor.generation).max().unwrap_or_default()
+        self.iter().map(|(_, successor)| successor.generation).max().unwrap_or_default()
     }
 
     pub fn is_pending(&self, set: SetId) -> bool {
+        self.is_entry_pending(set) || (self.count_required_sets() > 0 && !self.is_overlooked(set))
+    }
+
+    /// Returns how many sets a reset must know to finish, or 0 if no overlooked set awaits its forwards.
+    pub fn count_required_sets(&self) -> usize {
+        let [entry, base] =
+            [OVERLOOKED_SETS_ENTRY, TOTAL_RESET_ENTRY].map(|it| self.get_generation(it).0);
+        if self.is_entry_pending(OVERLOOKED_SETS_ENTRY) {
+            entry.saturating_sub(base) as usize
+        } else {
+            0
+        }
+    }
+
+    /// Makes the successors pending again if their reset has overlooked one of the first `set_count`
+    /// sets. Returns whether that is a change.
+    pub fn detect_overlooked_sets(&mut self, set_count: usize) -> bool {
+        let last = (0..set_count as u32).rfind(|&id| self.is_overlooked(SetId(id)));
+        last.is_some_and(|id| {
+            let entry = SetGeneration(self.get_generation(TOTAL_RESET_ENTRY).0 + u64::from(id) + 1);
+            self.merge_retirements(&Self::from_successor(OVERLOOKED_SETS_ENTRY, entry, false))
+        })
+    }
+
+    /// Returns the state after a reset that knows `set_count` sets has filled those that are pending.
+    pub fn activate_successors(&self, set_count: usize) -> Self {
+        let (mut result, sets) = (self.clone(), (0..set_count as u32).map(SetId));
+        for set in sets.clone().chain([OVERLOOKED_SETS_ENTRY]) {
+            result.0.entry(set).and_modify(|successor| successor.is_active = true);
+        }
+        if sets.clone().all(|set| self.is_entry_pending(set)) {
+            let lowest = sets.map(|set| self.get_generation(set)).min().unwrap_or_default();
+            result.merge_retirements(&Self::from_successor(TOTAL_RESET_ENTRY, lowest, true));
+        }
+        result
+    }
+
+    fn is_overlooked(&self, set: SetId) -> bool {
+        self.get_generation(set) < self.get_generation(TOTAL_RESET_ENTRY)
+    }
+
+    fn is_entry_pending(&self, set: SetId) -> bool {
         self.0.get(&set).is_some_and(|successor| !successor.is_active)
     }
 

@@ -24,6 +24,14 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
     for set in &report.activated_sets {
         println!("Set {} serves again. Do not return its old disks to their positions.", set.0);
     }
+    for (set, key) in &report.first_omitted_keys {
+        println!(
+            "Set {} had no space for its keys from {} on, which are absent until a salvage. Do not \
+             erase its old data; see \"Lost set\" in the runbook.",
+            set.0,
+            escape_name(key)
+        );
+    }
     for records in &report.skipped_records {
         println!("skipped: {}", escape_name(records));
     }

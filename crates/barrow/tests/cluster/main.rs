@@ -13,6 +13,7 @@ mod disks;
 mod expansion;
 mod flow_control;
 mod full_disks;
+mod full_reset;
 mod garbage;
 mod integrity;
 mod isolation;

@@ -1,7 +1,7 @@
 //! `barrow cluster format` while disks of an earlier format exist.
 
 use anyhow::Result;
-use barrow_client::Content;
+use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
 use serde_json::Value;
@@ -52,6 +52,10 @@ async fn salvage_restores_the_disks_from_before_concurrent_formats() -> Result<(
     cluster.wait_until_healthy().await?;
     client.create_bucket(BUCKET).await?;
     client.delete_object(BUCKET, "deleted").await?;
+    // Neither request changes the object.
+    client.abort_upload(&client.create_upload(BUCKET, "master").await?).await?;
+    let request = Request::for_object(Method::DELETE, BUCKET, "master").with_query("tagging", "");
+    assert_eq!(client.send(&request).await.unwrap_err().get_code(), "NoSuchKey");
 
     check_salvage(cluster, old_disks, "--yes", (0, "Versions restored: 1, superseded: 1.")).await?;
     Ok(client.verify_object(BUCKET, "master", content).await?)

@@ -3,6 +3,7 @@
 //! `tests/data/` holds clusters that releases wrote. Never replace an archive. [`release`] adds one.
 
 mod release;
+mod replaced_disk;
 mod state;
 mod upgrade;
 

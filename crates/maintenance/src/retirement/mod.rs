@@ -18,6 +18,7 @@ mod old_set;
 mod outdated;
 pub(crate) mod reset;
 pub(crate) mod salvage;
+mod space;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::OldDisk;
@@ -42,6 +43,12 @@ pub enum RetirementError {
         disks.join(", ")
     )]
     OldDisksReturned { set: u32, disks: Vec<String> },
+    #[error(
+        "nothing was changed, because these disks of set {set} have no space for its successor; \
+         free some, or mount them at other paths and empty disks in their place: {}",
+        disks.join(", ")
+    )]
+    DisksFull { set: u32, disks: Vec<String> },
     #[error("another reset of set {set} is running, or a node has restarted; repeat the command")]
     LockLost { set: u32 },
     #[error(

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RetirementError;
 use super::old_set::OldSet;
+use super::space::{check_space, has_space_for_keys};
 use crate::administration::Administration;
 
 /// How long the disks of a successor may take to catch up.
@@ -40,6 +41,9 @@ pub struct ResetReport {
     /// The survivors whose records could not be used.
     #[serde(default)]
     pub skipped_records: Vec<String>,
+    /// For each successor that has run out of space, the first `bucket/key` that it may lack.
+    #[serde(default)]
+    pub first_omitted_keys: Vec<(SetId, String)>,
 }
 
 impl Administration {
@@ -60,6 +64,7 @@ impl Administration {
         let plan = self.plan_reset(set, attempt).await?;
         if matches!(plan, ResetPlan::Retire { .. }) {
             other_sets?;
+            check_space(set).await?;
         }
         self.retire_disks(set, attempt, plan).await?;
         match self.finish_resets(id, is_map_current).await {
@@ -68,6 +73,14 @@ impl Administration {
             }
             result => result,
         }
+    }
+
+    /// Repeats the end of a reset that did not know of some added sets, once those have appeared.
+    pub async fn include_overlooked_sets(&self) -> Result<(), RetirementError> {
+        if self.cluster.get_retirements().count_required_sets() > 0 {
+            self.finish_resets(SetId(0), true).await?;
+        }
+        Ok(())
     }
 
     /// Returns the latest generations. Unless the map is current, a configured set may have joined.
@@ -103,7 +116,7 @@ impl Administration {
         id: SetId,
         is_map_current: bool,
     ) -> Result<ResetReport, RetirementError> {
-        let (sets, successors, predecessors) = loop {
+        let (retirements, sets, successors, predecessors) = loop {
             let retirements = self.cluster.get_retirements();
             let sets = self.list_relevant_sets(is_map_current);
             let mut awaited_sets = self.list_other_lost_sets(id, &sets).await?;
@@ -125,8 +138,10 @@ impl Administration {
             // Those records can reveal further sets and retirements.
             let is_unchanged = self.list_relevant_sets(is_map_current).len() == sets.len()
                 && self.cluster.get_retirements() == retirements;
-            if is_unchanged && awaited_sets.is_empty() {
-                break (sets, successors, predecessors);
+            if is_unchanged && sets.len() < retirements.count_required_sets() {
+                return Err(StoreError::from_write_quorum(SetId(sets.len() as u32), 0).into());
+            } else if is_unchanged && awaited_sets.is_empty() {
+                break (retirements, sets, successors, predecessors);
             } else if is_unchanged {
                 return Ok(ResetReport { awaited_sets, ..ResetReport::default() });
             }
@@ -145,16 +160,10 @@ impl Administration {
         for predecessor in &predecessors {
             predecessor.restore_change_logs(&restoration.gateway).await?;
         }
-        let mut activations = Retirements::default();
         for (set, predecessor) in successors.iter().zip(&predecessors) {
             restoration.restore_keys(set, predecessor).await?;
-            activations.merge_retirements(&Retirements::from_successor(
-                set.id,
-                set.generation,
-                true,
-            ));
         }
-        self.announce_retirements(&activations).await;
+        self.announce_retirements(&retirements.activate_successors(sets.len())).await;
         if let Err(error) =
             self.gateway.store_on_sets(&sets, &(), &self.cluster.get_retirements()).await
         {
@@ -226,8 +235,18 @@ impl Restoration<'_> {
         while let Some(start) = next_start {
             let keys;
             (keys, next_start) = predecessor.list_keys(&start, None).await?;
-            let results = join_all(keys.iter().map(|key| self.restore_key(set, predecessor, key)));
-            results.await.into_iter().collect::<Result<(), _>>()?;
+            let Some(first_key) = keys.first() else { continue };
+            let mut result = Err(StoreError::StorageFull { set: set.id });
+            if has_space_for_keys(set).await {
+                let results =
+                    join_all(keys.iter().map(|key| self.restore_key(set, predecessor, key)));
+                result = results.await.into_iter().collect::<Result<(), _>>();
+            }
+            if let Err(StoreError::StorageFull { .. }) = result {
+                self.report.lock().first_omitted_keys.push((set.id, first_key.to_string()));
+                break;
+            }
+            result?;
         }
         Ok(())
     }

@@ -16,10 +16,10 @@ use barrow_protocol::envelope::{
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
-    BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, CLOCK_REGISTER, ClockRecord,
-    EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyRecord, KeyRecordV2, KeyRecordV3,
-    RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, VersionRecord,
-    encode_record,
+    BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, CLOCK_REGISTER, ChangePage,
+    ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyRecord, KeyRecordV2,
+    KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER,
+    RegisterRecord, RevocationRecord, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::version::NEWEST_VERSION;
@@ -128,13 +128,14 @@ fn formats_match_the_golden_file() {
     digests.add_register::<BucketRecord>();
     digests.add_released_register::<BucketCopyV1, BucketCopy>(2);
     digests.add_released_register::<BucketRecordV2, BucketRecord>(2);
-    digests.add_register::<barrow_protocol::records::ChangePage>();
+    digests.add_register::<ChangePage>();
     digests.add_register::<ClockRecord>();
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<ExpiryRecord>();
     digests.add_register::<KeyRecord>();
     digests.add_released_register::<KeyRecordV2, KeyRecord>(2);
     digests.add_released_register::<KeyRecordV3, KeyRecord>(3);
+    digests.add_register::<MemberRecord>();
     digests.add_register::<Retirements>();
     digests.add_register::<RevocationRecord>();
     digests.add_register::<VersionRecord>();
@@ -146,6 +147,7 @@ fn formats_match_the_golden_file() {
     digests.add_register_id("expansion", |&number| ExpansionRecord::get_register_id(number));
     digests.add_register_id("expiries", |()| EXPIRY_REGISTER);
     digests.add_register_id("key", RegisterId::for_key);
+    digests.add_register_id("members", |()| MEMBERS_REGISTER);
     digests.add_register_id("retirements", |()| RETIREMENTS_REGISTER);
     digests.add_register_id("revocations", |()| REVOCATIONS_REGISTER);
     digests.add_register_id("version", |upload: &UploadRef| upload.get_version_register());

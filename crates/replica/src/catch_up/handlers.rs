@@ -36,6 +36,9 @@ async fn read_unless_blank<T>(
 
 impl DiskHandler<ExchangeStarts> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ExchangeStarts) -> DiskResult<PeerSummary> {
+        if !read_unless_blank(self, self.is_identity_confirmed()).await? {
+            return Err(DiskError::NotServing(DiskState::CatchingUp));
+        }
         let read = async {
             let starts = self.disk.get_registers().merge_starts(call.0).await?;
             Ok(PeerSummary { starts, group_digests: self.disk.get_registers().get_group_digests() })

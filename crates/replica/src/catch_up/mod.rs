@@ -12,6 +12,7 @@
 
 pub(crate) mod anti_entropy;
 pub(crate) mod handlers;
+mod identity;
 pub(crate) mod markers;
 pub(crate) mod transfer;
 
@@ -68,6 +69,7 @@ impl Replica {
         let registers = self.disk.get_registers();
         registers.reopen_if_failed().await?;
         let peers = Peers::for_replica(self);
+        self.confirm_identity(peers).await?;
 
         let mut starts = registers.merge_starts(StartVector::default()).await?;
         let query = ExchangeStarts(StartVector::default());
@@ -215,4 +217,9 @@ pub enum CatchUpError {
     Peers(#[from] StoreError),
     #[error(transparent)]
     LocalDisk(#[from] DiskError),
+    #[error(
+        "another disk has replaced this one, which is from before release 0.4.0 and may predate a \
+         reset; mount that one or an empty one here, and this one at another path to salvage it"
+    )]
+    Replaced,
 }

@@ -78,21 +78,16 @@ impl Cluster {
             transport: self.nodes.transport.clone(),
         });
         let view = self.view.read();
-        let mut activated = self.get_retirements();
+        let set_count = view.sets.len().max(view.configured_sets.len());
+        let activated = self.get_retirements().activate_successors(set_count);
         *reset_view.view.get_mut() = view.clone();
-        for (set, successor) in self.get_retirements().iter() {
-            activated.merge_retirements(&Retirements::from_successor(
-                set,
-                successor.generation,
-                true,
-            ));
-        }
         reset_view.adopt_retirements(&activated);
         reset_view.mark_retirements_loaded();
         reset_view
     }
 
     pub(super) fn replace_retired_clients(&self, view: &mut View) {
+        self.retirements.send_if_modified(|it| it.detect_overlooked_sets(view.sets.len()));
         for (id, successor) in self.get_retirements().iter() {
             let lists = [(&view.map, &mut view.sets), (&self.map, &mut view.configured_sets)];
             for (map, clients) in lists {
@@ -104,6 +99,9 @@ impl Cluster {
                 }
                 if successor.is_active {
                     *client = latest.clone();
+                } else if !client.is_retired() {
+                    *client = self.create_set_client(map, id, successor.generation);
+                    client.mark_retired();
                 }
             }
         }

@@ -5,4 +5,5 @@
 //! It therefore fails once the bug is fixed, and also if anything else goes wrong.
 
 mod disks;
+mod overlooked_sets;
 mod reports;

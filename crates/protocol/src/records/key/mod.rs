@@ -150,7 +150,7 @@ pub struct KeyRecord {
     commit_times: Vec<CommitTime>,
     /// `None` until the key has been on the successor of a retired set.
     changes: Option<Box<ChangeLog>>,
-    /// How many versions of retired sets this record has taken.
+    /// Rises when the restoration of a version from a retired set begins, and when it ends.
     restoration_count: u64,
     /// Without it, the other fields are the body of version 3.
     #[serde(skip_serializing_if = "Extension::is_empty")]

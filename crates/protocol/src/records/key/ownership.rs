@@ -213,10 +213,9 @@ impl KeyRecord {
         Some(generation)
     }
 
-    /// Points the record of a new home to the key's owner, unless a request has changed it.
+    /// Points the record of a new home to the key's owner, unless a request has filled or moved it.
     pub fn restore_forward(&mut self, forward: Forward) {
-        let (key, changes) = (self.key.clone(), self.changes.clone());
-        if *self == (Self { key, changes, ..Self::default() }) {
+        if self.get_ownership() == Ownership::Initial && self.is_empty() {
             self.placement.ownership = Ownership::Forwarded(forward);
         }
     }

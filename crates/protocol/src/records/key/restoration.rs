@@ -109,6 +109,16 @@ pub enum VersionPresence {
 }
 
 impl KeyRecord {
+    /// Must accompany the creation of the upload that confirms the bucket for `retired`.
+    pub fn begin_restoration(&mut self, retired: &RetiredVersion) {
+        self.detect_earlier_format(retired);
+        self.restoration_count += 1;
+    }
+
+    pub(in crate::records) fn get_restoration_count(&self) -> u64 {
+        self.restoration_count
+    }
+
     /// Adds the version or its lock if that is missing, and returns its presence before. Its object has
     /// no holders on `set`, this record's set, and so counts as lost until its files are copied.
     pub fn restore_version(

@@ -1,0 +1,64 @@
+//! The reset of a set whose survivors are full.
+
+use anyhow::Result;
+use barrow_client::Content;
+use barrow_testkit::{Cluster, wait_until};
+
+use crate::salvage::{check_salvage, replace_disks};
+use crate::{BUCKET, KIB, start_cluster};
+
+/// Leaves the survivors about `free_bytes`. Their reserve is 2 MiB.
+async fn fill_survivors(cluster: &Cluster, free_bytes: u64) -> Result<()> {
+    const CAPACITY: u64 = 32 << 20;
+    for (index, disk) in cluster.list_disks().into_iter().enumerate().skip(5) {
+        cluster.set_fault(&disk.id, &format!("--capacity {CAPACITY}")).await?;
+        let read_space = || async {
+            let status = cluster.get_status().await?;
+            let get_field = |name| status["nodes"][index]["disks"][0][name].as_u64();
+            anyhow::Ok((get_field("total_bytes"), get_field("available_bytes").unwrap_or(0)))
+        };
+        wait_until("the capacity applies", || async {
+            Ok(read_space().await?.0 == Some(CAPACITY))
+        })
+        .await?;
+        let capacity = CAPACITY - read_space().await?.1 + free_bytes;
+        cluster.set_fault(&disk.id, &format!("--capacity {capacity}")).await?;
+        wait_until("the disk is full", || async { Ok(read_space().await?.0 == Some(capacity)) })
+            .await?;
+    }
+    Ok(())
+}
+
+async fn wait_for_reset_output(cluster: &Cluster, expected: &str) -> Result<()> {
+    wait_until(&format!("reset-set prints {expected:?}"), || async {
+        let output =
+            cluster.try_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await?;
+        let text = String::from_utf8([output.stdout, output.stderr].concat())?;
+        anyhow::ensure!(text.contains(expected), "{text}");
+        Ok(true)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn reset_refuses_full_survivors_or_leaves_keys_to_the_salvage() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    for index in 0..300 {
+        client.put_object(BUCKET, &index.to_string(), Content::new(index, 12_000)).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let old_disks = &replace_disks(cluster, 0..5, "old").await?;
+    fill_survivors(cluster, 100 * KIB).await?;
+    wait_for_reset_output(cluster, "nothing was changed").await?;
+    assert!(!cluster.list_disks()[11].path.join("retired").exists());
+
+    fill_survivors(cluster, 2000 * KIB).await?;
+    wait_for_reset_output(cluster, "had no space for its keys").await?;
+    wait_until("the set serves", || async { Ok(client.list_objects(BUCKET, "").await.is_ok()) })
+        .await?;
+    cluster.clear_fault("all").await?;
+    cluster.wait_until_healthy().await?;
+    check_salvage(cluster, old_disks, "--yes", (0, "Versions restored")).await?;
+    assert_eq!(client.list_objects(BUCKET, "").await?.len(), 300);
+    Ok(())
+}

@@ -1,0 +1,44 @@
+//! A disk of an earlier release that returns after the upgrade.
+
+use std::fs;
+
+use anyhow::Result;
+use barrow_disk::{DiskIo, ReadOnlyDisk, Volume};
+use barrow_protocol::records::{MEMBERS_REGISTER, MemberRecord, decode_record};
+use barrow_testkit::wait_until;
+
+use super::{get_archive_directory, run_tar, start_archived_cluster, verify_archived_state};
+use crate::configure_cluster;
+use crate::repair::wait_for_status;
+use crate::salvage::replace_disks;
+
+#[tokio::test]
+async fn disk_from_before_the_upgrade_rejoins_unless_it_was_replaced() -> Result<()> {
+    let archive = get_archive_directory().join("0.1.0.tar.gz");
+    let cluster = &start_archived_cluster(configure_cluster(), &archive).await?;
+    cluster.kill_nodes(0..12).await?;
+    cluster.list_disks().iter().try_for_each(|disk| disk.wipe_files())?;
+    let config = fs::read(&cluster.config_path)?;
+    run_tar(cluster, "-xzf", &archive, &[])?;
+    fs::write(&cluster.config_path, config)?;
+    let replaced = replace_disks(cluster, 10..11, "old").await?.remove(0);
+    cluster.start_nodes(0..10).await?;
+    wait_until("11 disks have recorded their incarnations", || async {
+        let io = DiskIo::new(Volume::from_directory(&cluster.list_disks()[0].path));
+        let state = ReadOnlyDisk::new(io, "").read_register(MEMBERS_REGISTER).await?;
+        Ok(decode_record::<MemberRecord>(&state.accepted.value.payload)?.0.len() == 11)
+    })
+    .await?;
+
+    cluster.kill_node(10).await?;
+    let position = &cluster.list_disks()[10].path;
+    fs::remove_dir_all(position).and_then(|()| fs::rename(replaced.path, position))?;
+    cluster.start_nodes(10..12).await?;
+    wait_for_status(cluster, "only the replaced disk is refused", |status| {
+        let get_disk = |node: usize| &status["nodes"][node]["disks"][0];
+        get_disk(10).to_string().contains("another disk has replaced this one")
+            && get_disk(11)["state"] == "serving"
+    })
+    .await?;
+    verify_archived_state(&cluster.create_client()).await
+}

@@ -1,0 +1,70 @@
+//! Keeps out a disk that was replaced before its cluster reached version 4.
+//!
+//! Resets of 0.2.0 and formats before 0.4.0 kept the first generation, so such a disk may be from
+//! another history of the set. A disk that was only down is told apart by its position, at which no
+//! other has served. A disk that has a copy of the [`MemberRecord`] has caught up since.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_disk::DiskResult;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::ReadCopies;
+use barrow_protocol::records::{MEMBERS_REGISTER, MemberRecord, decode_record};
+use barrow_types::SetGeneration;
+use tokio::time::sleep;
+
+use super::{CatchUpError, Peers};
+use crate::replica::Replica;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Replica {
+    /// Returns whether peers may merge the disk's registers.
+    pub(super) async fn is_identity_confirmed(&self) -> DiskResult<bool> {
+        if self.set.generation != SetGeneration::FIRST
+            || self.update_backlog(|it| it.is_identity_confirmed)
+        {
+            return Ok(true);
+        }
+        let copies =
+            self.disk.get_registers().read_copies(vec![MEMBERS_REGISTER], usize::MAX).await?;
+        Ok(copies.iter().any(|(_, state)| !state.accepted.value.payload.body.is_empty()))
+    }
+
+    pub(super) async fn confirm_identity(&self, peers: Peers) -> Result<(), CatchUpError> {
+        if !self.disk.get_registers().is_blank() && !self.is_identity_confirmed().await? {
+            let replies = self.call_peers(peers, ReadCopies(vec![MEMBERS_REGISTER])).await?;
+            for (_, state) in replies.iter().flat_map(|(_, copies)| copies) {
+                let MemberRecord(members) = decode_record(&state.accepted.value.payload)?;
+                if members.get(&self.member).is_some_and(|&it| it != self.disk.get_incarnation()) {
+                    return Err(CatchUpError::Replaced);
+                }
+            }
+        }
+        self.update_backlog(|it| it.is_identity_confirmed = true);
+        Ok(())
+    }
+
+    /// Returns once the set has recorded a disk at this position.
+    pub(crate) async fn record_identity(self: Arc<Self>) {
+        let store_incarnation = || async {
+            let record: MemberRecord = self.set.read_register(MEMBERS_REGISTER).await?;
+            let add_member = |record: &mut MemberRecord| {
+                record.0.entry(self.member).or_insert(self.disk.get_incarnation());
+                Ok::<_, StoreError>(())
+            };
+            match record.0.contains_key(&self.member) {
+                true => Ok(()),
+                false => self.set.change_register(MEMBERS_REGISTER, add_member).await,
+            }
+        };
+        let mut is_recorded = self.set.generation != SetGeneration::FIRST;
+        while !is_recorded {
+            sleep(POLL_INTERVAL + self.environment.generate_jitter(POLL_INTERVAL)).await;
+            is_recorded = self.is_serving()
+                && self.set.get_write_version() >= 4
+                && store_incarnation().await.is_ok();
+        }
+    }
+}
