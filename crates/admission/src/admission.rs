@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use barrow_types::UploadId;
+use barrow_types::SetId;
 use metrics::{Gauge, counter, gauge, histogram};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -87,7 +87,10 @@ impl Admission {
         loop {
             sleep_until(*next_poll).await;
             *next_poll = Instant::now() + POLL_INTERVAL;
-            self.change_scheduler(|scheduler| scheduler.grant_permits(Instant::now()));
+            self.change_scheduler(|scheduler| {
+                scheduler.grant_permits(Instant::now());
+                scheduler.evict_slow_bodies(Instant::now());
+            });
         }
     }
 
@@ -97,9 +100,9 @@ impl Admission {
         state.publish_decisions();
     }
 
-    /// Limits the permits of `upload` for a while, because its client sent a body too slowly.
-    pub fn record_slow_upload(&self, upload: UploadId) {
-        self.state.lock().scheduler.record_slow_upload(upload, Instant::now());
+    /// Returns the number of requests that wait only because the node has no permit left.
+    pub fn count_permit_waiters(&self) -> usize {
+        self.state.lock().scheduler.count_permit_waiters(Instant::now())
     }
 
     /// While the node is isolated, first attempts are refused and retries wait.
@@ -161,6 +164,12 @@ impl Permit {
     /// Returns false until [`Self::record_commit`], so that a failure or cancellation is definite.
     pub fn may_take_effect(&self) -> bool {
         self.has_sent_commit.load(Relaxed)
+    }
+
+    /// Records that `set` has failed the request. If it queued for another set, its later permits
+    /// count like those of a copy from `set`.
+    pub fn record_failed_set(&self, set: SetId) {
+        self.admission.state.lock().scheduler.record_failed_set(self.ticket, set);
     }
 
     /// Gives up the permit of a request whose set turned out to have no room, and waits for another

@@ -7,6 +7,8 @@
 //! it stays prompt while the queue of bodies is full. Downloads also need [`ReadCredits`].
 
 mod admission;
+mod counter;
+mod origin;
 mod pool;
 mod read_credit;
 mod refusals;
@@ -19,6 +21,7 @@ use barrow_types::{PartNumber, SetId, UploadId};
 use serde::{Deserialize, Serialize};
 
 pub use admission::{Admission, Permit};
+pub use origin::{BodyOrigin, BodyProgress, BodySpeed};
 pub use pool::{Pool, PoolPermit, Requester};
 pub use read_credit::{Download, ReadCredits};
 
@@ -52,6 +55,7 @@ pub struct Request {
     /// The nodes over which the clients spread their requests.
     pub node_count: usize,
     pub predict_delay: DelayPredictor,
+    pub origin: BodyOrigin,
 }
 
 impl Request {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
+use crate::counter::Counter;
 use crate::{Limits, Refusal};
 
 /// A set gets no permit once it holds this many times the free ones: at most 3/4 of all.
@@ -57,9 +58,6 @@ struct Counts {
     by_client: Counter<IpAddr>,
     by_requester: Counter<Requester>,
 }
-
-/// Stores no zeros, so it does not grow with the clients that have left.
-struct Counter<K>(BTreeMap<K, usize>);
 
 /// Withdraws a waiting request when dropped.
 struct QueueEntry<'a> {
@@ -208,24 +206,5 @@ impl Counts {
 
     fn sum_counts(&self, requester: Requester) -> usize {
         self.by_set.get_count(requester.set) + self.by_client.get_count(requester.client)
-    }
-}
-
-impl<K> Default for Counter<K> {
-    fn default() -> Self {
-        Self(BTreeMap::new())
-    }
-}
-
-impl<K: Copy + Ord> Counter<K> {
-    fn get_count(&self, key: K) -> usize {
-        self.0.get(&key).copied().unwrap_or(0)
-    }
-
-    fn add_count(&mut self, key: K, change: isize) {
-        match self.get_count(key).strict_add_signed(change) {
-            0 => self.0.remove(&key),
-            count => self.0.insert(key, count),
-        };
     }
 }

@@ -1,6 +1,8 @@
 //! The admission policy as a synchronous state machine. The caller supplies the time.
 
+mod eviction;
 mod set_state;
+mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -11,8 +13,9 @@ use barrow_types::{SetId, UploadId};
 use tokio::time::Instant;
 
 use self::set_state::{MAX_URGENCY, Rank, SetState};
+use self::shares::{Bottleneck, PermitCounts, Share};
 use crate::refusals::RefusalHistory;
-use crate::{AdmissionStatus, Limits, Refusal, Request};
+use crate::{AdmissionStatus, BodySpeed, Limits, Refusal, Request};
 
 /// The caller calls [`Scheduler::grant_permits`] this often while requests wait.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,8 +29,23 @@ const DELAY_LIMIT_STEP: Duration = Duration::from_millis(1500);
 const STOCK_RETRY_COUNT: u32 = 2;
 /// How long a request that returns its permit gets no other.
 const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
-/// An upload counts as slow for this long after one of its bodies arrived too slowly.
-const SLOW_UPLOAD_RETENTION: Duration = Duration::from_mins(2);
+/// A sender counts as slow for this long after one of its bodies was, or until one is fast.
+const SLOW_SENDER_RETENTION: Duration = Duration::from_mins(2);
+
+/// The delay depends on the upload, because that selects the slow disks that a quorum needs.
+type DelayCache = BTreeMap<(SetId, Option<UploadId>), Duration>;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Sender {
+    Upload(UploadId),
+    Client(u64),
+}
+
+impl Sender {
+    fn from_request(request: &Request) -> Self {
+        request.get_upload().map_or(Self::Client(request.origin.client_id), Self::Upload)
+    }
+}
 
 /// Identifies a request until it is refused or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,8 +70,8 @@ pub(crate) struct Scheduler {
     granted: BTreeMap<Ticket, Request>,
     sets: BTreeMap<SetId, SetState>,
     refusals: RefusalHistory,
-    /// When each slow upload stops counting as slow.
-    slow_uploads: BTreeMap<UploadId, Instant>,
+    /// When each slow sender stops counting as slow.
+    slow_senders: BTreeMap<Sender, Instant>,
     is_isolated: bool,
     next_sequence: u64,
     decisions: Vec<Decision>,
@@ -69,7 +87,7 @@ impl Scheduler {
             granted: BTreeMap::new(),
             sets: BTreeMap::new(),
             refusals: RefusalHistory::default(),
-            slow_uploads: BTreeMap::new(),
+            slow_senders: BTreeMap::new(),
             is_isolated: false,
             next_sequence: 0,
             decisions: Vec::new(),
@@ -125,8 +143,11 @@ impl Scheduler {
         self.get_set(self.granted[&ticket].set, now).unannounced_bodies.remove(&ticket);
     }
 
-    pub(crate) fn record_slow_upload(&mut self, upload: UploadId, now: Instant) {
-        self.slow_uploads.insert(upload, now + SLOW_UPLOAD_RETENTION);
+    pub(crate) fn record_failed_set(&mut self, ticket: Ticket, set: SetId) {
+        let request = self.granted.get_mut(&ticket).expect("the ticket has a permit");
+        if set != request.set {
+            request.origin.source_set = Some(set);
+        }
     }
 
     pub(crate) fn set_isolated(&mut self, is_isolated: bool, now: Instant) {
@@ -143,26 +164,24 @@ impl Scheduler {
             }
             return;
         }
-        self.slow_uploads.retain(|_, expiry| now < *expiry);
+        self.update_slow_senders(now);
         self.sets.retain(|_, set| set.is_active(now));
         self.sets.values_mut().for_each(|set| set.advance_time(now, self.limits));
         if self.granted.len() == self.limits.permits {
             return;
         }
-        let mut ranks = Vec::from_iter(self.waiting.keys().map(|&it| self.compute_rank(it, now)));
-        ranks.sort();
-        // The delay depends on the upload, because that selects the slow disks that a quorum needs.
-        let mut delays = BTreeMap::new();
-        for rank @ Rank { ticket, .. } in ranks {
+        let shares = self.granted.values().map(|request| self.get_share(request));
+        let mut counts = PermitCounts::new(self.limits.permits, shares);
+        let mut delays = DelayCache::new();
+        for rank @ Rank { ticket, .. } in self.rank_waiters(now) {
             let Entry { request, eligible_from } = &self.waiting[&ticket];
-            if now < *eligible_from || !self.is_within_shares(request) {
-                continue;
-            }
-            let predict = || (request.predict_delay)(self.sets[&request.set].granted_bytes);
-            let delay = *delays.entry((request.set, request.get_upload())).or_insert_with(predict);
-            let delay_limit = compute_delay_limit(rank);
-            if delay <= delay_limit {
-                self.grant_permit(ticket, delay_limit, now);
+            let share = self.get_share(request);
+            if now >= *eligible_from
+                && counts.has_room(share, ticket.retry_count, self.sets.len())
+                && self.is_within_delay_limit(rank, &mut delays)
+            {
+                self.grant_permit(ticket, compute_delay_limit(rank), now);
+                counts.add_count(share, 1);
                 delays.clear();
             }
             if self.granted.len() == self.limits.permits {
@@ -186,18 +205,47 @@ impl Scheduler {
         self.sets[&request.set].compute_rank(ticket, request, wait_share)
     }
 
-    /// A set may always have an equal share of the permits, and all slow uploads together a quarter.
-    /// Either may have more while it leaves as many free as it holds.
-    fn is_within_shares(&self, request: &Request) -> bool {
-        let permits = self.limits.permits;
-        let has_room = |held_count: usize, share_count: usize| {
-            held_count * share_count < permits || held_count < permits - self.granted.len()
-        };
-        let is_slow = |request: &&Request| {
-            request.get_upload().is_some_and(|upload| self.slow_uploads.contains_key(&upload))
-        };
-        has_room(self.sets[&request.set].permits_in_use, self.sets.len())
-            && (!is_slow(&request) || has_room(self.granted.values().filter(is_slow).count(), 4))
+    fn rank_waiters(&self, now: Instant) -> Vec<Rank> {
+        let mut ranks = Vec::from_iter(self.waiting.keys().map(|&it| self.compute_rank(it, now)));
+        ranks.sort();
+        ranks
+    }
+
+    /// Returns whether the set of a waiting request has room for it.
+    fn is_within_delay_limit(&self, rank: Rank, delays: &mut DelayCache) -> bool {
+        let request = &self.waiting[&rank.ticket].request;
+        let predict = || (request.predict_delay)(self.sets[&request.set].granted_bytes);
+        let delay = *delays.entry((request.set, request.get_upload())).or_insert_with(predict);
+        delay <= compute_delay_limit(rank)
+    }
+
+    /// Returns the requests that wait for a permit and not for their set, in their order.
+    fn list_permit_waiters(&self, now: Instant) -> impl Iterator<Item = Ticket> {
+        let (ranks, mut delays) = (self.rank_waiters(now).into_iter(), DelayCache::new());
+        ranks.filter(move |&it| self.is_within_delay_limit(it, &mut delays)).map(|it| it.ticket)
+    }
+
+    /// Returns the number of requests that wait only because the node has no permit left.
+    pub(crate) fn count_permit_waiters(&self, now: Instant) -> usize {
+        let is_exhausted = self.granted.len() == self.limits.permits;
+        if is_exhausted { self.list_permit_waiters(now).count() } else { 0 }
+    }
+
+    fn get_share(&self, request: &Request) -> Share {
+        match request.origin.source_set {
+            Some(source_set) => (Bottleneck::SourceSet, source_set),
+            None if self.slow_senders.contains_key(&Sender::from_request(request)) => {
+                (Bottleneck::Client, request.set)
+            }
+            None => (Bottleneck::TargetSet, request.set),
+        }
+    }
+
+    fn update_slow_senders(&mut self, now: Instant) {
+        self.slow_senders.retain(|_, expiry| now < *expiry);
+        let is_slow = |request: &&Request| request.origin.progress.get_speed() >= BodySpeed::Slow;
+        let senders = self.granted.values().filter(is_slow).map(Sender::from_request);
+        self.slow_senders.extend(senders.map(|sender| (sender, now + SLOW_SENDER_RETENTION)));
     }
 
     fn add_waiter(&mut self, ticket: Ticket, entry: Entry, now: Instant) {
@@ -220,11 +268,15 @@ impl Scheduler {
 
     fn refuse_request(&mut self, ticket: Ticket, refusal: Refusal, now: Instant) {
         let Some(request) = self.take_waiter(ticket, now) else { return };
+        self.record_failed_attempt(ticket, &request);
+        self.status.refused_count += 1;
+        self.decisions.push((ticket, Err(refusal)));
+    }
+
+    fn record_failed_attempt(&mut self, ticket: Ticket, request: &Request) {
         if let Some(part) = request.part {
             self.refusals.set_count(part, ticket.retry_count.saturating_add(1));
         }
-        self.status.refused_count += 1;
-        self.decisions.push((ticket, Err(refusal)));
     }
 
     fn take_waiter(&mut self, ticket: Ticket, now: Instant) -> Option<Request> {
@@ -234,7 +286,13 @@ impl Scheduler {
     }
 
     fn release_permit(&mut self, ticket: Ticket, now: Instant) -> Option<Request> {
+        self.update_slow_senders(now);
         let request = self.granted.remove(&ticket)?;
+        if request.origin.progress.get_speed() == BodySpeed::Fast {
+            self.slow_senders.remove(&Sender::from_request(&request));
+        } else if request.origin.progress.is_evicted() {
+            self.record_failed_attempt(ticket, &request);
+        }
         let set = self.get_set(request.set, now);
         set.permits_in_use -= 1;
         set.unannounced_bodies.remove(&ticket);

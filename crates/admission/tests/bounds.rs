@@ -28,6 +28,7 @@ async fn run_request(
     let request = Request {
         size: rng.u64(..1000),
         node_count: 1,
+        origin: Default::default(),
         predict_delay: Arc::new(move |_| (room_from - Instant::now()) * 1000),
         set: SetId(upload.nonce as u32 % 3),
         part: (rng.u8(..8) > 0).then(|| (upload, rng.u16(1..8))),

@@ -69,6 +69,7 @@ impl Model {
             size: 1,
             node_count: NODE_COUNT,
             predict_delay,
+            origin: Default::default(),
         };
         let mut decision = self.nodes[node].admission.acquire_permit(request).await;
         while let Ok(permit) = decision {

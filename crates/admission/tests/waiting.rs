@@ -24,6 +24,7 @@ fn create_request(nonce: u64, room_from: Instant) -> Request {
         timeout: None,
         size: 1,
         node_count: 1,
+        origin: Default::default(),
         predict_delay: Arc::new(move |_| {
             if Instant::now() < room_from { Duration::MAX } else { Duration::ZERO }
         }),

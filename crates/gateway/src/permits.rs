@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_admission::{Admission, Permit, Refusal};
+use barrow_admission::{Admission, BodyOrigin, Permit, Refusal};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, SetClient, WriteKind};
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId, mark_rare_branch};
@@ -50,6 +50,8 @@ pub struct BodyRequest<'a> {
 pub trait BodySource: Send {
     /// Returns zero if the length is unknown before [`Self::prepare_body`].
     fn get_declared_length(&self) -> u64;
+
+    fn get_origin(&self) -> BodyOrigin;
 
     /// Returns the signal that a byte was asked for. From then on the request keeps its permit.
     fn get_start_signal(&self) -> &Arc<SetOnce<()>>;
@@ -112,6 +114,7 @@ impl Gateway {
             size: source.get_declared_length(),
             node_count: self.cluster.get_map().list_nodes().len(),
             predict_delay: Arc::new(move |bytes| predictor.predict_write_delay(upload, bytes)),
+            origin: source.get_origin(),
         };
         let kind = part.map_or(WriteKind::NewUpload, |_| WriteKind::Other);
         let start_signal = source.get_start_signal().clone();
@@ -136,6 +139,9 @@ impl Gateway {
             match self.verify_storage_full(result, source.get_declared_length(), kind).await {
                 Err(error) if error.is_transient() && !source.has_started() => cause = Some(error),
                 result => return Ok(result?),
+            }
+            if let Some(StoreError::NoQuorum { set, .. }) = cause {
+                permit.record_failed_set(set);
             }
             mark_rare_branch!("a request returns to the queue");
             let permit = Arc::into_inner(permit).expect("only a commit shares the permit");

@@ -1,19 +1,21 @@
 //! Assigns each request to a bounded pool, so that one class of request cannot starve another.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
-use barrow_admission::{Admission, Download, Pool, PoolPermit, Refusal, Requester};
-use barrow_config::S3Config;
+use barrow_admission::{BodyOrigin, Download, Pool, PoolPermit, Refusal, Requester};
 use barrow_gateway::{BodyRequest, BodySource, MIN_START_TIMEOUT, OutageDeadlines};
 use barrow_protocol::StoreError;
-use barrow_types::{SetId, UploadId};
+use barrow_types::SetId;
+use http::header::USER_AGENT;
 use tokio::time::{Instant, timeout_at};
 
-use crate::error::{ErrorCode, Result, S3Error};
+use crate::error::{Result, S3Error};
 use crate::operation::Operation;
 use crate::pool_permit::TransferablePermit;
 use crate::pools::SHORT_QUEUE_TIMEOUT;
 use crate::protocol::client::{ClientKind, find_attempt_number, get_attempt_number};
+use crate::rate_monitor::RateMonitor;
 use crate::request::Request;
 
 /// Below the 6 s after which the Rust SDK abandons a body that is not being read.
@@ -162,18 +164,15 @@ impl Request {
         }
     }
 
-    /// Returns the monitor for the body of a part or object.
-    pub fn create_upload_monitor(&self) -> RateMonitor {
-        let admission = Some(self.service.pools.bodies.clone());
-        let config = &self.service.config;
-        // Congestion can delay a healthy client too, and its last attempt decides the whole upload.
-        let max_lag = config.max_body_lag * get_attempt_number(&self.head.headers).clamp(1, 3);
-        RateMonitor {
-            admission,
-            upload: self.get_upload_id().ok(),
-            max_lag,
-            ..RateMonitor::new(config)
-        }
+    /// Returns the origin of the body of a part or object, and the monitor that reports its speed.
+    pub fn create_upload_monitor(&self) -> (BodyOrigin, RateMonitor) {
+        let client = (self.client, &self.access_key.id, self.head.headers.get(USER_AGENT));
+        let client_id = BuildHasherDefault::<DefaultHasher>::new().hash_one(client);
+        let origin = BodyOrigin { client_id, ..Default::default() };
+        let attempt = get_attempt_number(&self.head.headers);
+        let monitor =
+            RateMonitor::for_upload(&self.service.config, origin.progress.clone(), attempt);
+        (origin, monitor)
     }
 
     fn is_retry(&self) -> bool {
@@ -188,61 +187,5 @@ impl Request {
         find_attempt_number(headers)
             .filter(is_reliable)
             .unwrap_or(1 + u32::from(self.isolation.is_repeated))
-    }
-}
-
-/// Takes the permit from a client that sends too slowly.
-///
-/// Only time spent waiting for the client counts, so backpressure from the disks never does.
-pub(crate) struct RateMonitor {
-    /// If present, the minimum rate applies only while a request waits in its queue.
-    admission: Option<Admission>,
-    /// The upload that the body is a part of.
-    upload: Option<UploadId>,
-    min_bytes_per_second: u64,
-    max_lag: Duration,
-    idle_timeout: Duration,
-    /// How far the client is behind the minimum rate. Sending faster earns no credit.
-    lag: Duration,
-    idle_time: Duration,
-}
-
-impl RateMonitor {
-    /// The longest wait for the client between two calls of [`Self::record_wait`].
-    pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-
-    pub fn new(config: &S3Config) -> Self {
-        Self {
-            admission: None,
-            upload: None,
-            min_bytes_per_second: config.min_body_rate.as_u64(),
-            max_lag: config.max_body_lag,
-            idle_timeout: config.idle_timeout,
-            lag: Duration::ZERO,
-            idle_time: Duration::ZERO,
-        }
-    }
-
-    /// Records that waiting for `duration` yielded `byte_count` bytes.
-    pub fn record_wait(&mut self, duration: Duration, byte_count: usize) -> Result<()> {
-        // A longer wait means that this process was paused, which is not the client's fault.
-        let duration = duration.min(Self::CHECK_INTERVAL);
-        let rate = self.min_bytes_per_second;
-        let allowance = Duration::from_secs_f64(byte_count as f64 / rate as f64);
-        self.lag = (self.lag + duration).saturating_sub(allowance).min(self.max_lag);
-        self.idle_time = if byte_count == 0 { self.idle_time + duration } else { Duration::ZERO };
-
-        let has_waiters = |admission: &Admission| admission.get_status().queue_depth > 0;
-        let message = if self.idle_time >= self.idle_timeout {
-            format!("No byte of the body arrived for {:?}.", self.idle_timeout)
-        } else if self.lag == self.max_lag && self.admission.as_ref().is_none_or(has_waiters) {
-            format!("The body arrived at less than {rate} bytes per second.")
-        } else {
-            return Ok(());
-        };
-        if let (Some(admission), Some(upload)) = (&self.admission, self.upload) {
-            admission.record_slow_upload(upload);
-        }
-        Err(ErrorCode::RequestTimeout.with_message(message))
     }
 }

@@ -39,6 +39,7 @@ mod payload;
 mod pool_permit;
 mod pools;
 mod protocol;
+mod rate_monitor;
 mod request;
 mod request_count;
 mod request_id;

@@ -47,10 +47,12 @@ async fn measure_load(gateway: &Gateway, admission: &Admission) {
         remove_old_samples(&mut samples);
         let (status, duration) = (admission.get_status(), samples[0].time.elapsed());
         let grant_count = status.granted_count - samples[0].granted_count + GRANT_COUNT_OFFSET;
+        // A request that waits for its set would wait as long on any node.
+        let waiter_count = admission.count_permit_waiters();
         let mut load = gateway.load.lock();
         load.scheduling_delay =
             (duration / (samples.len() as u32 - 1)).saturating_sub(SAMPLE_INTERVAL);
-        load.queue_delay = duration.mul_f64(status.queue_depth as f64 / grant_count as f64);
+        load.queue_delay = duration.mul_f64(waiter_count as f64 / grant_count as f64);
         worker.record_success();
     }
 }

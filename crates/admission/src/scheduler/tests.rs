@@ -24,16 +24,54 @@ impl Fixture {
     }
 
     fn submit_attempt(&mut self, set: u32, upload: u64, part: PartNumber, attempt: u32) -> Ticket {
+        let request = self.create_request(set, upload, part, attempt);
+        self.scheduler.submit_request(request, self.now)
+    }
+
+    /// Submits `count` requests for `set`, each as `change` leaves it.
+    fn submit_requests(
+        &mut self,
+        count: u16,
+        set: u32,
+        change: impl Fn(&mut Request),
+    ) -> Vec<Ticket> {
+        let submit_request = |upload: u16| {
+            let mut request = self.create_request(set, upload.into(), 1, 1);
+            change(&mut request);
+            self.scheduler.submit_request(request, self.now)
+        };
+        (100..100 + count).map(submit_request).collect()
+    }
+
+    /// Sets the speed of all bodies that have a permit.
+    fn set_speeds(&self, speed: BodySpeed) {
+        self.scheduler.granted.values().for_each(|it| it.origin.progress.set_speed(speed));
+    }
+
+    /// Polls after `seconds`, removes the evicted bodies, and returns their number.
+    fn remove_evicted_after(&mut self, seconds: u64) -> usize {
+        self.now += Duration::from_secs(seconds);
+        self.scheduler.grant_permits(self.now);
+        self.scheduler.evict_slow_bodies(self.now);
+        let evicted = self.scheduler.granted.iter().filter(|it| it.1.origin.progress.is_evicted());
+        let tickets = Vec::from_iter(evicted.map(|(&ticket, _)| ticket));
+        tickets.iter().for_each(|&ticket| self.remove_request(ticket));
+        tickets.len()
+    }
+
+    fn count_granted(&mut self, tickets: &[Ticket]) -> usize {
+        tickets.iter().filter(|&&ticket| self.get_decision(ticket) == Some(Ok(()))).count()
+    }
+
+    fn create_request(&self, set: u32, upload: u64, part: PartNumber, attempt: u32) -> Request {
         let part = Some((UploadId { number: 1, nonce: upload }, part));
         let delay = self.delay.clone();
         let predict_delay = Arc::new(move |body_count| match *delay.lock() {
             Some(delay) if set == 0 => delay + Duration::from_secs(body_count),
             _ => Duration::ZERO,
         });
-        let set = SetId(set);
-        let request =
-            Request { set, part, attempt, timeout: None, size: 1, node_count: 1, predict_delay };
-        self.scheduler.submit_request(request, self.now)
+        let (set, origin) = (SetId(set), Default::default());
+        Request { set, part, attempt, timeout: None, size: 1, node_count: 1, predict_delay, origin }
     }
 
     /// The delay includes every part that has a permit.
@@ -135,8 +173,10 @@ fn slow_set_leaves_permits_to_a_recently_active_set() {
 #[test]
 fn retries_of_a_slow_upload_get_a_quarter_of_the_permits() {
     let mut fixture = Fixture::new(8, 64);
+    let [slow] = fixture.submit_parts(0, 2);
+    fixture.set_speeds(BodySpeed::BelowMinimum);
+    fixture.remove_request(slow);
     let others: [Ticket; 16] = fixture.submit_parts(0, 1);
-    fixture.scheduler.record_slow_upload(UploadId { number: 1, nonce: 2 }, fixture.now);
     let retries: Vec<_> = (1..=8).map(|part| fixture.submit_attempt(0, 2, part, 2)).collect();
     others[..8].iter().for_each(|&ticket| fixture.remove_request(ticket));
     assert_eq!(retries.into_iter().filter_map(|ticket| fixture.get_decision(ticket)).count(), 2);
@@ -177,4 +217,77 @@ fn isolated_node_refuses_first_attempts_and_queues_retries() {
     assert_eq!(fixture.get_decision(retry_without_header), None);
     fixture.scheduler.set_isolated(false, fixture.now);
     assert_eq!(fixture.get_decision(retry_without_header), Some(Ok(())));
+}
+
+#[test]
+fn request_that_waits_for_its_set_evicts_no_body_and_is_no_permit_waiter() {
+    for permit_count in [2, 32] {
+        let mut fixture = Fixture::new(permit_count, 64);
+        let _: [Ticket; 2] = fixture.submit_parts(0, 1);
+        fixture.set_speeds(BodySpeed::BelowMinimum);
+        fixture.poll_with_delay(9);
+        let [_] = fixture.submit_parts(0, 2);
+        assert_eq!(fixture.remove_evicted_after(30), 0);
+        assert_eq!(fixture.scheduler.count_permit_waiters(fixture.now), 0);
+
+        fixture.poll_with_delay(0);
+        let expected_count = usize::from(permit_count == 2);
+        assert_eq!(fixture.scheduler.count_permit_waiters(fixture.now), expected_count);
+        assert_eq!(fixture.remove_evicted_after(0), expected_count);
+        assert_eq!(fixture.scheduler.get_status().queue_depth, 0);
+    }
+}
+
+#[test]
+fn retries_of_slow_put_objects_leave_permits_to_another_client() {
+    let mut fixture = Fixture::new(32, 256);
+    let first_attempts = fixture.submit_requests(32, 0, |it| it.part = None);
+    fixture.set_speeds(BodySpeed::BelowMinimum);
+    let retries = fixture.submit_requests(96, 0, |it| (it.part, it.attempt) = (None, 3));
+    first_attempts.into_iter().for_each(|ticket| fixture.remove_request(ticket));
+    let others = fixture.submit_requests(8, 0, |it| (it.part, it.origin.client_id) = (None, 1));
+    assert_eq!([retries, others].map(|it| fixture.count_granted(&it)), [24, 8]);
+}
+
+#[test]
+fn bodies_above_the_minimum_rate_lose_only_permits_beyond_their_share_and_no_last_attempt() {
+    for (attempt, expected_count) in [(1, 8), (3, 0)] {
+        let mut fixture = Fixture::new(32, 64);
+        fixture.submit_requests(40, 0, |it| {
+            it.part = it
+                .part
+                .map(|(id, _)| (UploadId { nonce: 100 + id.nonce % 4, ..id }, id.nonce as u16));
+            it.attempt = attempt;
+        });
+        fixture.set_speeds(BodySpeed::Slow);
+        assert_eq!(fixture.remove_evicted_after(30), 0);
+        let others: [Ticket; 16] = fixture.submit_parts(0, 1);
+        assert_eq!([1, 2, 10].map(|it| fixture.remove_evicted_after(it)), [0, expected_count, 0]);
+        assert_eq!(fixture.count_granted(&others), expected_count);
+    }
+}
+
+#[test]
+fn copies_leave_permits_to_other_sources_and_to_the_parts_of_their_target() {
+    let mut fixture = Fixture::new(32, 1024);
+    let [part_of_other_set] = fixture.submit_parts(1, 2);
+    fixture.remove_request(part_of_other_set);
+    let granted_counts = [1, 2, 3].map(|set| {
+        let copies = fixture.submit_requests(40, 0, |it| it.origin.source_set = Some(SetId(set)));
+        fixture.count_granted(&copies)
+    });
+    assert_eq!(granted_counts, [16, 8, 0]);
+    let parts: [Ticket; 4] = fixture.submit_parts(0, 1);
+    assert_eq!(fixture.count_granted(&parts), 4);
+}
+
+#[test]
+fn requests_that_another_set_has_failed_leave_permits_to_their_own() {
+    let mut fixture = Fixture::new(32, 64);
+    for ticket in fixture.submit_requests(32, 0, |it| it.part = None) {
+        fixture.scheduler.record_failed_set(ticket, SetId(1));
+        fixture.scheduler.requeue_request(ticket, fixture.now);
+    }
+    fixture.scheduler.grant_permits(fixture.now + REQUEUE_BACKOFF);
+    assert_eq!(fixture.scheduler.get_status().permits_in_use, 16);
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_admission::BodyOrigin;
 use barrow_config::Right;
 use barrow_gateway::{MIN_REQUEST_TIMEOUT, OpenObject, OutageDeadlines, SourceVersion, WriteError};
 use barrow_protocol::StoreError;
@@ -166,10 +167,7 @@ async fn copy_source(
     });
     let algorithm =
         algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
-    let mut body = UploadSource::new(
-        request,
-        create_copy_body(&source, 0..source.info.size, algorithm, signals)?,
-    );
+    let mut body = create_copy_body(request, &source, 0..source.info.size, algorithm, signals)?;
     match store_object(request, attributes, &guard, own_version, &mut body).await {
         Ok(object) => Ok(Some((object, source.version))),
         Err(WriteError::Failed(StoreError::Contended)) if own_version.is_some() => Ok(None),
@@ -186,8 +184,8 @@ async fn run_part_copy(request: Request, signals: CopySignals) -> Result<Documen
         Some(header) => resolve_copy_range(header, source.info.size)?,
         None => 0..source.info.size,
     };
-    let body = create_copy_body(&source, range, None, &signals)?;
-    let part = store_part(&request, (upload_id, number), UploadSource::new(&request, body)).await?;
+    let body = create_copy_body(&request, &source, range, None, &signals)?;
+    let part = store_part(&request, (upload_id, number), body).await?;
 
     let mut xml = XmlWriter::new("CopyPartResult");
     xml.add_element("LastModified", format_iso_date(part.modified));
@@ -255,23 +253,25 @@ async fn look_up_source(
 }
 
 /// The body reads nothing until the copy has started.
-fn create_copy_body(
+fn create_copy_body<'a>(
+    request: &'a Request,
     source: &Arc<OpenObject>,
     range: Range<u64>,
     algorithm: Option<ChecksumAlgorithm>,
     signals: &CopySignals,
-) -> Result<VerifiedBody> {
+) -> Result<UploadSource<'a>> {
     let length = range.end - range.start;
     if length > MAX_PART_SIZE {
         return Err(ErrorCode::InvalidRequest.with_message(format!(
             "The source has {length} bytes, but one request can copy at most {MAX_PART_SIZE}."
         )));
     }
+    let origin = BodyOrigin { source_set: Some(source.key.set.id), ..Default::default() };
     let (source, CopySignals { started, client_left }) = (source.clone(), signals.clone());
     let chunks = async move { source.read_range(range).await }
         .try_flatten_stream()
         .map(move |chunk| if client_left.is_cancelled() { Err(StoreError::Body) } else { chunk });
     let mut body = VerifiedBody::from_stream(chunks.boxed(), length, algorithm);
     body.started = started;
-    Ok(body)
+    Ok(UploadSource::new(request, body, origin))
 }

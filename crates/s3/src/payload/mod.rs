@@ -27,11 +27,11 @@ use self::reader::PayloadReader;
 pub(crate) use self::upload::UploadSource;
 pub(crate) use self::verified::VerifiedBody;
 use self::verified::{ExpectedDigests, Source};
-use crate::admission::RateMonitor;
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::checksum::{parse_body_checksum, parse_content_md5};
 use crate::protocol::client::ClientKind;
+use crate::rate_monitor::RateMonitor;
 use crate::request::Request;
 
 /// The limit on a body that is held in memory. A list of 10,000 parts takes about half of it.
@@ -83,7 +83,8 @@ impl Payload {
             let message = format!("The body has {length} bytes, but the limit is {MAX_PART_SIZE}.");
             return Err(ErrorCode::EntityTooLarge.with_message(message));
         }
-        Ok(UploadSource::new(request, self.into_body(request, request.create_upload_monitor())?))
+        let (origin, monitor) = request.create_upload_monitor();
+        Ok(UploadSource::new(request, self.into_body(request, monitor)?, origin))
     }
 
     /// Like [`Self::receive_document`], but fails if the access key was revoked meanwhile.

@@ -11,9 +11,9 @@ use metrics::{Counter, counter};
 use tokio::time::{Instant, timeout_at};
 
 use super::chunked::{ChunkDecoder, Trailer};
-use crate::admission::RateMonitor;
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result};
+use crate::rate_monitor::RateMonitor;
 
 pub(super) struct PayloadReader {
     body: Incoming,
@@ -73,6 +73,7 @@ impl PayloadReader {
                 }
                 Ok(None) => {
                     self.connection.has_unread_body.store(false, Relaxed);
+                    self.monitor.record_end();
                     return Ok(None);
                 }
                 Err(_) => Bytes::new(),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use barrow_admission::BodyOrigin;
 use barrow_gateway::{BodySource, UploadChecksum, WriteError};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, VerifiedDigests};
@@ -19,13 +20,14 @@ use crate::revocation::KeyCheck;
 pub(crate) struct UploadSource<'a> {
     request: &'a Request,
     body: VerifiedBody,
+    origin: BodyOrigin,
     /// Present once the request has a permit.
     key_check: Option<KeyCheck>,
 }
 
 impl<'a> UploadSource<'a> {
-    pub fn new(request: &'a Request, body: VerifiedBody) -> Self {
-        Self { request, body, key_check: None }
+    pub fn new(request: &'a Request, body: VerifiedBody, origin: BodyOrigin) -> Self {
+        Self { request, body, origin, key_check: None }
     }
 
     /// Returns this source's own failure if it caused `error`.
@@ -50,6 +52,10 @@ impl<'a> UploadSource<'a> {
 impl BodySource for UploadSource<'_> {
     fn get_declared_length(&self) -> u64 {
         self.body.get_declared_length().unwrap_or(0)
+    }
+
+    fn get_origin(&self) -> BodyOrigin {
+        self.origin.clone()
     }
 
     fn get_start_signal(&self) -> &Arc<SetOnce<()>> {

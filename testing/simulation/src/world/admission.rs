@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
-use barrow_admission::{Admission, AdmissionStatus, Limits};
+use barrow_admission::{Admission, AdmissionStatus, BodyOrigin, Limits};
 use barrow_gateway::{BodyRequest, BodySource, UploadChecksum, WriteError};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, VerifiedDigests};
@@ -132,6 +132,10 @@ impl<B: Body> BodySource for CheckedSource<'_, B> {
         // A request that returns to the queue gets no new timeout.
         *deadline = Some(deadline.unwrap_or(now + self.checker.limits.queue_timeout).max(now));
         self.get_length()
+    }
+
+    fn get_origin(&self) -> BodyOrigin {
+        BodyOrigin::default()
     }
 
     fn get_start_signal(&self) -> &Arc<SetOnce<()>> {

@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use barrow_client::{Method, Request};
 use barrow_testkit::{Cluster, wait_until};
+use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::start_small_cluster;
 use super::wire::{RawConnection, sign_head};
-use crate::configure_cluster;
+use super::{get_code, start_small_cluster};
+use crate::{BUCKET, configure_cluster, start_cluster_with};
 
 async fn wait_for_withdrawal(cluster: &Cluster, index: usize, expected: bool) -> Result<()> {
     let client = cluster.create_node_client(index);
@@ -77,4 +78,22 @@ async fn a_node_with_a_far_longer_queue_fails_its_health_check_and_closes_connec
     assert!(listing.expect_response("HTTP/1.1 200").await?.contains("connection: close"));
     drop(connections);
     wait_for_withdrawal(&cluster, 0, false).await
+}
+
+#[tokio::test]
+async fn requests_that_wait_for_a_quorum_withdraw_no_node() -> Result<()> {
+    let builder = configure_cluster().with_setting("admission.queue_timeout", "8s");
+    let (cluster, _) = start_cluster_with(builder).await?;
+    let client = cluster.create_node_client(0).with_options(|it| it.max_attempts = 1)?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.kill_nodes(8..12).await?;
+    // This failure shows the node that the set has no quorum.
+    client.put_object(BUCKET, "object", "content").await.unwrap_err();
+    let parts = (1..=200).map(|number| client.upload_part(&upload, number, "content"));
+    assert!(join_all(parts).await.into_iter().all(|result| get_code(result) == "SlowDown"));
+    // A lack of CPU time may withdraw the node, but the line then shows no queue delay.
+    let log = cluster.nodes[0].read_log()?;
+    let mut withdrawals = log.lines().filter(|line| line.contains("far slower than its peers"));
+    assert_eq!(withdrawals.find(|line| !line.contains("queue_delay: 0ns")), None);
+    Ok(())
 }

@@ -9,12 +9,12 @@ use super::wire::{CONTINUE, RawConnection, sign_head};
 use crate::BUCKET;
 
 /// Sends the head of a PutObject whose body has `length` bytes.
-async fn start_put(cluster: &Cluster, length: usize) -> Result<RawConnection> {
+pub async fn start_put(cluster: &Cluster, length: usize) -> Result<RawConnection> {
     let headers = [("content-length", &*length.to_string()), ("expect", "100-continue")];
     RawConnection::open(cluster, &sign_head(cluster, "PUT /masters/object", &headers)?).await
 }
 
-async fn wait_for_queue_depth(cluster: &Cluster, expected: u32) -> Result<()> {
+pub async fn wait_for_queue_depth(cluster: &Cluster, expected: u32) -> Result<()> {
     wait_until(&format!("{expected} requests wait"), || async {
         let metrics = cluster.get_node_metrics(0).await?;
         Ok(metrics.sum_values("barrow_admission_queue_depth") == f64::from(expected))

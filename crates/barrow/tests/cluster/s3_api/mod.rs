@@ -24,6 +24,7 @@ mod part_attempts;
 mod privileges;
 pub mod repeats;
 pub mod revocation;
+mod slow_bodies;
 mod versions;
 pub mod wire;
 
