@@ -1,5 +1,6 @@
 //! A queueing model in simulated time: 12 nodes in front of one set, and stock clients.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,9 @@ const NODE_COUNT: usize = 12;
 const PARTS_IN_FLIGHT: usize = 16;
 const ATTEMPT_COUNT: u32 = 3;
 const CLIENT_TIMEOUT: Duration = Duration::from_mins(1);
-const LOAD_DURATION: Duration = Duration::from_mins(5);
+/// botocore's retry quota. A success refunds the cost of its last retry, or else one token.
+const RETRY_QUOTA: u32 = 500;
+const RETRY_COST: u32 = 5;
 /// The age of the reports from which a node predicts the set's delay.
 const REPORT_LIFETIME: Duration = Duration::from_millis(500);
 
@@ -26,6 +29,9 @@ struct Load {
     in_flight_seconds: u64,
     queue_limit: usize,
     declares_attempts: bool,
+    duration: Duration,
+    /// Zero for clients without a retry quota.
+    retry_cost: u32,
 }
 
 struct Node {
@@ -87,9 +93,18 @@ impl Model {
         false
     }
 
-    async fn upload_part(self: &Arc<Self>, part: (UploadId, PartNumber)) -> Result<(), ()> {
+    async fn upload_part(
+        self: &Arc<Self>,
+        part: (UploadId, PartNumber),
+        token_count: &Cell<u32>,
+    ) -> Result<(), ()> {
         for attempt in 1..=ATTEMPT_COUNT {
+            if attempt > 1 {
+                token_count.set(token_count.get().checked_sub(self.load.retry_cost).ok_or(())?);
+            }
             if timeout(CLIENT_TIMEOUT, self.send_attempt(part, attempt)).await == Ok(true) {
+                let refund = if attempt > 1 { self.load.retry_cost } else { 1 };
+                token_count.set(RETRY_QUOTA.min(token_count.get() + refund));
                 return Ok(());
             }
             let backoff = Duration::from_millis(self.rng.lock().u64(..1000 << attempt));
@@ -100,13 +115,15 @@ impl Model {
 
     /// Returns the part count of each master, or `None` if it failed.
     async fn run_client(self: &Arc<Self>) -> Vec<Option<u32>> {
-        let is_running = || self.started_at.elapsed() < LOAD_DURATION;
+        let is_running = || self.started_at.elapsed() < self.load.duration;
         let mut outcomes = Vec::new();
         while is_running() {
             let created = Timestamp(self.started_at.elapsed().as_millis() as u64);
             let nonce = UploadId::build_nonce(created, self.rng.lock().u64(..));
             let numbers = stream::iter(1..).take_while(|_| ready(is_running()));
-            let parts = numbers.map(|it| self.upload_part((UploadId { number: 1, nonce }, it)));
+            let token_count = Cell::new(RETRY_QUOTA);
+            let parts = numbers
+                .map(|it| self.upload_part((UploadId { number: 1, nonce }, it), &token_count));
             let count =
                 parts.buffer_unordered(PARTS_IN_FLIGHT).try_fold(0, |n, ()| ready(Ok(n + 1)));
             outcomes.push(count.await.ok());
@@ -138,7 +155,14 @@ async fn run_model(load: Load) -> (usize, f64) {
 }
 
 fn create_load(client_count: usize, in_flight_seconds: u64) -> Load {
-    Load { client_count, in_flight_seconds, queue_limit: 1024, declares_attempts: true }
+    Load {
+        client_count,
+        in_flight_seconds,
+        queue_limit: 1024,
+        declares_attempts: true,
+        duration: Duration::from_mins(5),
+        retry_cost: 0,
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,4 +180,25 @@ async fn overload_fails_masters_before_they_use_the_disks() {
         let (failed_count, share) = run_model(load).await;
         assert!(failed_count > 0 && share > 0.8, "{failed_count} failed, share {share}");
     }
+}
+
+/// Returns the failed masters of 8 clients with a retry quota.
+async fn count_failures_with_quota(in_flight_seconds: u64) -> usize {
+    let duration = Duration::from_mins(30);
+    run_model(Load { duration, retry_cost: RETRY_COST, ..create_load(8, in_flight_seconds) })
+        .await
+        .0
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_retry_quota_runs_out_while_two_attempts_cover_the_parts_in_flight() {
+    for seconds in [80, 100] {
+        assert_eq!(count_failures_with_quota(seconds).await, 0, "{seconds} s in flight");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn no_retry_quota_runs_out_while_three_attempts_cover_the_parts_in_flight() {
+    assert_eq!(count_failures_with_quota(118).await, 0, "known issue");
 }

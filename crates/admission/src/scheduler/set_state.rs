@@ -89,9 +89,10 @@ impl SetState {
     /// `wait_share` is the share of the queue timeout that has passed.
     pub fn compute_rank(&self, ticket: Ticket, request: &Request, wait_share: f64) -> Rank {
         // Ranking by seniority makes every node finish the same uploads. Ranking last attempts by
-        // it alone would fail the newest upload even if all could finish.
+        // it alone would fail the newest upload even if all could finish, and ranking second attempts
+        // by it would exhaust that client's retry quota.
         let seniority_weight = match (ticket.retry_count, self.is_overloaded) {
-            (0, false) => 0.0,
+            (..STOCK_RETRY_COUNT, false) => 0.0,
             (STOCK_RETRY_COUNT.., false) => 0.5,
             (STOCK_RETRY_COUNT.., true) => 0.65,
             _ => 1.0,

@@ -194,10 +194,13 @@ fn set_that_got_no_permit_recently_keeps_its_rank_among_other_sets() {
 }
 
 #[test]
-fn retry_of_an_older_upload_has_a_higher_delay_limit() {
+fn retry_of_an_older_upload_has_a_higher_delay_limit_in_overload() {
     let mut fixture = Fixture::new(8, 64);
     fixture.poll_with_delay(9);
-    let tickets = [4, 3, 2, 1].map(|upload| fixture.submit_attempt(0, upload, 1, 2));
+    let tickets = [4, 3, 2, 1].map(|upload| {
+        let request = Request { node_count: 100, ..fixture.create_request(0, upload, 1, 2) };
+        fixture.scheduler.submit_request(request, fixture.now)
+    });
     // Once the older uploads are served, the others still wait for those on other nodes.
     (0..4).for_each(|_| fixture.poll_with_delay(7));
     let is_granted = tickets.map(|ticket| fixture.get_decision(ticket).is_some());

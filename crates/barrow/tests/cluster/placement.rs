@@ -379,16 +379,22 @@ async fn downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home()
     site.client.complete_upload(&upload, &[part]).await?;
     site.client.put_object(BUCKET, &healthy_key, content).await?;
     site.cluster.wait_until_healthy().await?;
-    for disk in &site.list_disks(1)[..5] {
-        site.cluster.set_fault(disk, "--stall").await?;
-    }
+    let disks = site.list_disks(1);
+    try_join_all(disks[..4].iter().map(|it| site.cluster.set_fault(it, "--error-rate 1"))).await?;
+    wait_until("the set has no write quorum", || async {
+        Ok(site.cluster.get_status().await?["sets"][1]["live_disk_count"] == 8)
+    })
+    .await?;
+    client.get_object(BUCKET, &master_key).await?;
+    site.cluster.set_fault(&disks[4], "--stall").await?;
     let read_healthy_set = async {
         loop {
             client.verify_object(BUCKET, &healthy_key, content).await?;
-            sleep(Duration::from_millis(100)).await;
+            // Frequent reads would raise the credit of their set.
+            sleep(Duration::from_secs(1)).await;
         }
     };
-    let downloads = join_all((0..6).map(|_| client.get_object(BUCKET, &master_key)));
+    let downloads = join_all((0..24).map(|_| client.get_object(BUCKET, &master_key)));
     tokio::select! {
         result = read_healthy_set => result,
         results = downloads => {
