@@ -2,6 +2,7 @@
 
 pub mod calls;
 mod confirm_clock;
+mod key_proofs;
 mod listing;
 pub mod retirement;
 mod revoke_key;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use barrow_admission::{Admission, Refusal};
-use barrow_config::FaultsConfig;
+use barrow_config::{AccessKey, FaultsConfig};
 use barrow_maintenance::{FormatError, RetirementError};
 use barrow_node::Node;
 use barrow_protocol::messages;
@@ -25,9 +26,11 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use metrics_exporter_prometheus::PrometheusHandle;
+use tokio::sync::watch;
 
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
+pub use crate::key_proofs::KeyProofs;
 use crate::retirement::ResetSet;
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
@@ -40,6 +43,7 @@ use barrow_s3::{Response, ResponseExt, create_body};
 
 pub struct AdminApi {
     pub node: Arc<Node>,
+    pub access_keys: watch::Receiver<Vec<AccessKey>>,
     pub admission: Admission,
     pub faults: FaultsConfig,
     pub metrics: PrometheusHandle,
@@ -191,7 +195,7 @@ impl AdminApi {
                 let call: RevokeKey = decode_call(body)?;
                 encode_reply::<RevokeKey>(call.execute(&self.node, signer_id).await?)
             }
-            _ => Box::pin(retirement::route_call(administration, name, body)).await,
+            _ => Box::pin(retirement::route_call(self, name, body, signer_id)).await,
         }
     }
 

@@ -1,17 +1,16 @@
-//! The calls of `reset-set`, `salvage` and `erase-retired`.
+//! The calls of `reset-set`, `salvage`, `confirm-records` and `erase-retired`.
 
 use std::time::Duration;
 
 use barrow_maintenance::{
-    Administration, ResetReport, RetirementError, SalvageEntry, SalvagePage, SalvageSource,
-    SalvageSources,
+    ResetReport, RetirementError, SalvageEntry, SalvagePage, SalvageSource, SalvageSources,
 };
 use barrow_s3::{ErrorCode, Response, Result, S3Error};
-use barrow_types::{ObjectKey, SetId};
+use barrow_types::{ObjectKey, SetGeneration, SetId};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::AdminCall;
-use crate::{decode_call, encode_reply};
+use crate::{AdminApi, KeyProofs, decode_call, encode_reply};
 
 /// These calls take longer the more keys or files a set has.
 const CALL_TIMEOUT: Duration = Duration::from_hours(12);
@@ -21,6 +20,8 @@ pub struct ResetSet {
     /// Release 0.2.0 lacks this name, and so refuses the call instead of reviving the set.
     #[serde(rename = "retired_set", alias = "set")]
     pub set: SetId,
+    #[serde(default)]
+    pub key_proofs: KeyProofs,
 }
 
 impl AdminCall for ResetSet {
@@ -91,16 +92,33 @@ impl AdminCall for EraseRetired {
     type Reply = ();
 }
 
+/// Accepts the buckets and revocations as they are, which ends the suspension of access keys.
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmRecords;
+
+impl AdminCall for ConfirmRecords {
+    const NAME: &str = "confirm-records";
+    const IS_REPEATABLE: bool = true;
+    type Reply = ();
+}
+
 /// Fails as unsupported unless `name` is a call of this module.
 pub(crate) async fn route_call(
-    administration: &Administration,
+    api: &AdminApi,
     name: &str,
     body: &[u8],
+    signer_id: &str,
 ) -> Result<Response> {
+    let (administration, gateway) = (&api.node.administration, &api.node.gateway);
     match name {
         ResetSet::NAME => {
-            let ResetSet { set } = decode_call(body)?;
-            encode_result::<ResetSet>(administration.reset_set(set).await)
+            let ResetSet { set, key_proofs } = decode_call(body)?;
+            let keys = api.access_keys.borrow().clone();
+            key_proofs.authorize_reset(gateway, &keys, signer_id).await?;
+            encode_result::<ResetSet>(administration.reset_set(set, signer_id).await)
+        }
+        ConfirmRecords::NAME => {
+            encode_reply::<ConfirmRecords>(gateway.close_record_gaps(SetGeneration::FIRST).await?)
         }
         FindSalvageSources::NAME => {
             let FindSalvageSources { paths } = decode_call(body)?;

@@ -35,7 +35,7 @@ mod uploads;
 mod versions;
 
 pub use audit::AuditedDeletion;
-pub use cluster_records::{ClusterRecord, RecordDisk};
+pub use cluster_records::{ClusterRecord, OldRecords, RecordDisk};
 pub use listing::page::{ListEntry, ListPage, ListRequest};
 pub use listing::versions::ListedVersion;
 pub use located_key::LocatedKey;

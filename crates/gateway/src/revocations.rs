@@ -44,16 +44,16 @@ impl ClusterRecord for RevocationRecord {
     }
 
     fn merge_record(&mut self, other: &Self) {
-        self.key_ids.extend(other.key_ids.iter().cloned());
+        self.merge_record(other);
     }
 
     fn get_known_record(gateway: &Gateway, (): &()) -> Self {
-        Self { key_ids: gateway.list_revoked_keys() }
+        gateway.get_known_revocations()
     }
 
     fn adopt_record(&self, gateway: &Gateway, (): &()) -> Result<(), StoreError> {
-        if !self.key_ids.is_empty() {
-            gateway.revocations.merge_key_ids(self.key_ids.clone());
+        if *self != Self::default() {
+            gateway.revocations.merge_record(self);
         }
         Ok(())
     }
@@ -69,8 +69,17 @@ impl Gateway {
         Ok(())
     }
 
-    pub fn list_revoked_keys(&self) -> BTreeSet<String> {
-        self.revocations.list.lock().0.key_ids.clone()
+    /// Fails if `key_id` is suspended. A suspension ends, so either result is reliable only after
+    /// [`Self::refresh_revocations`].
+    pub fn check_suspension(&self, key_id: &str) -> Result<(), StoreError> {
+        if self.revocations.list.lock().0.is_key_suspended(key_id) {
+            return Err(StoreError::SuspendedKey { key_id: key_id.to_owned() });
+        }
+        Ok(())
+    }
+
+    pub fn get_known_revocations(&self) -> RevocationRecord {
+        self.revocations.list.lock().0.clone()
     }
 
     /// Learns every revocation that succeeded before this call. Needs 8 disks of any set, and asks
@@ -108,8 +117,9 @@ impl Gateway {
             let (key_id, signer_id) = (key_id.to_owned(), signer_id.to_owned());
             return Err(RevocationError::NoOtherAdminKey { key_id, signer_id });
         }
-        self.revocations.merge_key_ids([key_id.to_owned()].into());
-        let record = RevocationRecord::get_known_record(self, &());
+        let mut record = self.get_known_revocations();
+        record.key_ids.insert(key_id.to_owned());
+        self.revocations.merge_record(&record);
         self.commit_record(&(), &record).await.map(drop).map_err(convert_error)
     }
 
@@ -128,7 +138,7 @@ impl Gateway {
             match replies.next().await.map(|(_, reply)| reply.map(|reply| reply.value)) {
                 Some(Ok(RevocationCopy { is_voting, body })) => {
                     if !body.is_empty() {
-                        state.merge_key_ids(RevocationRecord::from_bytes(&body)?.key_ids);
+                        state.merge_record(&RevocationRecord::from_bytes(&body)?);
                     }
                     voter_count += usize::from(is_voting);
                 }

@@ -84,9 +84,9 @@ pub struct KnownRevocations {
 }
 
 impl KnownRevocations {
-    pub(crate) fn merge_key_ids(&self, key_ids: BTreeSet<String>) {
+    pub(crate) fn merge_record(&self, other: &RevocationRecord) {
         let (record, digest) = &mut *self.list.lock();
-        record.key_ids.extend(key_ids);
+        record.merge_record(other);
         *digest = Some(Sha256::digest(record.to_bytes()).into());
     }
 }

@@ -98,6 +98,12 @@ pub enum StoreError {
     /// Like [`Self::StaleRequest`], it is never sent to another node.
     #[error("the disks did not answer within the timeout")]
     Timeout,
+    /// Only the gateway of a client's request creates it.
+    #[error(
+        "the access key {key_id} is suspended, because a reset may have lost its revocation; the \
+         key of that reset must first run `barrow admin salvage` or `barrow admin confirm-records`"
+    )]
+    SuspendedKey { key_id: String },
 }
 
 impl StoreError {

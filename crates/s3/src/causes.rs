@@ -29,7 +29,7 @@ impl From<StoreError> for S3Error {
             StoreError::DamagedInMemory => ServiceUnavailable,
             StoreError::StorageFull { .. } => InsufficientStorage,
             StoreError::DiskUnreachable { .. } => ServiceUnavailable,
-            StoreError::RevokedKey { .. } => InvalidAccessKeyId,
+            StoreError::RevokedKey { .. } | StoreError::SuspendedKey { .. } => InvalidAccessKeyId,
             StoreError::Body => IncompleteBody,
             StoreError::NoSuchBucket => NoSuchBucket,
             StoreError::BucketNotEmpty => BucketNotEmpty,

@@ -93,8 +93,10 @@ impl Request {
         Ok(refresh?)
     }
 
+    /// Also fails if the access key is suspended.
     pub async fn refresh_revocations(&self) -> Result<(), StoreError> {
-        self.get_gateway().refresh_revocations(self.find_object_set()).await
+        self.get_gateway().refresh_revocations(self.find_object_set()).await?;
+        self.get_gateway().check_suspension(&self.access_key.id)
     }
 
     /// Like [`Self::check_revocations`], but the calls that an operator needs while no set has a
@@ -106,7 +108,10 @@ impl Request {
                 _ = timeout(DIAGNOSTIC_REFRESH_TIMEOUT, refresh).await;
             }
             QuorumRequirement::Recovery => _ = refresh.await,
-            QuorumRequirement::Required => refresh.await?,
+            QuorumRequirement::Required => {
+                refresh.await?;
+                self.get_gateway().check_suspension(&self.access_key.id)?;
+            }
         }
         self.check_known_revocations()
     }

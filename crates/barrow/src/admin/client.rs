@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use barrow_admin::KeyProofs;
 use barrow_admin::calls::{AdminCall, GetNodeReport, NodeReport, PATH_PREFIX};
 use barrow_client::{Client, ClientOptions, Error, Request, Response};
 use barrow_config::{AccessKey, Config};
@@ -32,6 +33,7 @@ pub struct AdminClient {
     pub map: Arc<ClusterMap>,
     /// The `host:port` on which each node serves its peers, indexed by `NodeId`.
     pub rpc_addresses: Vec<String>,
+    pub key_proofs: KeyProofs,
     /// The nodes before the last expansion.
     older_node_count: usize,
     /// Indexed by `NodeId`.
@@ -43,6 +45,7 @@ pub struct AdminClient {
 impl AdminClient {
     pub fn new(config: &Config) -> Result<Self> {
         let mut other_keys = config.load_operator_keys()?;
+        let key_proofs = KeyProofs::new(&other_keys);
         let mut options = ClientOptions::from_config_with_key(config, other_keys.remove(0))?;
         options.max_attempts = 1;
         // Each call has a timeout of its own.
@@ -60,6 +63,7 @@ impl AdminClient {
         Ok(Self {
             map: config.map.clone(),
             rpc_addresses,
+            key_proofs,
             older_node_count,
             node_clients,
             other_keys,

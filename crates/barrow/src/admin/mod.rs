@@ -106,6 +106,8 @@ pub enum AdminCommand {
     },
     /// Restore the objects of a retired set from any 8 of its old disks. Exits 2 if some remain lost
     Salvage(salvage::SalvageArguments),
+    /// End the suspension of access keys after a reset, without a salvage. First revoke leaked keys again, and correct the buckets' settings
+    ConfirmRecords(ConfigArgument),
     /// Delete what the disks of a set keep from before its reset
     EraseRetired {
         /// The set's number, as `status` shows it
@@ -175,6 +177,9 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
             retirement::reset_set(&config.create_admin_client()?, SetId(set)).await?
         }
         AdminCommand::Salvage(arguments) => return salvage::run_salvage(arguments).await,
+        AdminCommand::ConfirmRecords(config) => {
+            retirement::confirm_records(&config.create_admin_client()?).await?
+        }
         AdminCommand::EraseRetired { set, config, .. } => {
             retirement::erase_retired_data(&config.create_admin_client()?, SetId(set)).await?
         }

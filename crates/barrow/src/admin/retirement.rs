@@ -1,14 +1,15 @@
-//! `barrow admin reset-set` and `erase-retired`.
+//! `barrow admin reset-set`, `confirm-records` and `erase-retired`.
 
 use anyhow::{Result, bail};
-use barrow_admin::retirement::{EraseRetired, ResetSet};
+use barrow_admin::retirement::{ConfirmRecords, EraseRetired, ResetSet};
 use barrow_types::SetId;
 
 use super::AdminClient;
 use super::output::{escape_name, summarize_first_lines};
 
 pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
-    let report = match client.call_newest_node(&ResetSet { set }).await {
+    let call = ResetSet { set, key_proofs: client.key_proofs.clone() };
+    let report = match client.call_newest_node(&call).await {
         Err(error) if error.to_string().contains("missing field `set`") => {
             bail!("a node runs release 0.2.0; finish the upgrade first");
         }
@@ -40,6 +41,13 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
             "No disk has survived, so no bucket exists, and revoked keys must be revoked again."
         );
     }
+    if report.has_unconfirmed_records {
+        println!(
+            "Too few disks have survived to know the latest revocations and bucket settings. All other \
+             access keys are suspended, versioning is enabled, and lifecycle rules are disabled. A \
+             salvage undoes that; without 8 old disks, see `barrow admin confirm-records --help`."
+        );
+    }
     if report.lost_object_count > 0 {
         let names: Vec<_> = report.lost_objects.iter().map(|name| escape_name(name)).collect();
         println!(
@@ -59,5 +67,11 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
 pub async fn erase_retired_data(client: &AdminClient, set: SetId) -> Result<()> {
     client.call_cluster(&EraseRetired { set }).await?;
     println!("The disks of set {} have no data from before its reset.", set.0);
+    Ok(())
+}
+
+pub async fn confirm_records(client: &AdminClient) -> Result<()> {
+    client.call_cluster(&ConfirmRecords).await?;
+    println!("No access key is suspended. The buckets keep their current settings.");
     Ok(())
 }

@@ -95,6 +95,7 @@ pub async fn run_server(
     let options = ServerOptions {
         admin: Arc::new(AdminApi {
             node: node.clone(),
+            access_keys: reloader.access_keys.subscribe(),
             admission: admission.clone(),
             faults: config.faults.clone(),
             traffic: TrafficMonitor::start(metrics.clone(), traffic_worker),

@@ -176,3 +176,26 @@ async fn bucket_created_after_a_reset_does_not_inherit_the_versioning_of_a_delet
     client.delete_object(bucket, key).await?;
     Ok(client.delete_bucket(bucket).await?)
 }
+
+#[tokio::test]
+async fn acknowledged_bucket_with_object_lock_outlives_its_home() -> Result<()> {
+    let site = Site::start().await?;
+    let Site { cluster, bucket, .. } = &site;
+    let client = cluster.create_node_client(site.list_nodes(LOST_SET)[0]);
+    client.delete_bucket(bucket).await?;
+    let creation = Request::new(Method::PUT, format!("/{bucket}"))
+        .with_header("x-amz-bucket-object-lock-enabled", true);
+    let other_nodes = site.list_nodes(SetId(0))[..4].to_vec();
+    cluster.kill_nodes(other_nodes.clone()).await?;
+    let single_attempt_client = client.with_options(|options| options.max_attempts = 1)?;
+    assert!(single_attempt_client.send(&creation).await.is_err_and(|error| error.is_retryable()));
+
+    cluster.start_nodes(other_nodes).await?;
+    cluster.wait_until_healthy().await?;
+    client.send(&creation).await?;
+    site.wipe_lost_set().await?;
+    site.reset_lost_set().await?;
+    let refusal = client.set_versioning(bucket, "Suspended").await.unwrap_err();
+    assert_eq!(refusal.get_code(), "InvalidBucketState");
+    Ok(())
+}

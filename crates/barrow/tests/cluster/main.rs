@@ -25,6 +25,7 @@ mod main_job;
 mod mount_paths;
 mod open_uploads;
 mod operations;
+mod outdated_survivors;
 mod placement;
 mod reads;
 mod repair;

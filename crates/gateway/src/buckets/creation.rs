@@ -1,9 +1,12 @@
 //! CreateBucket. It needs only the bucket's home, because no request trusts a copy without a bucket.
+//! Object lock needs every set, like a change of settings, so that it outlives the loss of the home.
 
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketInfo, BucketRecord, BucketSettings};
+use barrow_set_client::SetClient;
+use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use crate::state::Gateway;
@@ -23,11 +26,32 @@ impl Gateway {
         owner: &str,
         settings: &BucketSettings,
     ) -> Result<BucketInfo, StoreError> {
+        if settings.object_lock.is_none() {
+            return self.create_bucket_on_home(name, owner, settings).await;
+        }
+        let bucket = self.locate_bucket(name);
+        try_join_all(bucket.active_sets.iter().map(SetClient::check_write_quorum)).await?;
+        let created = self.create_bucket_on_home(name, owner, settings).await?;
+        let commit = async { self.commit_record(&bucket.name, &bucket.read_home().await?).await };
+        commit.await.map(|_| created).map_err(|error| {
+            tracing::warn!(bucket = name, %error, "a set lacks a new bucket with object lock");
+            StoreError::OutcomeUnknown
+        })
+    }
+
+    async fn create_bucket_on_home(
+        &self,
+        name: &str,
+        owner: &str,
+        settings: &BucketSettings,
+    ) -> Result<BucketInfo, StoreError> {
         // Some clients send CreateBucket before every upload, so that case must not write, and must
         // work without the bucket's home. It may also be the retry that acknowledges the creation,
         // so 9 disks must have it.
         match self.get_durable_bucket(name).await {
             Err(StoreError::NoSuchBucket) => {}
+            // The gap may hide the bucket's deletion, which this request must then outrank.
+            Ok(_) if self.get_known_revocations().has_open_gap() => {}
             result => return result,
         }
         // An interrupted format may have formatted enough disks for this request.

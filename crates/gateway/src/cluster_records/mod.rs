@@ -9,6 +9,7 @@
 //! | `replicator` | Repairs differences between sets, and finishes interrupted changes |
 //! | `joining` | Gives all records to an added set, or to the successor of a retired one |
 //! | `counted_time` | Gives a set its first counted time |
+//! | `gaps` | Protects the cluster while a reset may have lost changes of the records |
 //! | `salvage` | Restores the records that only old disks have |
 //! | `disks` | Reads the records of a single disk |
 //!
@@ -16,6 +17,7 @@
 
 mod counted_time;
 mod disks;
+mod gaps;
 mod joining;
 mod map;
 mod replicator;
@@ -33,6 +35,7 @@ pub use self::disks::RecordDisk;
 pub(crate) use self::disks::list_set_names;
 use self::joining::JoinableKind;
 use self::replicator::ReplicatedKind;
+pub use self::salvage::OldRecords;
 use crate::state::Gateway;
 
 /// Every implementation of [`ClusterRecord`], in the order in which they are copied.

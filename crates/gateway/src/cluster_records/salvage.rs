@@ -1,69 +1,239 @@
 //! Restores the buckets and revocations that were lost with every set that had them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BucketInfo, BucketRecord, BucketSettings, ExpansionRecord, RevocationRecord,
+    BucketInfo, BucketRecord, BucketSettings, ExpansionRecord, RecordGap, RevocationRecord,
 };
-use futures::future::try_join_all;
+use barrow_types::{SetGeneration, SetId};
 
-use super::ClusterRecord;
-use super::disks::{RecordDisk, list_disk_names, read_disk_records};
+use super::disks::{RecordDisk, read_old_records};
 use super::joining::{JoinableKind, Transfer};
+use super::merge_records;
 use crate::state::Gateway;
+
+/// The old disks of one set.
+pub trait OldRecords: Sync {
+    /// Returns none unless a generation has 8. Fewer may have missed the deletion of a bucket.
+    fn list_decisive_disks(&self) -> Vec<&dyn RecordDisk>;
+
+    /// Returns the disks of the generations below `end`, and those of them that are survivors.
+    fn list_disks_before(&self, end: SetGeneration) -> [Vec<&dyn RecordDisk>; 2];
+
+    /// Returns the generations of which the reads so far have found every acknowledged record.
+    fn list_complete_generations(&self) -> Vec<(SetId, SetGeneration)>;
+}
+
+/// A bucket as old disks have it.
+struct OldBucket {
+    name: String,
+    record: BucketRecord,
+    /// What the reset made of the survivors' record, if the old disks close that reset's gap.
+    inherited: Option<BucketRecord>,
+}
+
+enum BucketRestoration {
+    /// No client has changed the bucket since the reset, so this becomes its record.
+    Record(Box<BucketRecord>),
+    Deletion,
+    /// [`OldBucket::restore_settings`] changes the bucket.
+    Settings,
+}
+
+/// The old buckets, and the id of the gap that they close.
+type SalvageStep = (Vec<OldBucket>, Option<SetGeneration>);
 
 impl Gateway {
     /// Names what [`Self::salvage_records`] would restore, as in "bucket masters".
     pub async fn describe_missing_records(
         &self,
-        disks: &[&dyn RecordDisk],
+        source: &dyn OldRecords,
     ) -> Result<Vec<String>, StoreError> {
-        let mut descriptions = Vec::new();
-        for ((), old) in read_old_records::<RevocationRecord>(self, disks).await? {
-            let read_set = |set| async move { self.read_record(&set, &()).await };
-            let current: RevocationRecord = self.cluster.read_any_set(read_set).await?;
-            let key_ids = old.key_ids.difference(&current.key_ids);
-            descriptions.extend(key_ids.map(|id| format!("the revocation of key {id}")));
+        let (steps, mut descriptions) = (self.list_salvage_steps(source).await?, Vec::new());
+        let disks = &source.list_decisive_disks();
+        for old in read_old_records::<RevocationRecord>(self, disks).await?.values() {
+            let key_ids = &old.key_ids - &self.get_known_revocations().key_ids;
+            descriptions.extend(key_ids.iter().map(|id| format!("the revocation of key {id}")));
         }
-        for (name, old) in read_old_records::<BucketRecord>(self, disks).await? {
-            let current: BucketRecord =
-                self.read_record(&self.get_bucket_home(&name), &name).await?;
-            let mut merged = current.clone();
-            merged.merge_record(&old);
-            if merged.get_bucket() != current.get_bucket() {
-                let prefix = if merged.get_bucket().is_some() { "" } else { "the deletion of " };
-                descriptions.push(format!("{prefix}bucket {name}"));
-            } else if find_lost_protection(&current, &old).is_some() {
-                descriptions.push(format!("the versioning or object lock of bucket {name}"));
+        for (buckets, gap_id) in steps {
+            descriptions.extend(gap_id.map(|_| "the access of suspended keys".to_owned()));
+            for old in buckets {
+                let prefix = match self.plan_restoration(&old).await?.1 {
+                    Some(BucketRestoration::Record(_)) => "",
+                    Some(BucketRestoration::Deletion) => "the deletion of ",
+                    Some(_) if old.inherited.is_some() => "the unchanged settings of ",
+                    Some(_) => "the versioning or object lock of ",
+                    None => continue,
+                };
+                descriptions.push(format!("{prefix}bucket {}", old.name));
             }
         }
         Ok(descriptions)
     }
 
-    /// Merges the records of `disks` into every set. A bucket that was created or changed since
-    /// keeps its settings, but regains versioning and object lock, which no request can remove.
-    pub async fn salvage_records(&self, disks: &[&dyn RecordDisk]) -> Result<(), StoreError> {
-        let sets = self.cluster.list_sets();
-        let transfer =
-            &Transfer { gateway: self, targets: &sets, live_sets: &sets, survivors: disks };
+    /// Gives every set the records of `source`. A setting that a client has changed since stays, but
+    /// its bucket regains versioning and object lock, which no request can remove.
+    pub async fn salvage_records(&self, source: &dyn OldRecords) -> Result<(), StoreError> {
+        let (sets, survivors) = (&self.cluster.list_sets(), &source.list_decisive_disks());
+        let transfer = &Transfer { gateway: self, targets: sets, live_sets: sets, survivors };
         // The retirements are not copied: a generation that all sets have forgotten could retire one.
         PhantomData::<ExpansionRecord>.copy_records(transfer).await?;
         PhantomData::<RevocationRecord>.copy_records(transfer).await?;
-        PhantomData::<BucketRecord>.copy_records(transfer).await?;
-        for (name, old) in read_old_records::<BucketRecord>(self, disks).await? {
-            let current = self.read_record(&self.get_bucket_home(&name), &name).await?;
-            if let Some(old_settings) = find_lost_protection(&current, &old) {
-                let restore = |settings: &mut BucketSettings| {
-                    settings.restore_protection(old_settings);
-                    Ok(())
-                };
-                self.change_bucket_settings(&name, None, restore).await?;
+        for (buckets, gap_id) in self.list_salvage_steps(source).await? {
+            for old in buckets {
+                self.salvage_bucket(&old).await?;
+                Transfer { survivors: &[], ..*transfer }
+                    .copy_record::<BucketRecord>(&old.name)
+                    .await?;
+            }
+            if let Some(id) = gap_id {
+                self.close_record_gaps(id).await?;
             }
         }
         Ok(())
     }
+
+    /// Gaps close from the latest on, because a later one may hide a change of any earlier value.
+    async fn list_salvage_steps(
+        &self,
+        source: &dyn OldRecords,
+    ) -> Result<Vec<SalvageStep>, StoreError> {
+        self.refresh_revocations(None).await?;
+        let (revocations, mut steps) = (self.get_known_revocations(), Vec::new());
+        let mut records = read_old_records(self, &source.list_decisive_disks()).await?;
+        for (id, gap) in Vec::from_iter(revocations.list_open_gaps()) {
+            let Some(buckets) = self.read_buckets_of_gap(source, gap).await? else {
+                records.values_mut().for_each(BucketRecord::apply_safe_settings);
+                break;
+            };
+            steps.push((buckets, Some(id)));
+        }
+        steps.push((list_old_buckets(records, BTreeMap::new()), None));
+        Ok(steps)
+    }
+
+    /// Returns `None` unless `source` has every change that `gap` may hide.
+    async fn read_buckets_of_gap(
+        &self,
+        source: &dyn OldRecords,
+        gap: &RecordGap,
+    ) -> Result<Option<Vec<OldBucket>>, StoreError> {
+        let find_range = || {
+            let mut complete = source.list_complete_generations().into_iter();
+            complete
+                .find_map(|(set, it)| gap.generations.get(&set).filter(|range| range.contains(&it)))
+        };
+        let Some(range) = find_range() else { return Ok(None) };
+        let [disks, survivors] = source.list_disks_before(range.end);
+        let records = read_old_records(self, &disks).await?;
+        let mut inherited = read_old_records(self, &survivors).await?;
+        inherited.values_mut().for_each(BucketRecord::apply_safe_settings);
+        // A database can have failed during those reads.
+        Ok(find_range().map(|_| list_old_buckets(records, inherited)))
+    }
+
+    /// Returns the record on the bucket's home, and what `old` changes in it.
+    async fn plan_restoration(
+        &self,
+        old: &OldBucket,
+    ) -> Result<(BucketRecord, Option<BucketRestoration>), StoreError> {
+        let name = &old.name;
+        let current: BucketRecord = self.read_record(&self.get_bucket_home(name), name).await?;
+        let restoration = match (current.get_bucket(), old.record.get_bucket()) {
+            (bucket, _) if !old.replaces_record(&current) => bucket.and_then(|bucket| {
+                let mut settings = bucket.settings.clone();
+                old.restore_settings(&current, &mut settings);
+                (settings != bucket.settings).then_some(BucketRestoration::Settings)
+            }),
+            (Some(_), None) => {
+                let is_used = !self.list_all_uploads(name).await?.is_empty()
+                    || self.has_objects(name).await?;
+                (!is_used).then_some(BucketRestoration::Deletion)
+            }
+            _ => {
+                let mut restored = current.clone();
+                restored.restore_bucket(&old.record);
+                let is_changed = restored.get_bucket() != current.get_bucket()
+                    || restored.get_final_settings() != current.get_final_settings();
+                is_changed.then(|| BucketRestoration::Record(Box::new(restored)))
+            }
+        };
+        Ok((current, restoration))
+    }
+
+    async fn salvage_bucket(&self, old: &OldBucket) -> Result<(), StoreError> {
+        let (name, home) = (&old.name, &self.get_bucket_home(&old.name));
+        loop {
+            let (current, restoration) = self.plan_restoration(old).await?;
+            let restored = match restoration {
+                Some(BucketRestoration::Record(restored)) => *restored,
+                // Only the steps of a DeleteBucket exclude a concurrent writer.
+                Some(BucketRestoration::Deletion) => match self.delete_bucket(name, None).await {
+                    Err(StoreError::BucketNotEmpty | StoreError::NoSuchBucket) => return Ok(()),
+                    result => return result,
+                },
+                Some(BucketRestoration::Settings) => {
+                    let restore = |settings: &mut BucketSettings| {
+                        old.restore_settings(&current, settings);
+                        Ok(())
+                    };
+                    return self.change_bucket_settings(name, None, restore).await;
+                }
+                // The old record may still have deleted generations.
+                None if current.get_bucket().is_none() => {
+                    merge_records(current.clone(), [&old.record])
+                }
+                None => return Ok(()),
+            };
+            let swap = |stored: &mut BucketRecord| {
+                if *stored == current {
+                    stored.clone_from(&restored);
+                }
+            };
+            if self.change_record(home, name, swap).await? == restored {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl OldBucket {
+    /// Returns whether `current` has no change by a client that is later than this record.
+    fn replaces_record(&self, current: &BucketRecord) -> bool {
+        // CreateBucket raises only the home's generation. That outranks a deletion, but no setting.
+        let is_inherited = |inherited: &BucketRecord| {
+            inherited.get_revision() == current.get_revision()
+                && inherited.get_bucket() == current.get_bucket()
+                && self.record.get_bucket().is_some()
+        };
+        merge_records(current.clone(), [&self.record]) != *current
+            || self.inherited.as_ref().is_some_and(is_inherited)
+    }
+
+    /// Changes the `settings` of `current`, a record that a client has changed since the reset.
+    fn restore_settings(&self, current: &BucketRecord, settings: &mut BucketSettings) {
+        let get_generation = |it: &BucketRecord| it.get_bucket().map(|bucket| bucket.generation);
+        let inherited =
+            self.inherited.as_ref().filter(|it| get_generation(it) == get_generation(current));
+        if let Some(inherited) = inherited.and_then(BucketRecord::get_final_settings)
+            && let Some(old) = self.record.get_final_settings()
+        {
+            settings.restore_unchanged_values(inherited, old);
+        } else if let Some(old) = find_lost_protection(current, &self.record) {
+            settings.restore_protection(old);
+        }
+    }
+}
+
+fn list_old_buckets(
+    records: BTreeMap<String, BucketRecord>,
+    mut inherited: BTreeMap<String, BucketRecord>,
+) -> Vec<OldBucket> {
+    let create_bucket =
+        |(name, record)| OldBucket { inherited: inherited.remove(&name), name, record };
+    records.into_iter().map(create_bucket).collect()
 }
 
 /// Returns the settings of `old` if `current` lacks their protection, except through a DeleteBucket.
@@ -75,19 +245,4 @@ fn find_lost_protection<'a>(
     let is_deleted = current.get_deleted_generations().is_some_and(|it| generation <= it.end());
     let is_lost = current.get_bucket()?.settings.clone().restore_protection(settings);
     (is_lost && !is_deleted).then_some(settings)
-}
-
-async fn read_old_records<R: ClusterRecord>(
-    gateway: &Gateway,
-    disks: &[&dyn RecordDisk],
-) -> Result<Vec<(R::Name, R)>, StoreError> {
-    let scans = disks.iter().map(|&disk| list_disk_names(disk, R::INDEX_SCOPES));
-    let indexed_names: BTreeSet<_> = try_join_all(scans).await?.into_iter().flatten().collect();
-    let names = Vec::from_iter(R::list_names(gateway, indexed_names));
-    let mut merged = vec![R::default(); names.len()];
-    for &disk in disks {
-        let records = read_disk_records::<R>(disk, &names).await?;
-        merged.iter_mut().zip(&records).for_each(|(merged, record)| merged.merge_record(record));
-    }
-    Ok(names.into_iter().zip(merged).collect())
 }

@@ -1,7 +1,7 @@
 //! Compares the configurations that the nodes run with. Digests stay between the nodes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_config::{ConfigSummary, SectionDigest};
 use barrow_protocol::messages::GetConfigSummary;
@@ -18,9 +18,16 @@ impl Administration {
         let summaries = self.fetch_config_summaries().await;
         let describe_key =
             |id: String| RevokedKey { configured_on: list_nodes_with_key(&summaries, &id), id };
+        let revocations = self.gateway.get_known_revocations();
+        let mut suspended_keys: BTreeSet<_> =
+            summaries.iter().flat_map(|(_, summary)| summary.key_ids.clone()).collect();
+        suspended_keys
+            .retain(|id| revocations.is_key_suspended(id) && !revocations.key_ids.contains(id));
         ConfigurationStatus {
+            has_unconfirmed_records: revocations.has_open_gap(),
+            suspended_keys: suspended_keys.into_iter().collect(),
             differences: find_differences(&summaries),
-            revoked_keys: self.gateway.list_revoked_keys().into_iter().map(describe_key).collect(),
+            revoked_keys: revocations.key_ids.into_iter().map(describe_key).collect(),
         }
     }
 

@@ -81,12 +81,10 @@ impl<'a> OldSet<'a> {
 
     /// Returns whether the skipped records may have keys that no other disk of their generation has.
     pub fn may_omit_keys(&self, live_set: &SetClient) -> bool {
-        let is_readable = |member: &&OldMember<'_>| member.get_database_error().is_none();
         let is_complete = |members: &[OldMember<'_>]| {
-            let readable: MemberSet =
-                members.iter().filter(is_readable).map(|it| it.disk.member).collect();
             members[0].disk.generation == live_set.generation
-                || readable.len() >= MIN_DATABASE_COUNT.min(collect_members(members).len())
+                || count_readable_members(members)
+                    >= MIN_DATABASE_COUNT.min(collect_members(members).len())
         };
         let generations = self.list_generations();
         generations.is_empty() || !generations.into_iter().all(is_complete)
@@ -178,6 +176,12 @@ impl<'a> OldSet<'a> {
 
 pub(super) fn collect_members(members: &[OldMember<'_>]) -> MemberSet {
     members.iter().map(|it| it.disk.member).collect()
+}
+
+/// Counts the members whose database has answered every call so far.
+pub(super) fn count_readable_members(members: &[OldMember<'_>]) -> usize {
+    let readable = members.iter().filter(|member| member.get_database_error().is_none());
+    readable.map(|it| it.disk.member).collect::<MemberSet>().len()
 }
 
 /// Returns one page of `scope` from each of 8 serving members of `set`.

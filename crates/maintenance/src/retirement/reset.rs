@@ -34,6 +34,9 @@ pub struct ResetReport {
     pub awaited_sets: Vec<SetId>,
     /// Whether no disk of the cluster had the buckets and the revoked keys.
     pub has_lost_records: bool,
+    /// Whether the survivors may have missed changes of those.
+    #[serde(default)]
+    pub has_unconfirmed_records: bool,
     /// The objects that surviving disks know, except those stored inline in their registers.
     pub lost_object_count: u64,
     /// The names of some of them.
@@ -49,7 +52,12 @@ pub struct ResetReport {
 impl Administration {
     /// Retires a set that has lost the state of 5 or more disks, or continues an unfinished reset.
     /// All 12 disks must be open, so that no survivor is overlooked.
-    pub async fn reset_set(&self, id: SetId) -> Result<ResetReport, RetirementError> {
+    /// `signer_id` is the admin key of the call.
+    pub async fn reset_set(
+        &self,
+        id: SetId,
+        signer_id: &str,
+    ) -> Result<ResetReport, RetirementError> {
         if self.cluster.versions.get_write_version() < 3 {
             self.cluster.raise_version_on_all_nodes().await?;
         }
@@ -67,7 +75,7 @@ impl Administration {
             check_space(set).await?;
         }
         self.retire_disks(set, attempt, plan).await?;
-        match self.finish_resets(id, is_map_current).await {
+        match self.finish_resets(id, is_map_current, signer_id).await {
             Err(RetirementError::Store(source)) => {
                 Err(RetirementError::Unfinished { set: id.0, source })
             }
@@ -115,6 +123,7 @@ impl Administration {
         &self,
         id: SetId,
         is_map_current: bool,
+        signer_id: &str,
     ) -> Result<ResetReport, RetirementError> {
         let (retirements, sets, successors, predecessors) = loop {
             let retirements = self.cluster.get_retirements();
@@ -126,7 +135,9 @@ impl Administration {
                     awaited_sets.push(set.id);
                 } else {
                     wait_for_write_quorum(set).await?;
-                    predecessors.push(self.find_survivors(set).await?);
+                    let mut predecessor = self.find_survivors(set).await?;
+                    predecessor.remove_superseded_generations().await?;
+                    predecessors.push(predecessor);
                     successors.push(set.clone());
                 }
             }
@@ -147,6 +158,9 @@ impl Administration {
             }
         };
 
+        if successors.len() == sets.len() {
+            self.protect_outdated_records(&successors, &predecessors, signer_id).await?;
+        }
         let gateway = Gateway::new(self.cluster.create_reset_view().into());
         let activated_sets = successors.iter().map(|set| set.id).collect();
         let has_lost_records =
@@ -170,6 +184,7 @@ impl Administration {
             tracing::info!(%error, "the replicator will store the retirements on the other sets");
         }
         let mut report = restoration.report.into_inner();
+        report.has_unconfirmed_records = self.gateway.get_known_revocations().has_open_gap();
         report
             .skipped_records
             .extend(predecessors.iter().flat_map(OldSet::describe_skipped_records));

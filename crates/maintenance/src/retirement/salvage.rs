@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use barrow_gateway::RecordDisk;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ReadFormatState};
 use barrow_protocol::records::VersionPresence;
@@ -151,8 +150,7 @@ impl Administration {
                 remove_open_disks(&set, &mut disks).await;
                 let locations = disks.iter().map(|disk| describe_location(cluster, disk)).collect();
                 let old_set = OldSet::new(cluster, disks.clone());
-                let record_disks = list_decisive_disks(&old_set);
-                missing_records.extend(self.gateway.describe_missing_records(&record_disks).await?);
+                missing_records.extend(self.gateway.describe_missing_records(&old_set).await?);
                 sources.push(SalvageSource { set: set.id, disks, locations });
             }
         }
@@ -210,7 +208,7 @@ impl Administration {
     pub async fn salvage_records(&self, source: &SalvageSource) -> Result<(), RetirementError> {
         let (_, old_set) = self.open_source(source).await?;
         old_set.restore_change_logs(&self.gateway).await?;
-        Ok(self.gateway.salvage_records(&list_decisive_disks(&old_set)).await?)
+        Ok(self.gateway.salvage_records(&old_set).await?)
     }
 
     /// Restores the versions of `key` for a limited time. Repeat it while any is still restorable.
@@ -363,11 +361,6 @@ struct Step {
 
 fn get_upload_ref(OldVersion { retired, .. }: &OldVersion) -> UploadRef {
     UploadRef { register: RegisterId::for_key(&retired.key), id: retired.version.label.upload }
-}
-
-/// Fewer than 8 disks may have missed the deletion of a bucket, so their records do not count.
-fn list_decisive_disks<'a>(old_set: &'a OldSet<'_>) -> Vec<&'a dyn RecordDisk> {
-    if old_set.has_quorum() { old_set.list_record_disks().collect() } else { Vec::new() }
 }
 
 /// Removes the current members of `set`, whose files change while they are read.

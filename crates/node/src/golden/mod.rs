@@ -19,7 +19,7 @@ use barrow_protocol::records::{
     BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, CLOCK_REGISTER, ChangePage,
     ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyRecord, KeyRecordV2,
     KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER,
-    RegisterRecord, RevocationRecord, VersionRecord, encode_record,
+    RegisterRecord, RevocationRecord, RevocationRecordV1, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::version::NEWEST_VERSION;
@@ -138,6 +138,7 @@ fn formats_match_the_golden_file() {
     digests.add_register::<MemberRecord>();
     digests.add_register::<Retirements>();
     digests.add_register::<RevocationRecord>();
+    digests.add_released_register::<RevocationRecordV1, RevocationRecord>(2);
     digests.add_register::<VersionRecord>();
 
     digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));

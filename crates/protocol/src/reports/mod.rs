@@ -32,6 +32,10 @@ pub const SCRUB_WORKER: &str = "scrub";
 pub struct ConfigurationStatus {
     pub differences: Vec<ConfigurationDifference>,
     pub revoked_keys: Vec<RevokedKey>,
+    /// Whether a reset may have lost revocations and changes of buckets.
+    pub has_unconfirmed_records: bool,
+    /// The configured keys that are refused for that reason.
+    pub suspended_keys: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use anyhow::{Result, anyhow, ensure};
 use barrow_gateway::{CompleteRequest, ListEntry, ListRequest, ListedPart, PutRequest};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::DeleteRequest;
+use barrow_protocol::records::{DeleteRequest, VersioningStatus};
 use barrow_types::{NodeId, ObjectAttributes, ObjectKey, ObjectLock, SetId, VersionId};
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -44,6 +44,8 @@ struct Version {
 struct TrackedKey {
     name: ObjectKey,
     is_versioned: bool,
+    /// Set once every set has been lost with fewer than 4 survivors.
+    may_have_gap: Cell<bool>,
     /// The oldest first.
     versions: RefCell<Vec<Version>>,
     /// Set once a request has an unknown outcome.
@@ -90,6 +92,30 @@ impl<'a> TrackedKeys<'a> {
             }
         };
         join_all(self.keys.iter().map(change_key)).await;
+    }
+
+    pub fn expect_record_gap(&self) {
+        self.keys.iter().for_each(|key| key.may_have_gap.set(true));
+    }
+
+    /// Checks that the salvage has closed every gap, and given the buckets their own versioning.
+    pub async fn check_restored_records(&self) -> Result<()> {
+        wait_until("the records are readable", async || {
+            let gateway = self.world.get_endpoint(self.world.choose_node()).node.gateway.clone();
+            let reads = self.keys.iter().map(|key| gateway.get_bucket_settings(&key.name.bucket));
+            let settings =
+                match futures::try_join!(try_join_all(reads), gateway.refresh_revocations(None)) {
+                    Ok((settings, ())) => settings,
+                    Err(error) => return Ok(Err(error.into())),
+                };
+            ensure!(!gateway.get_known_revocations().has_open_gap(), "a record gap is still open");
+            for (key, settings) in self.keys.iter().zip(settings) {
+                let is_versioned = settings.versioning.status != VersioningStatus::Unversioned;
+                ensure!(is_versioned == key.is_versioned, "{} has {settings:?}", key.name.bucket);
+            }
+            Ok(Ok(()))
+        })
+        .await
     }
 
     pub async fn record_owners(&self) -> Result<()> {
@@ -164,18 +190,21 @@ impl TrackedKey {
                     it.node.gateway.delete_object(&key, &request, None).await
                 };
                 let deletion = send_request(world, delete).await?;
-                if version.is_some() || !self.is_versioned {
+                if version.is_some() || !(self.is_versioned || deletion.is_delete_marker) {
                     // A held version must stay, whatever the answer.
                     self.versions
                         .borrow_mut()
-                        .retain(|it| it.is_held || it.id != version.unwrap_or(VersionId::Null));
+                        .retain(|it| it.is_held || version.is_some_and(|id| it.id != id));
                     return Ok(("deletion", version));
                 }
                 ("marker", deletion.version, None, false)
             }
         };
         let mut versions = self.versions.borrow_mut();
-        versions.retain(|_| self.is_versioned);
+        // A bucket without versioning has it while a record gap is open.
+        let is_null = id.is_none_or(|id| id == VersionId::Null);
+        assert!(is_null || self.is_versioned || self.may_have_gap.get(), "{id:?} is a version");
+        versions.retain(|it| self.is_versioned || !is_null || it.id != VersionId::Null);
         versions.push(Version { id: id.unwrap_or(VersionId::Null), bytes, is_held, set: None });
         Ok((kind, id))
     }

@@ -70,6 +70,7 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
         }
         keys.change_keys(true).await;
         salvage_drives(world, &drives).await?;
+        keys.check_restored_records().await?;
         if random.generate_bool(0.6) {
             erase_retired_data(world, &sets).await?;
         }
@@ -123,6 +124,9 @@ async fn lose_sets<'a>(
         let (set, survivors) = (&sets[index], random.choose_members(survivor_count));
         tracing::info!(set = index, ?survivors, "a set is lost");
         losses.push(Loss { set, old_files: copy_files(set), survivors });
+    }
+    if losses.iter().filter(|loss| loss.survivors.len() < 4).count() == sets.len() {
+        keys.expect_record_gap();
     }
     for Loss { set, survivors, .. } in &losses {
         exchange_drives(world, set, !*survivors, |_| Snapshot::new_empty());

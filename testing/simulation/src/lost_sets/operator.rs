@@ -44,7 +44,7 @@ pub async fn reset_sets(
             tracing::info!(set = set.0, ?result, "reset-set");
             match result {
                 Ok(None) => progress = Err(anyhow!("set {} waits for another", set.0)),
-                Ok(Some((generation, RevocationRecord { key_ids }))) => {
+                Ok(Some((generation, RevocationRecord { key_ids, .. }))) => {
                     let first = *generations.borrow_mut().entry(set).or_insert(generation);
                     ensure!(
                         generation == first,
@@ -67,7 +67,7 @@ async fn run_reset(
     node: Arc<Administration>,
     id: SetId,
 ) -> Result<Option<(SetGeneration, RevocationRecord)>, RetirementError> {
-    match node.reset_set(id).await {
+    match node.reset_set(id, "admin").await {
         Ok(report) if !report.activated_sets.contains(&id) => return Ok(None),
         Ok(_) | Err(RetirementError::SetNotLost { .. }) => {}
         Err(error) => return Err(error),

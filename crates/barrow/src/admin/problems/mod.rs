@@ -78,6 +78,7 @@ pub fn list_problems(
     problems.extend(list_configuration_problems(&cluster.configuration));
     problems.extend(clocks::list_clock_problems(cluster));
     problems.extend(retirement::list_retired_data(cluster));
+    problems.extend(retirement::find_unconfirmed_records(&cluster.configuration));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems
 }

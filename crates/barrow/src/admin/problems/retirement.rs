@@ -1,9 +1,10 @@
 //! The problems that the reset of a set leaves.
 
-use barrow_protocol::reports::{ClusterStatus, DiskStatus, SetStatus};
+use barrow_protocol::reports::{ClusterStatus, ConfigurationStatus, DiskStatus, SetStatus};
 
 use super::Problem;
 use super::Severity::{Critical, Notice, Warning};
+use crate::admin::output::escape_name;
 use crate::admin::status::list_disks;
 
 /// Replaces the problem of a set that does not answer.
@@ -33,4 +34,16 @@ pub fn list_retired_data(cluster: &ClusterStatus) -> impl Iterator<Item = Proble
         (count > 0)
             .then(|| Problem::new(Notice, format!("set {}", set.set), "old data", cause, next_step))
     })
+}
+
+pub fn find_unconfirmed_records(status: &ConfigurationStatus) -> Option<Problem> {
+    let cause = "a reset may have lost revocations and changes of buckets";
+    let (severity, cause) = match escape_name(&status.suspended_keys.join(", ")) {
+        keys if keys.is_empty() => (Notice, cause.to_owned()),
+        keys => (Critical, format!("{cause}, so these keys are suspended: {keys}")),
+    };
+    let next_step = "Run `barrow admin salvage` with 8 old disks. Without those, revoke leaked keys \
+                     again, correct the buckets' settings, and run `barrow admin confirm-records`.";
+    let problem = Problem::new(severity, "cluster records", "unconfirmed", cause, next_step);
+    status.has_unconfirmed_records.then_some(problem)
 }

@@ -4,6 +4,7 @@ mod copy;
 mod cors;
 mod freezing;
 mod lifecycle;
+mod restoration;
 mod settings;
 #[cfg(test)]
 mod tests;

@@ -79,7 +79,7 @@ impl BucketSettings {
     /// Returns whether that has changed them.
     pub fn restore_protection(&mut self, old: &Self) -> bool {
         let lacks_lock = self.object_lock.is_none() && old.object_lock.is_some();
-        let lacks_versioning = self.versioning.status == VersioningStatus::Unversioned
+        let lacks_versioning = self.versioning == Versioning::default()
             && old.versioning.status != VersioningStatus::Unversioned;
         if lacks_lock || lacks_versioning {
             self.versioning =

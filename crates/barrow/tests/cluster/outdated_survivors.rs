@@ -1,0 +1,173 @@
+//! Resets whose survivors were down during a change.
+
+use anyhow::Result;
+use barrow_client::{Client, Method, Request};
+use barrow_testkit::{Cluster, Disk, wait_until};
+
+use crate::lost_objects::reset_set;
+use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
+use crate::salvage::{check_salvage, replace_disks};
+use crate::{BUCKET, start_cluster};
+
+const RULE: &str = "<LifecycleConfiguration><Rule><ID>rule</ID><Status>Enabled</Status><Filter/>\
+                    <Expiration><Days>5</Days></Expiration></Rule></LifecycleConfiguration>";
+const TAGS: &str =
+    "<Tagging><TagSet><Tag><Key>state</Key><Value>later</Value></Tag></TagSet></Tagging>";
+const RETENTION: &str = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+                         <DefaultRetention><Mode>GOVERNANCE</Mode><Days>1</Days></DefaultRetention>\
+                         </Rule></ObjectLockConfiguration>";
+
+/// Stops the 3 future survivors, and returns a client of another node.
+async fn stop_survivors(cluster: &Cluster) -> Result<Client> {
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(9..12).await?;
+    Ok(cluster.create_node_client(0))
+}
+
+async fn replace_other_disks(cluster: &Cluster) -> Result<Vec<Disk>> {
+    let old_disks = replace_disks(cluster, 0..9, "old").await?;
+    cluster.start_nodes(9..12).await?;
+    Ok(old_disks)
+}
+
+async fn replace_other_disks_and_reset(cluster: &Cluster) -> Result<Vec<Disk>> {
+    let old_disks = replace_other_disks(cluster).await?;
+    reset_set(cluster).await?;
+    Ok(old_disks)
+}
+
+/// Returns the document, or else the error code.
+async fn read_setting(client: &Client, bucket: &str, name: &str) -> String {
+    let request = Request::new(Method::GET, format!("/{bucket}")).with_query(name, "");
+    client.send(&request).await.map_or_else(|it| it.get_code().to_owned(), |it| it.get_text())
+}
+
+#[tokio::test]
+async fn outdated_settings_delete_nothing_and_salvage_restores_the_unchanged_ones() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.create_bucket("unchanged").await?;
+    for bucket in [BUCKET, "unchanged"] {
+        client.configure_bucket(bucket, "lifecycle", RULE).await?;
+    }
+    let client = &stop_survivors(cluster).await?;
+    client
+        .send(&Request::new(Method::DELETE, format!("/{BUCKET}")).with_query("lifecycle", ""))
+        .await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.configure_bucket(BUCKET, "object-lock", RETENTION).await?;
+    let old_disks = &replace_other_disks_and_reset(cluster).await?;
+
+    assert!(read_setting(client, BUCKET, "lifecycle").await.contains("Disabled"));
+    for body in ["first", "second"] {
+        client.put_object(BUCKET, "master", body).await?;
+    }
+    client.configure_bucket(BUCKET, "tagging", TAGS).await?;
+    client.create_bucket("unchanged").await?;
+    for expected in ["the unchanged settings of bucket masters", "no version"] {
+        check_salvage(cluster, old_disks, "--yes", (0, expected)).await?;
+        assert_eq!(client.list_versions(BUCKET, 10).await?.len(), 2);
+        assert_eq!(read_setting(client, BUCKET, "lifecycle").await, "NoSuchLifecycleConfiguration");
+        assert!(read_setting(client, BUCKET, "object-lock").await.contains("GOVERNANCE"));
+        assert!(read_setting(client, BUCKET, "tagging").await.contains("later"));
+        assert!(read_setting(client, "unchanged", "lifecycle").await.contains("Enabled"));
+        assert!(!read_setting(client, "unchanged", "versioning").await.contains("Status"));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn salvage_repeats_only_the_deletion_of_a_bucket_that_no_client_has_used_since() -> Result<()>
+{
+    let (cluster, client) = &start_cluster().await?;
+    let buckets = ["created", "written", "uploading", "unused"];
+    for bucket in buckets {
+        client.create_bucket(bucket).await?;
+    }
+    let client = &stop_survivors(cluster).await?;
+    for bucket in buckets {
+        client.delete_bucket(bucket).await?;
+    }
+    let old_disks = &replace_other_disks_and_reset(cluster).await?;
+    client.create_bucket("created").await?;
+    client.put_object("written", "master", "content").await?;
+    client.create_upload("uploading", "master").await?;
+
+    check_salvage(cluster, old_disks, "--yes", (0, "the deletion of bucket unused")).await?;
+    for bucket in buckets {
+        let is_deleted = read_setting(client, bucket, "versioning").await == "NoSuchBucket";
+        assert_eq!(is_deleted, bucket == "unused", "{bucket}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn revoked_key_neither_resets_the_set_nor_works_afterwards() -> Result<()> {
+    let (cluster, _) = &start_cluster().await?;
+    add_key(cluster).await?;
+    let client = &stop_survivors(cluster).await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    let old_disks = &replace_other_disks(cluster).await?;
+    let key_client = &create_key_client(cluster, 11)?;
+    let call_admin = async |name, body: &'static str| {
+        let request = Request::new(Method::POST, format!("/_barrow/admin/{name}")).with_body(body);
+        key_client.send(&request).await.map(drop)
+    };
+    let refusal = call_admin("reset-set", r#"{"set":0}"#).await.unwrap_err();
+    assert!(refusal.to_string().contains("needs every admin key"), "{refusal}");
+
+    reset_set(cluster).await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    for expected in ["is suspended", "is revoked"] {
+        for result in [
+            key_client.get_object(BUCKET, "master").await.map(drop),
+            key_client.put_object(BUCKET, "master", "other").await.map(drop),
+            key_client.create_upload(BUCKET, "master").await.map(drop),
+            key_client.delete_object(BUCKET, "master").await,
+            call_admin("confirm-records", "null").await,
+        ] {
+            let refusal = result.unwrap_err();
+            assert!(refusal.to_string().contains(expected), "{refusal}");
+        }
+        check_salvage(cluster, old_disks, "--yes", (0, "no version")).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn confirmation_ends_the_suspension_of_a_valid_key() -> Result<()> {
+    let (cluster, _) = &start_cluster().await?;
+    add_key(cluster).await?;
+    stop_survivors(cluster).await?;
+    let old_disks = replace_other_disks_and_reset(cluster).await?;
+    check_salvage(cluster, &old_disks[..4], "--yes", (0, "no version")).await?;
+    let key_client = create_key_client(cluster, 11)?;
+    assert!(key_client.list_objects(BUCKET, "").await.is_err());
+    wait_until("status names the key", || async {
+        let output = cluster.try_command(&["admin", "status"]).await?;
+        Ok(String::from_utf8(output.stdout)?.contains(KEY_ID))
+    })
+    .await?;
+
+    cluster.run_command(&["admin", "confirm-records"]).await?;
+    assert!(key_client.list_objects(BUCKET, "").await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn second_reset_keeps_a_deletion_that_the_first_knew() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    for key in ["deleted", "kept"] {
+        client.put_object(BUCKET, key, "content").await?;
+    }
+    stop_survivors(cluster).await?.delete_object(BUCKET, "deleted").await?;
+    replace_disks(cluster, 0..5, "first").await?;
+    cluster.start_nodes(9..12).await?;
+    reset_set(cluster).await?;
+    cluster.wait_until_healthy().await?;
+    replace_disks(cluster, 4..9, "second").await?;
+    reset_set(cluster).await?;
+
+    assert_eq!(client.get_object(BUCKET, "kept").await?, "content");
+    assert_eq!(client.get_object(BUCKET, "deleted").await.unwrap_err().get_code(), "NoSuchKey");
+    Ok(())
+}

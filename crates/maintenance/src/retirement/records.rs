@@ -1,0 +1,84 @@
+//! Decides whether old disks have the latest cluster records.
+
+use barrow_gateway::{OldRecords, RecordDisk};
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{RECORD_GAP_VERSION, RETIREMENTS_REGISTER};
+use barrow_set_client::SetClient;
+use barrow_types::{Retirements, SetGeneration, SetId};
+
+use super::old_member::OldMember;
+use super::old_set::{
+    MIN_DATABASE_COUNT, OldSet, collect_members, count_readable_members, read_records,
+};
+use crate::administration::Administration;
+
+impl Administration {
+    /// Opens a gap unless one of `predecessors` has all acknowledged records. `successors` are all sets.
+    pub(super) async fn protect_outdated_records(
+        &self,
+        successors: &[SetClient],
+        predecessors: &[OldSet<'_>],
+        signer_id: &str,
+    ) -> Result<(), StoreError> {
+        if self.cluster.versions.get_write_version() < RECORD_GAP_VERSION {
+            return Ok(());
+        }
+        let mut generations = Vec::new();
+        for predecessor in predecessors {
+            // Any later generation is that of an unfinished reset.
+            let members = predecessor.list_generations().pop().unwrap_or_default();
+            if count_readable_members(members) >= MIN_DATABASE_COUNT {
+                return Ok(());
+            }
+            generations.push(members.first().map_or(SetGeneration::FIRST, |it| it.disk.generation));
+        }
+        let survivors: Vec<_> = predecessors.iter().flat_map(OldSet::list_record_disks).collect();
+        self.gateway.open_record_gap(successors, &generations, &survivors, signer_id).await
+    }
+}
+
+impl OldSet<'_> {
+    /// Removes the generations before the latest one that was active. Its reset has read them on at
+    /// least as many survivors, which may have known a deletion that these have missed.
+    pub async fn remove_superseded_generations(&mut self) -> Result<(), StoreError> {
+        let mut latest = SetGeneration::FIRST;
+        for members in self.list_generations() {
+            let (set, generation) = (members[0].disk.set, members[0].disk.generation);
+            let mut stored: Vec<Retirements> =
+                read_records(members, vec![RETIREMENTS_REGISTER]).await?;
+            if !stored[0].merge_retirements(&Retirements::from_successor(set, generation, true)) {
+                latest = generation;
+                break;
+            }
+        }
+        self.members.retain(|member| member.disk.generation >= latest);
+        Ok(())
+    }
+}
+
+impl OldRecords for OldSet<'_> {
+    fn list_decisive_disks(&self) -> Vec<&dyn RecordDisk> {
+        if self.has_quorum() { self.list_record_disks().collect() } else { Vec::new() }
+    }
+
+    fn list_disks_before(&self, end: SetGeneration) -> [Vec<&dyn RecordDisk>; 2] {
+        [false, true].map(|must_be_survivor| {
+            let is_listed = |OldMember { disk, .. }: &&OldMember<'_>| {
+                disk.generation < end && !(must_be_survivor && disk.directory.is_empty())
+            };
+            self.members.iter().filter(is_listed).map(|it| it as &dyn RecordDisk).collect()
+        })
+    }
+
+    fn list_complete_generations(&self) -> Vec<(SetId, SetGeneration)> {
+        let mut generations = self.list_generations();
+        generations.retain(|members| {
+            self.is_quorum(collect_members(members))
+                && count_readable_members(members) >= MIN_DATABASE_COUNT
+        });
+        generations
+            .iter()
+            .map(|members| (members[0].disk.set, members[0].disk.generation))
+            .collect()
+    }
+}
