@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 
 use barrow_buffer::ALIGNMENT;
 
-use crate::disk::opening::{lock_volume, read_root_record};
+use crate::disk::opening::{ORPHAN_SUFFIX, lock_volume, read_root_record};
 use crate::files::{create_if_missing, ignore_error, remove_if_present};
 use crate::format::{
     ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, DATABASE_PATH, LABEL_FILE, Label, RETIRED_DIRECTORY,
@@ -122,7 +122,11 @@ fn retire_contents(file_system: &dyn FileSystem, label: &Label, has_label: bool)
     for name in tokens.chain([ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, SCRUB_FILE]) {
         remove_if_present(file_system, name)?;
     }
-    if !has_label && list_names(file_system, UPLOADS_DIRECTORY)?.iter().all(|it| it.len() != 2) {
+    let has_orphan = names.contains(&format!("{DATABASE_PATH}{ORPHAN_SUFFIX}"));
+    if !has_label
+        && !has_orphan
+        && list_names(file_system, UPLOADS_DIRECTORY)?.iter().all(|it| it.len() != 2)
+    {
         return Ok(());
     }
     names.retain(|name| name.starts_with(DATABASE_PATH) || name == UPLOADS_DIRECTORY);

@@ -292,3 +292,30 @@ async fn salvage_leaves_a_node_that_freezes_during_its_call() -> Result<()> {
     check_salvage(cluster, &old_disks, "--yes", (0, "")).await?;
     Ok(client.verify_object(BUCKET, "master", content).await?)
 }
+
+#[tokio::test]
+async fn second_loss_of_the_labels_keeps_the_later_registers() -> Result<()> {
+    for has_shards in [true, false] {
+        let (cluster, client) = &start_cluster().await?;
+        let remove_labels = async |nodes: std::ops::Range<usize>| {
+            cluster.wait_until_healthy().await?;
+            cluster.kill_nodes(nodes.clone()).await?;
+            for disk in &cluster.list_disks()[nodes.clone()] {
+                fs::remove_file(disk.path.join("label"))?;
+            }
+            cluster.start_nodes(nodes).await
+        };
+        let size = if has_shards { 100 * KIB } else { 10 };
+        client.put_object(BUCKET, "first", Content::new(1, size)).await?;
+        for first_node in [0, 4, 8] {
+            remove_labels(first_node..first_node + 4).await?;
+        }
+        cluster.wait_until_healthy().await?;
+        client.put_object(BUCKET, "later", "content").await?;
+        remove_labels(0..12).await?;
+        reset_set(cluster).await?;
+        check_salvage(cluster, &[], "--yes", (0, "12 old disks")).await?;
+        assert_eq!(client.get_object(BUCKET, "later").await?, "content");
+    }
+    Ok(())
+}

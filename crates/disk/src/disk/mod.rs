@@ -149,7 +149,8 @@ impl Disk {
     pub async fn write_label(&self) -> DiskResult<()> {
         if !self.is_labelled() {
             self.run_job(IoClass::Metadata, |disk, file_system| {
-                disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)
+                disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)?;
+                opening::supersede_orphans(file_system)
             })
             .await?;
             self.0.is_labelled.store(true, Ordering::SeqCst);
@@ -168,7 +169,8 @@ impl Disk {
         let job = move |file_system: &dyn FileSystem| {
             disk.check_token(file_system)?;
             disk.0.registers.format(file_system)?;
-            disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)
+            disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)?;
+            opening::supersede_orphans(file_system)
         };
         self.0.io.run_job(IoClass::Metadata, job).await
     }

@@ -42,7 +42,7 @@ pub use format::IndexRow;
 pub(crate) use format::LOG_PATH;
 pub use growth::DeletionPredicate;
 use growth::{GrowthLimit, MAX_FROZEN_LOG_SIZE, MAX_FROZEN_LOG_SIZE_WITH_COPIES};
-pub(crate) use read_only::ReadOnlyRegisters;
+pub(crate) use read_only::{ReadOnlyRegisters, has_member_registers};
 pub use scan::ScanStep;
 pub use totals::{EntryClassifier, GroupTotals, IndexTotals};
 use writer::Writer;

@@ -80,6 +80,14 @@ impl ReadOnlyRegisters {
     }
 }
 
+/// Returns false if the closed database is absent, or has neither caught up nor been formatted.
+pub(crate) fn has_member_registers(file_system: &dyn FileSystem) -> bool {
+    match Database::open_read_only(file_system, DATABASE_PATH, LOG_PATH) {
+        Ok(database) => !database.get_member_state().is_blank,
+        Err(error) => error != DiskError::NotFound,
+    }
+}
+
 impl ReadOnlyDisk {
     pub async fn read_register(&self, id: RegisterId) -> DiskResult<AcceptorState> {
         self.access_registers(move |registers, file_system| {

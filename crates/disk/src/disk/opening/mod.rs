@@ -20,7 +20,7 @@ use crate::format::{
     ACTIVITY_FILE, DAMAGE_FILE, FAILED_READS_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress,
     TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
 };
-use crate::registers::check_register_formats;
+use crate::registers::{LOG_PATH, check_register_formats, has_member_registers};
 use crate::{
     ActivityRecord, DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock,
 };
@@ -122,6 +122,8 @@ pub fn prepare_volume(
         // Registers of unknown origin, or without the part versions beside them, must not vote.
         set_registers_aside(file_system, &names)?;
         file_system.sync_directory("")?;
+    } else {
+        supersede_orphans(file_system)?;
     }
     for name in names.iter().filter(|name| name.starts_with(TOKEN_PREFIX)) {
         remove_if_present(file_system, name)?;
@@ -145,19 +147,39 @@ pub fn prepare_volume(
     Ok(file_system.sync_directory("")?)
 }
 
-/// Removes the register files among `names`. On a disk with shards the first such files are renamed
+/// Removes the register files among `names`. Those from before the loss of the label are renamed
 /// instead: if the other disks have lost their labels too, nothing else names the objects.
 fn set_registers_aside(file_system: &dyn FileSystem, names: &[String]) -> DiskResult<()> {
     let uploads = ignore_error(ErrorKind::NotFound, file_system.list_directory(UPLOADS_DIRECTORY))?;
-    let has_uploads = uploads.is_some_and(|prefixes| !prefixes.is_empty());
+    // Inline objects have no shards.
+    let has_data = uploads.is_some_and(|it| !it.is_empty() || has_member_registers(file_system));
     let is_current =
         |name: &&String| name.starts_with(DATABASE_PATH) && !name.ends_with(ORPHAN_SUFFIX);
     for name in names.iter().filter(is_current) {
         let orphan_name = format!("{name}{ORPHAN_SUFFIX}");
-        if has_uploads && !names.contains(&orphan_name) {
+        if has_data && !names.contains(&orphan_name) {
             file_system.rename_file(name, &orphan_name)?;
         } else {
             remove_if_present(file_system, name)?;
+        }
+    }
+    Ok(())
+}
+
+/// Frees the names of the orphans on a disk with a label, whose own registers are later.
+pub fn supersede_orphans(file_system: &dyn FileSystem) -> DiskResult<()> {
+    let names = file_system.list_directory("")?;
+    for path in [DATABASE_PATH, LOG_PATH] {
+        let orphan_name = format!("{path}{ORPHAN_SUFFIX}");
+        if names.contains(&orphan_name) {
+            match file_system.rename_file(&orphan_name, &format!("{path}.previous{ORPHAN_SUFFIX}"))
+            {
+                Err(error) if is_out_of_space(&error) => {
+                    remove_if_present(file_system, &orphan_name)?
+                }
+                result => result?,
+            }
+            file_system.sync_directory("")?;
         }
     }
     Ok(())
