@@ -8,13 +8,13 @@ use std::time::Duration;
 use barrow_maintenance::FormatError;
 use barrow_placement::{Expansion, ExpansionNumber};
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::AnnounceExpansions;
+use barrow_protocol::messages::{AnnounceExpansions, ProbeAddedNodes};
 use barrow_protocol::records::{DECIDING_SET, ExpansionPhase, ExpansionRecord};
 use barrow_replica::NodeHandler;
 use barrow_types::NodeId;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 
@@ -32,6 +32,8 @@ enum JoinError {
     Format(#[from] FormatError),
     #[error("expansion {0} must finish first")]
     EarlierExpansion(ExpansionNumber),
+    #[error("{caller} cannot reach {cause}")]
+    Unreachable { caller: String, cause: String },
 }
 
 impl Node {
@@ -86,9 +88,10 @@ impl Node {
         self.administration.format_added_sets(&list_sets()[first_index..]).await?;
         let sets = list_sets();
         let added_sets = &sets[first_index..];
-        let propose = |record: &mut ExpansionRecord| Ok(record.propose_expansion(expansion));
-        let id = ExpansionRecord::get_register_id(number);
-        let listed = cluster.get_set(DECIDING_SET).change_register(id, propose).await?;
+        if cluster.list_expansions().len() < number as usize {
+            self.check_reachability(expansion).await?;
+        }
+        let listed = self.decide_expansion(number, expansion).await?;
         cluster.adopt_expansion(number, &listed)?;
 
         self.gateway.store_expansions(&sets).await?;
@@ -99,6 +102,44 @@ impl Node {
         self.gateway.store_expansions(&sets).await?;
         tracing::info!(expansion = number, set_count = added_sets.len(), "added sets take keys");
         Ok(())
+    }
+
+    /// Fails if a running node of the cluster cannot call an added one, which all its listings would need.
+    async fn check_reachability(&self, expansion: &Expansion) -> Result<(), JoinError> {
+        let call = &ProbeAddedNodes {
+            first_node: self.get_first_node(expansion),
+            expansion: expansion.clone(),
+        };
+        let ask_node = |node| async move {
+            // A node that is down, or of an earlier release, gives no verdict.
+            let Ok(Err(cause)) = self.cluster.call_node(node, call).await else { return Ok(()) };
+            Err(JoinError::Unreachable {
+                caller: self.cluster.map.get_node(node).name.clone(),
+                cause,
+            })
+        };
+        try_join_all((0..call.first_node.0).map(NodeId).map(ask_node)).await.map(drop)
+    }
+
+    /// Returns the listed expansion with `number`, which may be a competing one.
+    async fn decide_expansion(
+        &self,
+        number: ExpansionNumber,
+        expansion: &Expansion,
+    ) -> Result<ExpansionRecord, StoreError> {
+        let (set, id) =
+            (self.cluster.get_set(DECIDING_SET), ExpansionRecord::get_register_id(number));
+        let propose = |record: &mut ExpansionRecord| {
+            record.propose_expansion(expansion, set.get_write_version());
+            Ok(record.expansion.clone())
+        };
+        let proposed = &set.change_register(id, propose).await?;
+        let list = |record: &mut ExpansionRecord| {
+            record.list_proposal(proposed);
+            Ok(record.clone())
+        };
+        let record = set.change_register(id, list).await?;
+        if record.phase < ExpansionPhase::Listed { Err(StoreError::Contended) } else { Ok(record) }
     }
 }
 
@@ -127,5 +168,25 @@ impl NodeHandler<AnnounceExpansions> for Node {
         // A conflict with this node's configuration stops the node.
         let mut records = (1..).zip(&call.0);
         _ = records.try_for_each(|(number, record)| self.cluster.adopt_expansion(number, record));
+    }
+}
+
+impl NodeHandler<ProbeAddedNodes> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ProbeAddedNodes) -> Result<(), String> {
+        let ProbeAddedNodes { first_node, expansion } = &call;
+        if !self.cluster.prepare_peers(*first_node, expansion) {
+            return Err("the added nodes before it has learned of the previous expansion".into());
+        }
+        let probe_node = |index: usize| async move {
+            let node = NodeId(first_node.0 + index as u32);
+            let reply = self.cluster.call_node(node, &AnnounceExpansions(Vec::new()));
+            let reason = match timeout(ProbeAddedNodes::PROBE_TIMEOUT, reply).await {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => format!("no reply within {:?}", ProbeAddedNodes::PROBE_TIMEOUT),
+            };
+            Err(format!("{}: {reason}", expansion.nodes[index].layout.name))
+        };
+        try_join_all((0..expansion.nodes.len()).map(probe_node)).await.map(drop)
     }
 }

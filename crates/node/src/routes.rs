@@ -27,6 +27,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<ExchangeVersion>();
     router.add_node_call::<ProbeAbsentNodes>();
     router.add_node_call::<AnnounceExpansions>();
+    router.add_node_call::<ProbeAddedNodes>();
     router.add_node_call::<StartRepair>();
     router.add_node_call::<ControlScrub>();
     router.add_node_call::<GetNodeStatus>();

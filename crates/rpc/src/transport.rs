@@ -37,8 +37,8 @@ pub trait Transport: Send + Sync + 'static {
     /// Opens a stream. The peer's [`Service`] receives it no later than its first frame.
     async fn open_stream(&self, node: NodeId) -> Result<Stream, RpcError>;
 
-    /// Makes `node` reachable. Every lower id must be known. A node that is known under the same
-    /// name keeps its address, because that comes from the configuration.
+    /// Makes `node` reachable. Every lower id must be known. A node that the current
+    /// configuration has under the same name keeps its address.
     fn add_node(&self, _node: NodeId, _name: &str, _address: NodeAddress) {}
 
     /// Returns the versions that the transport accepts from peers. The store raises them.

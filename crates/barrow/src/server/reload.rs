@@ -107,6 +107,7 @@ impl Reloader {
         {
             return;
         }
+        self.transport.set_configured_count(new_config.nodes.len());
         for (id, node) in new_config.map.list_nodes().zip(&new_config.nodes) {
             let address = NodeAddress { host: node.host.clone(), port: node.rpc_port };
             self.transport.set_address(id, &node.name, address);

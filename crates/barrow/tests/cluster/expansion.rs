@@ -8,7 +8,7 @@ use std::process::Output;
 use anyhow::{Result, ensure};
 use barrow_client::{Client, Content};
 use barrow_config::Config;
-use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+use barrow_testkit::{Cluster, ClusterBuilder, Disk, Signal, wait_until};
 use barrow_types::SetId;
 use futures::FutureExt;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -154,6 +154,49 @@ async fn interrupted_expansion_resumes() -> Result<()> {
     client.delete_object(BUCKET, "during").await?;
     assert_eq!(client.delete_bucket(BUCKET).await.unwrap_err().get_code(), "BucketNotEmpty");
     assert_eq!(list_keys(&client).await?, [key]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn join_waits_until_an_old_node_has_dropped_a_wrong_address() -> Result<()> {
+    let (mut cluster, _) = start_cluster_with(configure_one_set()).await?;
+    let old_text = fs::read_to_string(&cluster.config_path)?;
+    let node_path = cluster.config_path.with_file_name("node0.toml");
+    fs::write(&node_path, &old_text)?;
+    cluster.kill_nodes(0..4).await?;
+    cluster.nodes[0].command[2] = format!("--config={}", node_path.display());
+    cluster.start_nodes(0..4).await?;
+    cluster.wait_until_healthy().await?;
+    for node in 0..4 {
+        cluster.set_fault(&format!("node{node}/disk0"), "--error-rate 1").await?;
+    }
+    let arguments = cluster.start_expansion(4).await?.join(" ");
+    let reload_node = async |text: &str, reload_count| {
+        fs::write(&node_path, text)?;
+        cluster.send_signal(0, Signal::HUP);
+        wait_until("node0 has reloaded its file", || async {
+            Ok(cluster.nodes[0].read_log()?.matches("reloaded the").count() == reload_count)
+        })
+        .await
+    };
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let mut document: toml_edit::DocumentMut = fs::read_to_string(&cluster.config_path)?.parse()?;
+    document["nodes"][7]["rpc_port"] = i64::from(silent_listener.local_addr()?.port()).into();
+    reload_node(&document.to_string(), 1).await?;
+    cluster.clear_fault("all").await?;
+    wait_until("the added nodes report the cause", || async {
+        let output =
+            run_with_config(&cluster.config_path, &format!("{arguments} --timeout=0s")).await?;
+        assert!(!output.status.success(), "the nodes have joined");
+        Ok(String::from_utf8(output.stderr)?.contains("node0 cannot reach node7"))
+    })
+    .await?;
+
+    reload_node(&old_text, 2).await?;
+    cluster.run_command(&Vec::from_iter(arguments.split(' '))).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_node(4).await?;
+    assert!(list_keys(&cluster.create_node_client(0)).await?.is_empty());
     Ok(())
 }
 

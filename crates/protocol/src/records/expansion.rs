@@ -12,6 +12,9 @@ use super::register::RegisterRecord;
 
 pub const DECIDING_SET: SetId = SetId(0);
 
+/// Below this cluster version, an added node may list its sets without [`ExpansionRecord::list_proposal`].
+pub const REPLACEABLE_PROPOSAL_VERSION: u16 = 4;
+
 /// A record never returns to an earlier phase.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -19,7 +22,8 @@ pub const DECIDING_SET: SetId = SetId(0);
 pub enum ExpansionPhase {
     #[default]
     Undecided,
-    /// Readers ignore this phase, because they may see it before 9 disks have accepted it.
+    /// Readers ignore this phase, because they may see it before 9 disks have accepted it. Its nodes
+    /// may therefore be removed, and from [`REPLACEABLE_PROPOSAL_VERSION`] on another replaces it.
     Decided,
     /// The sets are in the map. Listings and changes to buckets include them.
     Listed,
@@ -53,10 +57,19 @@ impl ExpansionRecord {
         RegisterId(id)
     }
 
-    /// Decides for `expansion` unless another was first. Returns the decided one as `Listed`.
-    pub fn propose_expansion(&mut self, expansion: &Expansion) -> Self {
+    /// Replaces any proposal that is not listed, if `write_version` permits that.
+    pub fn propose_expansion(&mut self, expansion: &Expansion, write_version: u16) {
+        if self.phase == ExpansionPhase::Decided && write_version >= REPLACEABLE_PROPOSAL_VERSION {
+            self.expansion.clone_from(expansion);
+        }
         self.merge_record(&Self { phase: ExpansionPhase::Decided, expansion: expansion.clone() });
-        Self { phase: ExpansionPhase::Listed, expansion: self.expansion.clone() }
+    }
+
+    /// Lists `expansion`, whose proposal 9 disks must have accepted, unless another has replaced it.
+    pub fn list_proposal(&mut self, expansion: &Expansion) {
+        if self.phase == ExpansionPhase::Decided && self.expansion == *expansion {
+            self.phase = ExpansionPhase::Listed;
+        }
     }
 
     /// Adopts `other` if it is in a later phase.

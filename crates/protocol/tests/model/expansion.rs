@@ -2,6 +2,7 @@
 
 use barrow_placement::{AddedNode, Expansion, NodeLayout};
 use barrow_protocol::records::{ExpansionPhase, ExpansionRecord};
+use barrow_types::version::NEWEST_VERSION;
 use stateright::{Model, Property};
 
 use crate::{SAFETY, assert_caught, assert_safe, run_checker};
@@ -15,6 +16,17 @@ fn one_expansion_wins_and_no_listing_misses_its_keys() {
     assert_caught(run_checker(Protocol::ActiveBeforeEverySetCommits));
     assert_caught(run_checker(Protocol::ListingTrustsItsMap));
     assert_caught(run_checker(Protocol::ReadersAdoptDecided));
+}
+
+#[test]
+fn later_expansion_replaces_an_abandoned_proposal() {
+    let (mut record, [abandoned, later]) =
+        (ExpansionRecord::default(), [0, 1].map(create_expansion));
+    record.propose_expansion(&abandoned, NEWEST_VERSION);
+    record.propose_expansion(&later, NEWEST_VERSION);
+    record.list_proposal(&abandoned);
+    record.list_proposal(&later);
+    assert_eq!(record, ExpansionRecord { phase: ExpansionPhase::Listed, expansion: later });
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +44,7 @@ enum Action {
     /// 4 of those disks lose their state.
     LoseIncompleteProposal,
     Propose(usize),
+    List(usize),
     Store {
         node: usize,
         set: usize,
@@ -56,6 +69,8 @@ const OLD_NODE: usize = 2;
 struct State {
     registers: [ExpansionRecord; SET_COUNT],
     is_decision_durable: bool,
+    /// The expansion that each added node has last found in a durable register.
+    proposals: [Option<Expansion>; OLD_NODE],
     views: [ExpansionRecord; 3],
     has_key_on_added_set: bool,
     /// Whether the key existed when the running listing began.
@@ -91,7 +106,9 @@ impl Model for Protocol {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::LoseIncompleteProposal, Action::BeginListing]);
         for node in 0..OLD_NODE {
-            actions.extend([Action::ProposeIncompletely, Action::Propose].map(|it| it(node)));
+            actions.extend(
+                [Action::ProposeIncompletely, Action::Propose, Action::List].map(|it| it(node)),
+            );
             actions.push(Action::Activate(node));
         }
         for node in 0..=OLD_NODE {
@@ -107,15 +124,19 @@ impl Model for Protocol {
         let mut state = state.clone();
         match action {
             Action::ProposeIncompletely(node) => {
-                state.registers[0].propose_expansion(&create_expansion(node));
+                state.registers[0].propose_expansion(&create_expansion(node), NEWEST_VERSION);
             }
             Action::LoseIncompleteProposal if !state.is_decision_durable => {
                 state.registers[0] = ExpansionRecord::default();
             }
             Action::Propose(node) => {
-                let listed = state.registers[0].propose_expansion(&create_expansion(node));
-                state.views[node].merge_record(&listed);
+                state.registers[0].propose_expansion(&create_expansion(node), NEWEST_VERSION);
+                state.proposals[node] = Some(state.registers[0].expansion.clone());
                 state.is_decision_durable = true;
+            }
+            Action::List(node) => {
+                state.registers[0].list_proposal(&state.proposals[node].take()?);
+                self.refresh_view(&mut state, node, 0);
             }
             Action::Store { node, set } => state.registers[set].merge_record(&state.views[node]),
             Action::Activate(node) => {

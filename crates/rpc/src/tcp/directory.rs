@@ -1,6 +1,7 @@
 //! The peers by node id. The list grows with the cluster.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use barrow_types::NodeId;
 use parking_lot::RwLock;
@@ -27,12 +28,16 @@ pub(super) struct Directory {
     authenticator: Arc<Authenticator>,
     pool_capacity: Arc<Semaphore>,
     peers: RwLock<Vec<Arc<Peer>>>,
+    /// How many of `peers` the current configuration has.
+    pub(super) configured_count: AtomicUsize,
 }
 
 impl Directory {
     pub(super) fn new(authenticator: Arc<Authenticator>) -> Self {
         let pool_capacity = Arc::new(Semaphore::new(MAX_IDLE_CONNECTIONS));
-        let directory = Self { authenticator, pool_capacity, peers: RwLock::default() };
+        let configured_count = authenticator.options.addresses.len().into();
+        let directory =
+            Self { authenticator, pool_capacity, peers: RwLock::default(), configured_count };
         let options = &directory.authenticator.options;
         for (node, address) in options.map.list_nodes().zip(&options.addresses) {
             directory.add_peer(node, &options.map.get_node(node).name, address.clone());
@@ -42,7 +47,11 @@ impl Directory {
 
     /// [`Transport::add_node`](crate::Transport::add_node) has the rules.
     pub(super) fn add_peer(&self, node: NodeId, name: &str, address: NodeAddress) {
-        self.insert_peer(node, name, address, |known| known.name == name);
+        if (node.0 as usize) < self.configured_count.load(Ordering::SeqCst) {
+            self.insert_peer(node, name, address, |known| known.name == name);
+        } else {
+            self.set_address(node, name, address);
+        }
     }
 
     /// Like [`Self::add_peer`], but also replaces a peer that has another address.

@@ -149,6 +149,11 @@ impl TcpTransport {
         self.directory.set_address(node, name, address);
     }
 
+    /// Lets [`Transport::add_node`] replace the addresses of all but the first `node_count` nodes.
+    pub fn set_configured_count(&self, node_count: usize) {
+        self.directory.configured_count.store(node_count, std::sync::atomic::Ordering::SeqCst);
+    }
+
     fn close_idle_connections(&self, now: Instant) {
         self.authenticator.credentials.revoke_removed_secrets(now);
         self.directory.list_peers().iter().for_each(|peer| peer.close_idle_connections(now));

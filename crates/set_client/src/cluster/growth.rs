@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_placement::{ClusterMap, ExpansionNumber};
+use barrow_placement::{ClusterMap, Expansion, ExpansionNumber};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ExpansionPhase, ExpansionRecord};
 use barrow_rpc::NodeAddress;
-use barrow_types::{READ_QUORUM, RegisterId, SetGeneration, SetId};
+use barrow_types::{NodeId, READ_QUORUM, RegisterId, SetGeneration, SetId};
 
 use super::Cluster;
 use super::search::ANY_SET_TIMEOUT;
@@ -123,17 +123,31 @@ impl Cluster {
         Ok(())
     }
 
+    /// Makes the nodes of `expansion` callable before they are in the map. Returns false if this node
+    /// has yet to learn of an earlier expansion, so that its map ends before `first_node`.
+    pub fn prepare_peers(&self, first_node: NodeId, expansion: &Expansion) -> bool {
+        let view = self.view.read();
+        let node_count = view.map.list_nodes().len() as u32;
+        if node_count == first_node.0 {
+            self.add_peers(&view, expansion);
+        }
+        node_count >= first_node.0
+    }
+
+    fn add_peers(&self, view: &View, expansion: &Expansion) {
+        for (id, node) in (view.map.list_nodes().len() as u32..).zip(&expansion.nodes) {
+            let address = NodeAddress { host: node.host.clone(), port: node.rpc_port };
+            self.nodes.transport.add_node(NodeId(id), &node.layout.name, address);
+        }
+    }
+
     fn extend_view(&self, view: &mut View, record: &ExpansionRecord) -> Result<(), String> {
         let map = view.map.add_nodes(record.expansion.list_layouts());
         let map = map.map_err(|error| error.to_string())?;
         if let Some(conflict) = self.map.find_extension_conflict(&map) {
             return Err(conflict);
         }
-        let new_nodes = map.list_nodes().skip(view.map.list_nodes().len());
-        for (id, node) in new_nodes.zip(&record.expansion.nodes) {
-            let address = NodeAddress { host: node.host.clone(), port: node.rpc_port };
-            self.nodes.transport.add_node(id, &node.layout.name, address);
-        }
+        self.add_peers(view, &record.expansion);
         view.active_set_count = view.sets.len();
         for id in map.list_sets().skip(view.sets.len()) {
             let configured = view.configured_sets.get(id.0 as usize).cloned();
