@@ -1,0 +1,15 @@
+# A revoked admin key reset a set
+
+**Found by:** the operator tester, a model.
+
+**Symptom:** The 3 survivors had missed the revocation, and `reset-set` accepted the key.
+
+**Cause:** Without a quorum, the command is checked only against the disks that answer. Those cannot tell a revoked key from a
+valid one.
+
+**Fix:** The call then has to prove the secret of every admin key of its node that is not known to be revoked. The last admin key
+cannot be revoked, so the caller has a valid one. The diagnostic calls, `fault` and `cluster format` are checked as before.
+
+**Cost:** The operator needs all those secrets, or has to remove the other keys from the nodes' files.
+
+**Test:** `revoked_key_neither_resets_the_set_nor_works_afterwards` in `crates/barrow/tests/cluster/outdated_survivors.rs`.
