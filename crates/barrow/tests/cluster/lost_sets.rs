@@ -11,17 +11,17 @@ use futures::future::join_all;
 
 use crate::{KIB, configure_cluster};
 
-const LOST_SET: SetId = SetId(1);
+pub const LOST_SET: SetId = SetId(1);
 
 /// A cluster of two sets without a common node, and a bucket whose home is [`LOST_SET`].
-struct Site {
-    cluster: Cluster,
+pub struct Site {
+    pub cluster: Cluster,
     config: Config,
-    bucket: String,
+    pub bucket: String,
 }
 
 impl Site {
-    async fn start() -> Result<Self> {
+    pub async fn start() -> Result<Self> {
         let cluster = configure_cluster().with_nodes(24).start().await?;
         let config = Config::load_file(&cluster.config_path)?;
         let is_on_lost_set =
@@ -31,14 +31,14 @@ impl Site {
         Ok(Self { cluster, config, bucket })
     }
 
-    async fn wipe_lost_set(&self) -> Result<()> {
+    pub async fn wipe_lost_set(&self) -> Result<()> {
         let nodes = self.list_nodes(LOST_SET);
         self.cluster.kill_nodes(nodes).await?;
         nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disks[0].wipe_files())?;
         self.cluster.start_nodes(nodes).await
     }
 
-    async fn reset_lost_set(&self) -> Result<()> {
+    pub async fn reset_lost_set(&self) -> Result<()> {
         let command = ["admin", "reset-set", "1", "--accept-data-loss"];
         wait_until("the set is reset", || async {
             self.cluster.run_command(&command).await.map(|_| true)
@@ -46,7 +46,7 @@ impl Site {
         .await
     }
 
-    fn list_nodes(&self, set: SetId) -> [usize; 12] {
+    pub fn list_nodes(&self, set: SetId) -> [usize; 12] {
         self.config.map.get_members(set).map(|disk| disk.node.0 as usize)
     }
 

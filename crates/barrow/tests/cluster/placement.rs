@@ -230,7 +230,8 @@ async fn sets_that_are_lost_together_are_reset_one_after_another() -> Result<()>
     let client = site.cluster.create_node_client(0);
     for key in &keys {
         assert_eq!(client.get_object(BUCKET, key).await?, "stored in its register");
-        client.delete_object(BUCKET, key).await?;
+        // With 2 survivors, the reset has enabled versioning.
+        client.delete_version(BUCKET, key, "null").await?;
         site.upload_on(key, site.get_home(key), 2).await?;
         client.verify_object(BUCKET, key, create_content(2)).await?;
     }

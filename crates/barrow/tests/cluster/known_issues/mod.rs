@@ -5,5 +5,6 @@
 //! It therefore fails once the bug is fixed, and also if anything else goes wrong.
 
 mod disks;
+mod old_disks;
 mod overlooked_sets;
 mod reports;

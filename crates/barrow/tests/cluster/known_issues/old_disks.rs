@@ -1,0 +1,150 @@
+//! Old disks that no running node can tell from current ones.
+
+use std::fs;
+use std::ops::Range;
+
+use anyhow::Result;
+use barrow_testkit::{Cluster, Disk, DiskSnapshot, wait_until};
+use barrow_types::SetId;
+
+use crate::clocks::{install_clock_files, set_clock_offset};
+use crate::lost_objects::reset_set;
+use crate::lost_sets::{LOST_SET, Site};
+use crate::repair::wait_for_status;
+use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
+use crate::salvage::replace_disks;
+use crate::{BUCKET, start_cluster};
+
+async fn snapshot_disks(cluster: &Cluster, nodes: Range<usize>) -> Result<Vec<DiskSnapshot>> {
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(nodes.clone()).await?;
+    let snapshots =
+        nodes.clone().map(|it| cluster.snapshot_disk(cluster.list_disks()[it])).collect();
+    cluster.start_nodes(nodes).await?;
+    cluster.wait_until_healthy().await?;
+    snapshots
+}
+
+/// Stops all nodes, and starts `nodes` with their `old_disks`.
+async fn return_old_disks(
+    cluster: &Cluster,
+    old_disks: &[Disk],
+    nodes: Range<usize>,
+) -> Result<()> {
+    cluster.kill_nodes(0..12).await?;
+    for index in nodes.clone() {
+        let position = &cluster.list_disks()[index].path;
+        fs::remove_dir_all(position)?;
+        fs::rename(&old_disks[index].path, position)?;
+    }
+    cluster.start_nodes(nodes).await
+}
+
+/// Returns whether the key `master` exists, once `node` can tell.
+async fn read_existence(cluster: &Cluster, node: usize) -> Result<bool> {
+    let (client, exists) = (cluster.create_node_client(node), std::cell::Cell::new(false));
+    wait_until("the set answers", || async {
+        let result = client.get_object(BUCKET, "master").await;
+        exists.set(result.is_ok());
+        Ok(result.err().is_none_or(|error| error.get_code() == "NoSuchKey"))
+    })
+    .await?;
+    Ok(exists.get())
+}
+
+async fn read_deleted_key_from_retired_disks() -> Result<bool> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..9, "old").await?;
+    reset_set(cluster).await?;
+    client.delete_object(BUCKET, "master").await?;
+    return_old_disks(cluster, &old_disks, 0..9).await?;
+    read_existence(cluster, 0).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn retired_disks_serve_nothing_while_the_informed_nodes_are_down() {
+    assert!(!read_deleted_key_from_retired_disks().await.unwrap(), "known issue: the key exists");
+}
+
+/// Returns whether the returned disk of a forgotten generation is the one that counts as retired.
+async fn return_disk_of_forgotten_generation() -> Result<bool> {
+    let (cluster, _) = &mut start_cluster().await?;
+    install_clock_files(cluster)?;
+    (0..12).try_for_each(|index| set_clock_offset(cluster, index, "-10m"))?;
+    let old_disks = replace_disks(cluster, 0..12, "old").await?;
+    reset_set(cluster).await?;
+    return_old_disks(cluster, &old_disks, 0..1).await?;
+    cluster.start_nodes(1..12).await?;
+    let has_retired_disk = |it: &serde_json::Value| it.to_string().contains(r#""is_retired":true"#);
+    wait_for_status(cluster, "a disk is retired", has_retired_disk).await?;
+    Ok(cluster.get_status().await?["nodes"][0]["disks"][0]["is_retired"] == true)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn later_reset_outranks_a_forgotten_generation_with_any_clock() {
+    let is_old_disk_retired = return_disk_of_forgotten_generation().await.unwrap();
+    assert!(is_old_disk_retired, "known issue: the current disks are retired");
+}
+
+async fn read_deletion_after_rollback() -> Result<bool> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    let snapshots = snapshot_disks(cluster, 4..12).await?;
+    client.delete_object(BUCKET, "master").await?;
+    cluster.kill_nodes(8..12).await?;
+    assert!(!read_existence(cluster, 0).await?);
+    cluster.kill_nodes(0..8).await?;
+    // The rollback of the last 4 gives them the files of disks that the deletion never reached.
+    snapshots.iter().try_for_each(DiskSnapshot::roll_back_disk)?;
+    cluster.start_nodes(4..12).await?;
+    read_existence(cluster, 8).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn change_that_was_read_from_eight_disks_outlasts_a_rollback() {
+    assert!(!read_deletion_after_rollback().await.unwrap(), "known issue: the key exists again");
+}
+
+async fn use_revoked_key_after_reset_with_rolled_back_survivors() -> Result<bool> {
+    let (cluster, _) = &start_cluster().await?;
+    add_key(cluster).await?;
+    let snapshots = snapshot_disks(cluster, 0..4).await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    cluster.kill_nodes(0..4).await?;
+    replace_disks(cluster, 4..12, "old").await?;
+    snapshots.iter().try_for_each(DiskSnapshot::roll_back_disk)?;
+    cluster.start_nodes(0..4).await?;
+    reset_set(cluster).await?;
+    Ok(create_key_client(cluster, 0)?.list_objects(BUCKET, "").await.is_ok())
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn revocation_outlasts_a_reset_with_four_rolled_back_survivors() {
+    let is_accepted = use_revoked_key_after_reset_with_rolled_back_survivors().await.unwrap();
+    assert!(!is_accepted, "known issue: the revoked key works");
+}
+
+async fn find_plain_bucket_after_reset_of_home() -> Result<bool> {
+    let site = Site::start().await?;
+    let Site { cluster, bucket, .. } = &site;
+    let client = cluster.create_node_client(site.list_nodes(LOST_SET)[0]);
+    client.delete_bucket(bucket).await?;
+    cluster.kill_nodes(site.list_nodes(SetId(0))).await?;
+    client.create_bucket(bucket).await?;
+    site.wipe_lost_set().await?;
+    cluster.start_nodes(site.list_nodes(SetId(0))).await?;
+    site.reset_lost_set().await?;
+    Ok(!client.list_objects(bucket, "").await.is_err_and(|it| it.get_code() == "NoSuchBucket"))
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn plain_bucket_outlives_the_only_set_that_had_it() {
+    assert!(find_plain_bucket_after_reset_of_home().await.unwrap(), "known issue: it is absent");
+}
