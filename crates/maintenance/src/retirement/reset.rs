@@ -75,7 +75,7 @@ impl Administration {
             check_space(set).await?;
         }
         self.retire_disks(set, attempt, plan).await?;
-        match self.finish_resets(id, is_map_current, signer_id).await {
+        match self.finish_resets(id, is_map_current, Some(signer_id)).await {
             Err(RetirementError::Store(source)) => {
                 Err(RetirementError::Unfinished { set: id.0, source })
             }
@@ -86,7 +86,7 @@ impl Administration {
     /// Repeats the end of a reset that did not know of some added sets, once those have appeared.
     pub async fn include_overlooked_sets(&self) -> Result<(), RetirementError> {
         if self.cluster.get_retirements().count_required_sets() > 0 {
-            self.finish_resets(SetId(0), true).await?;
+            self.finish_resets(SetId(0), true, None).await?;
         }
         Ok(())
     }
@@ -123,7 +123,7 @@ impl Administration {
         &self,
         id: SetId,
         is_map_current: bool,
-        signer_id: &str,
+        signer_id: Option<&str>,
     ) -> Result<ResetReport, RetirementError> {
         let (retirements, sets, successors, predecessors) = loop {
             let retirements = self.cluster.get_retirements();
@@ -159,6 +159,8 @@ impl Administration {
         };
 
         if successors.len() == sets.len() {
+            // A gap needs a trusted key, so only a command finishes the reset of every set.
+            let Some(signer_id) = signer_id else { return Ok(ResetReport::default()) };
             self.protect_outdated_records(&successors, &predecessors, signer_id).await?;
         }
         let gateway = Gateway::new(self.cluster.create_reset_view().into());
