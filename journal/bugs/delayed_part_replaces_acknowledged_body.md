@@ -24,6 +24,7 @@ once would only move the problem to the last row.
 | A clock is ahead by d, and the delay is about d | A correct clock and no delay |
 | A's clock is ahead of B's, or B's is behind | A's clock is behind, and it follows B |
 | The same presigned URL as B, or one of version 2, which states only its expiry | The URL is used again |
+| A URL that was signed up to 15 minutes after that of B | [Its signer's clock is behind](fresh_presigned_part_is_stale.md) |
 | The delay is under 2 s, and B was signed in the same second | A quick replacement |
 | A second delayed copy with a later signature, after the first was refused | The retry |
 

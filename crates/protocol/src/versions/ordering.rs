@@ -27,6 +27,8 @@ const MIN_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The leading bits of an attempt id that hold a URL's signing second. They span the 7 days for
 /// which a URL can be valid.
 const URL_TIME_BITS: u32 = 20;
+/// The clock of a client that presigns URLs may be this far behind.
+const MAX_CLOCK_LAG_SECONDS: u64 = 900;
 
 /// What the signature of a request says about the time at which its client sent it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +48,7 @@ impl SigningTime {
         }
     }
 
-    /// Returns an attempt id by which a later request can tell that it uses a URL of the same second.
+    /// Returns an attempt id by which a later request can compare the times of their URLs.
     pub fn build_attempt_id(self, random: u64) -> u64 {
         let Self::Url(time) = self else { return random };
         (time.0 / 1000) << (u64::BITS - URL_TIME_BITS) | (random & (u64::MAX >> URL_TIME_BITS))
@@ -132,10 +134,8 @@ impl OpeningStates {
             SigningTime::Header(time) if !is_late && time <= timing.arrival => {
                 Precedence::Immediate
             }
-            url @ SigningTime::Url(time)
-                if is_earlier_second(time, rival.modified)
-                    && url.build_attempt_id(rival.version.attempt_id)
-                        != rival.version.attempt_id =>
+            SigningTime::Url(time)
+                if is_earlier_second(time, rival.modified) && !follows_url_of(time, rival) =>
             {
                 Precedence::Stale
             }
@@ -252,6 +252,12 @@ pub fn build_version_above(version: PartVersion, random: u64) -> PartVersion {
         Some(attempt_id) => PartVersion { attempt_id, ..version },
         None => PartVersion { counter: get_next_counter(Some(version)), attempt_id: random },
     }
+}
+
+/// Returns whether `rival` came with a URL that was signed at `time` or shortly before.
+fn follows_url_of(time: Timestamp, rival: &PartInfo) -> bool {
+    let rival_second = rival.version.attempt_id >> (u64::BITS - URL_TIME_BITS);
+    (time.0 / 1000).wrapping_sub(rival_second) % (1 << URL_TIME_BITS) <= MAX_CLOCK_LAG_SECONDS
 }
 
 /// Signatures state whole seconds, so two requests of the same second have no order.

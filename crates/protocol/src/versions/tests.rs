@@ -87,7 +87,7 @@ fn create_timing(
 }
 
 fn create_replacement(index: u32, content: u8, second: u64) -> PartInfo {
-    let version = PartVersion { counter: MIN_REPLACEMENT_COUNTER + index, attempt_id: 0 };
+    let version = PartVersion { counter: MIN_REPLACEMENT_COUNTER + index, attempt_id: 1 << 63 };
     let (md5, modified) = ([content; 16], Timestamp(second * 1000));
     PartInfo { number: 1, version, size: 1, md5, checksum: None, modified }
 }

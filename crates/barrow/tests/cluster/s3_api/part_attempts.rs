@@ -221,3 +221,15 @@ async fn presigned_part_is_refused_once_if_another_url_has_stored_a_body_since()
     assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"c");
     Ok(())
 }
+
+#[tokio::test]
+async fn later_url_replaces_a_part_although_its_signer_has_a_clock_that_is_behind() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    for (age_seconds, byte) in [(60, b'a'), (50, b'b')] {
+        let time = SystemTime::now() - Duration::from_secs(age_seconds);
+        assert!(send_presigned_part(&cluster, &upload, time, byte).await?);
+    }
+    assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"b");
+    Ok(())
+}
