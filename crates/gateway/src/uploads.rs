@@ -76,7 +76,7 @@ impl BodyWrite for PartWrite<'_> {
         write.await.map_err(|error| match error {
             StoreError::NoSuchUpload | StoreError::NoSuchBucket => error,
             _ if permit.may_take_effect() => {
-                tracing::debug!(%error, "a part failed after its Commit was sent");
+                tracing::warn!(%error, "a part failed after its Commit was sent");
                 StoreError::OutcomeUnknown
             }
             _ => error,

@@ -112,10 +112,20 @@ impl CommitReceipts {
     /// one disk after another can therefore lose its shard, and a marker would then hide a usable
     /// body behind an unreadable one.
     pub fn has_quorum(&self, starts: &StartVector) -> bool {
+        self.select_valid(starts).len() >= WRITE_QUORUM
+    }
+
+    /// Adds the members of `other`, and removes those that either knows to have started again.
+    pub fn merge_receipts(&mut self, other: &Self) {
+        self.members = self.select_valid(&other.starts) | other.select_valid(&self.starts);
+        self.starts.merge(&other.starts);
+    }
+
+    fn select_valid(&self, starts: &StartVector) -> MemberSet {
         let is_valid = |&member: &usize| {
             starts.get_start_number(member) <= self.starts.get_start_number(member)
         };
-        self.members.iter().filter(is_valid).count() >= WRITE_QUORUM
+        self.members.iter().filter(is_valid).collect()
     }
 }
 

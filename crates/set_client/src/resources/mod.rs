@@ -8,12 +8,13 @@ pub(crate) mod rebuild_budget;
 pub(crate) mod straggler_budget;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_config::StoreConfig;
 use barrow_types::{DiskId, MemberSet, PartNumber, UploadRef};
 use parking_lot::Mutex;
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{Semaphore, SetOnce, watch};
 
 use self::manifest_cache::ManifestCache;
 use self::part_tasks::PartTasks;
@@ -24,6 +25,9 @@ use self::straggler_budget::StragglerBudget;
 use crate::read::verification::StripeCrcs;
 use crate::register::contention::BallotClock;
 
+/// Has room for 10 parts of 64 MiB.
+const HISTORY_BUDGET_BYTES: usize = 1 << 30;
+
 pub struct Resources {
     /// Until it is set, any client may be that of a retired generation, and so sends no call.
     pub(crate) retirements_loaded: SetOnce<()>,
@@ -33,6 +37,8 @@ pub struct Resources {
     /// Each part whose stragglers outlive its request holds a receiver.
     pub background_writes: watch::Sender<()>,
     pub manifests: Mutex<ManifestCache>,
+    /// Has a permit for each byte that retries may keep of their frames.
+    pub history_budget: Arc<Semaphore>,
     pub read_budget: ReadBudget,
     pub rebuild_budget: RebuildBudget,
     pub stripe_crcs: PartTasks<StripeCrcs>,
@@ -53,6 +59,7 @@ impl Resources {
             budget: StragglerBudget::new(config.write.straggler_budget.as_u64()),
             background_writes: watch::Sender::new(()),
             manifests: Mutex::default(),
+            history_budget: Semaphore::new(HISTORY_BUDGET_BYTES).into(),
             read_budget: ReadBudget::default(),
             rebuild_budget: RebuildBudget::default(),
             stripe_crcs: PartTasks::default(),

@@ -50,7 +50,7 @@ impl SetClient {
         let (part, segments) = self.finish_body(&mut fanout, body, encoder).await?;
         let mut ordering = AttemptOrdering {
             set: self.clone(),
-            upload,
+            target: fanout.states.target,
             part: part.clone(),
             signing_time,
             permit: permit.clone(),

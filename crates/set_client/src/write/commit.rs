@@ -1,21 +1,27 @@
-//! The wait for an attempt's commits, after the command has been queued.
+//! The wait for an attempt's commits, after the command has been queued, and its markers.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{CommitReceipts, Record, ShardTarget};
+use barrow_protocol::messages::{Command, CommitReceipts, Progress, Record, ShardTarget};
 use barrow_protocol::versions::{describe_abandonment, needs_markers, needs_refusals};
-use barrow_types::{MemberSet, PartInfo, READ_QUORUM, mark_rare_branch};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, WRITE_QUORUM, mark_rare_branch};
+use futures::future::join_all;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::fanout::Fanout;
+use super::sender::ShardSender;
+use super::streams::{OUTAGE_TIMEOUT, REVIEW_INTERVAL};
 use crate::client::SetClient;
 use crate::retry::Retry;
 
 /// How long a gateway tries to reach the disks with the refusal of a failed attempt.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_mins(5);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Commit {
     pub receipts: CommitReceipts,
@@ -47,7 +53,7 @@ impl SetClient {
         self.environment.spawn_task(async move {
             let mut result = finish_commit(fanout).await;
             if needs_markers(part.version) && let Ok(commit) = &result {
-                result = set.store_marker(target.upload, part, &commit.receipts).await.and(result);
+                result = set.store_marker(target, part, &commit.receipts).await.and(result);
             }
             drop((permit, drain_guard));
             let is_abandoned = result.is_err() && needs_refusals(target.version);
@@ -59,6 +65,44 @@ impl SetClient {
             }
         });
         receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown))
+    }
+
+    /// Lets `marker` win after the `commits` of `target`. Like those, it outlasts a gap in the quorum.
+    pub(super) async fn store_marker(
+        &self,
+        target: ShardTarget,
+        marker: PartInfo,
+        commits: &CommitReceipts,
+    ) -> Result<(), StoreError> {
+        let mut retry = Retry::new(&self.environment, "storing a marker", OUTAGE_TIMEOUT);
+        let (build_record, mut commits) =
+            (|| Record::Markers(vec![marker.clone()]), commits.clone());
+        while let Err(cause) = self
+            .store_record(target.upload, build_record(), WRITE_QUORUM, Some(commits.clone()))
+            .await
+        {
+            retry.wait_for_delay(REVIEW_INTERVAL, cause).await?;
+            // A member that has started again counts only if it still has its shard.
+            let reports = MemberSet::ALL.iter().map(|member| self.confirm_commit(target, member));
+            join_all(reports).await.iter().flatten().for_each(|it| commits.merge_receipts(it));
+        }
+        Ok(())
+    }
+
+    /// Asks `member` to report its commit of `target` again.
+    async fn confirm_commit(
+        &self,
+        target: ShardTarget,
+        member: MemberIndex,
+    ) -> Option<CommitReceipts> {
+        let mut sender = ShardSender::new(member);
+        sender.queue_frame(Command::Commit, Default::default());
+        let reply = poll_fn(|context| sender.poll_progress(context, self, &target));
+        let Ok(Ok(Progress::Committed { starts, .. })) = timeout(REPORT_TIMEOUT, reply).await
+        else {
+            return None;
+        };
+        Some(CommitReceipts { members: MemberSet::from_iter([member]), starts })
     }
 
     async fn record_abandonment(&self, target: ShardTarget) -> Result<(), StoreError> {

@@ -6,7 +6,8 @@
 //! failed is ever dropped.
 //!
 //! A *standby* stream queues its frames under that budget, and sends them only if the quorum comes
-//! to need its disk. Until then it costs the disk nothing.
+//! to need its disk. Until then it costs the disk nothing. A retry also keeps its
+//! frames, so that a standby stream can follow one that has failed.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -18,8 +19,10 @@ use barrow_disk::DiskError;
 use barrow_erasure::{ShardSegment, ShardSegments};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CancelShard, Command, ShardTarget};
+use barrow_protocol::versions::needs_refusals;
 use barrow_types::{MemberIndex, MemberSet, SET_SIZE, WRITE_QUORUM};
 use metrics::counter;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::sender::ShardSender;
@@ -31,11 +34,18 @@ use crate::resources::straggler_budget::StragglerBudget;
 /// Returns the members that have reached one step of the attempt.
 type Step = fn(&Fanout) -> MemberSet;
 
+/// The frames after Open, and their share of the node's memory for that.
+struct FrameHistory {
+    frames: Vec<(Command, ShardSegments)>,
+    _memory: OwnedSemaphorePermit,
+}
+
 pub struct Fanout {
     set: SetClient,
     pub states: StreamStates,
     /// Present for the unfinished streams.
     senders: [Option<ShardSender>; SET_SIZE],
+    history: Option<FrameHistory>,
     /// Whether the latest reservation failed.
     lacks_budget: bool,
     review_timer: Pin<Box<Sleep>>,
@@ -47,6 +57,7 @@ impl Fanout {
             set: set.clone(),
             states: StreamStates::new(set.id, target, members),
             senders: array::from_fn(|m| members.contains(m).then(|| ShardSender::new(m))),
+            history: None,
             lacks_budget: false,
             review_timer: Box::pin(sleep(REVIEW_INTERVAL)),
         }
@@ -69,8 +80,34 @@ impl Fanout {
         if permit.is_retry() {
             let members = self.states.add_standby_streams();
             self.create_senders(members, Command::Open);
+            if !needs_refusals(self.states.target.version) {
+                self.history = self.reserve_history();
+            }
         }
         Ok(())
+    }
+
+    fn reserve_history(&self) -> Option<FrameHistory> {
+        let byte_count = u32::try_from(self.states.target.length * SET_SIZE as u64).ok()?;
+        let budget = self.set.resources.history_budget.clone();
+        let _memory = budget.try_acquire_many_owned(byte_count).ok()?;
+        Some(FrameHistory { frames: Vec::new(), _memory })
+    }
+
+    /// Replaces the failed stream of `member` with a standby stream, if the frames were kept.
+    fn reopen_stream(&mut self, member: MemberIndex) {
+        let Some(history) = &self.history else { return };
+        if self.states.committed.len() >= WRITE_QUORUM
+            || self.states.reopen_as_standby(member).is_empty()
+        {
+            return;
+        }
+        let shard_index = self.states.target.version.get_shard_index(member);
+        let sender = self.senders[member].insert(ShardSender::new(member));
+        sender.queue_frame(Command::Open, ShardSegment::default());
+        for (command, segments) in &history.frames {
+            sender.queue_frame(command.clone(), segments[shard_index].clone());
+        }
     }
 
     fn create_senders(&mut self, members: MemberSet, command: Command) {
@@ -83,6 +120,9 @@ impl Fanout {
     /// Queues `command` on every stream, with that member's shard of `segments`.
     pub(crate) fn queue_frames(&mut self, command: Command, mut segments: ShardSegments) {
         self.states.restart_timeout();
+        if let Some(history) = &mut self.history {
+            history.frames.push((command.clone(), segments.clone()));
+        }
         let version = self.states.target.version;
         for (member, sender) in self.senders.iter_mut().enumerate() {
             let Some(sender) = sender else { continue };
@@ -119,6 +159,7 @@ impl Fanout {
     /// After 9 commits, waits until the other streams may outlive the request, and lets them finish
     /// in the background. Returns the members that have committed, and those that still write.
     pub(crate) async fn release_stragglers(mut self) -> (MemberSet, MemberSet) {
+        self.history = None;
         self.wait_or_drop_streams(|fanout| fanout.reserve_budget(ShardSender::reserve_stream))
             .await;
         let StreamStates { committed, unfinished, .. } = self.states;
@@ -182,8 +223,9 @@ impl Fanout {
     }
 
     fn poll_senders(&mut self, context: &mut Context) {
-        for member in (!self.states.standby).iter() {
-            while let Some(sender) = &mut self.senders[member]
+        for member in MemberSet::ALL.iter() {
+            while !self.states.standby.contains(member)
+                && let Some(sender) = &mut self.senders[member]
                 && let Poll::Ready(reply) =
                     sender.poll_progress(context, &self.set, &self.states.target)
             {
@@ -206,7 +248,11 @@ impl Fanout {
         tracing::debug!(disk, part = self.states.target.number, %error, "a shard stream failed");
         counter!("barrow_write_failed_shards_total").increment(1);
         self.set.record_disk_error(member, error);
-        self.states.record_failure(member, matches!(error, CallError::Disk(DiskError::Full)));
+        let is_disk_full = matches!(error, CallError::Disk(DiskError::Full));
+        self.states.record_failure(member, is_disk_full);
+        if !is_disk_full {
+            self.reopen_stream(member);
+        }
     }
 
     fn review_streams(&mut self, step: Step) -> Result<(), StoreError> {

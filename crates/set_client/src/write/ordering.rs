@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{CommitReceipts, Record};
+use barrow_protocol::messages::{CommitReceipts, Record, ShardTarget};
 use barrow_protocol::versions::{
     CLOCK_TOLERANCE, OpeningStates, Precedence, Rank, RequestTiming, SigningTime,
     build_version_above, compare_with_overlaps, has_other_content, is_first, rank_attempt,
 };
-use barrow_types::{PartInfo, PartVersion, UploadRef, WRITE_QUORUM, mark_rare_branch};
+use barrow_types::{PartInfo, PartVersion, WRITE_QUORUM, mark_rare_branch};
 use tokio::time::{Instant, sleep};
 
 use super::resolve::Inventories;
@@ -31,7 +31,7 @@ const DISCONNECT_DELAY: Duration = Duration::from_secs(2);
 /// An attempt whose body has been verified.
 pub(super) struct AttemptOrdering {
     pub set: SetClient,
-    pub upload: UploadRef,
+    pub target: ShardTarget,
     pub part: PartInfo,
     pub signing_time: SigningTime,
     pub permit: Arc<Permit>,
@@ -65,7 +65,7 @@ impl AttemptOrdering {
         if !is_first(self.part.version) {
             // Of two attempts that read after their commits, at least one sees the other.
             self.check_overlaps(&self.read_inventories().await?).await?;
-            self.set.store_marker(self.upload, self.part.clone(), &commits).await?;
+            self.set.store_marker(self.target, self.part.clone(), &commits).await?;
         }
         let retry = Retry::new(&self.set.environment, "ordering the attempts", OVERLAP_TIMEOUT);
         Ok(StoredAttempt { marker: self.part.clone(), ordering: self, commits, retry })
@@ -78,7 +78,7 @@ impl AttemptOrdering {
             let highest = self.read_inventories().await?.find_highest_version(&self.part);
             let version = build_version_above(highest, self.set.environment.generate_u64());
             let refusal = Record::Refusal(PartInfo { version, ..self.part.clone() });
-            self.set.store_record(self.upload, refusal, WRITE_QUORUM, None).await
+            self.set.store_record(self.target.upload, refusal, WRITE_QUORUM, None).await
         };
         store_refusal.await.err().unwrap_or(StoreError::StalePart { number: self.part.number })
     }
@@ -128,7 +128,7 @@ impl AttemptOrdering {
     }
 
     async fn read_inventories(&self) -> Result<Inventories, StoreError> {
-        self.set.read_part_inventories(self.upload, self.part.number).await
+        self.set.read_part_inventories(self.target.upload, self.part.number).await
     }
 }
 
@@ -163,7 +163,7 @@ impl StoredAttempt {
                 marker.version = build_version_above(version, random);
                 ordering
                     .set
-                    .store_marker(ordering.upload, marker.clone(), commits)
+                    .store_marker(ordering.target, marker.clone(), commits)
                     .await
                     .map(|()| None)
             }

@@ -3,23 +3,12 @@
 use barrow_consensus::Tally;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CommitReceipts, Record, StoreRecord};
-use barrow_types::{PartInfo, UploadRef, WRITE_QUORUM};
+use barrow_types::UploadRef;
 use futures::StreamExt;
 
 use crate::client::SetClient;
 
 impl SetClient {
-    /// Lets the attempt `marker` win after its `commits`.
-    pub(super) async fn store_marker(
-        &self,
-        upload: UploadRef,
-        marker: PartInfo,
-        commits: &CommitReceipts,
-    ) -> Result<(), StoreError> {
-        let markers = Record::Markers(vec![marker]);
-        self.store_record(upload, markers, WRITE_QUORUM, Some(commits.clone())).await
-    }
-
     /// Sends `record` to all members, and returns once `quorum_size` of them have stored it since
     /// their latest start. A member refuses it if it knows that `commits` have lost their quorum.
     pub(crate) async fn store_record(

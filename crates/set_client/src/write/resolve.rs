@@ -20,6 +20,7 @@ use barrow_types::{
 use futures::StreamExt;
 use tokio::time::{timeout, timeout_at};
 
+use super::streams::{OUTAGE_TIMEOUT, REVIEW_INTERVAL};
 use crate::client::{MemberReplies, SetClient};
 use crate::retry::Retry;
 
@@ -201,17 +202,23 @@ impl SetClient {
         upload: UploadRef,
         number: PartNumber,
     ) -> Result<Inventories, StoreError> {
-        let mut replies = self.request_part_inventories(upload, number);
-        let mut inventories = Inventories::default();
-        while inventories.replies.len() < READ_QUORUM
-            && let Some((member, result)) = replies.next().await
-        {
-            if let Ok(reply) = result {
-                inventories.respondents.0[member] = Some(reply.report.incarnation);
-                inventories.replies.push((member, reply.value.select_part(number)));
+        let mut retry = Retry::new(&self.environment, "reading the part", OUTAGE_TIMEOUT);
+        loop {
+            let mut replies = self.request_part_inventories(upload, number);
+            let mut inventories = Inventories::default();
+            while inventories.replies.len() < READ_QUORUM
+                && let Some((member, result)) = replies.next().await
+            {
+                if let Ok(reply) = result {
+                    inventories.respondents.0[member] = Some(reply.report.incarnation);
+                    inventories.replies.push((member, reply.value.select_part(number)));
+                }
+            }
+            match inventories.require_quorum(self.id) {
+                Err(cause) => retry.wait_for_delay(REVIEW_INTERVAL, cause).await?,
+                result => return result,
             }
         }
-        inventories.require_quorum(self.id)
     }
 
     async fn read_inventories(

@@ -4,23 +4,27 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
+use barrow_disk::UploadFile;
 use barrow_gateway::{CompleteRequest, ListedPart};
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{ReadInventory, StoreManifest};
+use barrow_protocol::messages::{ReadInventory, StoreManifest, StoreRecord, VerifyShard};
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, BodyError, PartRequest, VerifiedDigests};
-use barrow_types::{PartNumber, UploadId};
+use barrow_types::{MemberSet, PartNumber, UploadId, UploadRef};
 use bytes::Bytes;
+use futures::StreamExt;
 use tokio::time::{Instant, sleep};
 
 use super::{ONE_SET, delay_method, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
-use crate::world::{Disruption, Disruptions};
+use crate::world::{DamageKind, Disruption, Disruptions};
 
 pub(super) const PART_SIZE: usize = 100;
 
 pub(super) async fn create_upload(workload: &Workload<'_>) -> Result<UploadId> {
+    // A new cluster reaches its newest version within seconds.
+    sleep(Duration::from_mins(1)).await;
     let (world, key) = (workload.world, workload.keys[0].name.clone());
     Ok(send_request_to(world, world.nodes[0], async move |it| it.create_upload(&key).await).await?)
 }
@@ -95,6 +99,27 @@ fn slow_complete_keeps_the_previous_object_once_versioning_is_enabled() -> Resul
     })
 }
 
+#[test]
+fn part_with_bad_sectors_in_five_shards_of_one_stripe_is_omitted() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let id = create_upload(workload).await?;
+        upload_part(workload, id, 1).await?;
+        sleep(Duration::from_secs(1)).await;
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let (upload, part) =
+            (UploadRef::new(key, id), gateway.list_parts(key, id).await?.parts.remove(0));
+        let path = UploadFile::Shard(part.clone()).get_path(upload);
+        world.sets[0].drives[..5]
+            .iter()
+            .for_each(|it| it.damage_file(&path, DamageKind::BadSector, 0));
+        let set = gateway.guess_owner(key, None).set;
+        set.call_members(MemberSet::ALL, &VerifyShard { upload, part }).count().await;
+        ensure!(gateway.list_parts(key, id).await?.parts.is_empty(), "the part is listed");
+        Ok(())
+    })
+}
+
 /// Yields one byte a minute.
 struct SlowBody(Payload, usize);
 
@@ -117,17 +142,69 @@ impl Body for SlowBody {
     }
 }
 
+async fn upload_slow_part(workload: &Workload<'_>, id: UploadId, attempt: u32) -> Result<()> {
+    let (world, key) = (workload.world, &workload.keys[0].name);
+    let endpoint = world.get_endpoint(world.nodes[0]);
+    let body = SlowBody(Payload::generate_with_size(&world.random, 16), 0);
+    let mut source = endpoint.admission.create_source(body);
+    let request = PartRequest { number: 1, signing_time: SigningTime::Unknown };
+    endpoint
+        .node
+        .gateway
+        .upload_part(key, id, request, None, source.create_request(attempt))
+        .await?;
+    Ok(())
+}
+
 #[test]
 fn part_that_fills_no_frame_in_a_quarter_of_an_hour_is_stored() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        let (world, key) = (workload.world, &workload.keys[0].name);
         let (id, start) = (create_upload(workload).await?, Instant::now());
-        let endpoint = world.get_endpoint(world.nodes[0]);
-        let body = SlowBody(Payload::generate_with_size(&world.random, 16), 0);
-        let mut source = endpoint.admission.create_source(body);
-        let request = PartRequest { number: 1, signing_time: SigningTime::Unknown };
-        endpoint.node.gateway.upload_part(key, id, request, None, source.create_request(1)).await?;
+        upload_slow_part(workload, id, 1).await?;
         ensure!(start.elapsed() > Duration::from_mins(15));
         Ok(())
+    })
+}
+
+#[test]
+fn retry_is_stored_although_every_disk_fails_in_turn_during_its_body() -> Result<()> {
+    upload_during_restarts(2)?
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn first_attempt_is_stored_although_every_disk_fails_in_turn_during_its_body() {
+    assert!(upload_during_restarts(1).unwrap().is_ok(), "known issue");
+}
+
+/// The inner result is that of the part.
+fn upload_during_restarts(attempt: u32) -> Result<Result<()>> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, id) = (workload.world, create_upload(workload).await?);
+        let restart_nodes = async {
+            for &node in &world.nodes[1..] {
+                world.kill_node(node);
+                sleep(Duration::from_secs(30)).await;
+                world.start_node(node);
+                sleep(Duration::from_secs(30)).await;
+            }
+        };
+        Ok(futures::join!(restart_nodes, upload_slow_part(workload, id, attempt)).1)
+    })
+}
+
+#[test]
+fn part_is_marked_although_its_holders_restart_and_its_quorum_has_a_gap() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, id) = (workload.world, create_upload(workload).await?);
+        let rule = delay_method(world, StoreRecord::METHOD, Duration::from_secs(2));
+        let restart_nodes = async {
+            sleep(Duration::from_secs(1)).await;
+            world.network.rules.remove_rule(rule);
+            world.nodes[8..].iter().for_each(|&node| world.kill_node(node));
+            sleep(Duration::from_secs(5)).await;
+            world.nodes[8..].iter().for_each(|&node| world.start_node(node));
+        };
+        futures::join!(upload_part(workload, id, 1), restart_nodes).0.map(drop)
     })
 }

@@ -7,4 +7,5 @@
 mod disks;
 mod old_disks;
 mod overlooked_sets;
+mod parts;
 mod reports;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use barrow_consensus::{StartVector, Tally};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Progress, ShardTarget};
-use barrow_protocol::versions::{OpeningStates, PartState, find_highest_other};
+use barrow_protocol::versions::{OpeningStates, PartState, find_highest_other, may_commit};
 use barrow_types::{MemberIndex, MemberSet, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
 
 use crate::health::selection::SetLoad;
@@ -20,7 +20,9 @@ const REVIEWS_PER_FULL_POLL: u128 = 12;
 /// An attempt fails if no stream advances for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_mins(2);
 /// The same while fewer than 9 of its disks respond.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
+pub const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How many streams may follow the first one to a member.
+const MAX_REOPEN_COUNT: u8 = 8;
 
 /// What a review knows apart from the streams' replies.
 #[derive(Clone, Copy, Default)]
@@ -49,10 +51,11 @@ pub struct StreamStates {
     /// The highest other version that the members in `opened` have.
     pub highest_other: Option<PartVersion>,
     commit_replies: Tally<()>,
-    /// The members that have reported a commit, whether or not the report still counts.
+    /// The members that have reported a commit, whether or not the report still counts, and have
+    /// not been asked again.
     reported: MemberSet,
-    /// The members that were asked to report their commit a second time.
-    reopened: MemberSet,
+    /// By member, the streams that have followed its first one.
+    reopen_counts: [u8; SET_SIZE],
     pub part_states: OpeningStates,
     /// By member, the delay that its shard had ahead of it at the opening.
     delays: [Duration; SET_SIZE],
@@ -78,7 +81,7 @@ impl StreamStates {
             highest_other: None,
             commit_replies: Tally::default(),
             reported: MemberSet::EMPTY,
-            reopened: MemberSet::EMPTY,
+            reopen_counts: [0; SET_SIZE],
             part_states: OpeningStates::default(),
             delays: Default::default(),
             is_version_final: false,
@@ -152,9 +155,24 @@ impl StreamStates {
     /// Returns the members that the caller has to ask for their commit again. One disk that starts
     /// during the attempt voids the reports of all those that have committed before it.
     pub fn reopen_voided_commits(&mut self) -> MemberSet {
-        let voided = self.reported - self.committed - self.reopened;
-        (self.reopened, self.unfinished) = (self.reopened | voided, self.unfinished | voided);
-        voided
+        let voided = self.reported - self.committed;
+        self.reported = self.committed;
+        self.reopen_streams(voided)
+    }
+
+    /// Gives `member`, whose stream has failed, a standby stream. Returns it, unless it has had too many.
+    pub fn reopen_as_standby(&mut self, member: MemberIndex) -> MemberSet {
+        let members = self.reopen_streams(MemberSet::from_iter([member]));
+        self.standby = self.standby | members;
+        members
+    }
+
+    fn reopen_streams(&mut self, members: MemberSet) -> MemberSet {
+        let members: MemberSet =
+            members.iter().filter(|&it| self.reopen_counts[it] < MAX_REOPEN_COUNT).collect();
+        members.iter().for_each(|member| self.reopen_counts[member] += 1);
+        self.unfinished = self.unfinished | members;
+        members
     }
 
     fn record_opening(&mut self, member: MemberIndex, part_state: PartState) {
@@ -162,7 +180,7 @@ impl StreamStates {
         let other = find_highest_other(&part_state.inventory, number, version);
         // A stream that opens late can meet an attempt that began after this one's version was
         // chosen. Committing there could help this attempt to outrank its own retry.
-        if self.is_version_final && other.is_some() && other != self.highest_other {
+        if self.is_version_final && !may_commit(version, other) {
             return self.drop_streams(MemberSet::from_iter([member]));
         }
         self.opened.insert(member);

@@ -132,7 +132,7 @@ fn long_delay_postpones_the_attempt_unless_its_disk_is_slow_and_spare() {
 }
 
 #[test]
-fn commits_that_a_start_has_voided_are_requested_once_more() {
+fn commits_that_a_start_has_voided_are_requested_a_bounded_number_of_times() {
     let (mut states, mut starts) = (create_states(), StartVector::default());
     (9..12).for_each(|member| states.record_failure(member, false));
     commit_shards(&mut states, 0..8, &starts);
@@ -143,6 +143,10 @@ fn commits_that_a_start_has_voided_are_requested_once_more() {
     assert_eq!(states.check_quorum(), Ok(()));
 
     commit_shards(&mut states, 0..7, &starts);
+    for _ in 1..MAX_REOPEN_COUNT {
+        commit_shards(&mut states, 7..8, &StartVector::default());
+        assert_eq!(states.reopen_voided_commits(), (7..8).collect());
+    }
     commit_shards(&mut states, 7..8, &StartVector::default());
     assert_eq!(states.reopen_voided_commits(), MemberSet::EMPTY);
     assert_eq!(states.check_quorum(), Err(StoreError::from_write_quorum(SET, 8)));
