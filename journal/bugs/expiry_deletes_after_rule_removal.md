@@ -18,3 +18,4 @@ in time can be adopted by any later round.
 counter are formats of cluster version 4, so the fix applies once the upgrade has finished.
 
 **Test.** `paused_expiry_deletes_nothing_after_the_removal_of_its_rule` in the simulation.
+- **Regression.** At first, full disks refused the new register, so no rule freed their space. `version_whose_flush_fails_is_counted_listed_repaired_and_expired` showed that. They now accept it like a deletion.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use barrow_consensus::{Reply, StartVector, Vote};
 use barrow_disk::DiskResult;
 use barrow_protocol::messages::{Propose, ReadRevocations, ReadVote, RevocationCopy};
-use barrow_protocol::records::{REVOCATIONS_REGISTER, is_current_version_deleted};
+use barrow_protocol::records::{REVOCATIONS_REGISTER, is_needed_for_deletion};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
@@ -37,7 +37,7 @@ impl DiskHandler<Propose> for Replica {
     async fn handle_call(self: &Arc<Self>, call: Propose) -> DiskResult<(Reply, StartVector)> {
         let Propose { id, quorum, request, fence } = call;
         let registers = self.disk.get_registers();
-        let vote = registers.handle_fenced_request(id, request, fence, is_current_version_deleted);
+        let vote = registers.handle_fenced_request(id, request, fence, is_needed_for_deletion);
         self.run_vote(quorum, vote).await
     }
 }

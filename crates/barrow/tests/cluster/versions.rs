@@ -218,9 +218,10 @@ async fn deleting_a_version_keeps_the_upload_of_its_key_active() -> Result<()> {
         let ids = put_versions(&client, 1).await?;
         let upload = client.create_upload(BUCKET, KEY).await?;
         client.upload_part(&upload, 1, Content::new(1, SIZE)).await?;
-        wait_for_file_count(&cluster, 3).await?;
+        // The version has a shard and a manifest, and the part a shard and a marker.
+        wait_for_file_count(&cluster, 4).await?;
         client.delete_version(BUCKET, KEY, &ids[0]).await?;
-        wait_for_file_count(&cluster, 1).await?;
+        wait_for_file_count(&cluster, 2).await?;
         let status = cluster.get_status().await?;
         client.abort_upload(&upload).await?;
         Ok(status["sets"][0]["load"]["active_uploads"] == 1)

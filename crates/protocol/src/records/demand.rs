@@ -63,16 +63,18 @@ impl SpaceDemand {
     }
 }
 
-/// Returns whether the register `id` is that of a key, and `payload` makes an older version current.
+/// Returns whether `payload` announces expiries, or makes an older version of the key of `id` current.
 /// The record then grows by that version's inline object or attributes.
-pub fn is_current_version_deleted(id: RegisterId, previous: &Payload, payload: &Payload) -> bool {
+pub fn is_needed_for_deletion(id: RegisterId, previous: &Payload, payload: &Payload) -> bool {
     let find_sequence = |payload| {
         let record: KeyRecord = decode_record(payload).ok()?;
         // Without a history, sequences follow the clock, which can go back.
         let label = record.get_current_label().filter(|_| record.has_history())?;
         (RegisterId::for_key(record.get_key()) == id).then_some(label.sequence)
     };
-    find_sequence(previous).zip(find_sequence(payload)).is_some_and(|(old, new)| new < old)
+    // Every expiry is first announced in this register, whose size is bounded.
+    id == super::EXPIRY_REGISTER
+        || find_sequence(previous).zip(find_sequence(payload)).is_some_and(|(old, new)| new < old)
 }
 
 fn count_tag_bytes(object: &ObjectInfo) -> usize {

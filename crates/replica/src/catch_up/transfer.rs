@@ -2,7 +2,7 @@
 
 use barrow_disk::registers::DigestGroup;
 use barrow_protocol::messages::{ListVersions, PeerSummary, ReadCopies, VERSION_PAGE_SIZE};
-use barrow_protocol::records::is_current_version_deleted;
+use barrow_protocol::records::is_needed_for_deletion;
 use barrow_set_client::CallError;
 use barrow_types::{MemberIndex, RegisterId};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -54,7 +54,7 @@ impl Replica {
             let copies = self.set.call_member(peer, &ReadCopies(ids.clone())).await?.value;
             ids.drain(..copies.len());
             metrics::counter!("barrow_register_copies_total").increment(copies.len() as u64);
-            self.disk.get_registers().merge_copies(copies, is_current_version_deleted).await?;
+            self.disk.get_registers().merge_copies(copies, is_needed_for_deletion).await?;
         }
         Ok(())
     }
