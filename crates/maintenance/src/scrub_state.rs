@@ -21,7 +21,7 @@ pub struct Scrubber {
 
 impl Scrubber {
     pub fn get_status(&self) -> ScrubStatus {
-        *self.status.lock()
+        ScrubStatus { has_pass_ids: true, ..*self.status.lock() }
     }
 
     /// Returns how far a scheduled pass is behind. It also grows while the pass is stuck.

@@ -25,7 +25,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 /// The workers that find what a disk must repair.
-const CHECK_WORKERS: [&str; 3] = ["inventory", "file-checks", "read-checks"];
+const CHECK_WORKERS: [&str; 5] =
+    ["anti-entropy", "confirmation", "inventory", "file-checks", "read-checks"];
 /// A node opens a disk that was just replaced within this time.
 const DISK_DETECTION_TIME: Duration = Duration::from_secs(3);
 
@@ -140,6 +141,7 @@ fn get_repair_progress(status: &ClusterStatus) -> Option<String> {
     let joining_disk = list_disks(status).find(|disk| {
         !has_settled(disk.state)
             && !disk.is_stalled
+            && !disk.has_worker_problem("catch-up")
             && status.sets[disk.set as usize].live_disk_count >= READ_QUORUM
     });
     if let Some(disk) = joining_disk {
@@ -155,7 +157,9 @@ fn get_repair_progress(status: &ClusterStatus) -> Option<String> {
 fn is_repair_advancing(status: &ClusterStatus, set: &SetStatus) -> bool {
     let (working, blocked): (Vec<_>, Vec<_>) = list_disks(status)
         .filter(|disk| disk.set == set.set && disk.state == DiskState::Serving)
-        .partition(|disk| CHECK_WORKERS.iter().all(|name| disk.can_run_worker(name)));
+        .partition(|disk| {
+            disk.is_working() && CHECK_WORKERS.iter().all(|name| disk.can_run_worker(name))
+        });
     let pending_count: u64 = working.iter().map(|disk| disk.repair.pending_objects).sum();
     working.iter().any(|disk| disk.repair.is_auditing)
         || pending_count > set.failing_repair_count

@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use barrow_client::Content;
 use barrow_testkit::Cluster;
 use serde_json::Value;
+use tokio::time::timeout;
 
+use crate::known_issues::disks::start_cluster_with_reopened_full_disk;
 use crate::operations::wait_for_output;
 use crate::repair::wait_for_status;
 use crate::{BUCKET, MIB, configure_cluster, start_cluster_with};
@@ -103,5 +106,13 @@ async fn waiting_commands_end_with_a_stalled_disk_and_scrub_names_it() -> Result
     assert!(!repair.status.success() && !scrub.status.success());
     let errors = String::from_utf8(scrub.stderr)?;
     assert!(errors.ends_with("has not verified every file of node7/disk0\n"), "{errors}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn waiting_for_repair_ends_beside_a_disk_that_cannot_catch_up() -> Result<()> {
+    let cluster = start_cluster_with_reopened_full_disk().await?;
+    let repair = cluster.try_command(&["admin", "repair", "--wait"]);
+    assert!(!timeout(Duration::from_mins(3), repair).await??.status.success());
     Ok(())
 }

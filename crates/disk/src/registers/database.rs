@@ -54,6 +54,8 @@ pub(super) struct Database {
     pub entry_counter: Mutex<EntryCounter>,
     member_state: Mutex<MemberState>,
     is_voting: AtomicBool,
+    /// Why the latest batch failed, if that has not ended this opening.
+    pub batch_error: Mutex<Option<DiskError>>,
 }
 
 impl Database {
@@ -163,6 +165,7 @@ impl Database {
             entry_counter: Mutex::new(EntryCounter::new(classifier)),
             member_state: Mutex::default(),
             is_voting: AtomicBool::new(false),
+            batch_error: Mutex::default(),
         };
         database.run_transaction(|| {
             database.load_tables()?;
@@ -327,7 +330,7 @@ impl Database {
             {
                 if !is_frozen && let Some(error) = self.find_read_only_error(log_end)? {
                     self.log_offset.store(log_end, Ordering::Release);
-                    return Ok(Err(error.into()));
+                    return Ok(Err(self.batch_error.lock().insert(error.into()).clone()));
                 }
                 self.write_checkpoint(frame.0, &member_state)?;
                 if !is_frozen {
@@ -337,6 +340,7 @@ impl Database {
                 self.memory.lock().logged.extend(frame.0);
             }
             self.publish_changes(&deltas, member_state);
+            *self.batch_error.lock() = None;
             Ok(Ok(result))
         })?
     }

@@ -71,8 +71,12 @@ impl Writer {
             return Err(DiskError::Overloaded);
         }
         // A batch is dropped if the database has failed or the I/O queue has refused the job.
-        let get_cause =
-            |_| self.database.file.check_health().err().unwrap_or(DiskError::Overloaded);
+        let get_cause = |_| {
+            let failure = self.database.file.check_health().err();
+            failure
+                .or_else(|| self.database.batch_error.lock().clone())
+                .unwrap_or(DiskError::Overloaded)
+        };
         receiver.await.map_err(get_cause)
     }
 }

@@ -111,7 +111,7 @@ async fn read_only_disk_refuses_changes_but_keeps_its_vote() {
     let registers = fixture.disk.get_registers().clone();
     let prepare = || registers.handle_request(REGISTER, Request::Prepare(Ballot::new(7, 0)));
     fixture.interceptor.is_read_only.store(true, Ordering::SeqCst);
-    assert!(prepare().await.is_err());
+    assert!(prepare().await.is_err_and(|error| error.to_string().contains("read-only")));
     assert!(registers.read_vote(REGISTER).await.is_ok() && !has_promise(&fixture).await);
 
     fixture.interceptor.is_read_only.store(false, Ordering::SeqCst);

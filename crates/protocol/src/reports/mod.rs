@@ -225,8 +225,11 @@ impl DiskStatus {
 
     /// Returns whether the disk serves and completes I/O, and its worker `name` has no problem.
     pub fn can_run_worker(&self, name: &str) -> bool {
-        let has_problem = self.workers.iter().any(|it| it.name == name && it.has_problem());
-        self.state == DiskState::Serving && !self.is_stalled && !has_problem
+        self.state == DiskState::Serving && !self.is_stalled && !self.has_worker_problem(name)
+    }
+
+    pub fn has_worker_problem(&self, name: &str) -> bool {
+        self.workers.iter().any(|it| it.name == name && it.has_problem())
     }
 }
 
@@ -260,6 +263,8 @@ pub struct ScrubStatus {
     pub completed_passes: u64,
     pub verified_bytes: u64,
     pub corrupt_shards: u64,
+    /// False for a node before 0.4.0, which reports none of the following fields.
+    pub has_pass_ids: bool,
     /// Whether a pass that an operator has requested has yet to end.
     pub is_requested: bool,
     /// The random id of the latest pass that started at the first file.

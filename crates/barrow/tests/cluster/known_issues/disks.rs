@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use barrow_client::Content;
+use barrow_testkit::Cluster;
 
 use crate::disks::wait_for_disk_state;
 use crate::repair::{upload_master, wait_for_status};
 use crate::{BUCKET, start_cluster};
 
-/// Returns the state of a full disk after it has missed changes and was reopened.
-async fn reopen_full_disk() -> Result<String> {
+/// The first disk is full, has missed changes and was reopened.
+pub async fn start_cluster_with_reopened_full_disk() -> Result<Cluster> {
     let (cluster, client) = start_cluster().await?;
     upload_master(&client, 0).await?;
     cluster.wait_until_healthy().await?;
@@ -25,12 +26,13 @@ async fn reopen_full_disk() -> Result<String> {
             || workers.any(|it| it["name"] == "catch-up" && it["last_error"] == "the disk is full")
     })
     .await?;
-    Ok(cluster.get_status().await?["nodes"][0]["disks"][0]["state"].to_string())
+    Ok(cluster)
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn full_disk_serves_after_it_is_reopened() {
-    let state = reopen_full_disk().await.unwrap();
-    assert!(state.contains("serving"), "known issue: the disk is {state}");
+    let cluster = start_cluster_with_reopened_full_disk().await.unwrap();
+    let status = cluster.get_status().await.unwrap();
+    assert_eq!(status["nodes"][0]["disks"][0]["state"], "serving", "known issue");
 }
