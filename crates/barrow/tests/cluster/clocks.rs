@@ -13,9 +13,9 @@ use tokio::net::TcpStream;
 
 use crate::{BUCKET, configure_cluster, start_cluster_with};
 
-const NODE_COUNT: usize = 3;
+pub const NODE_COUNT: usize = 3;
 
-async fn start_cluster_with_clocks() -> Result<(Cluster, Client)> {
+pub async fn start_cluster_with_clocks() -> Result<(Cluster, Client)> {
     let builder = configure_cluster().with_nodes(NODE_COUNT).with_disks_per_node(4);
     let builder = builder.with_setting("garbage.sweep_interval", "1s");
     let (mut cluster, client) = start_cluster_with(builder).await?;
