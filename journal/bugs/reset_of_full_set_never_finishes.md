@@ -10,6 +10,6 @@
 activates the set, and names the first key that it has left to a salvage. By reading, a full set also refused the upload with which a salvage
 confirms a bucket; that now works down to 3/4 of the reserve.
 
-**Cost:** The omitted keys are absent until a salvage, which needs 8 old disks.
+**Cost:** The omitted keys are absent until a salvage. For that, the records of 4 survivors now count like those of 8 old disks.
 
 **Test:** `reset_refuses_full_survivors_or_leaves_keys_to_the_salvage` in `crates/barrow/tests/cluster/full_reset.rs`.

@@ -47,7 +47,7 @@ async fn reset_refuses_full_survivors_or_leaves_keys_to_the_salvage() -> Result<
         client.put_object(BUCKET, &index.to_string(), Content::new(index, 12_000)).await?;
     }
     cluster.wait_until_healthy().await?;
-    let old_disks = &replace_disks(cluster, 0..5, "old").await?;
+    replace_disks(cluster, 0..5, "old").await?;
     fill_survivors(cluster, 100 * KIB).await?;
     wait_for_reset_output(cluster, "nothing was changed").await?;
     assert!(!cluster.list_disks()[11].path.join("retired").exists());
@@ -58,7 +58,7 @@ async fn reset_refuses_full_survivors_or_leaves_keys_to_the_salvage() -> Result<
         .await?;
     cluster.clear_fault("all").await?;
     cluster.wait_until_healthy().await?;
-    check_salvage(cluster, old_disks, "--yes", (0, "Versions restored")).await?;
+    check_salvage(cluster, &[], "--yes", (0, "Versions restored")).await?;
     assert_eq!(client.list_objects(BUCKET, "").await?.len(), 300);
     Ok(())
 }

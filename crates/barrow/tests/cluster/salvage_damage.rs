@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use barrow_client::Content;
+use barrow_client::{Client, Content};
 use barrow_erasure::{STORED_BLOCK_SIZE, STRIPE_SIZE};
 use barrow_testkit::{Disk, wait_until};
 use fastrand::Rng;
@@ -41,14 +41,20 @@ fn make_file_unreadable(path: &Path) -> Result<()> {
     Ok(fs::remove_file(path).and_then(|()| fs::create_dir(path))?)
 }
 
-#[tokio::test]
-async fn damaged_version_fails_alone_and_names_its_disk() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
+/// Returns their sizes, which also seed their contents, and their ids.
+async fn put_three_versions(client: &Client) -> Result<([u64; 3], Vec<String>)> {
     client.set_versioning(BUCKET, "Enabled").await?;
     let (sizes, mut ids) = ([100, 101, 102].map(|size| size * KIB), Vec::new());
     for size in sizes {
         ids.push(client.put_version(BUCKET, "master", Content::new(size, size)).await?);
     }
+    Ok((sizes, ids))
+}
+
+#[tokio::test]
+async fn damaged_version_fails_alone_and_names_its_disk() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let (sizes, ids) = put_three_versions(client).await?;
     cluster.wait_until_healthy().await?;
     let old_disks = replace_disks(cluster, 0..5, "old").await?;
     reset_set(cluster).await?;
@@ -68,11 +74,7 @@ async fn damaged_version_fails_alone_and_names_its_disk() -> Result<()> {
 #[tokio::test]
 async fn set_without_a_reset_supplies_the_records_and_blocks_that_old_disks_lack() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
-    client.set_versioning(BUCKET, "Enabled").await?;
-    let (sizes, mut ids) = ([100, 101, 102].map(|size| size * KIB), Vec::new());
-    for size in sizes {
-        ids.push(client.put_version(BUCKET, "master", Content::new(size, size)).await?);
-    }
+    let (sizes, ids) = put_three_versions(client).await?;
     cluster.wait_until_healthy().await?;
     let old_disks = replace_disks(cluster, 4..6, "old").await?;
     cluster.wait_until_healthy().await?;

@@ -28,7 +28,7 @@ pub(super) const MIN_DATABASE_COUNT: usize = SET_SIZE - WRITE_QUORUM + 1;
 
 pub(super) struct OldVersion {
     pub retired: RetiredVersion,
-    /// Whether the generations that have it have 8 members. Fewer may have missed its deletion.
+    /// Whether the generations that have it have 8 members or 4 survivors. Fewer may have missed its deletion.
     pub is_from_quorum: bool,
     /// Whether it was deleted or replaced before the loss, which a few disks have missed.
     pub is_outdated: bool,
@@ -161,7 +161,7 @@ impl<'a> OldSet<'a> {
                     });
                     (retired, MemberSet::EMPTY)
                 });
-                *known_members = *known_members | collect_members(members);
+                *known_members = *known_members | collect_deciding_members(members);
             }
             later_records.extend(records);
         }
@@ -172,6 +172,16 @@ impl<'a> OldSet<'a> {
         };
         Ok(versions.into_values().rev().map(create_version).collect())
     }
+}
+
+/// Survivors that know every acknowledged change stand for all members, as they do in a reset. A
+/// salvage can thus add the keys for which the reset had no space.
+fn collect_deciding_members(members: &[OldMember<'_>]) -> MemberSet {
+    let is_survivor =
+        |it: &&OldMember<'_>| !it.disk.directory.is_empty() && it.get_database_error().is_none();
+    let survivors: MemberSet =
+        members.iter().filter(is_survivor).map(|it| it.disk.member).collect();
+    if survivors.len() >= MIN_DATABASE_COUNT { MemberSet::ALL } else { collect_members(members) }
 }
 
 pub(super) fn collect_members(members: &[OldMember<'_>]) -> MemberSet {
