@@ -7,8 +7,9 @@ use barrow_disk::registers::ScanStep;
 use barrow_disk::{DiskError, DiskResult, FailedRead, IoClass, ObjectFingerprints};
 use barrow_erasure::Fingerprint;
 use barrow_protocol::messages::{
-    DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock, ReadFingerprints,
-    ReadFormatState, ReportCorruptShard, VerifyManifest, VerifyRegister, VerifyShard,
+    CheckWrites, DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock,
+    ReadFingerprints, ReadFormatState, ReportCorruptShard, VerifyManifest, VerifyRegister,
+    VerifyShard,
 };
 use barrow_types::{PartInfo, Timestamp, UploadRef, mark_rare_branch};
 use bytes::Bytes;
@@ -120,6 +121,12 @@ impl Replica {
 impl DiskHandler<Ping> for Replica {
     async fn handle_call(self: &Arc<Self>, _: Ping) -> DiskResult<()> {
         Ok(())
+    }
+}
+
+impl DiskHandler<CheckWrites> for Replica {
+    async fn handle_call(self: &Arc<Self>, _: CheckWrites) -> DiskResult<()> {
+        self.disk.check_writes()
     }
 }
 

@@ -143,6 +143,14 @@ impl Disk {
         }
     }
 
+    /// Returns the error of the latest write probe, unless that only lacked space.
+    pub fn check_writes(&self) -> DiskResult<()> {
+        match self.0.probes.check_writes() {
+            Err(DiskError::Full) => Ok(()),
+            result => result,
+        }
+    }
+
     /// Says why the device cannot read or store shards, according to the latest probes.
     pub fn describe_fault(&self) -> Option<String> {
         let probes = &self.0.probes;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use barrow_disk::{DiskResult, DiskState};
 use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{IsPutRunning, IsUploadIdle, Ping};
+use barrow_protocol::messages::{CheckWrites, IsPutRunning, IsUploadIdle, Ping};
 use barrow_protocol::records::{BucketGeneration, Upload, UploadKind};
 use barrow_replica::{DiskHandler, list_open_uploads};
 use barrow_set_client::Worker;
@@ -41,9 +41,14 @@ impl MaintainedReplica {
     /// Full disks count, because expiry is what frees their space.
     async fn has_write_quorum(&self) -> bool {
         let replies: Vec<_> = self.set.call_members(MemberSet::ALL, &Ping).collect().await;
-        let reports = replies.into_iter().filter_map(|(_, reply)| Some(reply.ok()?.report));
-        let serving = reports.filter(|it| it.state == DiskState::Serving && !it.load.is_stalled());
-        serving.count() >= WRITE_QUORUM
+        let serving = replies.into_iter().filter_map(|(member, reply)| {
+            let report = reply.ok()?.report;
+            (report.state == DiskState::Serving && !report.load.is_stalled()).then_some(member)
+        });
+        let checks: Vec<_> = self.set.call_members(serving.collect(), &CheckWrites).collect().await;
+        // A disk before cluster version 4 cannot tell.
+        let errors = checks.iter().filter_map(|(_, reply)| reply.as_ref().err());
+        checks.len() - errors.filter(|error| !error.is_unsupported()).count() >= WRITE_QUORUM
     }
 
     async fn expire_upload(&self, upload: UploadRef) -> Result<(), SweepError> {

@@ -8,6 +8,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::DiskCall;
 
+/// Fails if the disk's latest write probe has failed, for another reason than a lack of space.
+#[derive(Serialize, Deserialize)]
+pub struct CheckWrites;
+
+impl DiskCall for CheckWrites {
+    const METHOD: &str = "disk.check_writes";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = ();
+}
+
 /// Asks only for the report that comes with every reply.
 #[derive(Serialize, Deserialize)]
 pub struct Ping;
