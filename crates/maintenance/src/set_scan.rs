@@ -223,7 +223,11 @@ impl DiskHandler<ListMissingHolders> for MaintainedReplica {
         if call.after.is_none() {
             let barrier = get_past_instant(call.confirmation_age);
             // The repair queue is in memory, and would answer for a disk that has just died.
+            let was_serving = self.is_serving();
             self.disk.check_volume().await?;
+            if was_serving {
+                self.disk.check_serving()?;
+            }
             let (is_flushed, is_checked, confirmation) = tokio::join!(
                 biased;
                 timeout(FLUSH_TIMEOUT, self.finish_checks()),

@@ -9,7 +9,7 @@ pub(crate) mod write_meter;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use barrow_runtime::Environment;
@@ -54,6 +54,8 @@ pub(crate) struct OpenDisk {
     pub stored_label: Mutex<Label>,
     /// Held while the label file may be replaced.
     label_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The size of the label file at the last [`Disk::check_volume`].
+    label_size: AtomicU64,
     probes: Probes,
     pub space: Arc<SpaceAccount>,
     pub uploads: Uploads,
@@ -120,6 +122,7 @@ impl Disk {
             stored_label: Mutex::new(label.clone()),
             label,
             label_lock: Arc::default(),
+            label_size: AtomicU64::new(1),
             probes: Probes::default(),
             space,
             uploads: Uploads::new(failed_reads.unwrap_or_default()),
@@ -180,7 +183,7 @@ impl Disk {
     /// refuses further work. Call it periodically.
     pub async fn check_volume(&self) -> DiskResult<()> {
         self.0.uploads.evict_expired_entries();
-        self.run_job(IoClass::Metadata, |disk, file_system| {
+        let check = self.run_job(IoClass::Metadata, |disk, file_system| {
             let label = disk.is_labelled().then_some(LABEL_FILE);
             let database = disk.0.registers.is_voting().then_some(DATABASE_PATH);
             let names = ignore_error(ErrorKind::NotFound, file_system.list_directory(""))?;
@@ -194,9 +197,20 @@ impl Disk {
                 disk.0.registers.end_frozen_opening();
             }
             disk.remove_abandoned_files();
-            disk.0.probes.check_reads()
-        })
-        .await
+            disk.0.registers.check_file_sizes();
+            disk.0.probes.check_reads()?;
+            Ok(label.and_then(|path| file_system.get_file_size(path).ok()))
+        });
+        match check.await? {
+            Some(size) if size < self.0.label_size.load(Ordering::Relaxed) => {
+                self.repair_label().await?;
+                // An intact label may have become shorter.
+                self.0.label_size.store(size.max(1), Ordering::Relaxed);
+            }
+            Some(size) => self.0.label_size.store(size, Ordering::Relaxed),
+            None => {}
+        }
+        Ok(())
     }
 
     pub fn get_incarnation(&self) -> Incarnation {

@@ -44,7 +44,8 @@ struct Shared {
     /// Whether a lack of space freezes the file. Otherwise it is a failure.
     may_freeze: AtomicBool,
     /// Held while `file` is resized or releases its preallocation.
-    resize_lock: Mutex<()>,
+    /// It has the sizes that `file` and `log` are known to have had since then.
+    resize_lock: Mutex<[u64; 2]>,
     /// By page index. `None` if the page was never touched or is being written.
     checksums: Mutex<Vec<Option<u32>>>,
     failure: SetOnce<DiskError>,
@@ -123,6 +124,23 @@ impl CheckedFile {
     pub async fn close(&self) {
         self.refuse_operations();
         drop(self.0.file.write().await);
+    }
+
+    /// Ends this opening if another program has truncated the file or the log.
+    pub fn check_sizes(&self) {
+        let mut known_sizes = self.0.resize_lock.lock();
+        let _ = self.run_operation(|file| {
+            for (file, known_size) in
+                [Some(file), self.0.log.as_deref()].iter().zip(&mut *known_sizes)
+            {
+                if let Some(Ok(size)) = file.map(File::get_size)
+                    && size < std::mem::replace(known_size, size)
+                {
+                    return Err(create_corruption_error("it or its log was truncated"));
+                }
+            }
+            Ok(())
+        });
     }
 
     /// Verifies one extent on the device while the database is in use, and returns the offset of the next.
@@ -275,10 +293,11 @@ impl StorageBackend for CheckedFile {
 
     fn set_len(&self, size: u64) -> Result<(), BackendError> {
         self.0.checksums.lock().truncate(size as usize / PAGE_SIZE);
-        let _resize_guard = self.0.resize_lock.lock();
+        let mut known_sizes = self.0.resize_lock.lock();
         let result = self.run_operation(|file| {
-            if let Some(overlay) = self.change_unless_frozen(file, || file.set_size(size))? {
-                overlay.lock().set_size(size);
+            match self.change_unless_frozen(file, || file.set_size(size))? {
+                Some(overlay) => overlay.lock().set_size(size),
+                None => known_sizes[0] = size,
             }
             Ok(())
         });

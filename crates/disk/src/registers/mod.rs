@@ -165,6 +165,11 @@ impl Registers {
         }
     }
 
+    /// Ends this opening if one of its files was truncated. It may block.
+    pub(crate) fn check_file_sizes(&self) {
+        self.get_database().file.check_sizes();
+    }
+
     /// Repairs the log, and reads the whole file with scrub priority. Corruption ends this opening.
     pub async fn verify_file(&self) -> DiskResult<()> {
         let request_verification = |batch: &mut batch::Batch| {

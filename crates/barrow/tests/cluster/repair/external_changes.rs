@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use anyhow::Result;
 use barrow_client::Content;
-use barrow_testkit::Cluster;
+use barrow_testkit::{Cluster, wait_until};
 
 use crate::operations::run_command;
 use crate::{BUCKET, MIB, configure_cluster, start_cluster_with};
@@ -93,4 +93,25 @@ async fn each_command_notices_missing_files_by_itself() -> Result<()> {
         assert!(exit_code != 0 && !output.starts_with("error"), "{command}: {output}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn truncated_label_and_database_are_restored_before_status_is_healthy() -> Result<()> {
+    let cluster = start_cluster_without_passes().await?;
+    let content = Content::new(1, MIB);
+    cluster.create_client().put_object(BUCKET, "master", content).await?;
+    for (disk, name) in
+        cluster.list_disks().iter().zip(["label", "registers.redb", "registers.redb.log"])
+    {
+        cluster.wait_until_healthy().await?;
+        fs::File::options().write(true).open(disk.path.join(name))?.set_len(8)?;
+    }
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..12).await?;
+    cluster.start_nodes(0..8).await?;
+    let client = cluster.create_node_client(0);
+    wait_until("8 disks serve the object", || async {
+        Ok(client.verify_object(BUCKET, "master", content).await.map(|()| true)?)
+    })
+    .await
 }
