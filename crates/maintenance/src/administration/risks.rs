@@ -1,5 +1,6 @@
 //! Lists every object and open upload that is lost or at risk, and deletes lost objects.
 
+use barrow_disk::DiskState;
 use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
@@ -50,12 +51,18 @@ impl Administration {
         let reporters = Reporters::from_pings(&set).await;
         // This makes the members check the files that other programs have changed.
         let nodes = reporters.candidates.iter().map(|member| set.disks[member].node);
-        join_all(nodes.map(|node| self.get_node_status(node))).await;
+        let nodes = join_all(nodes.map(|node| self.get_node_status(node))).await;
+        let mut disks = nodes.iter().flat_map(|node| &node.disks).filter(|disk| disk.set == id.0);
+        // Such a holder may lack the last change of a record, and then does not help to read it.
+        let may_lack_records = disks.any(|it| {
+            it.state == DiskState::Serving && (it.is_behind || it.is_full || it.error.is_some())
+        });
         let page = reporters.request_report(|_| ListKeysAtRisk(start.clone()), |page| page).await;
         let no_quorum = StoreError::NoQuorum { set: id, available_count: 0, required_count: 1 };
         let (mut page, live_count) = page.ok_or(no_quorum)?;
         if live_count >= READ_QUORUM {
-            let checks = stream::iter(page.objects).map(|object| self.check_object(&set, object));
+            let checks = stream::iter(page.objects)
+                .map(|object| self.check_object(&set, object, may_lack_records));
             let objects: Vec<_> = checks.buffered(CHECK_CONCURRENCY).collect().await;
             page.objects = objects.into_iter().flatten().collect();
         }
@@ -112,7 +119,12 @@ impl Administration {
 
     /// Fewer than 8 holders prove no loss: the other members may each lack another part. Returns
     /// `None` if the object has been deleted.
-    async fn check_object(&self, set: &SetClient, mut entry: KeyAtRisk) -> Option<KeyAtRisk> {
+    async fn check_object(
+        &self,
+        set: &SetClient,
+        mut entry: KeyAtRisk,
+        may_lack_records: bool,
+    ) -> Option<KeyAtRisk> {
         let register = RegisterId::for_key(&ObjectKey::new(&entry.bucket, &entry.key));
         let version = entry.version_id.as_deref().map(str::parse);
         let read_object = async move {
@@ -123,9 +135,11 @@ impl Administration {
                 _ => set.read_register::<KeyRecord>(register).await?.into_object(),
             })
         };
-        if entry.availability != Availability::Readable
-            && let Ok(object) = read_object.await
-        {
+        if entry.availability == Availability::Readable {
+            if may_lack_records && read_object.await.is_err() {
+                entry.availability = Availability::Unavailable;
+            }
+        } else if let Ok(object) = read_object.await {
             let object = object?;
             entry.availability = set.check_availability(register, &object).await;
             entry.upload_id = Some(object.upload_id.to_string());

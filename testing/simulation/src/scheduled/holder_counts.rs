@@ -5,8 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use barrow_disk::FailedRead;
 use barrow_protocol::envelope::{DiskCall, StreamCall};
-use barrow_protocol::messages::{ClaimShard, ReadInventory, RiskCursor, WriteShard};
-use barrow_protocol::reports::{ClusterStatus, Health};
+use barrow_protocol::messages::{
+    ClaimShard, Propose, ReadInventory, ReadVote, RiskCursor, WriteShard,
+};
+use barrow_protocol::reports::{Availability, ClusterStatus, Health};
 use barrow_types::{MemberIndex, SetId, UploadId, UploadRef, WRITE_QUORUM};
 use tokio::time::{Instant, sleep};
 
@@ -240,5 +242,29 @@ fn ninth_holder_cannot_stop_while_it_checks_its_files() -> Result<()> {
             ensure!(!can_stop, "one of 9 holders can stop with is_completed={is_completed}");
             Ok(())
         })
+    })
+}
+
+#[test]
+fn object_is_not_readable_if_its_eighth_holder_cannot_confirm_its_record() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        store_part(workload, true).await?;
+        ensure!(workload.get_status().await?.health == Health::Healthy);
+        world.nodes[8..].iter().for_each(|&node| world.kill_node(node));
+        world.sets[0].drives[7].change_faults(|it| it.unreadable_directory = Some("tmp".into()));
+        sleep(15 * SECOND).await;
+        for expected in [Availability::Readable, Availability::Unavailable] {
+            let listing = send_request_to(world, world.nodes[0], async |it| {
+                let start = RiskCursor::Object(String::new());
+                it.node.administration.list_keys_at_risk(SetId(0), start).await
+            });
+            assert_eq!(listing.await?.page.objects[0].availability, expected);
+            drop_calls(world, |_, call| {
+                [Propose::METHOD, ReadVote::METHOD].contains(&call.method)
+                    && call.address.is_some_and(|it| it.member == 7)
+            });
+        }
+        Ok(())
     })
 }
