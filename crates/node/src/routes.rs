@@ -89,6 +89,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, ReadRevocations>();
     router.add_disk_call::<Replica, ReadVote>();
     router.add_disk_call::<Replica, Propose>();
+    router.add_disk_call::<Replica, PollProposerQueue>();
 
     router.add_disk_call::<Replica, ListChangedUploads>();
     router.add_disk_call::<Replica, DiscardWrongShard>();

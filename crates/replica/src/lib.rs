@@ -9,6 +9,7 @@
 //! | `catch_up` | Brings the disk up to date before it votes, and keeps it so |
 //! | `write`, `rebuild`, `manifests` | Store a client's shard, a rebuilt shard and a manifest |
 //! | `registers`, `reads`, `index_scan`, `records` | Vote, and serve shards and the index |
+//! | `proposer_queues` | Orders the proposers of a contended register |
 //! | `checks`, `monitor` | Verify files, and compare the disk's speed with its peers' |
 //! | `upload_load`, `claims` | Report the load for placement, and the claims on keys of other sets |
 //! | `deletion` | Deletes the files that a committed record has released |
@@ -22,6 +23,7 @@ mod handler;
 mod index_scan;
 mod manifests;
 mod monitor;
+mod proposer_queues;
 mod read_limits;
 mod reads;
 mod rebuild;

@@ -11,6 +11,7 @@ use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
 use parking_lot::Mutex;
 
 use crate::active_uploads::ActiveUploads;
+use crate::proposer_queues::ProposerQueues;
 use crate::read_limits::ReadLimits;
 use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
 
@@ -42,6 +43,7 @@ pub struct Replica {
     /// The client shards that the disk is receiving.
     pub incoming_shards: Mutex<BTreeMap<PartVersion, IncomingShard>>,
     pub claims: Claims,
+    pub proposer_queues: ProposerQueues,
     pub read_limits: ReadLimits,
     /// Deletions that are waiting for a grace period or for leases.
     pub pending_deletions: Mutex<BTreeSet<UploadRef>>,
@@ -67,6 +69,7 @@ impl Replica {
             hedging: DiskHedging::default(),
             incoming_shards: Mutex::default(),
             claims: Claims::default(),
+            proposer_queues: ProposerQueues::default(),
             read_limits: ReadLimits::default(),
             pending_deletions: Mutex::default(),
             set,

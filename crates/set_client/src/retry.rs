@@ -83,6 +83,11 @@ impl Retry {
         Self { min_attempt_count: count, ..self }
     }
 
+    /// Replaces the `timeout` of [`Self::new`].
+    pub(crate) fn set_timeout(&mut self, timeout: Duration) {
+        self.deadline = limit_to_request_deadline(self.started_at + timeout);
+    }
+
     pub fn get_deadline(&self) -> Instant {
         self.deadline
     }

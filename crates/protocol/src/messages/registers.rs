@@ -1,5 +1,7 @@
 //! The consensus protocol of the registers.
 
+use std::time::Duration;
+
 use barrow_consensus::{Quorums, Reply, Request, StartVector, Vote};
 use barrow_types::{READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 use bytes::Bytes;
@@ -53,4 +55,25 @@ pub struct Propose {
 impl DiskCall for Propose {
     const METHOD: &str = "register.propose";
     type Reply = (Reply, StartVector);
+}
+
+/// A ticket that is not polled for this long leaves its queue.
+pub const TICKET_LIFETIME: Duration = Duration::from_secs(2);
+
+/// Joins, stays in or leaves the queue of a contended register's proposers. It needs no I/O, and
+/// cluster version 4.
+#[derive(Serialize, Deserialize)]
+pub struct PollProposerQueue {
+    pub id: RegisterId,
+    /// Random.
+    pub ticket: u64,
+    pub is_finished: bool,
+}
+
+impl DiskCall for PollProposerQueue {
+    const METHOD: &str = "register.poll_queue";
+    const TIMEOUT: Duration = TICKET_LIFETIME;
+    const ALLOWS_CATCHING_UP: bool = true;
+    /// The number of proposers ahead of `ticket`.
+    type Reply = u32;
 }

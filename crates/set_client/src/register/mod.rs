@@ -3,11 +3,12 @@
 //! This module drives `barrow_consensus` over the network. `phases` sends one message to a set and
 //! waits for a quorum, `contention` chooses ballots and backoff, and the proposer locks serialize this node's
 //! proposers per register and let them skip the prepare phase. `space` refuses what `demand` says
-//! a full set has no room for.
+//! a full set has no room for. `queue` serializes the nodes that contend for one register.
 
 pub(crate) mod contention;
 pub(crate) mod keys;
 pub(crate) mod phases;
+pub(crate) mod queue;
 pub(crate) mod space;
 
 use std::time::Duration;
@@ -16,7 +17,8 @@ use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{RegisterRecord, decode_record};
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM, mark_rare_branch};
-use tokio::time::Instant;
+use futures::future::select;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::contention::Contention;
 use self::phases::PhaseError;
@@ -29,6 +31,7 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
 /// The pauses between one-round reads of an unsettled register. Together they outlast a writer's
 /// accept phase on busy hard disks, so that a read rarely pre-empts a live writer.
 const READ_RETRY_DELAYS_MS: [u64; 9] = [1, 2, 4, 8, 16, 32, 64, 64, 64];
+const READ_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl SetClient {
     /// Returns a committed value that includes every change acknowledged before the call. Needs 8
@@ -84,7 +87,8 @@ impl SetClient {
             results.push(result);
             (payload, results.len() - 1)
         };
-        let retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
+        let mut retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
+        self.extend_timeout_if_contended(id, &mut retry);
         let lock = self
             .resources
             .locks
@@ -116,6 +120,25 @@ impl SetClient {
                 break;
             }
         }
+        // The write-back can wait for many writers, each of which settles the register.
+        let poll_until_settled = async {
+            loop {
+                sleep(READ_POLL_INTERVAL).await;
+                if let Ok(Some(payload)) = self.run_read_phase(id, quorum, MemberSet::ALL).await {
+                    return Ok(payload);
+                }
+            }
+        };
+        let write_back = Box::pin(self.write_back_payload(id, quorum, retry));
+        select(write_back, Box::pin(poll_until_settled)).await.factor_first().0
+    }
+
+    async fn write_back_payload(
+        &self,
+        id: RegisterId,
+        quorum: usize,
+        retry: Retry,
+    ) -> Result<Payload, StoreError> {
         let _lock = self
             .resources
             .locks
@@ -150,7 +173,17 @@ impl SetClient {
     ) -> Result<Commit<Payload, RunIndex>, StoreError> {
         let mut proposer = Proposer::new(quorum);
         let mut contention = Contention::new(&self.environment, &self.resources.ballot_clock);
+        let (started_at, mut ticket) = (Instant::now(), None);
         let error = loop {
+            if ticket.is_none() {
+                match timeout_at(retry.get_deadline(), self.acquire_ticket(id)).await {
+                    Ok(acquired) => ticket = acquired,
+                    // One more round may still learn the outcome.
+                    Err(_) if proposer.may_take_effect() => {}
+                    Err(_) => break StoreError::Contended,
+                }
+                previous.take_if(|_| ticket.as_ref().is_some_and(|ticket| ticket.has_waited));
+            }
             let round_start = Instant::now();
             let round = async {
                 if let Some(committed) = previous.take() {
@@ -181,6 +214,8 @@ impl SetClient {
                     if let Err(error) = retry.wait_for_delay(backoff, StoreError::Contended).await {
                         break error;
                     }
+                    self.resources.contended_registers.record_delay(id, started_at);
+                    self.extend_timeout_if_contended(id, &mut retry);
                 }
             }
         };

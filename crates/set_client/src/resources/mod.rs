@@ -24,6 +24,7 @@ use self::rebuild_budget::RebuildBudget;
 use self::straggler_budget::StragglerBudget;
 use crate::read::verification::StripeCrcs;
 use crate::register::contention::BallotClock;
+use crate::register::queue::ContendedRegisters;
 
 /// Has room for 10 parts of 64 MiB.
 const HISTORY_BUDGET_BYTES: usize = 1 << 30;
@@ -33,6 +34,7 @@ pub struct Resources {
     pub(crate) retirements_loaded: SetOnce<()>,
     pub locks: ProposerLocks,
     pub ballot_clock: BallotClock,
+    pub contended_registers: ContendedRegisters,
     pub budget: StragglerBudget,
     /// Each part whose stragglers outlive its request holds a receiver.
     pub background_writes: watch::Sender<()>,
@@ -56,6 +58,7 @@ impl Resources {
             retirements_loaded: SetOnce::new(),
             locks: ProposerLocks::default(),
             ballot_clock: BallotClock::default(),
+            contended_registers: ContendedRegisters::default(),
             budget: StragglerBudget::new(config.write.straggler_budget.as_u64()),
             background_writes: watch::Sender::new(()),
             manifests: Mutex::default(),

@@ -7,6 +7,7 @@ mod clock;
 mod expansion;
 mod expiry;
 mod holder_counts;
+mod hot_keys;
 mod idle_uploads;
 mod interrupted_repair;
 mod listing;

@@ -1,0 +1,101 @@
+//! Lets the proposers of a contended register run one at a time, in order of arrival.
+//!
+//! With slow rounds, random backoff cannot keep many nodes from pre-empting each other. They then
+//! wait in a queue on one member. Safety does not depend on it: a proposer that gets no answer, or
+//! asks another member, competes as before.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use barrow_protocol::messages::{PollProposerQueue, TICKET_LIFETIME};
+use barrow_types::{RegisterId, SET_SIZE};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use crate::client::SetClient;
+use crate::retry::Retry;
+
+/// A register counts as contended once other proposers have delayed one operation for this long.
+const CONTENDED_DELAY: Duration = Duration::from_millis(500);
+const CONTENTION_LIFETIME: Duration = Duration::from_mins(2);
+/// A change that fails loses its position, and its retry waits just as long. Stock clients wait 60 s.
+const CONTENDED_TIMEOUT: Duration = Duration::from_secs(50);
+const MAX_CONTENDED_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_INTERVAL: Duration = TICKET_LIFETIME.checked_div(8).unwrap();
+/// The next proposer polls at this fraction of the time that it has waited.
+const POLL_INTERVAL_DIVISOR: u32 = 128;
+
+/// When each register was last found contended.
+pub struct ContendedRegisters(Mutex<LruCache<RegisterId, Instant>>);
+
+impl Default for ContendedRegisters {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::new(MAX_CONTENDED_COUNT)))
+    }
+}
+
+impl ContendedRegisters {
+    /// Records that other proposers have delayed an operation on `id` since `started_at`.
+    pub(crate) fn record_delay(&self, id: RegisterId, started_at: Instant) {
+        if started_at.elapsed() >= CONTENDED_DELAY {
+            self.0.lock().put(id, Instant::now());
+        }
+    }
+
+    fn is_contended(&self, id: RegisterId) -> bool {
+        self.0.lock().peek(&id).is_some_and(|time| time.elapsed() < CONTENTION_LIFETIME)
+    }
+}
+
+/// The first position in a register's queue. Dropping it admits the next proposer.
+pub(crate) struct Ticket {
+    _position: watch::Receiver<Option<u32>>,
+    /// Whether another proposer was ahead.
+    pub has_waited: bool,
+}
+
+impl SetClient {
+    pub(crate) fn extend_timeout_if_contended(&self, id: RegisterId, retry: &mut Retry) {
+        if self.resources.contended_registers.is_contended(id) {
+            retry.set_timeout(CONTENDED_TIMEOUT);
+        }
+    }
+
+    /// Waits for the earlier proposers of `id`. Returns `None` at once unless it is contended.
+    pub(crate) async fn acquire_ticket(&self, id: RegisterId) -> Option<Ticket> {
+        if !self.resources.contended_registers.is_contended(id) || self.get_write_version() < 4 {
+            return None;
+        }
+        let (started_at, (sender, mut position)) = (Instant::now(), watch::channel(None));
+        self.environment.spawn_task(self.clone().poll_queue(id, sender));
+        let has_waited = position.wait_for(Option::is_some).await.is_ok_and(|it| *it != Some(0));
+        if has_waited && position.wait_for(|it| *it == Some(0)).await.is_ok() {
+            self.resources.contended_registers.record_delay(id, started_at);
+        }
+        Some(Ticket { _position: position, has_waited })
+    }
+
+    /// Keeps a ticket in the queue until `position` has no receiver, or a call fails.
+    async fn poll_queue(self, id: RegisterId, position: watch::Sender<Option<u32>>) {
+        let (started_at, failed) = (Instant::now(), self.get_health().failed);
+        let mut members = (0..SET_SIZE).map(|offset| (usize::from(id.0[31]) + offset) % SET_SIZE);
+        let Some(member) = members.find(|&member| !failed.contains(member)) else { return };
+        let ticket = self.environment.generate_u64();
+        loop {
+            let call = PollProposerQueue { id, ticket, is_finished: position.is_closed() };
+            let reply = self.call_member(member, &call).await;
+            let Some(reply) = reply.ok().filter(|_| !call.is_finished) else { return };
+            position.send_replace(Some(reply.value));
+            let interval = match reply.value {
+                0 => MAX_POLL_INTERVAL,
+                count => (started_at.elapsed() / POLL_INTERVAL_DIVISOR)
+                    .max(MIN_POLL_INTERVAL)
+                    .saturating_mul(count),
+            };
+            _ = timeout(interval.min(MAX_POLL_INTERVAL), position.closed()).await;
+        }
+    }
+}
