@@ -7,7 +7,6 @@
 - **Fix.** `compute_date` takes the next second only once that has begun, and otherwise the next millisecond. Listings and CopyObject show the stored
   date with milliseconds, so that sync tools still see each replacement as newer. Clamping the date in listings would not work: the clamped date
   is also after the start of the listing.
-- **Cost.** No format changes. `aws s3 sync --exact-timestamps` downloads unchanged objects again, because it truncates the times of its files to seconds.
-  With whole seconds in listings, a sync between buckets would instead miss a replacement of equal size within a second.
+- **Cost.** No format changes. AWS CLI and rclone [need whole seconds](listing_milliseconds_make_rclone_rewrite.md).
   Nodes of 0.3.0 assign future dates until they are upgraded.
 - **Tests.** `rapid_replacements_have_rising_dates_that_are_never_in_the_future` in `s3_api/dates.rs`, and the mutation `replacement_is_dated_in_future`.

@@ -1,20 +1,24 @@
 //! PutObject: an upload of one part that the client never sees.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
+use barrow_protocol::messages::IsPutRunning;
 use barrow_protocol::records::{
-    CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
-    PublishedObject, WriteConditions,
+    CompletionEpoch, CompletionStart, Delivery, KeyError, KeyRecord, ManifestReceipts,
+    PartListDigest, PublishedObject, UploadKind, WriteConditions,
 };
 use barrow_set_client::{Body, Crc64, Retry, VerifiedDigests, report_memory_error};
 use barrow_types::{
     Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, Timestamp, UploadId,
 };
 use bytes::BytesMut;
-use tokio::time::Instant;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey, repeat_until_outcome_known};
 use crate::manifests::StoredManifest;
@@ -27,6 +31,10 @@ use crate::state::Gateway;
 /// An object of up to this size is stored in its key's register. Twelve copies of it take no more
 /// space than the directories, shard files and manifests of a sharded object do.
 pub(crate) const MAX_INLINE_SIZE: u64 = 12 * 1024;
+/// The close of an abandoned connection follows its last byte within this time.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many uploads a request checks if its key has too many.
+const CHECKED_UPLOAD_COUNT: usize = 16;
 
 impl Gateway {
     pub async fn put_object(
@@ -38,6 +46,26 @@ impl Gateway {
         Box::pin(self.read_cached_owner(&self.locate_home(&request.key))).await;
         let put = Put::new(self, request);
         self.write_with_permit(put.key.set.clone(), None, body, put).await
+    }
+
+    /// Aborts those of the oldest PutObjects of `key` that their gateways do not confirm. One whose
+    /// gateway is only cut off fails with a retryable error.
+    async fn abort_interrupted_puts(&self, key: &LocatedKey) -> Result<(), StoreError> {
+        let record = key.read_record().await?;
+        let mut checks = Vec::new();
+        for upload in record.get_uploads() {
+            if let (UploadKind::Put { gateway }, ..CHECKED_UPLOAD_COUNT) =
+                (&upload.kind, checks.len())
+            {
+                checks.push(async move {
+                    let reply = self.cluster.call_node(*gateway, &IsPutRunning(upload.id)).await;
+                    (!reply.unwrap_or(false)).then_some(upload.id)
+                });
+            }
+        }
+        let ids = join_all(checks).await;
+        key.change_record(|record| ids.iter().flatten().for_each(|&id| _ = record.abort_upload(id)))
+            .await
     }
 }
 
@@ -167,7 +195,11 @@ impl Put {
         }
         let Self { gateway, key, request, attempt, .. } = &*self;
         let begin = |record: &mut KeyRecord| request.begin_attempt(record, *attempt);
-        let (key, result) = gateway.change_key_with_room(key, attempt.size, begin).await?;
+        let (mut key, mut result) = gateway.change_key_with_room(key, attempt.size, begin).await?;
+        if result == Err(KeyError::TooManyUploads) {
+            Box::pin(gateway.abort_interrupted_puts(&key)).await?;
+            (key, result) = Box::pin(gateway.change_key_idempotently(&request.key, begin)).await?;
+        }
         let upload = match result {
             Err(KeyError::NoSuchKey) => {
                 return Err(gateway
@@ -197,6 +229,9 @@ impl Put {
     ) -> Result<PublishedObject, StoreError> {
         object.modified = policy.get_time(self.request.arrival);
         let Self { gateway, key, request, unpublished_upload, .. } = self;
+        if request.has_stalled_body.load(Relaxed) {
+            request.conditions.set_delivery(Delivery::Stalled);
+        }
         let (id, mut view) = (object.upload_id, PutView::default());
         let mut retry =
             Retry::new(&gateway.environment, "publishing the object", CONTENTION_TIMEOUT);
@@ -216,7 +251,10 @@ impl Put {
             let (result, is_unfinished) =
                 repeat_until_outcome_known(&gateway.environment, commit_change).await??;
             *unpublished_upload = unpublished_upload.filter(|_| is_unfinished);
-            if !matches!(result, Err(KeyError::EpochEnded | KeyError::ViewOutdated)) {
+            if result == Err(KeyError::StaleRequest) && !request.can_resend_body {
+                sleep(DISCONNECT_TIMEOUT).await;
+                request.conditions.set_delivery(Delivery::Confirmed);
+            } else if !matches!(result, Err(KeyError::EpochEnded | KeyError::ViewOutdated)) {
                 return result.map_err(convert_error);
             }
             retry.wait_for_next_attempt(StoreError::Contended).await?;

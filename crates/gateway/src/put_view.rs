@@ -26,7 +26,7 @@ impl PutView {
                 Err(StoreError::ObjectLost { .. }) => false,
                 digest => digest? == compute_digest(key, object).await?,
             };
-            view.comparison = Some((current.upload_id, is_equal));
+            view.has_equal_bytes = Some(is_equal);
         }
         Ok(view)
     }

@@ -1,5 +1,8 @@
 //! Arguments and results of the object operations.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use barrow_protocol::records::{Invocation, WriteConditions};
 use barrow_types::{
     Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest, ObjectAttributes, ObjectKey, PartInfo,
@@ -17,6 +20,10 @@ pub struct PutRequest {
     pub arrival: Instant,
     /// Whether `conditions` do not apply to a current object with the same bytes and attributes.
     pub replaces_identical_object: bool,
+    /// Is set once the body has [stalled](barrow_protocol::records::Delivery::Stalled).
+    pub has_stalled_body: Arc<AtomicBool>,
+    /// Unless the client can retry, a stale request is applied if it is not dropped within 2 s.
+    pub can_resend_body: bool,
     /// Present if the body is a copy of a version of `key` itself.
     pub source: Option<SourceVersion>,
 }
@@ -42,6 +49,8 @@ impl PutRequest {
             invocation: None,
             arrival: Instant::now(),
             replaces_identical_object: false,
+            has_stalled_body: Arc::default(),
+            can_resend_body: true,
             source: None,
         }
     }

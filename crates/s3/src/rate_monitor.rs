@@ -1,12 +1,17 @@
 //! Measures how fast a client sends a body.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_admission::{BodyProgress, BodySpeed};
 use barrow_config::S3Config;
 
 use crate::error::{ErrorCode, Result};
+
+/// The shortest timeout of a stock client, which is that of the SDK for C++.
+const STALL_THRESHOLD: Duration = Duration::from_secs(3);
 
 /// Takes the permit from a client that sends too slowly.
 ///
@@ -24,6 +29,8 @@ pub(crate) struct RateMonitor {
     /// How far the client is behind the minimum rate. Sending faster earns no credit.
     lag: Duration,
     idle_time: Duration,
+    /// Is set once `idle_time` has reached [`STALL_THRESHOLD`].
+    pub has_stalled: Arc<AtomicBool>,
 }
 
 impl RateMonitor {
@@ -41,6 +48,7 @@ impl RateMonitor {
             is_slow: false,
             lag: Duration::ZERO,
             idle_time: Duration::ZERO,
+            has_stalled: Arc::default(),
         }
     }
 
@@ -58,6 +66,7 @@ impl RateMonitor {
         let allowance = Duration::from_secs_f64(byte_count as f64 / rate as f64);
         self.lag = (self.lag + duration).saturating_sub(allowance).min(self.max_lag);
         self.idle_time = if byte_count == 0 { self.idle_time + duration } else { Duration::ZERO };
+        self.has_stalled.fetch_or(self.idle_time >= STALL_THRESHOLD, Relaxed);
 
         self.wait_time += duration;
         self.is_slow |=

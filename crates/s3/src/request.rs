@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::pin::pin;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use barrow_config::{AccessKey, Right};
 use barrow_gateway::{Gateway, MIN_START_TIMEOUT, OpenObject};
@@ -35,6 +36,8 @@ pub(crate) struct Request {
     pub target: ObjectKey,
     pub access_key: AccessKey,
     pub audit: Arc<AuditRecord>,
+    /// Is set once the client has sent nothing for so long that it may have given up.
+    pub has_stalled_body: Arc<AtomicBool>,
     pub isolation: IsolationWatch,
     pub service: Arc<Service>,
 }

@@ -178,6 +178,7 @@ impl Service {
             target,
             access_key,
             audit,
+            has_stalled_body: Arc::default(),
             isolation,
             service,
         };

@@ -297,12 +297,17 @@ async fn new_keys_leave_a_full_home() -> Result<()> {
 
 #[tokio::test]
 async fn new_keys_leave_a_home_that_has_used_half_of_its_reserve() -> Result<()> {
+    write_new_keys_of_full_home(900 * KIB).await
+}
+
+/// The home has used `used_reserve_bytes` of its reserve of 2 MiB, and the other set is empty.
+pub async fn write_new_keys_of_full_home(used_reserve_bytes: u64) -> Result<()> {
     let site = Site::start(12, 2).await?;
     let (client, mut keys) = (&site.client, site.list_keys("master", 0));
     client.put_object(BUCKET, &keys.next().unwrap(), Content::new(1, 8 * 20 * MIB)).await?;
     site.cluster.wait_until_healthy().await?;
     let free_bytes = site.set_disk_capacity(0, 32 * MIB).await?;
-    site.set_disk_capacity(0, 32 * MIB - free_bytes - 900 * KIB).await?;
+    site.set_disk_capacity(0, 32 * MIB - free_bytes - used_reserve_bytes).await?;
     client.put_object(BUCKET, &keys.next().unwrap(), "inline").await?;
     client.put_object(BUCKET, &keys.next().unwrap(), create_content(1)).await?;
     assert_eq!(site.get_owner(&client.create_upload(BUCKET, &keys.next().unwrap()).await?), 1);

@@ -26,8 +26,9 @@ pub struct PutAttempt {
 pub(crate) struct PutView {
     /// Has the version that [`PutRequest::source`] names.
     pub archive: ArchiveView,
-    /// The upload of an object that has been compared with the body, and whether all bytes are equal.
-    pub comparison: Option<(UploadId, bool)>,
+    /// Whether an object of the key with the digests of the body has had its bytes. That also counts for
+    /// the objects of concurrent repetitions, which would otherwise outdate each other's comparisons.
+    pub has_equal_bytes: Option<bool>,
 }
 
 impl PutRequest {
@@ -84,9 +85,8 @@ impl PutRequest {
             // `publish_version` reports the outcome of an upload that has ended.
             if record.find_upload(id).is_some() {
                 self.apply_source(record, &mut object, &view.archive)?;
-                if let Some(current) = self.find_equal_digests(record, body) {
-                    let comparison = view.comparison.filter(|it| it.0 == current.upload_id);
-                    is_identical = comparison.ok_or(KeyError::ViewOutdated)?.1;
+                if self.find_equal_digests(record, body).is_some() {
+                    is_identical = view.has_equal_bytes.ok_or(KeyError::ViewOutdated)?;
                 }
             }
             let conditions = &self.select_conditions(is_identical);

@@ -2,7 +2,7 @@
 
 use barrow_types::ETag;
 
-use super::key::{KeyError, RequestTimes};
+use super::key::{Delivery, KeyError, RequestTimes};
 
 /// The value of an `If-Match` or `If-None-Match` header.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -35,6 +35,10 @@ pub struct WriteConditions {
 }
 
 impl WriteConditions {
+    pub fn set_delivery(&mut self, delivery: Delivery) {
+        self.request_times = self.request_times.map(|times| times.with_delivery(delivery));
+    }
+
     /// Evaluates the conditions against `current`, the entity tag of the key's object, if any.
     pub fn check_etag(&self, current: Option<&ETag>) -> Result<(), KeyError> {
         let Some(etag) = current else {

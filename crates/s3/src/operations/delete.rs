@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use barrow_config::Right;
-use barrow_protocol::records::{DeleteRequest, Deletion, VersioningStatus, WriteConditions};
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    DeleteRequest, Deletion, Delivery, KeyRecord, RequestTimes, VersioningStatus, WriteConditions,
+};
 use barrow_types::{ObjectKey, VersionId};
 use futures::{StreamExt, TryFutureExt, stream};
 use http::StatusCode;
@@ -51,7 +54,8 @@ impl ObjectElement {
 }
 
 pub async fn delete_object(request: &Request) -> Result<Response> {
-    let conditions = parse_write_conditions(&request.head.headers)?;
+    let mut conditions = parse_write_conditions(&request.head.headers)?;
+    conditions.request_times = Some(compute_request_times(request));
     let deletion =
         delete_key(request, &request.target, request.get_version_id()?, conditions, 0).await?;
     let mut response = respond_with_status(StatusCode::NO_CONTENT);
@@ -75,13 +79,15 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
         (!reads_result).then(Arc::default),
         move |request| async move {
             let (request, key_check) = (&request, request.record_key_check());
+            let times = check_signing_order(request, &objects).await?;
             // The versions of one key are deleted in turn, since they would invalidate each other's reads.
             let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
             for (index, object) in objects.into_iter().enumerate() {
                 versions_by_key.entry(object.key.clone()).or_default().push((index, object));
             }
-            let deletions = stream::iter(versions_by_key.into_values())
-                .map(|versions| delete_listed_versions(request, versions, key_check.clone()));
+            let deletions = stream::iter(versions_by_key.into_values()).map(|versions| {
+                delete_listed_versions(request, times, versions, key_check.clone())
+            });
             let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
             outcomes.sort_by_key(|(index, _)| *index);
             if !reads_result || request.arrival.elapsed() < KEEP_ALIVE_DELAY {
@@ -109,6 +115,36 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
         },
     )
     .await
+}
+
+/// Refuses a stale request before it deletes anything, because a retry without an invocation id would
+/// delete the other keys twice. Returns the times for its deletions.
+async fn check_signing_order(request: &Request, objects: &[ObjectElement]) -> Result<RequestTimes> {
+    let times = compute_request_times(request);
+    if times.is_prompt() {
+        return Ok(times);
+    }
+    let check_object = |index: usize| async move {
+        let key = ObjectKey::new(&request.target.bucket, &objects[index].key);
+        check_key_length(&key.key)?;
+        let version = parse_version_id("VersionId", objects[index].version_id.as_deref())?;
+        let version = authorize_deletion(request, &key, version).await?;
+        let check = |record: &mut KeyRecord| record.check_deletion_order(times, version);
+        let (_, result) = request.get_gateway().change_key(&key, check).await?;
+        Result::Ok(result.map_err(StoreError::from)?)
+    };
+    let checks = stream::iter(0..objects.len()).map(check_object);
+    let results: Vec<Result<bool>> = checks.buffer_unordered(CONCURRENT_DELETIONS).collect().await;
+    // A retry proves that the client is waiting, and so does a connection that has stayed open.
+    let is_confirmed = results.iter().any(|it| matches!(it, Ok(true)))
+        || request.arrival.elapsed() >= KEEP_ALIVE_DELAY;
+    let errors = results.into_iter().filter_map(Result::err);
+    let errors = errors.filter(|error| !is_confirmed && error.get_status().is_server_error());
+    match errors.max_by_key(|error| error.is_stale) {
+        Some(error) if error.is_stale => Err(error),
+        Some(_) => Ok(times),
+        None => Ok(times.with_delivery(Delivery::Confirmed)),
+    }
 }
 
 /// Fails the whole request if it needs a retry, which no client sends for the error of one key.
@@ -142,6 +178,7 @@ fn parse_deletions(document: &[u8]) -> Result<(Vec<ObjectElement>, bool)> {
 /// Takes and returns each of `versions` with its index in the request.
 async fn delete_listed_versions(
     request: &Request,
+    times: RequestTimes,
     versions: Vec<(usize, ObjectElement)>,
     mut key_check: KeyCheck,
 ) -> Vec<(usize, (Result<Deletion>, ObjectElement))> {
@@ -152,7 +189,7 @@ async fn delete_listed_versions(
         let audit = request.audit.split_off_key(&object.key, object.version_id.as_deref());
         let result = key_check
             .repeat_before_write()
-            .and_then(|()| delete_listed_object(request, &object, repetition_count))
+            .and_then(|()| delete_listed_object(request, times, &object, repetition_count))
             .await;
         audit.record_outcome(result.as_ref().map(|deletion| Effect {
             version_id: deletion.version.map(|id| id.to_string()),
@@ -165,6 +202,7 @@ async fn delete_listed_versions(
 
 async fn delete_listed_object(
     request: &Request,
+    times: RequestTimes,
     object: &ObjectElement,
     repetition_count: usize,
 ) -> Result<Deletion> {
@@ -178,7 +216,7 @@ async fn delete_listed_object(
     }
     let key = ObjectKey::new(&request.target.bucket, &object.key);
     let if_match = object.etag.as_deref().map(parse_etag_pattern);
-    let conditions = WriteConditions { if_match, ..Default::default() };
+    let conditions = WriteConditions { if_match, request_times: Some(times), ..Default::default() };
     delete_key(request, &key, version, conditions, repetition_count).await
 }
 
@@ -193,7 +231,6 @@ async fn delete_key(
     let invocation = compute_invocation(request, version).map(|invocation| {
         if repetition_count == 0 { invocation } else { invocation.with_detail(&repetition_count) }
     });
-    conditions.request_times = Some(compute_request_times(request));
     let version = authorize_deletion(request, key, version).await?;
     authorize_conditions(request, key, &conditions)?;
     conditions.protects_null_version = request.require_right(key, Right::DeleteVersion).is_err();

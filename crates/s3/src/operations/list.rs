@@ -9,6 +9,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use super::multipart::add_upload_elements;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::client::is_botocore;
+use crate::protocol::client::needs_whole_seconds;
 use crate::protocol::conditions::format_etag;
 use crate::protocol::query::parse_page_size;
 use crate::protocol::time::{format_iso_date, format_precise_date};
@@ -41,7 +42,7 @@ pub async fn list_objects(request: &Request) -> Result<Response> {
         &page,
         |_| "Contents",
         |xml, object| {
-            add_object_elements(xml, object);
+            add_object_elements(request, xml, object);
             xml.add_account("Owner");
         },
     );
@@ -76,7 +77,7 @@ pub async fn list_objects_v2(request: &Request) -> Result<Response> {
         &page,
         |_| "Contents",
         |xml, object| {
-            add_object_elements(xml, object);
+            add_object_elements(request, xml, object);
             if includes_owner {
                 xml.add_account("Owner");
             }
@@ -224,8 +225,12 @@ fn get_continuation_entry<T>(page: &ListPage<T>) -> Option<&ListEntry<T>> {
     page.entries.last().filter(|_| page.is_truncated)
 }
 
-fn add_object_elements(xml: &mut XmlWriter, object: &ObjectSummary) {
-    xml.add_element("LastModified", format_precise_date(object.modified));
+fn add_object_elements(request: &Request, xml: &mut XmlWriter, object: &ObjectSummary) {
+    if needs_whole_seconds(&request.head.headers) {
+        xml.add_element("LastModified", format_iso_date(object.modified));
+    } else {
+        xml.add_element("LastModified", format_precise_date(object.modified));
+    }
     add_content_elements(xml, object);
 }
 

@@ -11,6 +11,7 @@ use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::{Payload, UploadSource};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::ChecksumFields;
+use crate::protocol::client::can_resend_body;
 use crate::protocol::conditions::{format_etag, parse_write_conditions};
 use crate::protocol::invocation::{compute_invocation, compute_request_times};
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
@@ -89,6 +90,9 @@ pub async fn store_object(
         arrival: request.arrival,
         // Without this, a client that sends no invocation id could not repeat a write.
         replaces_identical_object: guard.denial.is_some() && !has_condition && source.is_none(),
+        has_stalled_body: request.has_stalled_body.clone(),
+        can_resend_body: request.head.headers.contains_key("x-amz-copy-source")
+            || can_resend_body(&request.head.headers),
         source,
     };
     let object =

@@ -115,7 +115,8 @@ impl Payload {
         }
     }
 
-    fn into_body(self, request: &Request, monitor: RateMonitor) -> Result<VerifiedBody> {
+    fn into_body(self, request: &Request, mut monitor: RateMonitor) -> Result<VerifiedBody> {
+        monitor.has_stalled = request.has_stalled_body.clone();
         let headers = &request.head.headers;
         let length = self.get_decoded_length(request)?;
         let needs_continue = match request.get_header("expect")? {

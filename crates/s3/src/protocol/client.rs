@@ -91,6 +91,21 @@ pub fn is_botocore(headers: &HeaderMap) -> bool {
     agent.contains("Botocore/") || agent.contains("aws-cli/")
 }
 
+/// Returns whether the client is known to retry a PutObject. Others cannot if its body is a stream.
+pub fn can_resend_body(headers: &HeaderMap) -> bool {
+    !headers.contains_key("user-agent") || has_any_agent(headers, &["Botocore/", "aws-cli/"])
+}
+
+/// Returns whether the client compares listed dates with times of files that it has truncated to seconds.
+pub fn needs_whole_seconds(headers: &HeaderMap) -> bool {
+    has_any_agent(headers, &["aws-cli/", "rclone/"])
+}
+
+fn has_any_agent(headers: &HeaderMap, names: &[&str]) -> bool {
+    let agent = headers.get_text("user-agent").ok().flatten().unwrap_or_default();
+    names.iter().any(|name| agent.contains(name))
+}
+
 /// Returns the attempt in `amz-sdk-request: attempt=2; max=3`.
 pub fn find_attempt_number(headers: &HeaderMap) -> Option<u32> {
     let fields = headers.get_text("amz-sdk-request").ok()??;

@@ -1,6 +1,8 @@
 //! `amz-sdk-invocation-id`, which an SDK repeats in every attempt of one call.
 
-use barrow_protocol::records::{Attempt, Invocation, InvocationId, RequestTimes};
+use std::sync::atomic::Ordering::Relaxed;
+
+use barrow_protocol::records::{Attempt, Delivery, Invocation, InvocationId, RequestTimes};
 use barrow_types::{Timestamp, VersionId};
 
 use super::client::{InvocationIdKind, find_attempt_number};
@@ -41,5 +43,7 @@ pub fn compute_request_times(request: &Request) -> RequestTimes {
     let arrived_at = now.subtract_duration(request.arrival.elapsed());
     let signed_at =
         find_signing_time(&request.head.headers).map_or(arrived_at, Timestamp::from_system_time);
+    let has_stalled = request.has_stalled_body.load(Relaxed);
     RequestTimes::new(signed_at, arrived_at, compute_invocation(request, None).map(|it| it.id))
+        .with_delivery(if has_stalled { Delivery::Stalled } else { Delivery::Normal })
 }

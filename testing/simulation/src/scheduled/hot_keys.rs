@@ -1,14 +1,16 @@
-//! Many nodes that change one key while each round is slow.
+//! Many nodes that change one key at once.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Propose;
+use barrow_protocol::records::{ETagPattern, MAX_UPLOADS_PER_KEY, WriteConditions};
 use futures::future::try_join_all;
 
 use super::{ONE_SET, delay_method, run_test};
-use crate::client::send_request_to;
+use crate::client::{Payload, send_request_to};
 use crate::operations::settings::Setting;
 use crate::wait::wait_until;
 
@@ -45,5 +47,43 @@ fn every_writer_of_a_versioned_key_succeeds_at_its_first_attempt() -> Result<()>
             "{version_count} versions"
         );
         Ok(())
+    })
+}
+
+#[test]
+fn concurrent_identical_puts_do_not_outdate_each_other() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let payload = Payload::generate(&world.random);
+        let send_put = async |&node| {
+            let conditions =
+                WriteConditions { if_none_match: Some(ETagPattern::Any), ..Default::default() };
+            let request = PutRequest {
+                conditions,
+                replaces_identical_object: true,
+                ..PutRequest::new(key.clone())
+            };
+            let payload = payload.clone();
+            send_request_to(world, node, async |it| it.put_object(request, payload).await).await
+        };
+        send_put(&world.nodes[0]).await?;
+        delay_method(world, Propose::METHOD, Duration::from_millis(100));
+        try_join_all(world.nodes.iter().map(&send_put)).await?;
+        Ok(())
+    })
+}
+
+#[test]
+fn puts_that_crashes_have_interrupted_do_not_block_their_key() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let (node, now) = (world.nodes[0], world.get_timestamp());
+        let gateway = world.get_endpoint(node).node.gateway.clone();
+        let begin_puts = gateway.change_key(key, |record| {
+            (0..MAX_UPLOADS_PER_KEY as u64)
+                .all(|nonce| record.begin_put(key, nonce, now, node, &Default::default()).is_ok())
+        });
+        ensure!(begin_puts.await?.1);
+        workload.put_version(false).await
     })
 }

@@ -42,16 +42,31 @@ async fn each_entry_of_a_key_is_evaluated_once() -> Result<()> {
 #[tokio::test]
 async fn request_fails_if_its_client_must_repeat_it() -> Result<()> {
     let (cluster, _) = start_small_cluster(&[]).await?;
-    wait_for_newest_version(&cluster).await?;
     let (client, deletion) = (cluster.create_node_client(0), build_deletion(&["first", "second"]));
-    cluster.create_client().put_object(BUCKET, "first", "content").await?;
-    let stale = deletion.clone().with_signing_time(SystemTime::now() - Duration::from_mins(10));
-    assert_eq!(get_code(client.send(&stale.with_sdk_invocation("stale")).await), "InternalError");
-
     cluster.kill_node(2).await?;
     for request in [deletion.clone(), deletion.with_sdk_invocation("id")] {
         let code = get_code(client.send(&request).await);
         assert!(["ServiceUnavailable", "InternalError"].contains(&&*code), "{code}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn stale_key_makes_no_other_key_get_two_delete_markers() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    wait_for_newest_version(&cluster).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.put_object(BUCKET, "first", "content").await?;
+    let send_attempt = async || {
+        let signed_at = SystemTime::now() - Duration::from_mins(10);
+        let deletion = build_deletion(&["first", "second"]).with_signing_time(signed_at);
+        cluster.create_node_client(0).send(&deletion).await
+    };
+    assert_eq!(get_code(send_attempt().await), "ServiceUnavailable");
+    assert_eq!(client.list_versions(BUCKET, 1000).await?.len(), 1);
+    if send_attempt().await.is_err() {
+        send_attempt().await?;
+    }
+    assert_eq!(client.list_versions(BUCKET, 1000).await?.len(), 3);
     Ok(())
 }

@@ -181,3 +181,18 @@ async fn queued_put_is_dated_at_its_arrival() -> Result<()> {
     assert!(get_modification_time(&client, "queued").await? <= latest_date);
     Ok(())
 }
+
+#[tokio::test]
+async fn listing_has_whole_seconds_for_clients_that_truncate_the_times_of_files() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    wait_until("an object's date has milliseconds", || async {
+        client.put_object(BUCKET, "object", "content").await?;
+        Ok(get_modification_time(&client, "object").await?.subsec_millisecond() != 0)
+    })
+    .await?;
+    for agent in ["rclone/v1.73.3", "aws-cli/2.36.47"] {
+        let listing = build_request(Method::GET, "").with_header("user-agent", agent);
+        assert_eq!(parse_document_date(&client.send(&listing).await?)?.subsec_millisecond(), 0);
+    }
+    Ok(())
+}

@@ -4,8 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use barrow_client::{Content, Method, Request};
+use tokio::time::sleep;
 
 use super::privileges::{build_copy, build_deletion};
+use super::wire::{CONTINUE, RawConnection, sign_head, sign_head_at};
 use super::{build_request, get_code, start_small_cluster, wait_for_newest_version};
 use crate::{BUCKET, KIB};
 
@@ -63,5 +65,53 @@ async fn delayed_put_does_not_undo_the_deletion_of_an_absent_key() -> Result<()>
     client.delete_object(BUCKET, "object").await?;
     assert_eq!(get_code(client.send(&delayed).await), "ServiceUnavailable");
     assert_eq!(get_code(client.get_object(BUCKET, "object").await), "NoSuchKey");
+    Ok(())
+}
+
+#[tokio::test]
+async fn stale_stream_is_applied_only_if_its_client_stays_connected() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[("admission.permits", "1")]).await?;
+    wait_for_newest_version(&cluster).await?;
+    client.put_object(BUCKET, "object", "later").await?;
+    let start_put = async || {
+        let headers =
+            [("content-length", "1"), ("expect", "100-continue"), ("user-agent", "rclone/v1")];
+        let signed_at = SystemTime::now() - Duration::from_mins(10);
+        let head = sign_head_at(&cluster, "PUT /masters/object", &headers, signed_at)?;
+        let mut connection = RawConnection::open(&cluster, &head).await?;
+        connection.expect_response(CONTINUE).await?;
+        anyhow::Ok(connection)
+    };
+    start_put().await?.send_bytes(b"a").await?;
+    // This request gets the only permit once the abandoned one has ended.
+    let mut connection = start_put().await?;
+    assert_eq!(client.get_object(BUCKET, "object").await?, "later");
+    connection.send_bytes(b"b").await?;
+    connection.expect_response("200 OK").await?;
+    assert_eq!(client.get_object(BUCKET, "object").await?, "b");
+    Ok(())
+}
+
+#[tokio::test]
+async fn request_whose_body_has_stalled_undoes_no_later_write() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[("s3.max_body_lag", "1h")]).await?;
+    wait_for_newest_version(&cluster).await?;
+    let body = "<Delete><Object><Key>object</Key></Object></Delete>";
+    let headers = [("content-length", &*body.len().to_string()), ("expect", "100-continue")];
+    let mut connections = Vec::new();
+    for line in ["PUT /masters/object", "POST /masters?delete="] {
+        let mut connection =
+            RawConnection::open(&cluster, &sign_head(&cluster, line, &headers)?).await?;
+        connection.expect_response(CONTINUE).await?;
+        connections.push(connection);
+    }
+    // The stall is the trigger. A busy node counts less of it than has passed.
+    sleep(Duration::from_secs(10)).await;
+    client.put_object(BUCKET, "object", "later").await?;
+    for mut connection in connections {
+        connection.send_bytes(body.as_bytes()).await?;
+        connection.expect_response("HTTP/1.1 503").await?;
+    }
+    assert_eq!(client.get_object(BUCKET, "object").await?, "later");
     Ok(())
 }

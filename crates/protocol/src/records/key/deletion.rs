@@ -75,12 +75,10 @@ impl KeyRecord {
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
         let times = request.conditions.request_times;
-        let delete = |record: &mut Self| record.apply_deletion(request, policy, view, confirmed);
-        match request.version {
-            // No later write has this id, so the request cannot undo one.
-            Some(VersionId::Unique { .. }) => delete(self).inspect(|_| self.record_change(times)),
-            version => self.apply_in_order(times, &version, delete),
+        if let Some(times) = times {
+            self.check_deletion_order(times, request.version)?;
         }
+        self.apply_deletion(request, policy, view, confirmed).inspect(|_| self.record_change(times))
     }
 
     fn apply_deletion(

@@ -48,7 +48,7 @@ use self::history::History;
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
 pub use self::restoration::{RetiredVersion, VersionPresence};
-pub use self::signing_order::{RequestTimes, SIGNING_RESOLUTION};
+pub use self::signing_order::{Delivery, RequestTimes, SIGNING_RESOLUTION};
 use self::unflushed::CommitTime;
 pub use self::upload::*;
 pub use self::v2::KeyRecord as KeyRecordV2;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use barrow_types::Timestamp;
+use barrow_types::{Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::{KeyError, KeyRecord};
@@ -22,6 +22,19 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers [`SIGNING_RESOLUTION`], and the difference that two gateways' clocks can have unnoticed.
 const MAX_OFFSET_VARIATION: Duration = Duration::from_secs(3);
 const MAX_REFUSAL_COUNT: usize = 64;
+/// A retry is accepted after this many refusals, even if prompt requests have made the same change.
+const MAX_CONTRADICTED_COUNT: usize = 3;
+
+/// What the gateway has observed of a request since its arrival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Delivery {
+    #[default]
+    Normal,
+    /// The body has stalled for long enough that the client may have given up.
+    Stalled,
+    /// The client is known to wait for the reply, so the request is not stale.
+    Confirmed,
+}
 
 /// When a request was signed, by its client's clock, and when it arrived, by its gateway's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +43,8 @@ pub struct RequestTimes {
     arrived_at: Timestamp,
     /// Of the SDK's call.
     invocation_id: Option<InvocationId>,
+    #[serde(skip)]
+    delivery: Delivery,
 }
 
 impl RequestTimes {
@@ -38,12 +53,23 @@ impl RequestTimes {
         arrived_at: Timestamp,
         invocation_id: Option<InvocationId>,
     ) -> Self {
-        Self { signed_second: signed_at.0 / 1000, arrived_at, invocation_id }
+        Self {
+            signed_second: signed_at.0 / 1000,
+            arrived_at,
+            invocation_id,
+            delivery: Delivery::Normal,
+        }
     }
 
-    fn is_prompt(&self) -> bool {
+    pub fn with_delivery(self, delivery: Delivery) -> Self {
+        Self { delivery, ..self }
+    }
+
+    /// A prompt request is never stale.
+    pub fn is_prompt(&self) -> bool {
         let signed_at = Timestamp(self.signed_second * 1000).add_duration(SIGNING_RESOLUTION / 2);
-        self.arrived_at.get_distance(signed_at) < MAX_PROMPT_DISTANCE
+        self.delivery == Delivery::Normal
+            && self.arrived_at.get_distance(signed_at) < MAX_PROMPT_DISTANCE
     }
 
     /// Returns whether the clock that signed `refused` can have signed this request after that reply.
@@ -59,9 +85,10 @@ impl RequestTimes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Refusal {
     request: RequestTimes,
-    /// Identifies a retry without the same invocation id. It is `None` once a prompt request has made
-    /// that change, because the client's clock is then probably right.
-    change_digest: Option<InvocationId>,
+    /// Identifies a retry without the same invocation id.
+    change_digest: InvocationId,
+    /// Whether a prompt request has made that change since. The client's clock is then probably right.
+    is_contradicted: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,32 +100,41 @@ pub(super) struct SigningOrder {
 }
 
 impl SigningOrder {
-    /// Records a refusal and fails if `request`, which asks for `change`, is stale.
+    /// Records a refusal and fails if `request`, which asks for `change`, is stale. Returns whether it
+    /// is the retry of a refused request.
     fn check_request(
         &mut self,
         request: RequestTimes,
         change: &impl Serialize,
-    ) -> Result<(), KeyError> {
-        let compute_digest = || Some(InvocationId::from_identity(change));
+    ) -> Result<bool, KeyError> {
+        let compute_digest = || InvocationId::from_identity(change);
         if request.is_prompt() {
             if !self.refusals.is_empty() {
                 let change_digest = compute_digest();
                 for refusal in &mut self.refusals {
-                    refusal.change_digest.take_if(|it| Some(*it) == change_digest);
+                    refusal.is_contradicted |= refusal.change_digest == change_digest;
                 }
             }
-            return Ok(());
+            return Ok(false);
         }
-        let refusal = Refusal { request, change_digest: compute_digest() };
-        let is_retried = |earlier: &Refusal| {
+        if request.delivery == Delivery::Confirmed || request.signed_second >= self.signed_second {
+            return Ok(false);
+        }
+        let (request, change_digest) = (request.with_delivery(Delivery::Normal), compute_digest());
+        let mut contradicted_count = 0;
+        for earlier in self.refusals.iter().filter(|it| request.follows_refusal(&it.request)) {
             let has_same_id = request.invocation_id.is_some()
                 && request.invocation_id == earlier.request.invocation_id;
-            (has_same_id || earlier.change_digest == refusal.change_digest)
-                && request.follows_refusal(&earlier.request)
-        };
-        if request.signed_second >= self.signed_second || self.refusals.iter().any(is_retried) {
-            return Ok(());
+            let has_same_change = earlier.change_digest == change_digest;
+            contradicted_count += usize::from(has_same_change && earlier.is_contradicted);
+            if has_same_id
+                || (has_same_change && !earlier.is_contradicted)
+                || contradicted_count == MAX_CONTRADICTED_COUNT
+            {
+                return Ok(true);
+            }
         }
+        let refusal = Refusal { request, change_digest, is_contradicted: false };
         if !self.refusals.contains(&refusal) {
             self.refusals.push(refusal);
             self.refusals.drain(..self.refusals.len().saturating_sub(MAX_REFUSAL_COUNT));
@@ -114,6 +150,20 @@ impl SigningOrder {
 }
 
 impl KeyRecord {
+    /// Fails like a stale deletion of `version`, but deletes nothing. Returns whether `request` is the
+    /// retry of a refused one.
+    pub fn check_deletion_order(
+        &mut self,
+        request: RequestTimes,
+        version: Option<VersionId>,
+    ) -> Result<bool, KeyError> {
+        match version {
+            // No later write has this id, so the request cannot undo one.
+            Some(VersionId::Unique { .. }) => Ok(false),
+            _ => self.extension.signing_order.check_request(request, &version),
+        }
+    }
+
     /// Applies `change` unless `request` is stale. `description` must be equal in its retries.
     pub fn apply_in_order<T>(
         &mut self,
@@ -198,5 +248,15 @@ mod tests {
             assert!(send_request(record, (8_000, 8_000), "delete", None));
             assert_eq!(send_request(record, (6_000, 11_000), "delete", call), expected);
         }
+    }
+
+    #[test]
+    fn prompt_requests_for_the_same_change_do_not_starve_a_retry() {
+        let record = &mut KeyRecord::default();
+        let results = [0, 1_000, 2_000, 3_000].map(|time| {
+            assert!(send_request(record, (time + 9_000, time + 9_000), "delete", None));
+            send_request(record, (time, time + 9_100), "delete", None)
+        });
+        assert_eq!(results, [false, false, false, true]);
     }
 }
