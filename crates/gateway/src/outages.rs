@@ -3,10 +3,11 @@
 //! A stock client makes three attempts within 3 s, and none after a 507. A prompt error would
 //! therefore let a gap of seconds fail a whole upload.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_set_client::{Retry, WriteKind};
+use barrow_set_client::{Retry, WriteKind, run_with_deadline};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::state::Gateway;
@@ -36,11 +37,14 @@ impl Gateway {
         let mut retry = Retry::new(&self.environment, operation, deadline - Instant::now());
         let (mut may_take_effect, mut last_cause) = (false, StoreError::Timeout);
         let error = loop {
-            let cause = match timeout_at(cancellation, attempt()).await {
-                Ok(Ok(output)) => return Ok(output),
-                Ok(Err(cause)) => cause,
-                Err(_) => break last_cause,
-            };
+            let cause =
+                match timeout_at(cancellation, run_with_deadline(cancellation, pin!(attempt())))
+                    .await
+                {
+                    Ok(Ok(output)) => return Ok(output),
+                    Ok(Err(cause)) => cause,
+                    Err(_) => break last_cause,
+                };
             last_cause = cause.clone();
             let failed_set = match cause {
                 StoreError::NoQuorum { set, .. } => self.cluster.find_set(set),

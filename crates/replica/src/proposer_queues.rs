@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use barrow_disk::DiskResult;
 use barrow_protocol::messages::{PollProposerQueue, TICKET_LIFETIME};
-use barrow_types::RegisterId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -14,22 +13,23 @@ use crate::replica::Replica;
 /// Further proposers wait for those that have tickets, but not for each other.
 const MAX_TICKET_COUNT: usize = 4096;
 
-/// The tickets of all registers in order of arrival, each with the time of its last poll.
+/// The last poll of each ticket and its time. Those of one register are in the order of its queue.
 #[derive(Default)]
-pub struct ProposerQueues(Mutex<Vec<(RegisterId, u64, Instant)>>);
+pub struct ProposerQueues(Mutex<Vec<(PollProposerQueue, Instant)>>);
 
 impl DiskHandler<PollProposerQueue> for Replica {
     async fn handle_call(self: &Arc<Self>, call: PollProposerQueue) -> DiskResult<u32> {
-        let (mut tickets, now) = (self.proposer_queues.0.lock(), Instant::now());
-        tickets.retain(|&(.., polled_at)| now < polled_at + TICKET_LIFETIME);
-        let index = tickets.iter().position(|&(_, ticket, _)| ticket == call.ticket);
-        let earlier = &tickets[..index.unwrap_or(tickets.len())];
-        let position = earlier.iter().filter(|(id, ..)| *id == call.id).count();
-        match index {
-            Some(index) if call.is_finished => _ = tickets.remove(index),
-            Some(index) => tickets[index].2 = now,
-            None if call.is_finished || tickets.len() >= MAX_TICKET_COUNT => {}
-            None => tickets.push((call.id, call.ticket, now)),
+        let (mut polls, now) = (self.proposer_queues.0.lock(), Instant::now());
+        polls.retain(|&(_, polled_at)| now < polled_at + TICKET_LIFETIME);
+        let previous_index = polls.iter().position(|(poll, _)| poll.ticket == call.ticket);
+        let mut index = previous_index.inspect(|&it| _ = polls.remove(it)).unwrap_or(polls.len());
+        if call.is_urgent {
+            let mut waiting = (0..index).filter(|&it| polls[it].0.id == call.id).skip(1);
+            index = waiting.find(|&it| !polls[it].0.is_urgent).unwrap_or(index);
+        }
+        let position = polls[..index].iter().filter(|(poll, _)| poll.id == call.id).count();
+        if !call.is_finished && polls.len() < MAX_TICKET_COUNT {
+            polls.insert(index, (call, now));
         }
         Ok(position as u32)
     }

@@ -83,9 +83,10 @@ impl Retry {
         Self { min_attempt_count: count, ..self }
     }
 
-    /// Replaces the `timeout` of [`Self::new`].
-    pub(crate) fn set_timeout(&mut self, timeout: Duration) {
+    /// Replaces the `timeout` of [`Self::new`]. Returns false if the request's deadline is earlier.
+    pub(crate) fn set_timeout(&mut self, timeout: Duration) -> bool {
         self.deadline = limit_to_request_deadline(self.started_at + timeout);
+        self.deadline == self.started_at + timeout
     }
 
     pub fn get_deadline(&self) -> Instant {

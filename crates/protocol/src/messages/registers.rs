@@ -67,6 +67,8 @@ pub struct PollProposerQueue {
     pub id: RegisterId,
     /// Random.
     pub ticket: u64,
+    /// An urgent ticket overtakes the waiting ones that are not.
+    pub is_urgent: bool,
     pub is_finished: bool,
 }
 

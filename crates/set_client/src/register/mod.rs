@@ -88,7 +88,7 @@ impl SetClient {
             (payload, results.len() - 1)
         };
         let mut retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
-        self.extend_timeout_if_contended(id, &mut retry);
+        let _urgency = self.resources.contended_registers.extend_timeout(id, &mut retry);
         let lock = self
             .resources
             .locks
@@ -176,6 +176,7 @@ impl SetClient {
         let (started_at, mut ticket) = (Instant::now(), None);
         let error = loop {
             if ticket.is_none() {
+                let _urgency = self.resources.contended_registers.extend_timeout(id, &mut retry);
                 match timeout_at(retry.get_deadline(), self.acquire_ticket(id)).await {
                     Ok(acquired) => ticket = acquired,
                     // One more round may still learn the outcome.
@@ -215,7 +216,6 @@ impl SetClient {
                         break error;
                     }
                     self.resources.contended_registers.record_delay(id, started_at);
-                    self.extend_timeout_if_contended(id, &mut retry);
                 }
             }
         };

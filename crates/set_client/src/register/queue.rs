@@ -5,6 +5,7 @@
 //! asks another member, competes as before.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_protocol::messages::{PollProposerQueue, TICKET_LIFETIME};
@@ -28,8 +29,8 @@ const MAX_POLL_INTERVAL: Duration = TICKET_LIFETIME.checked_div(8).unwrap();
 /// The next proposer polls at this fraction of the time that it has waited.
 const POLL_INTERVAL_DIVISOR: u32 = 128;
 
-/// When each register was last found contended.
-pub struct ContendedRegisters(Mutex<LruCache<RegisterId, Instant>>);
+/// When each register was last found contended, and a token that each of its urgent changes holds.
+pub struct ContendedRegisters(Mutex<LruCache<RegisterId, (Instant, Arc<()>)>>);
 
 impl Default for ContendedRegisters {
     fn default() -> Self {
@@ -41,12 +42,26 @@ impl ContendedRegisters {
     /// Records that other proposers have delayed an operation on `id` since `started_at`.
     pub(crate) fn record_delay(&self, id: RegisterId, started_at: Instant) {
         if started_at.elapsed() >= CONTENDED_DELAY {
-            self.0.lock().put(id, Instant::now());
+            let now = Instant::now();
+            self.0.lock().get_or_insert_mut(id, || (now, Arc::default())).0 = now;
         }
     }
 
     fn is_contended(&self, id: RegisterId) -> bool {
-        self.0.lock().peek(&id).is_some_and(|time| time.elapsed() < CONTENTION_LIFETIME)
+        self.0.lock().peek(&id).is_some_and(|(time, _)| time.elapsed() < CONTENTION_LIFETIME)
+    }
+
+    fn has_urgent_change(&self, id: RegisterId) -> bool {
+        self.0.lock().peek(&id).is_some_and(|(_, token)| Arc::strong_count(token) > 1)
+    }
+
+    /// Extends `retry` if `id` is contended. If the request's deadline prevents that, it returns a token
+    /// that makes this node's tickets urgent, including those of the changes that hold its lock.
+    pub(crate) fn extend_timeout(&self, id: RegisterId, retry: &mut Retry) -> Option<Arc<()>> {
+        if !self.is_contended(id) || retry.set_timeout(CONTENDED_TIMEOUT) {
+            return None;
+        }
+        self.0.lock().peek(&id).map(|(_, token)| token.clone())
     }
 }
 
@@ -58,12 +73,6 @@ pub(crate) struct Ticket {
 }
 
 impl SetClient {
-    pub(crate) fn extend_timeout_if_contended(&self, id: RegisterId, retry: &mut Retry) {
-        if self.resources.contended_registers.is_contended(id) {
-            retry.set_timeout(CONTENDED_TIMEOUT);
-        }
-    }
-
     /// Waits for the earlier proposers of `id`. Returns `None` at once unless it is contended.
     pub(crate) async fn acquire_ticket(&self, id: RegisterId) -> Option<Ticket> {
         if !self.resources.contended_registers.is_contended(id) || self.get_write_version() < 4 {
@@ -85,7 +94,9 @@ impl SetClient {
         let Some(member) = members.find(|&member| !failed.contains(member)) else { return };
         let ticket = self.environment.generate_u64();
         loop {
-            let call = PollProposerQueue { id, ticket, is_finished: position.is_closed() };
+            let is_urgent = self.resources.contended_registers.has_urgent_change(id);
+            let call =
+                PollProposerQueue { id, ticket, is_urgent, is_finished: position.is_closed() };
             let reply = self.call_member(member, &call).await;
             let Some(reply) = reply.ok().filter(|_| !call.is_finished) else { return };
             position.send_replace(Some(reply.value));
