@@ -66,6 +66,8 @@ struct Observation {
     load: DiskLoad,
     /// From the last report, however old.
     free_fraction: Option<f64>,
+    /// The last report, if the disk then lacked ample space.
+    scarce_report: Option<DiskReport>,
     observed_at: Option<Instant>,
     polled_at: Option<Instant>,
     is_polled: bool,
@@ -185,6 +187,15 @@ impl SetClient {
         fractions.filter(|&free_fraction| free_fraction < fraction).count() > MAX_FULL_DISKS
     }
 
+    /// Returns the last reports of those of `members` that lacked ample space.
+    pub(crate) fn list_scarce_reports(&self, members: MemberSet) -> Vec<(MemberIndex, DiskReport)> {
+        let observations = self.lock_observations();
+        members
+            .iter()
+            .filter_map(|it| Some((it, observations.members[it].scarce_report?)))
+            .collect()
+    }
+
     /// Returns the members on which a read would wait behind rebuilt shards, and watches them.
     pub(crate) fn get_rebuild_targets(&self) -> MemberSet {
         let targets = self.lock_observations().find_rebuild_targets(Instant::now());
@@ -258,8 +269,17 @@ impl SetClient {
         let space = report.map(DiskReport::get_usable_space).filter(|space| space.total_bytes > 0);
         let free_fraction = space.map(|it| it.available_bytes as f64 / it.total_bytes as f64);
         let free_fraction = free_fraction.or(observation.free_fraction);
-        *observation =
-            Observation { condition, writes, load, free_fraction, observed_at, ..*observation };
+        let scarce_report =
+            report.copied().or(observation.scarce_report).filter(|it| !it.has_ample_space());
+        *observation = Observation {
+            condition,
+            writes,
+            load,
+            free_fraction,
+            scarce_report,
+            observed_at,
+            ..*observation
+        };
     }
 
     fn start_polling(&self, members: MemberSet, minimum_age: Duration) {

@@ -105,8 +105,11 @@ impl SetClient {
         };
         let replies = self.poll_members(&Ping, |it| count_ample(it) >= MIN_NEW_HOLDERS).await;
         let ample_count = count_ample(&replies);
+        let answered: MemberSet = replies.iter().map(|&(member, _)| member).collect();
         let reports = replies.into_iter().map(|(member, reply)| (member, reply.report));
-        let scarce_disks: Vec<_> = reports.filter(|(_, it)| !it.has_ample_space()).collect();
+        let mut scarce_disks: Vec<_> = reports.filter(|(_, it)| !it.has_ample_space()).collect();
+        // A full disk whose reply is late is still full.
+        scarce_disks.extend(self.list_scarce_reports(!(answered | self.get_health().failed)));
         if ample_count >= READ_QUORUM && scarce_disks.len() <= MAX_FULL_DISKS {
             *self.ample_space_until.lock() = Some(Instant::now() + AMPLE_SPACE_LIFETIME);
         }
