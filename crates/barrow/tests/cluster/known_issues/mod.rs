@@ -5,9 +5,9 @@
 //! It therefore fails once the bug is fixed, and also if anything else goes wrong.
 
 mod clocks;
+pub mod disks;
 mod keys;
 mod old_disks;
-pub mod disks;
 mod overlooked_sets;
 mod parts;
 mod reports;
