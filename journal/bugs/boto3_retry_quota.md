@@ -15,6 +15,9 @@ Second attempts went by the age of their upload, so the newest uploads needed th
 | **By deadline** | 0 | 0 | 0 | 44 |
 | Also ahead of new third attempts, in the last fifth of their wait | 0 | 0 | 0 | 19 |
 
+With real boto3, default settings and 90 s in flight for 15 minutes, 0 of 1,277 parts needed a third attempt, against 241 of 1,280 before.
+Neither run failed a master in that time.
+
 **Still open:** the reported load of 118 s. The last row was built and removed. Real boto3 still failed after 102 parts, and the model's goodput with
 250 s in flight fell from 89 to 77%. Stronger promotions made third attempts time out at 118 or 120 s.
 

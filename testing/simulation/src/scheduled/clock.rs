@@ -40,15 +40,7 @@ fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()>
         endpoint.process.set_clock_offset(-3650 * DAY_MS);
         let (aging, locked) = (&ObjectKey::new(bucket, "aging"), &ObjectKey::new(bucket, "locked"));
         let versions = [put_object("aging").await?, put_object("aging").await?];
-        let upload = gateway
-            .create_upload(
-                aging,
-                Default::default(),
-                None,
-                "client",
-                crate::client::create_deadlines(Default::default()),
-            )
-            .await?;
+        let upload = super::create_upload_on(gateway, aging).await?;
         let default =
             DefaultRetention { mode: RetentionMode::Compliance, period: RetentionPeriod::Days(1) };
         let lock = ObjectLockSettings { default_retention: Some(default) };

@@ -53,15 +53,7 @@ fn get_node(world: &World, node: NodeId) -> Arc<Node> {
 async fn upload_master_to_set(world: &World, key: &ObjectKey, set: SetId) -> Result<UploadId> {
     let gateway = get_node(world, NodeId(0)).gateway.clone();
     for _ in 0..MAX_PLACEMENT_ATTEMPTS {
-        let id = gateway
-            .create_upload(
-                key,
-                Default::default(),
-                None,
-                "client",
-                crate::client::create_deadlines(Default::default()),
-            )
-            .await?;
+        let id = super::create_upload_on(&gateway, key).await?;
         if world.find_set(key, id).id != set {
             gateway.abort_upload(key, id).await?;
             continue;

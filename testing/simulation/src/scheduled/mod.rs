@@ -27,11 +27,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use barrow_gateway::ListedVersion;
+use barrow_gateway::{Gateway, ListedVersion};
 use barrow_protocol::envelope::Envelope;
 use barrow_protocol::records::LifecycleRule;
 use barrow_protocol::reports::ClusterStatus;
-use barrow_types::{NodeId, ObjectKey, ObjectLock};
+use barrow_types::{NodeId, ObjectKey, ObjectLock, UploadId};
 
 use crate::model::{Bucket, Key};
 use crate::operations::list::list_key_versions;
@@ -100,6 +100,12 @@ fn drop_calls(world: &World, rule: impl Fn(NodeId, &Envelope) -> bool + Send + '
         let loss = Disruptions { request: Disruption::Loss, ..Default::default() };
         rule(message.sender, &message.get_envelope()).then_some(loss)
     })
+}
+
+/// Makes one attempt, without a client.
+async fn create_upload_on(gateway: &Gateway, key: &ObjectKey) -> Result<UploadId> {
+    let deadlines = crate::client::create_deadlines(Duration::ZERO);
+    Ok(gateway.create_upload(key, Default::default(), None, "client", deadlines).await?)
 }
 
 fn delay_method(world: &World, method: &'static str, delay: Duration) -> usize {

@@ -105,15 +105,7 @@ fn status_shows_a_degraded_upload_that_is_published_while_it_runs() -> Result<()
     run_test(1, ONE_SET, async |workload| {
         let (world, key) = (workload.world, &workload.keys[0].name);
         let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
-        let id = gateway
-            .create_upload(
-                key,
-                Default::default(),
-                None,
-                "client",
-                crate::client::create_deadlines(Default::default()),
-            )
-            .await?;
+        let id = super::create_upload_on(&gateway, key).await?;
         let payload = Payload::generate(&world.random);
         let parts = vec![ListedPart { number: 1, md5: payload.md5, checksum: None }];
         let name = key.clone();

@@ -17,15 +17,7 @@ fn wrong_clocks_on_all_nodes_abort_no_active_upload() -> Result<()> {
         let world = workload.world;
         let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
         let key = &workload.keys[0].name;
-        let id = gateway
-            .create_upload(
-                key,
-                Default::default(),
-                None,
-                "client",
-                crate::client::create_deadlines(Default::default()),
-            )
-            .await?;
+        let id = super::create_upload_on(&gateway, key).await?;
 
         for (number, offset_days) in (1..).zip([8, -8, 3650, 0]) {
             let payload = Payload::generate(&world.random);
