@@ -20,12 +20,14 @@ fn full_disks_count_although_their_replies_are_late() -> Result<()> {
         }
         sleep(SPACE_CHECK_DELAY).await;
         for delay in [0, 300].map(Duration::from_millis) {
-            delay_calls(world, move |_, call| (call.address?.member < 2).then_some(delay));
+            let rule =
+                delay_calls(world, move |_, call| (call.address?.member < 2).then_some(delay));
             let key = workload.keys[0].name.clone();
             let result = send_request_to(world, world.nodes[5], async move |it| {
                 it.create_upload(&key).await
             })
             .await;
+            world.network.rules.remove_rule(rule);
             ensure!(
                 matches!(result, Err(StoreError::StorageFull { .. })),
                 "delay={delay:?}: {result:?}"

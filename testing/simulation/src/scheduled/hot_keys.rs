@@ -9,10 +9,11 @@ use barrow_protocol::messages::Propose;
 use barrow_protocol::records::{ETagPattern, MAX_UPLOADS_PER_KEY, WriteConditions};
 use futures::future::try_join_all;
 
-use super::{ONE_SET, delay_method, run_test};
+use super::{ONE_SET, delay_method, run_test, run_test_with_parameters};
 use crate::client::{Payload, send_request_to};
 use crate::operations::settings::Setting;
 use crate::wait::wait_until;
+use crate::world::Parameters;
 
 const CHANGES_PER_NODE: usize = 10;
 
@@ -75,7 +76,9 @@ fn concurrent_identical_puts_do_not_outdate_each_other() -> Result<()> {
 
 #[test]
 fn puts_that_crashes_have_interrupted_do_not_block_their_key() -> Result<()> {
-    run_test(1, ONE_SET, async |workload| {
+    let delay_sweeps =
+        |it: &mut Parameters| it.config.garbage.sweep_interval = Duration::from_hours(1);
+    run_test_with_parameters(1, ONE_SET, delay_sweeps, async |workload| {
         let (world, key) = (workload.world, &workload.keys[0].name);
         let (node, now) = (world.nodes[0], world.get_timestamp());
         let gateway = world.get_endpoint(node).node.gateway.clone();
