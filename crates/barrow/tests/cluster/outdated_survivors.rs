@@ -116,6 +116,12 @@ async fn revoked_key_neither_resets_the_set_nor_works_afterwards() -> Result<()>
     assert!(refusal.to_string().contains("needs every admin key"), "{refusal}");
 
     reset_set(cluster).await?;
+    wait_until("the audit log has the reset", || async {
+        let logs = String::from_iter(cluster.nodes.iter().flat_map(|node| node.read_log()));
+        assert!(!logs.contains("key_proofs"), "a log has the proofs of the admin keys");
+        Ok(logs.contains("retired_set"))
+    })
+    .await?;
     client.put_object(BUCKET, "master", "content").await?;
     for expected in ["is suspended", "is revoked"] {
         for result in [
