@@ -1,4 +1,4 @@
-//! Keeps out a disk that was replaced before its cluster reached version 4.
+//! Sets aside the registers of a disk that was replaced before its cluster reached version 4.
 //!
 //! Resets of 0.2.0 and formats before 0.4.0 kept the first generation, so such a disk may be from
 //! another history of the set. A disk that was only down is told apart by its position, at which no
@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use barrow_disk::DiskResult;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::ReadCopies;
+use barrow_protocol::messages::{ExchangeStarts, ReadCopies};
 use barrow_protocol::records::{MEMBERS_REGISTER, MemberRecord, decode_record};
-use barrow_types::SetGeneration;
+use barrow_types::{READ_QUORUM, SetGeneration};
 use tokio::time::sleep;
 
 use super::{CatchUpError, Peers};
@@ -38,6 +38,11 @@ impl Replica {
             for (_, state) in replies.iter().flat_map(|(_, copies)| copies) {
                 let MemberRecord(members) = decode_record(&state.accepted.value.payload)?;
                 if members.get(&self.member).is_some_and(|&it| it != self.disk.get_incarnation()) {
+                    // It stays unchanged unless it can catch up as a blank disk.
+                    let peers = Peers { required_count: READ_QUORUM, ..peers };
+                    if self.call_peers(peers, ExchangeStarts(Default::default())).await.is_ok() {
+                        self.disk.remove_label().await?;
+                    }
                     return Err(CatchUpError::Replaced);
                 }
             }

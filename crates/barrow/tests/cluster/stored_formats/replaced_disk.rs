@@ -13,7 +13,7 @@ use crate::repair::wait_for_status;
 use crate::salvage::replace_disks;
 
 #[tokio::test]
-async fn disk_from_before_the_upgrade_rejoins_unless_it_was_replaced() -> Result<()> {
+async fn disk_from_before_the_upgrade_keeps_its_registers_unless_it_was_replaced() -> Result<()> {
     let archive = get_archive_directory().join("0.1.0.tar.gz");
     let cluster = &start_archived_cluster(configure_cluster(), &archive).await?;
     cluster.kill_nodes(0..12).await?;
@@ -34,11 +34,12 @@ async fn disk_from_before_the_upgrade_rejoins_unless_it_was_replaced() -> Result
     let position = &cluster.list_disks()[10].path;
     fs::remove_dir_all(position).and_then(|()| fs::rename(replaced.path, position))?;
     cluster.start_nodes(10..12).await?;
-    wait_for_status(cluster, "only the replaced disk is refused", |status| {
-        let get_disk = |node: usize| &status["nodes"][node]["disks"][0];
-        get_disk(10).to_string().contains("another disk has replaced this one")
-            && get_disk(11)["state"] == "serving"
-    })
-    .await?;
+    wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
+    let has_orphan = |index: usize| {
+        let files = cluster.list_disks()[index].list_files();
+        files.iter().any(|(path, _)| path.extension().is_some_and(|it| it == "orphaned"))
+    };
+    assert_eq!([10, 11].map(has_orphan), [true, false]);
     verify_archived_state(&cluster.create_client()).await
 }

@@ -61,6 +61,17 @@ impl Disk {
         self.is_labelled().then(|| self.0.stored_label.lock().cluster_version)
     }
 
+    /// Closes the disk. Its next opening is blank, and sets the registers aside.
+    pub async fn remove_label(&self) -> DiskResult<()> {
+        self.run_job(IoClass::Metadata, |disk, file_system| {
+            disk.check_token(file_system)?;
+            Ok(crate::files::remove_if_present(file_system, LABEL_FILE)?)
+        })
+        .await?;
+        self.close().await;
+        Ok(())
+    }
+
     /// Durably stores both values in the label, if the disk has one.
     pub async fn update_label(
         &self,
