@@ -145,11 +145,13 @@ impl SetClient {
         let is_divisible = request.window.get_stripes().count() > 1;
         let (mut has_damage, mut hedge_delay) = (false, MIN_HEDGE_DELAY);
         let mut reads = FuturesUnordered::new();
-        let started_at = Instant::now();
+        let mut max_latency = Duration::ZERO;
 
         while !plan.is_complete() {
+            let started_at = Instant::now();
             reads.extend(plan.start_reads().iter().map(|member| {
-                self.read_from_member(member, request).map(move |result| (member, result))
+                self.read_from_member(member, request)
+                    .map(move |result| (member, result, started_at))
             }));
             if plan.is_blocked() {
                 if has_damage && is_divisible {
@@ -165,14 +167,15 @@ impl SetClient {
             }
             // The wait for a mere spare does not grow with each member that is late.
             if !plan.is_decodable() {
-                hedge_delay = self.get_hedge_delay(started_at.elapsed());
+                hedge_delay = self.get_hedge_delay(max_latency);
             }
             tokio::select! {
                 biased;
-                Some((member, result)) = reads.next() => match result {
+                Some((member, result, started_at)) = reads.next() => match result {
                     Ok(shard) => {
                         shards[member] = Some(shard);
                         plan.record_success(member);
+                        max_latency = max_latency.max(started_at.elapsed());
                     }
                     Err(CallError::Disk(DiskError::NotFound)) => plan.record_unusable(member),
                     // The error may be transient, and no smaller read is left to try.
@@ -193,7 +196,7 @@ impl SetClient {
         Ok(Some(shards))
     }
 
-    /// Returns how long to wait for the next reply, given that the previous one took `elapsed`.
+    /// Returns how long to wait for the next reply, given that the slowest one so far took `elapsed`.
     ///
     /// The delay is relative to the other replies. Under saturation all of them are late, so
     /// hedges do not add to the overload.

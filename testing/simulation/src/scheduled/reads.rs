@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_gateway::{CompleteRequest, ListedPart};
+use barrow_protocol::envelope::StreamCall;
+use barrow_protocol::messages::ReadShard;
 use barrow_set_client::{ObjectStream, PartCheck};
 use barrow_types::PartNumber;
 use futures::TryStreamExt;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::parts::{PART_SIZE, create_upload, upload_part};
 use super::pause::put_object;
-use super::{ONE_SET, run_test, run_test_with_parameters};
+use super::{ONE_SET, delay_calls, run_test, run_test_with_parameters};
 use crate::workload::Workload;
 use crate::world::Parameters;
 
@@ -65,5 +67,17 @@ fn download_with_a_long_lease_survives_an_overwrite_after_restarts() -> Result<(
         put_object(world, &workload.keys[0].name).await?;
         sleep(Duration::from_mins(2)).await;
         finish_download(download).await
+    })
+}
+
+#[test]
+fn hedges_that_reach_silent_disks_do_not_multiply_their_delays() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let download = start_download(workload).await?;
+        delay_calls(workload.world, |_, call| {
+            let delay_ms = if call.address?.member < 4 { 3_600_000 } else { 200 };
+            (call.method == ReadShard::METHOD).then_some(Duration::from_millis(delay_ms))
+        });
+        timeout(Duration::from_secs(10), finish_download(download)).await?
     })
 }
