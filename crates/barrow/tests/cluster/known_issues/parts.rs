@@ -83,3 +83,17 @@ async fn nine_disks_hold_a_master_when_its_client_reads_the_response_of_complete
     response.await.unwrap().unwrap();
     assert!(cluster.find_files("shard").len() >= 9, "known issue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn part_that_its_client_abandons_at_once_leaves_the_next_body() {
+    let (_cluster, client, upload, _) = start_upload().await.unwrap();
+    // A clock that is ahead keeps a slow test from making the first request late.
+    let time = SystemTime::now() + Duration::from_mins(5);
+    let [abandoned, next] = ["abandoned", "next"]
+        .map(|body| client.build_part_request(&upload, 1, body).with_signing_time(time));
+    assert!(client.send_once(&next).await.unwrap().status.is_success());
+    let expected = client.list_parts(&upload).await.unwrap();
+    client.send_once(&abandoned).await.unwrap();
+    assert!(client.list_parts(&upload).await.unwrap() == expected, "known issue");
+}

@@ -97,6 +97,21 @@ async fn part_that_a_power_failure_has_interrupted_is_neither_listed_nor_at_risk
 }
 
 #[tokio::test]
+async fn unreadable_part_of_a_dead_gateway_is_neither_listed_nor_at_risk() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let _connection = commit_shards(&cluster, &upload, 6, "1h").await?;
+    cluster.kill_node(0).await?;
+    cluster.start_node(0).await?;
+    for disk in &cluster.list_disks()[6..] {
+        cluster.clear_fault(&disk.id).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    assert_eq!(cluster.create_node_client(1).list_parts(&upload).await?, []);
+    Ok(())
+}
+
+#[tokio::test]
 async fn part_that_has_failed_with_eight_shards_is_not_listed() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     let upload = client.create_upload(BUCKET, "master").await?;
@@ -112,7 +127,7 @@ async fn finish_part(connection: &mut RawConnection, byte: u8) -> Result<bool> {
     connection.send_bytes(&[byte]).await?;
     let response = connection.read_response().await?;
     let is_acknowledged = response.starts_with("HTTP/1.1 200");
-    ensure!(is_acknowledged || response.starts_with("HTTP/1.1 50"), "unexpected {response:?}");
+    ensure!(is_acknowledged || response.starts_with("HTTP/1.1 503"), "unexpected {response:?}");
     Ok(is_acknowledged)
 }
 
@@ -131,6 +146,7 @@ async fn last_acknowledged_of_two_overlapping_attempts_wins() -> Result<()> {
                 if finish_part(&mut connections[index], index as u8).await? {
                     expected = vec![index as u8];
                 } else {
+                    assert_ne!(index, finishing_order[0], "the first body to end was refused");
                     assert!(ages[index] > 0, "the later signature was refused, of ages {ages:?}");
                 }
             }

@@ -7,7 +7,7 @@
 use std::array;
 
 use barrow_protocol::versions::{
-    PartListing, Rank, SigningTime, build_version_above, rank_attempt,
+    PartListing, Rank, SigningTime, build_version_above, get_first_counter, rank_attempt,
 };
 
 use super::*;
@@ -170,14 +170,18 @@ impl Requests {
     }
 
     /// An acknowledged body never loses to one that was acknowledged before it, nor to a request
-    /// whose response its client may have given up on.
+    /// whose response its client may have given up on. Only another committed attempt causes a refusal.
     fn is_safe(&self) -> bool {
         let winner = self.find_winner();
         let may_lose_to = |request: &Request, index: usize| {
             !(request.is_acknowledged_after[index] || request.follows[index])
         };
         let mut acknowledged = self.0.iter().filter(|it| it.phase == Phase::Acknowledged);
-        acknowledged.all(|request| winner.is_some_and(|index| may_lose_to(request, index)))
+        let committed_count = self.0.iter().filter(|it| it.phase >= Phase::Committed).count();
+        let is_refused_needlessly =
+            committed_count < 2 && self.0.iter().any(|it| it.phase == Phase::Refused);
+        !is_refused_needlessly
+            && acknowledged.all(|request| winner.is_some_and(|index| may_lose_to(request, index)))
     }
 }
 
@@ -186,9 +190,13 @@ impl Model for Safeguards {
     type Action = usize;
 
     fn init_states(&self) -> Vec<Requests> {
-        let create_request = |signing_second| Request { signing_second, ..Request::default() };
         let orders = [[0, 1, 2], [2, 1, 0], [0, 0, 1], [1, 1, 0], [0, 0, 0]];
-        orders.map(|seconds| Requests(seconds.map(create_request))).into()
+        let list_states = |counter| {
+            let create_request =
+                |signing_second| Request { signing_second, counter, ..Request::default() };
+            orders.map(|seconds| Requests(seconds.map(create_request)))
+        };
+        [3, 4].map(get_first_counter).map(list_states).concat()
     }
 
     fn actions(&self, _: &Requests, indexes: &mut Vec<usize>) {
