@@ -28,6 +28,10 @@ These are single runs of development builds, on a machine with a load of about 5
 **What remains.** The error that the last run reported was `SlowDown`. The set reaches 52% of its roofline, with 5,088 rebuilt shards. So the
 76 s in flight take about 146 s, which three queue timeouts barely cover. Avoiding those rebuilds needs a handoff of missed shards.
 
+A further draft also gave standby streams and kept frames to first attempts with only 9 working streams. It failed 0 and 12 masters
+in two runs. It was left out: `shard_commit_of_a_disk_wiped_since_does_not_count` then gets 200, probably because the shard is sent again,
+and neither that nor its cost on a set with 9 disks was checked.
+
 **Cost.** Up to 1 GiB of memory per node, and a permit for those 20 s.
 
 **Tests.** The simulation's `retry_is_stored_although_every_disk_fails_in_turn_during_its_body` and

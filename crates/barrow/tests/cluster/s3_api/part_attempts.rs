@@ -134,7 +134,7 @@ async fn finish_part(connection: &mut RawConnection, byte: u8) -> Result<bool> {
 #[tokio::test]
 async fn last_acknowledged_of_two_overlapping_attempts_wins() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[]).await?;
-    for ages in [[0, 60], [60, 0], [1, 0]] {
+    for ages in [[0, 60], [60, 0]] {
         for finishing_order in [[0, 1], [1, 0]] {
             let upload = client.create_upload(BUCKET, "master").await?;
             let mut connections = Vec::new();
@@ -154,6 +154,24 @@ async fn last_acknowledged_of_two_overlapping_attempts_wins() -> Result<()> {
             assert_eq!(winner, expected, "ages {ages:?}, finishing order {finishing_order:?}");
         }
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn attempt_that_was_signed_a_second_earlier_wins_if_it_is_acknowledged_last() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let mut earlier = start_part(&cluster, &upload, 1).await?;
+    client.upload_part(&upload, 1, "b").await?;
+    earlier.send_bytes(b"a").await?;
+    let response = earlier.read_response().await?;
+    // On a slow machine it becomes stale, which gives 503 before its commit and 500 after.
+    let expected = match &response[..12] {
+        "HTTP/1.1 200" => b"a",
+        "HTTP/1.1 500" | "HTTP/1.1 503" => b"b",
+        _ => panic!("unexpected {response:?}"),
+    };
+    assert_eq!(complete_listed_parts(&cluster, &upload).await?, expected);
     Ok(())
 }
 
