@@ -18,3 +18,6 @@ failed within the fault model. There the previous body must stay usable, so no r
 
 **Tests.** `replaced_body_is_refused_after_eight_disks_have_lost_its_replacement` and
 `replacement_with_one_file_left_wins_only_if_its_members_lost_it_at_once`.
+
+**Simulation seed 1015** emptied 2 of the 9 holders of an acknowledged second attempt, which exceeds the fault model, and still required a listed body.
+In that case alone, `check_interrupted_parts` accepts an omitted part, and rejects the replaced body.
