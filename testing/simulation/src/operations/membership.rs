@@ -1,6 +1,5 @@
 //! The expansion and the rolling upgrade, in the seeds whose parameters have one.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -99,8 +98,7 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
     let max_pause = window * 2 / world.nodes.len() as u32;
     while let Some(node) = pending.pop() {
         sleep(world.random.generate_offset(max_pause)).await;
-        // A node that has just restarted has not read its labels yet.
-        check_write_versions(world, OLDEST_VERSION..=world.parameters.old_version)?;
+        check_write_versions(world, world.parameters.old_version)?;
         tracing::info!(node = node.0, "a node is upgraded");
         world.has_had_faults.set(true);
         world.old_programs.borrow_mut().remove(&node);
@@ -116,12 +114,16 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
     Ok(())
 }
 
-fn check_write_versions(world: &World, expected: RangeInclusive<u16>) -> Result<()> {
+fn check_write_versions(world: &World, expected: u16) -> Result<()> {
     for &node in world.list_installed_nodes() {
         let actual = world.get_endpoint(node).node.cluster.versions.get_write_version();
+        // Such a node has not read the version in its labels yet.
+        let is_starting = actual == OLDEST_VERSION
+            && expected < NEWEST_VERSION
+            && world.get_endpoint(node).node.slots.iter().all(|slot| slot.get_opening().is_none());
         ensure!(
-            expected.contains(&actual),
-            "node {} writes version {actual}, expected {expected:?}",
+            actual == expected || is_starting,
+            "node {} writes version {actual}, expected {expected}",
             node.0
         );
     }
@@ -140,5 +142,5 @@ pub fn check_membership(world: &World) -> Result<()> {
     }
     let is_upgraded = world.old_programs.borrow().is_empty();
     let version = if is_upgraded { NEWEST_VERSION } else { world.parameters.old_version };
-    check_write_versions(world, version..=version)
+    check_write_versions(world, version)
 }

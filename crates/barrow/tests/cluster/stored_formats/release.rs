@@ -228,7 +228,10 @@ async fn first_release_refuses_newer_peers_and_migrated_disks() -> Result<()> {
     wait_for_log(&cluster, 1, "the peer has protocol version 2").await?;
     wait_for_log(&cluster, 0, "the peer has protocol version 1").await?;
     let client = cluster.create_node_client(1);
-    let is_readable = || async { Ok(VisibleState::read_from(&client).await? == expected) };
+    let is_readable = || async {
+        assert_eq!(VisibleState::read_from(&client).await?, expected);
+        Ok(true)
+    };
     wait_until("the other nodes have the same state", is_readable).await?;
 
     cluster.stop_node(0).await?;
