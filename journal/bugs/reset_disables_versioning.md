@@ -15,3 +15,6 @@ retention.
 **Test:** `outdated_settings_delete_nothing_and_salvage_restores_the_unchanged_ones` in
 `crates/barrow/tests/cluster/outdated_survivors.rs`. The simulation checks that salvage closes every gap and restores the
 versioning.
+
+**Regression:** The simulation found that salvaging a set without survivors closed the gap but left versioning enabled.
+Salvage now derives the inherited record from the old disks if no survivor of that set has the bucket.

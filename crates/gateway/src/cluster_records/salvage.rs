@@ -127,8 +127,12 @@ impl Gateway {
         };
         let Some(range) = find_range() else { return Ok(None) };
         let [disks, survivors] = source.list_disks_before(range.end);
-        let records = read_old_records(self, &disks).await?;
+        let records = read_old_records::<BucketRecord>(self, &disks).await?;
         let mut inherited = read_old_records(self, &survivors).await?;
+        // The reset may have inherited a bucket from the survivors of another set.
+        for (name, record) in &records {
+            inherited.entry(name.clone()).or_insert_with(|| record.clone());
+        }
         inherited.values_mut().for_each(BucketRecord::apply_safe_settings);
         // A database can have failed during those reads.
         Ok(find_range().map(|_| list_old_buckets(records, inherited)))
