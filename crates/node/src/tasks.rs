@@ -9,7 +9,7 @@ use crate::clocks::{store_counted_times, survey_peer_clocks};
 use crate::expansion::watch_map;
 use crate::node::Node;
 use crate::retirement::{gossip_retirements, include_overlooked_sets};
-use crate::upgrade::{raise_cluster_version, store_cluster_version};
+use crate::upgrade::{export_write_version, raise_cluster_version, store_cluster_version};
 
 impl Node {
     /// Opens the disks and starts their maintenance. The tasks run until the node stops.
@@ -36,6 +36,7 @@ impl Node {
         environment.spawn_task(survey_peer_clocks(self.clone()));
         environment.spawn_task(store_counted_times(self.clone()));
         environment.spawn_task(raise_cluster_version(self.cluster.clone()));
+        environment.spawn_task(export_write_version(self.cluster.clone()));
         environment.spawn_task(export_gauges(self.cluster.clone(), self.slots.clone()));
     }
 }

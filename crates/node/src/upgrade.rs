@@ -64,6 +64,14 @@ async fn run_round(cluster: &Cluster) -> Result<(), impl Display> {
     }
 }
 
+pub(crate) async fn export_write_version(cluster: Arc<Cluster>) {
+    let mut changes = cluster.versions.subscribe_to_changes();
+    changes.mark_changed();
+    while changes.changed().await.is_ok() {
+        metrics::gauge!("barrow_write_version").set(cluster.versions.get_write_version());
+    }
+}
+
 /// Keeps the node's version and retirements in the label of one disk, so that a stalled disk delays no other.
 pub(crate) async fn store_cluster_version(
     cluster: Arc<Cluster>,
@@ -72,7 +80,6 @@ pub(crate) async fn store_cluster_version(
     let mut versions = cluster.versions.subscribe_to_changes();
     let mut retirements = cluster.subscribe_to_retirements();
     loop {
-        metrics::gauge!("barrow_write_version").set(cluster.versions.get_write_version());
         if let Some(replica) = slot.get_opening() {
             // A blank disk's first label has the values of its opening, which may be outdated.
             let is_labelled = replica.disk.get_cluster_version().is_some();

@@ -14,6 +14,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use barrow_client::{Client, Method, Part, Request, Upload};
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+use barrow_types::version::NEWEST_VERSION;
 use serde::{Deserialize, Serialize};
 
 use self::state::{UploadState, VisibleState};
@@ -187,6 +188,18 @@ async fn verify_uploads(
         client.complete_upload(&upload, &parts).await?;
         let expected = generate_body(FIRST_PART_SIZE) + &generate_body(2000) + "end";
         assert!(client.get_object(BUCKET, &upload.key).await? == expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn restarted_node_reports_its_write_version_once_its_disk_serves() -> Result<()> {
+    let (cluster, _) = crate::start_cluster().await?;
+    for index in 0..3 {
+        cluster.kill_node(index).await?;
+        cluster.start_node(index).await?;
+        cluster.wait_until_healthy().await?;
+        assert!(release::has_write_version(&cluster, &[index], NEWEST_VERSION).await?);
     }
     Ok(())
 }

@@ -143,7 +143,9 @@ async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<(
     replace_program(&mut cluster, 11, NEW_BINARY).await?;
     assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
     change_buckets_with_both_programs(&[0, 1].map(|it| cluster.create_node_client(it))).await?;
-    assert!(has_write_version(&cluster, &nodes, read_release_cluster_version()?).await?);
+    // The metric of a release is outdated for 1 s after a start. A version that has risen never falls.
+    let version = read_release_cluster_version()?;
+    wait_until("the version is unchanged", || has_write_version(&cluster, &nodes, version)).await?;
 
     replace_program(&mut cluster, 0, NEW_BINARY).await?;
     wait_until("the version rises", || has_write_version(&cluster, &nodes, NEWEST_VERSION)).await?;
