@@ -10,8 +10,12 @@ from adapters import S5cmd
 from cluster import run_cluster
 
 
+class KnownIssueError(Exception):
+    """The expected failure. Any other exception fails the test."""
+
+
 @pytest.mark.skipif(not shutil.which("s5cmd"), reason="s5cmd is not on PATH")
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="s5cmd ignores a failed listing")
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="s5cmd ignores a failed listing")
 def test_s5cmd_sync_keeps_its_target_during_an_outage(tmp_path):
     backup_path = tmp_path / "backup/master.mov"
     backup_path.parent.mkdir()
@@ -26,4 +30,6 @@ def test_s5cmd_sync_keeps_its_target_during_an_outage(tmp_path):
             arguments = ["--delete", "s3://masters/*", f"{backup_path.parent}/"]
             s5cmd.run_command("--retry-count=1", "sync", *arguments)
         assert "status code: 503" in s5cmd.log
+    if not backup_path.exists():
+        raise KnownIssueError
     assert backup_path.read_bytes() == b"master"

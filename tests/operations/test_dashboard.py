@@ -97,7 +97,7 @@ def test_graph_has_axes_and_survives_a_reload_a_restart_and_the_loss_of_a_node()
 
 def test_totals_follow_an_expansion():
     with open_dashboard() as page:
-        assert page.get_texts("#permits") == ["0 / 96"]
+        wait_until(lambda: page.get_texts("#permits") == ["0 / 96"])
         options = ["--hosts=node{3..5}", "--disks=disk{0..3}", f"--base-port={find_base_port(6)}"]
         page.run_barrow("cluster", "expand", *options)
         wait_until(lambda: page.get_texts("#permits") == ["0 / 192"])

@@ -15,7 +15,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::process::Command;
 
 use crate::operations::wait_for_output;
-use crate::{BUCKET, KIB, configure_cluster, start_cluster_with};
+use crate::{BUCKET, KIB, configure_cluster, start_cluster_with, wait_for_answer};
 
 pub fn get_content() -> Content {
     Content::new(1, 100 * KIB)
@@ -423,5 +423,5 @@ async fn added_set_that_a_reset_has_overlooked_gets_its_forwards_back() -> Resul
     let client = cluster.create_node_client(0);
     wait_until("the master is listed", || async { Ok(list_keys(&client).await? == [&*key]) })
         .await?;
-    Ok(client.verify_object(BUCKET, &key, get_content()).await?)
+    Ok(wait_for_answer(async || client.verify_object(BUCKET, &key, get_content()).await).await??)
 }

@@ -1,8 +1,7 @@
 //! Bits that flip between nodes, and shards that match their block checksums but not their part.
 
 use std::fs;
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use barrow_client::{Content, Method, Request};
@@ -12,7 +11,7 @@ use barrow_testkit::{Cluster, Disk, Network, wait_until};
 use barrow_types::version::NEWEST_VERSION;
 use serde_json::{Value, json};
 
-use crate::s3_api::wait_for_newest_version;
+use crate::corruption::overwrite_file;
 use crate::{BUCKET, KIB, MIB, start_cluster};
 
 const KEY: &str = "master";
@@ -35,16 +34,9 @@ fn find_shard_file(disk: &Disk) -> Option<PathBuf> {
     paths.find(|path| path.extension().is_some_and(|extension| extension == "shard"))
 }
 
-/// Does not truncate the file, which its running node could notice.
-fn overwrite_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    Ok(fs::File::options().write(true).open(path)?.write_all(bytes)?)
-}
-
 impl Fixture {
     async fn new() -> Result<Self> {
         let (cluster, client) = start_cluster().await?;
-        // A shard is rebuilt in the format of the current version.
-        wait_for_newest_version(&cluster).await?;
         let content = Content::new(1, SIZE);
         client.upload_object(BUCKET, KEY, content, SIZE).await?;
         wait_until("the master has 12 holders", || async {
@@ -155,7 +147,7 @@ async fn wrong_shard_is_kept_until_no_stripe_depends_on_its_correct_blocks() -> 
     for (path, original) in &fixture.shards[..4] {
         let mut bytes = original.clone();
         bytes[20 * STORED_BLOCK_SIZE] ^= 1;
-        fs::write(path, bytes)?;
+        overwrite_file(path, &bytes)?;
     }
     fixture.verify_object().await?;
     fixture.wait_until_restored().await

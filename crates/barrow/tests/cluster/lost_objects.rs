@@ -26,6 +26,7 @@ pub async fn reset_set(cluster: &Cluster) -> Result<()> {
         cluster.run_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await.map(|_| true)
     })
     .await?;
+    crate::s3_api::wait_for_newest_version(cluster).await?;
     wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12).await
 }
 

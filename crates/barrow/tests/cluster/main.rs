@@ -7,6 +7,7 @@ mod catch_up;
 mod clocks;
 mod completion;
 mod completion_rebuilds;
+mod corruption;
 mod credentials;
 mod devices;
 mod disks;
@@ -45,9 +46,11 @@ mod stragglers;
 mod usage;
 mod versions;
 
+use std::cell::Cell;
+
 use anyhow::Result;
 use barrow_client::Client;
-use barrow_testkit::{Cluster, ClusterBuilder};
+use barrow_testkit::{Cluster, ClusterBuilder, wait_until};
 
 const BUCKET: &str = "masters";
 const KIB: u64 = 1 << 10;
@@ -58,9 +61,14 @@ fn configure_cluster() -> ClusterBuilder {
     ClusterBuilder::new(env!("CARGO_BIN_EXE_barrow")).with_setting("s3.min_part_size", "1KiB")
 }
 
-/// Starts the cluster that `builder` describes and creates [`BUCKET`].
+/// Starts the cluster that `builder` describes, and creates [`BUCKET`] in the newest cluster version.
 async fn start_cluster_with(builder: ClusterBuilder) -> Result<(Cluster, Client)> {
     let cluster = builder.start().await?;
+    s3_api::wait_for_newest_version(&cluster).await?;
+    create_test_bucket(cluster).await
+}
+
+async fn create_test_bucket(cluster: Cluster) -> Result<(Cluster, Client)> {
     let client = cluster.create_client();
     client.create_bucket(BUCKET).await?;
     Ok((cluster, client))
@@ -68,4 +76,20 @@ async fn start_cluster_with(builder: ClusterBuilder) -> Result<(Cluster, Client)
 
 async fn start_cluster() -> Result<(Cluster, Client)> {
     start_cluster_with(configure_cluster()).await
+}
+
+/// Repeats `send_request` after retryable errors, and returns its first other result.
+async fn wait_for_answer<T>(
+    send_request: impl AsyncFn() -> barrow_client::Result<T>,
+) -> Result<barrow_client::Result<T>> {
+    let answer = Cell::new(None);
+    wait_until("the request gets no retryable error", || async {
+        match send_request().await {
+            Err(error) if error.is_retryable() => return Err(error.into()),
+            result => answer.set(Some(result)),
+        }
+        Ok(true)
+    })
+    .await?;
+    Ok(answer.take().unwrap())
 }

@@ -29,7 +29,7 @@ async fn messages_name_the_directory_of_a_damaged_failed_or_swapped_disk() -> Re
 
     let mut files = cluster.nodes[1].disks[1].list_files().into_iter();
     let (shard, size) = files.find(|(path, _)| path.extension() == Some("shard".as_ref())).unwrap();
-    fs::write(shard, vec![7; size as usize])?;
+    crate::corruption::overwrite_file(&shard, &vec![7; size as usize])?;
     cluster.run_command(&["admin", "scrub"]).await?;
     wait_for_log_line(&cluster, "discarding a corrupt shard", 1).await?;
 

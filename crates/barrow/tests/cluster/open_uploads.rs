@@ -9,7 +9,9 @@ use barrow_testkit::{Cluster, wait_until};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::repair::wait_for_status;
-use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
+use crate::{
+    BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with, wait_for_answer,
+};
 
 #[tokio::test]
 async fn idle_upload_survives_emptied_disks_whenever_status_is_healthy() -> Result<()> {
@@ -171,8 +173,9 @@ async fn part_is_usable_while_its_discarded_shards_complete_each_stripe() -> Res
             cluster.wait_until_healthy().await?;
             assert_eq!(cluster.find_files("shard").len(), 12);
         }
-        assert_eq!(client.list_parts(&upload).await?.len(), 1);
-        client.complete_upload(&upload, &[part]).await?;
+        assert_eq!(wait_for_answer(async || client.list_parts(&upload).await).await??.len(), 1);
+        let parts = [part];
+        wait_for_answer(async || client.complete_upload(&upload, &parts).await).await??;
         client.verify_object(BUCKET, "master", content).await?;
     }
     Ok(())

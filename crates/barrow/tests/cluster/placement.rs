@@ -374,8 +374,12 @@ async fn emptied_keys_do_not_need_their_former_owner() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home() -> Result<()> {
+/// Returns the errors of `download_count` GETs from a set that has lost 5 disks. The first `failed_count`
+/// of those have left service, and the others stall. GETs from the key's home must succeed meanwhile.
+async fn download_from_stalled_set(
+    failed_count: usize,
+    download_count: usize,
+) -> Result<Vec<String>> {
     let site = Site::start(3, 8).await?;
     let [master_key, healthy_key] =
         [0, 1].map(|index| site.list_keys("key", 0).nth(index).unwrap());
@@ -386,15 +390,20 @@ async fn downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home()
     site.client.put_object(BUCKET, &healthy_key, content).await?;
     site.cluster.wait_until_healthy().await?;
     let disks = site.list_disks(1);
-    try_join_all(disks[..4].iter().map(|it| site.cluster.set_fault(it, "--error-rate 1"))).await?;
-    wait_until("the set has no write quorum", || async {
+    try_join_all(
+        disks[..failed_count].iter().map(|it| site.cluster.set_fault(it, "--error-rate 1")),
+    )
+    .await?;
+    wait_until("the failed disks have left service", || async {
         let status = site.cluster.get_status().await?;
         let disks = (0..24).map(|index| &status["nodes"][index / 8]["disks"][index % 8]);
-        Ok(disks.filter(|disk| disk["state"] == "serving").count() == 20)
+        Ok(disks.filter(|disk| disk["state"] == "serving").count() == 24 - failed_count)
     })
     .await?;
     client.get_object(BUCKET, &master_key).await?;
-    site.cluster.set_fault(&disks[4], "--stall").await?;
+    for disk in &disks[failed_count..5] {
+        site.cluster.set_fault(disk, "--stall").await?;
+    }
     let read_healthy_set = async {
         loop {
             client.verify_object(BUCKET, &healthy_key, content).await?;
@@ -402,14 +411,25 @@ async fn downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home()
             sleep(Duration::from_secs(1)).await;
         }
     };
-    let downloads = join_all((0..24).map(|_| client.get_object(BUCKET, &master_key)));
+    let downloads = join_all((0..download_count).map(|_| client.get_object(BUCKET, &master_key)));
     tokio::select! {
         result = read_healthy_set => result,
         results = downloads => {
-            for error in results.into_iter().map(Result::unwrap_err) {
-                assert!(error.get_status().is_some_and(|it| it == 503), "{error}");
-            }
-            Ok(())
+            let errors = Vec::from_iter(results.into_iter().map(Result::unwrap_err));
+            assert!(errors.iter().all(|it| it.get_status().is_some_and(|it| it == 503)), "{errors:?}");
+            Ok(errors.iter().map(ToString::to_string).collect())
         }
     }
+}
+
+#[tokio::test]
+async fn downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home() -> Result<()> {
+    let errors = download_from_stalled_set(0, 6).await?;
+    assert!(errors.iter().all(|error| error.contains("timeout")), "{errors:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn downloads_from_a_set_without_a_write_quorum_use_no_credit_of_their_home() -> Result<()> {
+    download_from_stalled_set(4, 24).await.map(drop)
 }

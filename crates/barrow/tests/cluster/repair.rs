@@ -5,13 +5,14 @@ mod long_passes;
 mod pending_checks;
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use barrow_client::{Client, Content};
 use barrow_testkit::{Cluster, wait_until};
 use serde_json::Value;
 
+use crate::corruption::{flip_bit, overwrite_file};
 use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 const PART_COUNT: u64 = 3;
@@ -37,11 +38,8 @@ pub async fn wait_for_status(
     wait_until(description, || async { Ok(condition(&cluster.get_status().await?)) }).await
 }
 
-fn flip_bit(path: &PathBuf) -> Result<()> {
-    let mut bytes = fs::read(path)?;
-    let index = bytes.len() / 2;
-    bytes[index] ^= 1;
-    Ok(fs::write(path, bytes)?)
+fn flip_middle_bit(path: &Path) -> Result<()> {
+    flip_bit(path, fs::metadata(path)?.len() as usize / 2)
 }
 
 async fn get_exit_code(cluster: &Cluster, arguments: &[&str]) -> Result<Option<i32>> {
@@ -126,7 +124,7 @@ async fn inventory_pass_repairs_missing_and_truncated_files() -> Result<()> {
     fs::remove_file(&paths[0])?;
     fs::write(&paths[1], "truncated")?;
     fs::remove_file(&paths[2])?;
-    flip_bit(&paths[3])?;
+    flip_middle_bit(&paths[3])?;
     wait_until("the files are restored", || async { Ok(read_files()? == expected) }).await?;
     verify_repair(&cluster, 1).await
 }
@@ -141,7 +139,7 @@ async fn scrub_repairs_flipped_bits_and_swapped_shards() -> Result<()> {
     let read_files = || shards.iter().flatten().map(fs::read).collect::<Result<Vec<_>, _>>();
     let expected = read_files()?;
 
-    flip_bit(&shards[0][0])?;
+    flip_middle_bit(&shards[0][0])?;
     fs::copy(&shards[1][0], &shards[1][1])?;
     fs::copy(&shards[3][2], &shards[2][2])?;
     wait_until("the files are restored", || async { Ok(read_files()? == expected) }).await?;
@@ -155,7 +153,7 @@ async fn scrub_command_replaces_a_corrupt_register_database() -> Result<()> {
     cluster.wait_until_healthy().await?;
     let path = cluster.list_disks()[0].path.join("registers.redb");
     let inverted: Vec<u8> = fs::read(&path)?.iter().map(|byte| !byte).collect();
-    fs::write(&path, inverted)?;
+    overwrite_file(&path, &inverted)?;
 
     cluster.try_command(&["admin", "scrub"]).await?;
     wait_until("the corruption is detected", || async {
@@ -172,7 +170,7 @@ async fn verify_command_reports_damage_and_triggers_repair() -> Result<()> {
     upload_master(&client, 0).await?;
     cluster.wait_until_healthy().await?;
     let arguments = ["admin", "verify", "masters/master0"];
-    flip_bit(&cluster.list_disks()[0].find_files("shard")[1])?;
+    flip_middle_bit(&cluster.list_disks()[0].find_files("shard")[1])?;
     assert_eq!(get_exit_code(&cluster, &arguments).await?, Some(1));
 
     cluster.wait_until_healthy().await?;

@@ -11,6 +11,7 @@ use barrow_testkit::{Disk, wait_until};
 use fastrand::Rng;
 use tokio::time::timeout;
 
+use crate::corruption::flip_bit;
 use crate::integrity::CRC_POLYNOMIAL;
 use crate::lost_objects::{delete_lost, lose_set, reset_set, save_list};
 use crate::repair::wait_for_status;
@@ -18,12 +19,6 @@ use crate::salvage::{check_salvage, replace_disks, run_salvage};
 use crate::{BUCKET, KIB, start_cluster};
 
 const STRIPE_COUNT: usize = 3;
-
-fn flip_bit(path: &Path, offset: usize) -> Result<()> {
-    let mut bytes = fs::read(path)?;
-    bytes[offset] ^= 1;
-    Ok(fs::write(path, bytes)?)
-}
 
 /// Returns the shard file of the only part that has `size` bytes.
 fn find_shard(disk: &Disk, size: u64) -> Result<PathBuf> {
@@ -143,6 +138,8 @@ async fn transient_errors_are_not_reported_as_too_few_disks() -> Result<()> {
         assert!(!text.contains("has 8 old disks") || !text.contains("too few disks"), "{text}");
     }
     cluster.clear_fault(failing_disk).await?;
+    wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
     check_salvage(cluster, old_disks, "--yes", (0, "Versions restored: 60.")).await
 }
 

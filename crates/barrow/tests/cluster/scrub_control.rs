@@ -1,7 +1,6 @@
 //! The options and the result of `barrow admin scrub`.
 
 use std::fs;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,6 +9,7 @@ use barrow_testkit::Cluster;
 use serde_json::Value;
 use tokio::time::timeout;
 
+use crate::corruption::flip_bit;
 use crate::known_issues::disks::start_cluster_with_reopened_full_disk;
 use crate::operations::wait_for_output;
 use crate::repair::wait_for_status;
@@ -56,18 +56,12 @@ async fn start_cluster_with_object() -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// Returns the original contents.
-fn flip_bit(path: &Path) -> Result<Vec<u8>> {
-    let original = fs::read(path)?;
-    fs::write(path, [&[original[0] ^ 1], &original[1..]].concat())?;
-    Ok(original)
-}
-
 #[tokio::test]
 async fn scrub_that_a_restart_interrupts_is_repeated_before_the_command_succeeds() -> Result<()> {
     let cluster = start_cluster_with_object().await?;
     let shard_path = &cluster.find_disk("node7/disk0")?.find_files("shard")[0];
-    let shard = flip_bit(shard_path)?;
+    let shard = fs::read(shard_path)?;
+    flip_bit(shard_path, 0)?;
     // The restart ends this fault.
     cluster.set_fault("node7/disk0", "--bandwidth 1KB").await?;
     let restart_node = async {
@@ -89,7 +83,8 @@ async fn scrub_that_a_restart_interrupts_is_repeated_before_the_command_succeeds
 async fn scrub_rewrites_a_corrupt_label() -> Result<()> {
     let cluster = start_cluster_with_object().await?;
     let path = cluster.find_disk("node0/disk0")?.path.join("label");
-    let label = flip_bit(&path)?;
+    let label = fs::read(&path)?;
+    flip_bit(&path, 0)?;
     cluster.run_command(&["admin", "scrub", "--wait"]).await?;
     assert_eq!(fs::read(path)?[0], label[0]);
     Ok(())

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use barrow_client::Content;
-use barrow_testkit::Network;
+use barrow_testkit::{Network, wait_until};
 
 use crate::operations::{run_command, wait_for_output};
 use crate::repair::wait_for_status;
@@ -166,8 +166,11 @@ async fn rolling_restart_stops_after_a_node_that_returns_without_its_disks() -> 
     }
     cluster.start_node(3).await?;
     wait_for_output(&cluster, "admin can-stop node4", 0, "Yes").await?;
-    let (exit_code, output) =
-        run_command(&cluster, "admin can-stop node4 --after node3 --wait 5s").await?;
-    assert!(exit_code == 1 && output.contains("node3/disk1"), "{output}");
-    Ok(())
+    wait_until("the refusal names the missing disk", || async {
+        let (exit_code, output) =
+            run_command(&cluster, "admin can-stop node4 --after node3 --wait 5s").await?;
+        assert_eq!(exit_code, 1, "{output}");
+        Ok(output.contains("node3/disk1"))
+    })
+    .await
 }

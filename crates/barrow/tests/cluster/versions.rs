@@ -72,8 +72,8 @@ async fn noncurrent_versions_are_kept_repaired_scrubbed_and_read_from_eight_disk
     let shards = files.iter().filter(|path| path.extension().is_some_and(|it| it == "shard"));
     let originals = shards.map(|path| Ok((path, fs::read(path)?))).collect::<Result<Vec<_>>>()?;
     assert_eq!(originals.len(), 3);
-    for (path, bytes) in &originals {
-        fs::write(path, [&[!bytes[0]], &bytes[1..]].concat())?;
+    for (path, _) in &originals {
+        crate::corruption::flip_bit(path, 0)?;
     }
     cluster.run_command(&["admin", "scrub"]).await?;
     let is_restored = |(path, bytes): &(_, Vec<u8>)| fs::read(path).is_ok_and(|it| it == *bytes);

@@ -5,14 +5,12 @@ use std::time::{Duration, SystemTime};
 use barrow_client::{Method, Request};
 
 use crate::placement::write_new_keys_of_full_home;
-use crate::s3_api::wait_for_newest_version;
 use crate::{BUCKET, KIB, start_cluster};
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn delayed_put_on_an_open_connection_undoes_no_later_write() {
     let (cluster, client) = start_cluster().await.unwrap();
-    wait_for_newest_version(&cluster).await.unwrap();
     let delayed = Request::for_object(Method::PUT, BUCKET, "object")
         .with_header("user-agent", "rclone/v1")
         .with_signing_time(SystemTime::now() - Duration::from_mins(1))

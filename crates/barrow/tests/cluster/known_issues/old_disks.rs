@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 
 use anyhow::Result;
-use barrow_testkit::{Cluster, Disk, DiskSnapshot, wait_until};
+use barrow_testkit::{Cluster, Disk, DiskSnapshot};
 use barrow_types::SetId;
 
 use crate::clocks::{install_clock_files, set_clock_offset};
@@ -13,7 +13,7 @@ use crate::lost_sets::{LOST_SET, Site};
 use crate::repair::wait_for_status;
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::replace_disks;
-use crate::{BUCKET, start_cluster};
+use crate::{BUCKET, start_cluster, wait_for_answer};
 
 async fn snapshot_disks(cluster: &Cluster, nodes: Range<usize>) -> Result<Vec<DiskSnapshot>> {
     cluster.wait_until_healthy().await?;
@@ -40,16 +40,21 @@ async fn return_old_disks(
     cluster.start_nodes(nodes).await
 }
 
+/// Returns `false` if `send_request` gets `error_code`, and fails for any other final error.
+async fn is_successful<T>(
+    send_request: impl AsyncFn() -> barrow_client::Result<T>,
+    error_code: &str,
+) -> Result<bool> {
+    match wait_for_answer(send_request).await? {
+        Err(error) if error.get_code() == error_code => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
+}
+
 /// Returns whether the key `master` exists, once `node` can tell.
 async fn read_existence(cluster: &Cluster, node: usize) -> Result<bool> {
-    let (client, exists) = (cluster.create_node_client(node), std::cell::Cell::new(false));
-    wait_until("the set answers", || async {
-        let result = client.get_object(BUCKET, "master").await;
-        exists.set(result.is_ok());
-        Ok(result.err().is_none_or(|error| error.get_code() == "NoSuchKey"))
-    })
-    .await?;
-    Ok(exists.get())
+    let client = cluster.create_node_client(node);
+    is_successful(async || client.get_object(BUCKET, "master").await, "NoSuchKey").await
 }
 
 async fn read_deleted_key_from_retired_disks() -> Result<bool> {
@@ -120,7 +125,8 @@ async fn use_revoked_key_after_reset_with_rolled_back_survivors() -> Result<bool
     snapshots.iter().try_for_each(DiskSnapshot::roll_back_disk)?;
     cluster.start_nodes(0..4).await?;
     reset_set(cluster).await?;
-    Ok(create_key_client(cluster, 0)?.list_objects(BUCKET, "").await.is_ok())
+    let client = create_key_client(cluster, 0)?;
+    Ok(wait_for_answer(async || client.list_objects(BUCKET, "").await).await?.is_ok())
 }
 
 #[tokio::test]
@@ -140,7 +146,7 @@ async fn find_plain_bucket_after_reset_of_home() -> Result<bool> {
     site.wipe_lost_set().await?;
     cluster.start_nodes(site.list_nodes(SetId(0))).await?;
     site.reset_lost_set().await?;
-    Ok(!client.list_objects(bucket, "").await.is_err_and(|it| it.get_code() == "NoSuchBucket"))
+    is_successful(async || client.list_objects(bucket, "").await, "NoSuchBucket").await
 }
 
 #[tokio::test]

@@ -2,19 +2,20 @@
 
 use anyhow::Result;
 
-use crate::BUCKET;
-use crate::expansion::reset_without_added_set;
+use crate::expansion::{get_content, reset_without_added_set};
+use crate::{BUCKET, wait_for_answer};
 
 /// Returns whether the version from before the reset is readable.
 async fn overwrite_key_of_overlooked_set() -> Result<bool> {
     let (cluster, key, version) = reset_without_added_set().await?;
     let client = cluster.create_node_client(0);
-    client.create_bucket(BUCKET).await?;
+    wait_for_answer(async || client.create_bucket(BUCKET).await).await??;
     client.set_versioning(BUCKET, "Enabled").await?;
     client.put_object(BUCKET, &key, "later").await?;
     cluster.start_nodes(4..8).await?;
     cluster.wait_until_healthy().await?;
-    Ok(client.verify_version(BUCKET, &key, &version, crate::expansion::get_content()).await.is_ok())
+    let verify = async || client.verify_version(BUCKET, &key, &version, get_content()).await;
+    Ok(wait_for_answer(verify).await?.is_ok())
 }
 
 #[tokio::test]

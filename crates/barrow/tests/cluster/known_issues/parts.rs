@@ -25,9 +25,9 @@ async fn is_listed(client: &Client, upload: &Upload, part: &Part) -> Result<bool
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn part_whose_response_is_lost_leaves_the_acknowledged_body() {
-    let (_cluster, client, upload, part) = start_upload().await.unwrap();
+    let (cluster, client, upload, part) = start_upload().await.unwrap();
     // The node cannot tell a discarded response from a lost one.
-    drop(client.send_once(&client.build_part_request(&upload, 1, "second")).await.unwrap());
+    drop(cluster.create_client().upload_part(&upload, 1, "second").await.unwrap());
     assert!(is_listed(&client, &upload, &part).await.unwrap(), "known issue");
 }
 
@@ -47,7 +47,8 @@ async fn part_that_is_delayed_by_the_lead_of_its_clock_leaves_the_acknowledged_b
 #[should_panic(expected = "known issue")]
 async fn replaced_body_stays_replaced_after_five_rollbacks() {
     let (cluster, client, upload, replaced) = start_upload().await.unwrap();
-    let md5 = client.upload_part(&upload, 1, "second").await.unwrap().etag.replace('"', "");
+    let replacement = cluster.create_client().upload_part(&upload, 1, "second").await.unwrap();
+    let md5 = replacement.etag.replace('"', "");
     let has_all_files =
         || async { Ok(["shard", "marker"].map(|it| cluster.find_files(it).len()) == [24; 2]) };
     wait_until("every disk has both bodies", has_all_files).await.unwrap();
@@ -74,11 +75,8 @@ async fn nine_disks_hold_a_master_when_its_client_reads_the_response_of_complete
     cluster.wait_until_healthy().await.unwrap();
     lose_disks(9..12).await;
     let response = tokio::spawn(async move { client.complete_upload(&upload, &[part]).await });
-    wait_until("the master is published", || async {
-        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_published_objects_total") > 0.0)
-    })
-    .await
-    .unwrap();
+    // A node that is killed before the response exists can make Complete fail instead.
+    wait_until("the response has arrived", || async { Ok(response.is_finished()) }).await.unwrap();
     lose_disks(8..9).await;
     response.await.unwrap().unwrap();
     assert!(cluster.find_files("shard").len() >= 9, "known issue");

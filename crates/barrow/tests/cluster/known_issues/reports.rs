@@ -8,24 +8,26 @@ use crate::operations::{run_command, wait_for_output};
 use crate::repair::upload_master;
 use crate::{configure_cluster, start_cluster, start_cluster_with};
 
-/// Returns the exit code of status after a truncation that causes no event in the shard's directory.
-async fn run_status_after_unnoticed_damage() -> Result<i32> {
+/// Returns whether a shard is intact once status is healthy, after a truncation that causes no event
+/// in its directory.
+async fn check_shard_after_unnoticed_damage() -> Result<bool> {
     let builder = configure_cluster().with_setting("repair.inventory_interval", "1h");
     let (cluster, client) = start_cluster_with(builder).await?;
     upload_master(&client, 0).await?;
     cluster.wait_until_healthy().await?;
     let link = cluster.get_directory().join("link");
-    fs::hard_link(&cluster.find_files("shard")[0], &link)?;
-    fs::write(link, "")?;
-    // Load can make a single command exit with 1.
-    Ok(cluster.wait_until_healthy().await.is_err().into())
+    let shard = cluster.find_files("shard").remove(0);
+    fs::hard_link(&shard, &link)?;
+    fs::write(&link, "")?;
+    cluster.wait_until_healthy().await?;
+    Ok(fs::metadata(shard).is_ok_and(|metadata| metadata.len() > 0))
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn status_notices_damage_that_causes_no_event() {
-    let exit_code = run_status_after_unnoticed_damage().await.unwrap();
-    assert_ne!(exit_code, 0, "known issue: status counts a damaged shard");
+    let is_intact = check_shard_after_unnoticed_damage().await.unwrap();
+    assert!(is_intact, "known issue: status counts a damaged shard");
 }
 
 async fn check_stop_after_loss_of_only_disk() -> Result<(i32, String)> {

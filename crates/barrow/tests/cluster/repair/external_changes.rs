@@ -5,10 +5,10 @@ use std::{fs, io};
 
 use anyhow::Result;
 use barrow_client::Content;
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::Cluster;
 
 use crate::operations::run_command;
-use crate::{BUCKET, MIB, configure_cluster, start_cluster_with};
+use crate::{BUCKET, MIB, configure_cluster, start_cluster_with, wait_for_answer};
 
 /// Gets the path of a shard, and an unused path on the same file system.
 type Change = fn(&Path, &Path) -> io::Result<()>;
@@ -110,8 +110,5 @@ async fn truncated_label_and_database_are_restored_before_status_is_healthy() ->
     cluster.kill_nodes(0..12).await?;
     cluster.start_nodes(0..8).await?;
     let client = cluster.create_node_client(0);
-    wait_until("8 disks serve the object", || async {
-        Ok(client.verify_object(BUCKET, "master", content).await.map(|()| true)?)
-    })
-    .await
+    Ok(wait_for_answer(async || client.verify_object(BUCKET, "master", content).await).await??)
 }

@@ -315,8 +315,10 @@ async fn restart_with_a_full_file_records_a_gap_after_the_torn_line() -> Result<
 async fn deletions_that_a_stop_interrupts_have_lines() -> Result<()> {
     let settings = [("cluster.drain_timeout", "1s"), ("garbage.lifecycle_day", "1s")];
     let (cluster, client) = start_small_cluster(&settings).await?;
-    let create_keys = |prefix| Vec::from_iter((0..200).map(|it| format!("{prefix}/{it:03}")));
-    let [expired_keys, deleted_keys] = ["expired", "deleted"].map(create_keys);
+    let create_keys =
+        |(prefix, count)| Vec::from_iter((0..count).map(|it| format!("{prefix}/{it:03}")));
+    // DeleteObjects must outlast the drain by far, and deletes 32 keys at a time.
+    let [expired_keys, deleted_keys] = [("expired", 200), ("deleted", 1000)].map(create_keys);
     for key in expired_keys.iter().chain(&deleted_keys) {
         client.put_object(BUCKET, key, "content").await?;
     }

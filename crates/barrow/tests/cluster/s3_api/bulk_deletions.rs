@@ -7,7 +7,7 @@ use barrow_client::Method;
 
 use super::privileges::build_deletion;
 use super::repeats::RequestExt;
-use super::{build_request, get_code, start_small_cluster, wait_for_newest_version};
+use super::{build_request, get_code, start_small_cluster};
 use crate::BUCKET;
 
 #[tokio::test]
@@ -54,7 +54,6 @@ async fn request_fails_if_its_client_must_repeat_it() -> Result<()> {
 #[tokio::test]
 async fn stale_key_makes_no_other_key_get_two_delete_markers() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[]).await?;
-    wait_for_newest_version(&cluster).await?;
     client.set_versioning(BUCKET, "Enabled").await?;
     client.put_object(BUCKET, "first", "content").await?;
     let send_attempt = async || {

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::privileges::{build_copy, build_deletion};
 use super::wire::{CONTINUE, RawConnection, sign_head, sign_head_at};
-use super::{build_request, get_code, start_small_cluster, wait_for_newest_version};
+use super::{build_request, get_code, start_small_cluster};
 use crate::{BUCKET, KIB};
 
 fn sign_earlier(request: &Request, age_seconds: u64) -> Request {
@@ -18,7 +18,6 @@ fn sign_earlier(request: &Request, age_seconds: u64) -> Request {
 #[tokio::test]
 async fn delayed_change_is_refused_and_a_client_whose_clock_is_behind_can_retry() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[]).await?;
-    wait_for_newest_version(&cluster).await?;
     client.put_object(BUCKET, "source", "source").await?;
     let upload = client.create_upload(BUCKET, "completed").await?;
     let etag = client.upload_part(&upload, 1, "part").await?.etag;
@@ -59,8 +58,7 @@ async fn delayed_change_is_refused_and_a_client_whose_clock_is_behind_can_retry(
 
 #[tokio::test]
 async fn delayed_put_does_not_undo_the_deletion_of_an_absent_key() -> Result<()> {
-    let (cluster, client) = start_small_cluster(&[]).await?;
-    wait_for_newest_version(&cluster).await?;
+    let (_cluster, client) = start_small_cluster(&[]).await?;
     let delayed = sign_earlier(&build_request(Method::PUT, "object"), 2);
     client.delete_object(BUCKET, "object").await?;
     assert_eq!(get_code(client.send(&delayed).await), "ServiceUnavailable");
@@ -71,7 +69,6 @@ async fn delayed_put_does_not_undo_the_deletion_of_an_absent_key() -> Result<()>
 #[tokio::test]
 async fn stale_stream_is_applied_only_if_its_client_stays_connected() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[("admission.permits", "1")]).await?;
-    wait_for_newest_version(&cluster).await?;
     client.put_object(BUCKET, "object", "later").await?;
     let start_put = async || {
         let headers =
@@ -95,7 +92,6 @@ async fn stale_stream_is_applied_only_if_its_client_stays_connected() -> Result<
 #[tokio::test]
 async fn request_whose_body_has_stalled_undoes_no_later_write() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[("s3.max_body_lag", "1h")]).await?;
-    wait_for_newest_version(&cluster).await?;
     let body = "<Delete><Object><Key>object</Key></Object></Delete>";
     let headers = [("content-length", &*body.len().to_string()), ("expect", "100-continue")];
     let mut connections = Vec::new();

@@ -7,7 +7,7 @@ use barrow_client::{Content, Method, Request};
 
 use super::access::add_render_key;
 use super::privileges::build_copy;
-use super::{build_request, get_code, start_small_cluster, wait_for_newest_version};
+use super::{build_request, get_code, start_small_cluster};
 use crate::{BUCKET, KIB};
 
 pub(super) const INVOCATION_HEADER: &str = "amz-sdk-invocation-id";
@@ -251,8 +251,7 @@ async fn retry_with_the_number_of_the_first_attempt_undoes_no_later_write() -> R
 #[tokio::test]
 async fn reused_id_of_an_unknown_client_gets_its_answer_only_while_nothing_has_changed()
 -> Result<()> {
-    let (cluster, client) = start_small_cluster(&[]).await?;
-    wait_for_newest_version(&cluster).await?;
+    let (_cluster, client) = start_small_cluster(&[]).await?;
     let [first, later] = [1, 2].map(|seed| Content::new(seed, KIB));
     for request in [build_put("object", first), build_request(Method::DELETE, "object")] {
         let build_attempt = |number| add_attempt(request.clone(), number, SystemTime::now());

@@ -3,19 +3,15 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::wait_until;
 use futures::future::{select_ok, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use tokio::time::sleep;
 
-use super::limits::{start_put, wait_for_queue_depth};
+use super::limits::start_put;
 use super::start_small_cluster;
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use crate::BUCKET;
-
-async fn count_permits(cluster: &Cluster) -> Result<f64> {
-    Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_admission_permits_in_use"))
-}
 
 #[tokio::test]
 async fn client_above_the_minimum_rate_keeps_only_its_share_of_the_permits() -> Result<()> {
@@ -35,14 +31,18 @@ async fn client_above_the_minimum_rate_keeps_only_its_share_of_the_permits() -> 
     let check_shares = async {
         client.upload_part(&upload, 1, "content").await?;
         let _retry = start_put(&cluster, 1 << 20).await?;
-        wait_for_queue_depth(&cluster, 1).await?;
-        count_permits(&cluster).await
+        // The part can release its permit after its response.
+        wait_until("the retry waits beside a free permit", || async {
+            let metrics = cluster.get_node_metrics(0).await?;
+            let names = ["barrow_admission_queue_depth", "barrow_admission_permits_in_use"];
+            Ok(names.map(|name| metrics.sum_values(name)) == [1.0, 3.0])
+        })
+        .await
     };
-    let permit_count: Result<f64> = tokio::select! {
+    tokio::select! {
         result = send_slowly => result,
         result = check_shares => result,
-    };
-    assert_eq!(permit_count?, 3.0);
+    }?;
     let responses = connections.iter_mut().map(|it| it.expect_response("RequestTimeout").boxed());
     select_ok(responses).map_ok(drop).await
 }

@@ -19,7 +19,7 @@ use super::{
     ArchiveRecord, HISTORY_BUCKET, RECORD_FILE, TRIMMED_KEY, UNDERREPLICATED_KEY, count_files,
     generate_body, get_archive_directory, run_tar,
 };
-use crate::{BUCKET, start_cluster_with};
+use crate::{BUCKET, create_test_bucket};
 
 pub fn get_release_binary() -> Result<String> {
     env::var("BARROW_RELEASE_BINARY").context("BARROW_RELEASE_BINARY is not set")
@@ -47,7 +47,7 @@ pub async fn has_write_version(cluster: &Cluster, nodes: &[usize], expected: u16
 /// Starts 12 nodes of the release, and waits until they write its newest formats.
 pub async fn start_release(disks_per_node: usize) -> Result<(Cluster, Client)> {
     let builder = configure_release()?.with_disks_per_node(disks_per_node);
-    let (cluster, client) = start_cluster_with(builder).await?;
+    let (cluster, client) = create_test_bucket(builder.start().await?).await?;
     let (nodes, version) = (Vec::from_iter(0..12), read_release_cluster_version()?);
     wait_until("the version rises", || has_write_version(&cluster, &nodes, version)).await?;
     Ok((cluster, client))
@@ -207,7 +207,7 @@ pub async fn wait_for_log(cluster: &Cluster, index: usize, text: &str) -> Result
 #[tokio::test]
 #[ignore = "needs the executable of release 0.1.0"]
 async fn first_release_refuses_newer_peers_and_migrated_disks() -> Result<()> {
-    let (mut cluster, client) = start_cluster_with(configure_release()?).await?;
+    let (mut cluster, client) = create_test_bucket(configure_release()?.start().await?).await?;
     let (old_binary, new_binary) = (get_release_binary()?, env!("CARGO_BIN_EXE_barrow"));
     write_objects(&client).await?;
     let expected = VisibleState::read_from(&client).await?;
