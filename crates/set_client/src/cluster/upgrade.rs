@@ -111,8 +111,11 @@ impl Cluster {
     /// are left behind, and must be upgraded before they can return.
     pub async fn raise_version(&self, absence_timeout: Duration) -> Result<(), UpgradeError> {
         let newest = self.versions.get_newest_version();
-        if self.versions.get_cluster_version().required < newest {
-            self.confirm_programs(absence_timeout).await?;
+        let is_required = || self.versions.get_cluster_version().required >= newest;
+        if !is_required() {
+            // The confirmation fails if another node finishes its own first.
+            let confirmation = self.confirm_programs(absence_timeout).await;
+            confirmation.or_else(|error| if is_required() { Ok(()) } else { Err(error) })?;
             self.versions
                 .merge_version(ClusterVersion { required: newest, ..ClusterVersion::OLDEST })?;
         }

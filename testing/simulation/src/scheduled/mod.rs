@@ -18,6 +18,7 @@ mod publication;
 mod reads;
 mod recovery;
 mod repair_order;
+mod resets;
 mod status;
 mod timeouts;
 mod upgrade;
