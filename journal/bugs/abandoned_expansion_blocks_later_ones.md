@@ -10,9 +10,10 @@ with other names then exited at every attempt.
 **Fix:** A later proposal replaces it. An expansion is binding only once a second swap on set 0 has listed it, which readers and
 status see.
 
-That swap can itself reach a minority of disks and take effect later, if the fault begins between the two swaps. The added nodes
-must then return under the same names.
+That swap can itself reach a few disks, and once took effect after status had omitted the added nodes. Status therefore commits a
+proposal again when it finds one, which either finishes the interrupted swap or outranks it for good.
 
-**Cost:** One more swap per join. Proposals are replaced only from cluster version 4 on.
+**Cost:** One more swap per join, and one more read per status. Proposals are replaced only from cluster version 4 on.
 
-**Test:** `later_expansion_replaces_an_abandoned_proposal` and the model in `crates/protocol/tests/model/expansion.rs`.
+**Test:** `later_expansion_replaces_an_abandoned_proposal` and the model in `crates/protocol/tests/model/expansion.rs`, and
+`abandoned_expansion_that_status_has_omitted_is_never_listed` in `testing/simulation/src/scheduled/expansion.rs`.

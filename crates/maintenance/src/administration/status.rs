@@ -5,6 +5,7 @@ use std::time::Duration;
 use barrow_disk::DiskState;
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{Barrier, GetNodeStatus, SetSummary, SummarizeSet};
+use barrow_protocol::records::DECIDING_SET;
 use barrow_protocol::reports::{
     ClusterStatus, ConfigurationStatus, DiskStatus, Health, HolderHistogram, JsonReport,
     LATE_THRESHOLD, NodeStatus, RepairStatus, SetStatus, convert_report, v2,
@@ -37,12 +38,13 @@ impl Administration {
         let is_map_current = self.cluster.attempt_map_refresh().await;
         let map = self.cluster.get_map();
         let status = self.get_map_status(&map, barrier).await;
-        if is_map_current || status.health >= Health::Unknown {
+        let can_settle = status.sets[DECIDING_SET.0 as usize].live_disk_count >= WRITE_QUORUM;
+        if (is_map_current && barrier.is_none()) || !can_settle {
             return status;
         }
-        // The known sets have quorums, so they can tell whether there are others.
-        if self.cluster.refresh_map().await.is_err() {
-            return ClusterStatus { health: Health::Unknown, ..status };
+        // An operator may remove the added nodes that the status omits.
+        if self.cluster.settle_expansions().await.is_err() {
+            return ClusterStatus { health: status.health.max(Health::Unknown), ..status };
         }
         let latest = self.cluster.get_map();
         if latest.epoch == map.epoch { status } else { self.get_map_status(&latest, barrier).await }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use barrow_placement::{ClusterMap, Expansion, ExpansionNumber};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{ExpansionPhase, ExpansionRecord};
+use barrow_protocol::records::{DECIDING_SET, ExpansionPhase, ExpansionRecord};
 use barrow_rpc::NodeAddress;
 use barrow_types::{NodeId, READ_QUORUM, RegisterId, SetGeneration, SetId};
 
@@ -47,6 +47,21 @@ impl Cluster {
     /// Returns false if the map may still lack sets.
     pub async fn attempt_map_refresh(&self) -> bool {
         matches!(tokio::time::timeout(REPORT_REFRESH_TIMEOUT, self.refresh_map()).await, Ok(Ok(())))
+    }
+
+    /// Like [`Self::refresh_map`], and an expansion that the map then lacks is listed only if one of
+    /// its nodes continues the join. Needs the deciding set.
+    pub async fn settle_expansions(&self) -> Result<(), StoreError> {
+        let set = &self.get_set(DECIDING_SET);
+        let read_record = |id| async move {
+            let record: ExpansionRecord = set.read_register(id).await?;
+            if record.phase != ExpansionPhase::Decided {
+                return Ok(record);
+            }
+            // An interrupted swap may have listed it on a few disks. This commits or outranks that.
+            set.change_register(id, |record: &mut ExpansionRecord| Ok(record.clone())).await
+        };
+        self.learn_expansions(read_record).await
     }
 
     /// Returns the sets of the view, and the configured ones that it lacks. After a restart, those

@@ -1,6 +1,8 @@
 //! Late messages during an expansion. Set 0 is the first set, and set 1 is added.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,10 +13,10 @@ use barrow_protocol::envelope::{DiskCall, Envelope, NodeCall};
 use barrow_protocol::messages::{AnnounceExpansions, Propose, ReadVote};
 use barrow_protocol::records::{ExpansionPhase, ExpansionRecord, decode_record};
 use barrow_protocol::reports::Health;
-use barrow_types::{NodeId, ObjectKey, READ_QUORUM, SetId, UploadId};
+use barrow_types::{NodeId, ObjectKey, READ_QUORUM, SET_SIZE, SetId, UploadId};
 use tokio::time::sleep;
 
-use super::{delay_calls, run_test};
+use super::{delay_calls, drop_calls, run_test};
 use crate::client::{Payload, retry_request, send_request};
 use crate::operations::membership::expand_cluster;
 use crate::wait::wait_until;
@@ -91,16 +93,52 @@ async fn check_object(
     Ok(())
 }
 
+/// Returns the phase of expansion 1 that `call` asks a member of `set` to accept.
+fn find_proposed_phase(call: &Envelope, set: SetId) -> Option<ExpansionPhase> {
+    let is_match = call.method == Propose::METHOD && call.address?.set == set;
+    let Propose { id, request, .. } = is_match.then(|| call.decode_message().ok())??;
+    let Request::Accept(proposal) = request else { return None };
+    let is_expansion = id == ExpansionRecord::get_register_id(1);
+    let record: ExpansionRecord =
+        is_expansion.then(|| decode_record(&proposal.value.payload).ok())??;
+    Some(record.phase)
+}
+
+#[test]
+fn abandoned_expansion_that_status_has_omitted_is_never_listed() -> Result<()> {
+    run_test(1, &[(12, 1); 2], async |workload| {
+        let world = workload.world;
+        let [acceptor, reporter] = [0, 1].map(|member| world.sets[0].get_node(member));
+        // Only the acceptor receives the swap that lists the expansion, and no reader reaches it.
+        let has_listing = AtomicBool::new(false);
+        drop_calls(world, move |_, call| {
+            let is_acceptor = call.address.is_some_and(|it| it.set == FIRST_SET && it.member == 0);
+            if find_proposed_phase(call, FIRST_SET) == Some(ExpansionPhase::Listed) {
+                has_listing.store(true, Relaxed);
+                return !is_acceptor;
+            }
+            is_acceptor && has_listing.load(Relaxed)
+        });
+        expand_cluster(world, Duration::ZERO).await;
+        sleep(SETTLING_TIME).await;
+        world.kill_node(acceptor);
+        (0..SET_SIZE).for_each(|member| world.kill_node(world.sets[1].get_node(member)));
+        sleep(SETTLING_TIME).await;
+        world.network.rules.clear_rules();
+
+        let administration = get_node(world, reporter).administration.clone();
+        ensure!(administration.get_cluster_status().await.sets.len() == 1, "set 1 has joined");
+        world.start_node(acceptor);
+        sleep(SETTLING_TIME).await;
+        ensure!(administration.get_cluster_status().await.sets.len() == 1, "set 1 is listed later");
+        Ok(())
+    })
+}
+
 #[test]
 fn eight_disks_serve_a_master_although_their_set_was_activated_late() -> Result<()> {
     let delay_activation = |_, call: &Envelope| {
-        let is_match = call.method == Propose::METHOD && call.address?.set == ADDED_SET;
-        let Propose { id, request, .. } = is_match.then(|| call.decode_message().ok())??;
-        let Request::Accept(proposal) = request else { return None };
-        let is_expansion = id == ExpansionRecord::get_register_id(1);
-        let record: ExpansionRecord =
-            is_expansion.then(|| decode_record(&proposal.value.payload).ok())??;
-        (record.phase == ExpansionPhase::Active).then_some(ENDLESS_DELAY)
+        (find_proposed_phase(call, ADDED_SET)? == ExpansionPhase::Active).then_some(ENDLESS_DELAY)
     };
     run_after_expansion(delay_activation, async |world, key| {
         let id = match upload_master_to_set(world, key, ADDED_SET).await {
