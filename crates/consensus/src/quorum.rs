@@ -55,6 +55,16 @@ impl StartVector {
         }
     }
 
+    /// Returns whether the disk at `member` that holds this vector has made the latest start that
+    /// `peer` knows of that member. A higher own number counts only beside a common start, whose nonce
+    /// proves that both vectors are from one history of the set.
+    pub fn continues_starts(&self, peer: &Self, member: usize) -> bool {
+        let (own_number, known_number) =
+            (self.get_start_number(member), peer.get_start_number(member));
+        let has_common_start = self.0.iter().zip(&peer.0).any(|(a, b)| a == b && *a != 0);
+        [0, own_number].contains(&known_number) || (own_number > known_number && has_common_start)
+    }
+
     /// Returns whether merging `other` would change nothing.
     pub fn includes(&self, other: &Self) -> bool {
         other.0.iter().enumerate().all(|(member, &number)| number <= self.get_start_number(member))
@@ -145,5 +155,21 @@ mod tests {
         let mut starts = StartVector(vec![1000]);
         starts.record_start(0, 0);
         assert!(starts.get_start_number(0) > 1000);
+    }
+
+    #[test]
+    fn only_the_disk_of_the_latest_start_continues_the_starts_of_a_peer() {
+        let add_start = |starts: &StartVector, member, nonce| {
+            let mut starts = starts.clone();
+            starts.record_start(member, nonce);
+            starts
+        };
+        let peer = add_start(&add_start(&StartVector::default(), 0, 1), 1, 2);
+        let (interrupted, replaced) = (add_start(&peer, 0, 3), add_start(&peer, 0, 4));
+        let foreign = (5..8).fold(StartVector::default(), |it, nonce| add_start(&it, 0, nonce));
+        assert!(peer.continues_starts(&add_start(&peer, 1, 8), 0));
+        assert!(interrupted.continues_starts(&peer, 0));
+        assert!(!peer.continues_starts(&replaced, 0));
+        assert!(!foreign.continues_starts(&peer, 0));
     }
 }

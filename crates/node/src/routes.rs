@@ -44,6 +44,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, ListVersions>();
     router.add_disk_call::<Replica, ReadCopies>();
     router.add_disk_call::<Replica, ListOpenUploads>();
+    router.add_disk_call::<Replica, ReadStarts>();
     router.add_disk_call::<Replica, ScanOpenUploads>();
     router.add_disk_call::<Replica, ReadInventoryForCatchUp>();
 

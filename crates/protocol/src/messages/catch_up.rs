@@ -29,6 +29,16 @@ impl DiskCall for ExchangeStarts {
     type Reply = PeerSummary;
 }
 
+/// Reads the peer's start numbers, even if its registers may be from another history of the set.
+#[derive(Serialize, Deserialize)]
+pub struct ReadStarts;
+
+impl DiskCall for ReadStarts {
+    const METHOD: &str = "catch_up.read_starts";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = StartVector;
+}
+
 /// Lists the peer's registers in those ranges of `group` that differ from `range_digests`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListVersions {

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use barrow_consensus::AcceptorState;
+use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::registers::RegisterVersion;
 use barrow_disk::{DiskError, DiskResult, DiskState, Inventory};
 use barrow_protocol::messages::{
     ExchangeStarts, ListOpenUploads, ListVersions, PeerSummary, ReadCopies,
-    ReadInventoryForCatchUp, ScanOpenUploads, VERSION_PAGE_SIZE,
+    ReadInventoryForCatchUp, ReadStarts, ScanOpenUploads, VERSION_PAGE_SIZE,
 };
 use barrow_protocol::selection::Position;
 use barrow_types::{Limit, RegisterId, UploadRef};
@@ -44,6 +44,12 @@ impl DiskHandler<ExchangeStarts> for Replica {
             Ok(PeerSummary { starts, group_digests: self.disk.get_registers().get_group_digests() })
         };
         read_unless_blank(self, read).await
+    }
+}
+
+impl DiskHandler<ReadStarts> for Replica {
+    async fn handle_call(self: &Arc<Self>, _: ReadStarts) -> DiskResult<StartVector> {
+        read_unless_blank(self, self.disk.get_registers().merge_starts(Default::default())).await
     }
 }
 

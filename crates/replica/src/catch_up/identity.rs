@@ -2,16 +2,20 @@
 //!
 //! Resets of 0.2.0 and formats before 0.4.0 kept the first generation, so such a disk may be from
 //! another history of the set. A disk that was only down is told apart by its position, at which no
-//! other has served. A disk that has a copy of the [`MemberRecord`] has caught up since.
+//! other has served. The [`MemberRecord`] says so, and until that has the position, the start numbers do.
+//! A disk that has a copy of the record has caught up since.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_consensus::StartVector;
 use barrow_disk::DiskResult;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{ExchangeStarts, ReadCopies};
+use barrow_protocol::messages::{ExchangeStarts, ReadCopies, ReadStarts};
 use barrow_protocol::records::{MEMBERS_REGISTER, MemberRecord, decode_record};
-use barrow_types::{READ_QUORUM, SetGeneration};
+use barrow_set_client::CallError;
+use barrow_types::{MemberIndex, READ_QUORUM, SetGeneration};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::{CatchUpError, Peers};
@@ -33,22 +37,49 @@ impl Replica {
     }
 
     pub(super) async fn confirm_identity(&self, peers: Peers) -> Result<(), CatchUpError> {
-        if !self.disk.get_registers().is_blank() && !self.is_identity_confirmed().await? {
-            let replies = self.call_peers(peers, ReadCopies(vec![MEMBERS_REGISTER])).await?;
-            for (_, state) in replies.iter().flat_map(|(_, copies)| copies) {
-                let MemberRecord(members) = decode_record(&state.accepted.value.payload)?;
-                if members.get(&self.member).is_some_and(|&it| it != self.disk.get_incarnation()) {
-                    // It stays unchanged unless it can catch up as a blank disk.
-                    let peers = Peers { required_count: READ_QUORUM, ..peers };
-                    if self.call_peers(peers, ExchangeStarts(Default::default())).await.is_ok() {
-                        self.disk.remove_label().await?;
-                    }
-                    return Err(CatchUpError::Replaced);
-                }
+        if !self.disk.get_registers().is_blank()
+            && !self.is_identity_confirmed().await?
+            && self.is_replaced(peers).await?
+        {
+            // It stays unchanged unless it can catch up as a blank disk.
+            let peers = Peers { required_count: READ_QUORUM, ..peers };
+            if self.call_peers(peers, ExchangeStarts(Default::default())).await.is_ok() {
+                self.disk.remove_label().await?;
             }
+            return Err(CatchUpError::Replaced);
         }
         self.update_backlog(|it| it.is_identity_confirmed = true);
         Ok(())
+    }
+
+    async fn is_replaced(&self, peers: Peers) -> Result<bool, CatchUpError> {
+        let replies = self.call_peers(peers, ReadCopies(vec![MEMBERS_REGISTER])).await?;
+        let mut incarnations = Vec::new();
+        for (_, state) in replies.iter().flat_map(|(_, copies)| copies) {
+            let MemberRecord(mut members) = decode_record(&state.accepted.value.payload)?;
+            incarnations.extend(members.remove(&self.member));
+        }
+        if !incarnations.is_empty() {
+            return Ok(incarnations.iter().any(|&it| it != self.disk.get_incarnation()));
+        }
+        let own_starts = self.disk.get_registers().merge_starts(Default::default()).await?;
+        let reads = join_all(replies.iter().map(|&(peer, _)| self.read_peer_starts(peer))).await;
+        let peer_starts = Vec::from_iter(reads.into_iter().flatten());
+        peers.check_count(self, peer_starts.len())?;
+        // Some peers may be old disks themselves, so the majority decides.
+        let conflicts =
+            peer_starts.iter().filter(|it| !own_starts.continues_starts(it, self.member));
+        Ok(2 * conflicts.count() > peer_starts.len())
+    }
+
+    async fn read_peer_starts(&self, peer: MemberIndex) -> Result<StartVector, CallError> {
+        match self.set.call_member(peer, &ReadStarts).await {
+            Err(error) if error.is_unsupported() => {
+                let reply = self.set.call_member(peer, &ExchangeStarts(Default::default())).await?;
+                Ok(reply.value.starts)
+            }
+            reply => Ok(reply?.value),
+        }
     }
 
     /// Returns once the set has recorded a disk at this position.

@@ -14,6 +14,18 @@ use crate::salvage::replace_disks;
 
 #[tokio::test]
 async fn disk_from_before_the_upgrade_keeps_its_registers_unless_it_was_replaced() -> Result<()> {
+    check_returning_disks(11).await
+}
+
+/// Node 11 is down, so the cluster version rises only after 30 s.
+#[tokio::test]
+async fn replaced_disk_is_recognized_before_the_cluster_version_rises() -> Result<()> {
+    check_returning_disks(0).await
+}
+
+/// Returns a replaced disk and one that was only down, once `min_recorded_count` members have
+/// recorded their incarnations.
+async fn check_returning_disks(min_recorded_count: usize) -> Result<()> {
     let archive = get_archive_directory().join("0.1.0.tar.gz");
     let cluster = &start_archived_cluster(configure_cluster(), &archive).await?;
     cluster.kill_nodes(0..12).await?;
@@ -23,10 +35,12 @@ async fn disk_from_before_the_upgrade_keeps_its_registers_unless_it_was_replaced
     fs::write(&cluster.config_path, config)?;
     let replaced = replace_disks(cluster, 10..11, "old").await?.remove(0);
     cluster.start_nodes(0..10).await?;
-    wait_until("11 disks have recorded their incarnations", || async {
+    wait_for_status(cluster, "11 disks serve", |it| it["sets"][0]["live_disk_count"] == 11).await?;
+    wait_until("the disks have recorded their incarnations", || async {
         let io = DiskIo::new(Volume::from_directory(&cluster.list_disks()[0].path));
         let state = ReadOnlyDisk::new(io, "").read_register(MEMBERS_REGISTER).await?;
-        Ok(decode_record::<MemberRecord>(&state.accepted.value.payload)?.0.len() == 11)
+        Ok(decode_record::<MemberRecord>(&state.accepted.value.payload)?.0.len()
+            >= min_recorded_count)
     })
     .await?;
 
