@@ -8,8 +8,13 @@
 valid one.
 
 **Fix:** The call then has to prove the secret of every admin key of its node that is not known to be revoked. The last admin key
-cannot be revoked, so the caller has a valid one. The diagnostic calls, `fault` and `cluster format` are checked as before.
+cannot be revoked, so the caller has a valid one. `fault` and `cluster format` need the same proof.
+
+**What has no fix:** Status and the other reports still accept a revoked key on a node that reaches no disk with the revocation. That
+node has the same files and messages as in a history without the revocation, where it must report the outage to that key. A
+monitoring key has no other secret to prove.
 
 **Cost:** The operator needs all those secrets, or has to remove the other keys from the nodes' files.
 
 **Test:** `revoked_key_neither_resets_the_set_nor_works_afterwards` in `crates/barrow/tests/cluster/outdated_survivors.rs`.
+`revoked_key_gets_no_status_from_a_node_that_has_missed_the_revocation` is expected to fail.

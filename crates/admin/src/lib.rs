@@ -30,7 +30,7 @@ use tokio::sync::watch;
 
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
-pub use crate::key_proofs::KeyProofs;
+pub use crate::key_proofs::{CALLS_WITH_KEY_PROOFS, KEY_PROOFS_HEADER, format_key_proofs};
 use crate::retirement::ResetSet;
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
@@ -99,7 +99,12 @@ impl AdminHandler for AdminApi {
                 Ok(create_response("text/plain; version=0.0.4", self.metrics.render()))
             }
             path => match path.strip_prefix(PATH_PREFIX) {
-                Some(name) => self.route_call(name, body, signer_id).await,
+                Some(name) => {
+                    if CALLS_WITH_KEY_PROOFS.contains(&name) {
+                        self.check_key_proofs(&head.headers, signer_id).await?;
+                    }
+                    self.route_call(name, body, signer_id).await
+                }
                 _ => Err(S3Error::from_unsupported(path)),
             },
         }

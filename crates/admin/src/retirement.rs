@@ -10,7 +10,7 @@ use barrow_types::{ObjectKey, SetGeneration, SetId};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::AdminCall;
-use crate::{AdminApi, KeyProofs, decode_call, encode_reply};
+use crate::{AdminApi, decode_call, encode_reply};
 
 /// These calls take longer the more keys or files a set has.
 const CALL_TIMEOUT: Duration = Duration::from_hours(12);
@@ -20,8 +20,6 @@ pub struct ResetSet {
     /// Release 0.2.0 lacks this name, and so refuses the call instead of reviving the set.
     #[serde(rename = "retired_set", alias = "set")]
     pub set: SetId,
-    #[serde(default)]
-    pub key_proofs: KeyProofs,
 }
 
 impl AdminCall for ResetSet {
@@ -112,9 +110,7 @@ pub(crate) async fn route_call(
     let (administration, gateway) = (&api.node.administration, &api.node.gateway);
     match name {
         ResetSet::NAME => {
-            let ResetSet { set, key_proofs } = decode_call(body)?;
-            let keys = api.access_keys.borrow().clone();
-            key_proofs.authorize_reset(gateway, &keys, signer_id).await?;
+            let ResetSet { set } = decode_call(body)?;
             encode_result::<ResetSet>(administration.reset_set(set, signer_id).await)
         }
         ConfirmRecords::NAME => {

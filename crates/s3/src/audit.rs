@@ -225,13 +225,7 @@ impl AuditFields {
 
     /// Records the body that states a new setting, or the arguments of an admin call.
     pub fn set_document(&mut self, body: &[u8]) {
-        // A reader of the log could reuse the proofs of other keys' secrets.
-        if self.call.is_some()
-            && let Ok(serde_json::Value::Object(mut arguments)) = serde_json::from_slice(body)
-            && arguments.remove("key_proofs").is_some()
-        {
-            self.document = Some(truncate_text(&serde_json::Value::Object(arguments).to_string()));
-        } else if !self.omits_document && !body.is_empty() {
+        if !self.omits_document && !body.is_empty() {
             self.document = Some(truncate_text(&String::from_utf8_lossy(body)));
         }
     }

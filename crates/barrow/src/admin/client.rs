@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use barrow_admin::KeyProofs;
 use barrow_admin::calls::{AdminCall, GetNodeReport, NodeReport, PATH_PREFIX};
+use barrow_admin::{CALLS_WITH_KEY_PROOFS, KEY_PROOFS_HEADER, format_key_proofs};
 use barrow_client::{Client, ClientOptions, Error, Request, Response};
 use barrow_config::{AccessKey, Config};
 use barrow_placement::ClusterMap;
@@ -33,20 +33,18 @@ pub struct AdminClient {
     pub map: Arc<ClusterMap>,
     /// The `host:port` on which each node serves its peers, indexed by `NodeId`.
     pub rpc_addresses: Vec<String>,
-    pub key_proofs: KeyProofs,
     /// The nodes before the last expansion.
     older_node_count: usize,
     /// Indexed by `NodeId`.
     node_clients: Vec<Client>,
     /// Tried in turn if a node does not accept the first key, which may be revoked.
-    other_keys: Vec<AccessKey>,
+    keys: Vec<AccessKey>,
 }
 
 impl AdminClient {
     pub fn new(config: &Config) -> Result<Self> {
-        let mut other_keys = config.load_operator_keys()?;
-        let key_proofs = KeyProofs::new(&other_keys);
-        let mut options = ClientOptions::from_config_with_key(config, other_keys.remove(0))?;
+        let keys = config.load_operator_keys()?;
+        let mut options = ClientOptions::from_config_with_key(config, keys[0].clone())?;
         options.max_attempts = 1;
         // Each call has a timeout of its own.
         options.timeout = Duration::from_hours(24);
@@ -60,14 +58,7 @@ impl AdminClient {
             config.epochs.iter().nth_back(1).map_or(0, |map| map.list_nodes().len());
         let nodes = config.nodes.iter();
         let rpc_addresses = nodes.map(|node| format!("{}:{}", node.host, node.rpc_port)).collect();
-        Ok(Self {
-            map: config.map.clone(),
-            rpc_addresses,
-            key_proofs,
-            older_node_count,
-            node_clients,
-            other_keys,
-        })
+        Ok(Self { map: config.map.clone(), rpc_addresses, older_node_count, node_clients, keys })
     }
 
     /// Sends `call` to a node that answers, which executes it for the whole cluster. A repeatable
@@ -151,7 +142,7 @@ impl AdminClient {
 
     async fn probe_health(&self, node: NodeId) -> Result<(NodeId, NodeReport)> {
         let request = Request::new(Method::GET, "/_barrow/health");
-        let health = self.send_request(node, &request).map_err(anyhow::Error::msg);
+        let health = self.send_request(node, &request, false).map_err(anyhow::Error::msg);
         Ok(tokio::try_join!(self.probe_node(node), health)?.0)
     }
 
@@ -162,10 +153,22 @@ impl AdminClient {
         }
     }
 
-    async fn send_request(&self, node: NodeId, request: &Request) -> Result<Response, Error> {
+    async fn send_request(
+        &self,
+        node: NodeId,
+        request: &Request,
+        needs_proofs: bool,
+    ) -> Result<Response, Error> {
         let client = &self.node_clients[node.0 as usize];
-        let mut result = client.send(request).await;
-        for key in &self.other_keys {
+        let add_proofs = |signer: &AccessKey| match needs_proofs {
+            true => {
+                let proofs = format_key_proofs(&self.keys, &signer.id);
+                request.clone().with_header(KEY_PROOFS_HEADER, proofs)
+            }
+            false => request.clone(),
+        };
+        let mut result = client.send(&add_proofs(&self.keys[0])).await;
+        for key in &self.keys[1..] {
             if !result.as_ref().is_err_and(|error| error.get_code() == "InvalidAccessKeyId") {
                 break;
             }
@@ -173,7 +176,7 @@ impl AdminClient {
                 options.credentials.access_key = key.id.clone();
                 options.credentials.secret_key = key.secret.expose_value().to_owned();
             })?;
-            result = client.send(request).await;
+            result = client.send(&add_proofs(key)).await;
         }
         result
     }
@@ -181,7 +184,8 @@ impl AdminClient {
     async fn send_call<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
         let request = Request::new(C::METHOD, format!("{PATH_PREFIX}{}", C::NAME))
             .with_body(Bytes::from(serde_json::to_vec(call)?));
-        match timeout(C::TIMEOUT, self.send_request(node, &request)).await {
+        let needs_proofs = CALLS_WITH_KEY_PROOFS.contains(&C::NAME);
+        match timeout(C::TIMEOUT, self.send_request(node, &request, needs_proofs)).await {
             Ok(Ok(response)) => serde_json::from_slice(&response.body)
                 .context("invalid reply; the node may run another version than this command"),
             Ok(Err(Error::Service { message, .. })) if !message.is_empty() => Err(anyhow!(message)),

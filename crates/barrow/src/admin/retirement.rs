@@ -8,8 +8,7 @@ use super::AdminClient;
 use super::output::{escape_name, summarize_first_lines};
 
 pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
-    let call = ResetSet { set, key_proofs: client.key_proofs.clone() };
-    let report = match client.call_newest_node(&call).await {
+    let report = match client.call_newest_node(&ResetSet { set }).await {
         Err(error) if error.to_string().contains("missing field `set`") => {
             bail!("a node runs release 0.2.0; finish the upgrade first");
         }
