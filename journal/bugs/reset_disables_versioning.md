@@ -16,5 +16,4 @@ retention.
 `crates/barrow/tests/cluster/outdated_survivors.rs`. The simulation checks that salvage closes every gap and restores the
 versioning.
 
-**Regression:** The simulation found that salvaging a set without survivors closed the gap but left versioning enabled.
-Salvage now derives the inherited record from the old disks if no survivor of that set has the bucket.
+**Regressions:** [Versions and settings after a gap](gap_versions_are_lost_after_salvage.md).

@@ -5,6 +5,7 @@ use barrow_client::{Client, Method, Request};
 use barrow_testkit::{Cluster, Disk, wait_until};
 
 use crate::lost_objects::reset_set;
+use crate::lost_sets::{LOST_SET, Site};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::{check_salvage, replace_disks};
 use crate::{BUCKET, start_cluster};
@@ -36,6 +37,11 @@ async fn replace_other_disks_and_reset(cluster: &Cluster) -> Result<Vec<Disk>> {
     Ok(old_disks)
 }
 
+async fn delete_rules(client: &Client, bucket: &str) -> Result<()> {
+    let request = Request::new(Method::DELETE, format!("/{bucket}")).with_query("lifecycle", "");
+    Ok(client.send(&request).await.map(drop)?)
+}
+
 /// Returns the document, or else the error code.
 async fn read_setting(client: &Client, bucket: &str, name: &str) -> String {
     let request = Request::new(Method::GET, format!("/{bucket}")).with_query(name, "");
@@ -50,9 +56,7 @@ async fn outdated_settings_delete_nothing_and_salvage_restores_the_unchanged_one
         client.configure_bucket(bucket, "lifecycle", RULE).await?;
     }
     let client = &stop_survivors(cluster).await?;
-    client
-        .send(&Request::new(Method::DELETE, format!("/{BUCKET}")).with_query("lifecycle", ""))
-        .await?;
+    delete_rules(client, BUCKET).await?;
     client.set_versioning(BUCKET, "Enabled").await?;
     client.configure_bucket(BUCKET, "object-lock", RETENTION).await?;
     let old_disks = &replace_other_disks_and_reset(cluster).await?;
@@ -112,8 +116,10 @@ async fn revoked_key_neither_resets_the_set_nor_works_afterwards() -> Result<()>
         let request = Request::new(Method::POST, format!("/_barrow/admin/{name}")).with_body(body);
         key_client.send(&request).await.map(drop)
     };
-    let refusal = call_admin("reset-set", r#"{"set":0}"#).await.unwrap_err();
-    assert!(refusal.to_string().contains("needs every admin key"), "{refusal}");
+    for (name, body) in [("reset-set", r#"{"set":0}"#), ("format", "null"), ("faults", "{}")] {
+        let refusal = call_admin(name, body).await.unwrap_err();
+        assert!(refusal.to_string().contains("needs every admin key"), "{refusal}");
+    }
 
     reset_set(cluster).await?;
     wait_until("the audit log has the reset", || async {
@@ -175,5 +181,73 @@ async fn second_reset_keeps_a_deletion_that_the_first_knew() -> Result<()> {
 
     assert_eq!(client.get_object(BUCKET, "kept").await?, "content");
     assert_eq!(client.get_object(BUCKET, "deleted").await.unwrap_err().get_code(), "NoSuchKey");
+    Ok(())
+}
+
+#[tokio::test]
+async fn keys_with_versions_from_a_gap_behave_as_if_versioning_were_suspended() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "overwritten", "before").await?;
+    let client = &stop_survivors(cluster).await?;
+    let old_disks = &replace_other_disks_and_reset(cluster).await?;
+    let deleted_id = client.put_version(BUCKET, "deleted", "during").await?;
+    let overwritten_id = client.put_version(BUCKET, "overwritten", "during").await?;
+    check_salvage(cluster, old_disks, "--yes", (0, "bucket masters")).await?;
+    assert!(!read_setting(client, BUCKET, "versioning").await.contains("Status"));
+
+    client.delete_object(BUCKET, "deleted").await?;
+    client.put_object(BUCKET, "overwritten", "after").await?;
+    check_salvage(cluster, old_disks, "--yes", (0, "")).await?;
+    let versions = client.list_versions(BUCKET, 10).await?;
+    let version_ids = Vec::from_iter(versions.iter().map(|it| it.version_id.as_str()));
+    assert_eq!(version_ids, ["null", &deleted_id, "null", &overwritten_id]);
+    Ok(())
+}
+
+/// Only set 1 has a survivor, which is outdated. The salvage takes the records from set 0.
+#[tokio::test]
+async fn salvage_restores_the_settings_that_came_from_a_survivor_of_another_set() -> Result<()> {
+    let site = Site::start().await?;
+    let (cluster, survivor) = (&site.cluster, site.list_nodes(LOST_SET)[0]);
+    let client = &cluster.create_node_client(site.list_nodes(LOST_SET)[1]);
+    let buckets = ["unchanged", "created", "tagged"];
+    for bucket in buckets {
+        client.create_bucket(bucket).await?;
+        client.configure_bucket(bucket, "lifecycle", RULE).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    cluster.kill_node(survivor).await?;
+    for bucket in buckets {
+        delete_rules(client, bucket).await?;
+    }
+    cluster.kill_nodes(cluster.list_running_nodes()).await?;
+    let mut old_disks = replace_disks(cluster, 0..survivor, "old").await?;
+    old_disks.extend(replace_disks(cluster, survivor + 1..24, "old").await?);
+    cluster.start_nodes([survivor]).await?;
+    site.reset_lost_set().await?;
+    reset_set(cluster).await?;
+    client.create_bucket("created").await?;
+    client.configure_bucket("tagged", "tagging", TAGS).await?;
+
+    check_salvage(cluster, &old_disks, "--yes", (0, "")).await?;
+    for bucket in buckets {
+        assert_eq!(read_setting(client, bucket, "lifecycle").await, "NoSuchLifecycleConfiguration");
+        let is_versioned = read_setting(client, bucket, "versioning").await.contains("Status");
+        assert_eq!(is_versioned, bucket == "tagged", "{bucket}");
+    }
+    assert!(read_setting(client, "tagged", "tagging").await.contains("later"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn salvage_restores_the_settings_after_the_survivors_are_erased() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.configure_bucket(BUCKET, "lifecycle", RULE).await?;
+    let client = &stop_survivors(cluster).await?;
+    let old_disks = &replace_other_disks_and_reset(cluster).await?;
+    cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
+    check_salvage(cluster, old_disks, "--yes", (0, "bucket masters")).await?;
+    assert!(read_setting(client, BUCKET, "lifecycle").await.contains("Enabled"));
+    assert!(!read_setting(client, BUCKET, "versioning").await.contains("Status"));
     Ok(())
 }

@@ -1,11 +1,11 @@
 //! Restores the buckets and revocations that were lost with every set that had them.
 
-use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BucketInfo, BucketRecord, BucketSettings, ExpansionRecord, RecordGap, RevocationRecord,
+    BucketGeneration, BucketInfo, BucketRecord, BucketSettings, ExpansionRecord, RecordGap,
+    RevocationRecord,
 };
 use barrow_types::{SetGeneration, SetId};
 
@@ -19,8 +19,11 @@ pub trait OldRecords: Sync {
     /// Returns none unless a generation has 8. Fewer may have missed the deletion of a bucket.
     fn list_decisive_disks(&self) -> Vec<&dyn RecordDisk>;
 
-    /// Returns the disks of the generations below `end`, and those of them that are survivors.
-    fn list_disks_before(&self, end: SetGeneration) -> [Vec<&dyn RecordDisk>; 2];
+    /// Returns the disks of the generations before the reset that opened `gap`.
+    fn list_earlier_disks(&self, gap: &RecordGap) -> Vec<&dyn RecordDisk>;
+
+    /// Returns the survivors of that reset, in all sets.
+    fn list_survivors(&self, gap: &RecordGap) -> Vec<&dyn RecordDisk>;
 
     /// Returns the generations of which the reads so far have found every acknowledged record.
     fn list_complete_generations(&self) -> Vec<(SetId, SetGeneration)>;
@@ -30,7 +33,9 @@ pub trait OldRecords: Sync {
 struct OldBucket {
     name: String,
     record: BucketRecord,
-    /// What the reset made of the survivors' record, if the old disks close that reset's gap.
+    /// The generation that a reset gave the bucket's home, if the old disks close that reset's gap.
+    reset_generation: Option<SetGeneration>,
+    /// What that reset made of the survivors' record, unless they are gone.
     inherited: Option<BucketRecord>,
 }
 
@@ -110,7 +115,9 @@ impl Gateway {
             };
             steps.push((buckets, Some(id)));
         }
-        steps.push((list_old_buckets(records, BTreeMap::new()), None));
+        let create_bucket =
+            |(name, record)| OldBucket { name, record, reset_generation: None, inherited: None };
+        steps.push((records.into_iter().map(create_bucket).collect(), None));
         Ok(steps)
     }
 
@@ -120,22 +127,25 @@ impl Gateway {
         source: &dyn OldRecords,
         gap: &RecordGap,
     ) -> Result<Option<Vec<OldBucket>>, StoreError> {
-        let find_range = || {
+        let is_complete = || {
             let mut complete = source.list_complete_generations().into_iter();
             complete
-                .find_map(|(set, it)| gap.generations.get(&set).filter(|range| range.contains(&it)))
+                .any(|(set, it)| gap.generations.get(&set).is_some_and(|range| range.contains(&it)))
         };
-        let Some(range) = find_range() else { return Ok(None) };
-        let [disks, survivors] = source.list_disks_before(range.end);
-        let records = read_old_records::<BucketRecord>(self, &disks).await?;
-        let mut inherited = read_old_records(self, &survivors).await?;
-        // The reset may have inherited a bucket from the survivors of another set.
-        for (name, record) in &records {
-            inherited.entry(name.clone()).or_insert_with(|| record.clone());
+        if !is_complete() {
+            return Ok(None);
         }
+        let records = read_old_records(self, &source.list_earlier_disks(gap)).await?;
+        let mut inherited = read_old_records(self, &source.list_survivors(gap)).await?;
         inherited.values_mut().for_each(BucketRecord::apply_safe_settings);
+        let create_bucket = |(name, record): (String, BucketRecord)| OldBucket {
+            reset_generation: gap.find_successor(self.get_bucket_home(&name).id),
+            inherited: inherited.remove(&name),
+            name,
+            record,
+        };
         // A database can have failed during those reads.
-        Ok(find_range().map(|_| list_old_buckets(records, inherited)))
+        Ok(is_complete().then(|| records.into_iter().map(create_bucket).collect()))
     }
 
     /// Returns the record on the bucket's home, and what `old` changes in it.
@@ -212,15 +222,17 @@ impl OldBucket {
                 && inherited.get_bucket() == current.get_bucket()
                 && self.record.get_bucket().is_some()
         };
-        merge_records(current.clone(), [&self.record]) != *current
+        let is_unchanged = Some(current.get_home_generation()) < self.reset_generation
+            && find_generation(current).is_some_and(|it| Some(it) == find_generation(&self.record));
+        is_unchanged
+            || merge_records(current.clone(), [&self.record]) != *current
             || self.inherited.as_ref().is_some_and(is_inherited)
     }
 
     /// Changes the `settings` of `current`, a record that a client has changed since the reset.
     fn restore_settings(&self, current: &BucketRecord, settings: &mut BucketSettings) {
-        let get_generation = |it: &BucketRecord| it.get_bucket().map(|bucket| bucket.generation);
         let inherited =
-            self.inherited.as_ref().filter(|it| get_generation(it) == get_generation(current));
+            self.inherited.as_ref().filter(|it| find_generation(it) == find_generation(current));
         if let Some(inherited) = inherited.and_then(BucketRecord::get_final_settings)
             && let Some(old) = self.record.get_final_settings()
         {
@@ -231,13 +243,8 @@ impl OldBucket {
     }
 }
 
-fn list_old_buckets(
-    records: BTreeMap<String, BucketRecord>,
-    mut inherited: BTreeMap<String, BucketRecord>,
-) -> Vec<OldBucket> {
-    let create_bucket =
-        |(name, record)| OldBucket { inherited: inherited.remove(&name), name, record };
-    records.into_iter().map(create_bucket).collect()
+fn find_generation(record: &BucketRecord) -> Option<BucketGeneration> {
+    record.get_bucket().map(|bucket| bucket.generation)
 }
 
 /// Returns the settings of `old` if `current` lacks their protection, except through a DeleteBucket.

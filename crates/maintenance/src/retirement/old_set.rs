@@ -11,7 +11,7 @@ use barrow_protocol::messages::{DiskScan, OldDisk, ScanClaims};
 use barrow_protocol::records::{
     ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, BucketCopy, BucketInfo, BucketRecord,
     CHANGE_LOG_SCOPE, CHANGE_PAGE_SCOPE, ChangePage, KeyRecord, RegisterRecord, RetiredVersion,
-    Version, VersionRecord, VersioningStatus, decode_record, format_version_key,
+    Version, VersionRecord, decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{Cluster, SetClient};
@@ -155,10 +155,7 @@ impl<'a> OldSet<'a> {
                 let entry = versions.entry(version.label.get_unique_id());
                 let (_, known_members) = entry.or_insert_with(|| {
                     let mut retired = RetiredVersion::new(version, &records[0], &later_records);
-                    retired.bucket_generation = bucket.as_ref().map(|it| it.generation);
-                    retired.is_versioning_enabled |= bucket.as_ref().is_some_and(|it| {
-                        it.settings.versioning.status == VersioningStatus::Enabled
-                    });
+                    bucket.iter().for_each(|bucket| retired.set_bucket(bucket));
                     (retired, MemberSet::EMPTY)
                 });
                 *known_members = *known_members | collect_deciding_members(members);

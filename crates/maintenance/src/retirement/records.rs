@@ -2,7 +2,7 @@
 
 use barrow_gateway::{OldRecords, RecordDisk};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{RECORD_GAP_VERSION, RETIREMENTS_REGISTER};
+use barrow_protocol::records::{RECORD_GAP_VERSION, RETIREMENTS_REGISTER, RecordGap};
 use barrow_set_client::SetClient;
 use barrow_types::{Retirements, SetGeneration, SetId};
 
@@ -56,24 +56,41 @@ impl OldSet<'_> {
     }
 }
 
-impl OldRecords for OldSet<'_> {
+/// The disks from which a salvage takes the cluster records.
+pub(super) struct RecordSources<'a> {
+    pub old_set: &'a OldSet<'a>,
+    /// What the configured disks of all sets have of earlier generations.
+    pub positioned_disks: &'a OldSet<'a>,
+}
+
+fn filter_earlier_disks<'a>(
+    members: impl Iterator<Item = &'a OldMember<'a>>,
+    gap: &RecordGap,
+) -> Vec<&'a dyn RecordDisk> {
+    let earlier = members.filter(|it| Some(it.disk.generation) < gap.find_successor(it.disk.set));
+    earlier.map(|it| it as &dyn RecordDisk).collect()
+}
+
+impl OldRecords for RecordSources<'_> {
     fn list_decisive_disks(&self) -> Vec<&dyn RecordDisk> {
-        if self.has_quorum() { self.list_record_disks().collect() } else { Vec::new() }
+        let old_set = self.old_set;
+        if old_set.has_quorum() { old_set.list_record_disks().collect() } else { Vec::new() }
     }
 
-    fn list_disks_before(&self, end: SetGeneration) -> [Vec<&dyn RecordDisk>; 2] {
-        [false, true].map(|must_be_survivor| {
-            let is_listed = |OldMember { disk, .. }: &&OldMember<'_>| {
-                disk.generation < end && !(must_be_survivor && disk.directory.is_empty())
-            };
-            self.members.iter().filter(is_listed).map(|it| it as &dyn RecordDisk).collect()
-        })
+    fn list_earlier_disks(&self, gap: &RecordGap) -> Vec<&dyn RecordDisk> {
+        filter_earlier_disks(self.old_set.members.iter(), gap)
+    }
+
+    fn list_survivors(&self, gap: &RecordGap) -> Vec<&dyn RecordDisk> {
+        // The operator may have moved a survivor to another path.
+        let members = self.old_set.members.iter().chain(&self.positioned_disks.members);
+        filter_earlier_disks(members.filter(|it| !it.disk.directory.is_empty()), gap)
     }
 
     fn list_complete_generations(&self) -> Vec<(SetId, SetGeneration)> {
-        let mut generations = self.list_generations();
+        let mut generations = self.old_set.list_generations();
         generations.retain(|members| {
-            self.is_quorum(collect_members(members))
+            self.old_set.is_quorum(collect_members(members))
                 && count_readable_members(members) >= MIN_DATABASE_COUNT
         });
         generations

@@ -21,6 +21,7 @@ use super::files::{FileSearch, ObjectFiles};
 use super::old_files::OldFiles;
 use super::old_member::describe_location;
 use super::old_set::{OldSet, OldVersion};
+use super::records::RecordSources;
 use crate::administration::Administration;
 
 /// [`Administration::salvage_key`] starts no further part after this long.
@@ -105,20 +106,8 @@ impl Administration {
     ) -> Result<SalvageSources, RetirementError> {
         let cluster = &self.cluster;
         cluster.refresh_map().await?;
-        let sets = cluster
-            .get_retirements()
-            .iter()
-            .filter_map(|(id, _)| cluster.find_set(id))
-            .collect::<Vec<_>>();
-        let positions = sets.iter().flat_map(|set| set.disks);
-        let volumes = positions.map(|disk| (disk.node, OldVolume::Position(disk.index))).collect();
-        let (mut disks, mut failures) = self.search_volumes(volumes).await;
-        // A node that has yet to learn of a reset still reports its disk as a member.
-        disks.retain(|disk| {
-            !disk.directory.is_empty()
-                || !disk.has_known_generation()
-                || disk.generation < cluster.get_retirements().get_generation(disk.set)
-        });
+        let (mut disks, mut failures) = self.search_positions().await;
+        let positioned_disks = &OldSet::new(cluster, disks.clone());
         for path in paths {
             let nodes = cluster.get_map().list_nodes();
             let volumes = nodes.map(|node| (node, OldVolume::Path(path.clone()))).collect();
@@ -149,12 +138,33 @@ impl Administration {
             if !disks.is_empty() {
                 remove_open_disks(&set, &mut disks).await;
                 let locations = disks.iter().map(|disk| describe_location(cluster, disk)).collect();
-                let old_set = OldSet::new(cluster, disks.clone());
-                missing_records.extend(self.gateway.describe_missing_records(&old_set).await?);
+                let old_set = &OldSet::new(cluster, disks.clone());
+                let records = RecordSources { old_set, positioned_disks };
+                missing_records.extend(self.gateway.describe_missing_records(&records).await?);
                 sources.push(SalvageSource { set: set.id, disks, locations });
             }
         }
         Ok(SalvageSources { sources, missing_records, failures })
+    }
+
+    /// Searches the configured disks of all sets that have been reset. Also returns the failures.
+    async fn search_positions(&self) -> (Vec<OldDisk>, Vec<String>) {
+        let cluster = &self.cluster;
+        let sets = cluster
+            .get_retirements()
+            .iter()
+            .filter_map(|(id, _)| cluster.find_set(id))
+            .collect::<Vec<_>>();
+        let positions = sets.iter().flat_map(|set| set.disks);
+        let volumes = positions.map(|disk| (disk.node, OldVolume::Position(disk.index))).collect();
+        let (mut disks, failures) = self.search_volumes(volumes).await;
+        // A node that has yet to learn of a reset still reports its disk as a member.
+        disks.retain(|disk| {
+            !disk.directory.is_empty()
+                || !disk.has_known_generation()
+                || disk.generation < cluster.get_retirements().get_generation(disk.set)
+        });
+        (disks, failures)
     }
 
     async fn search_volumes(
@@ -206,9 +216,10 @@ impl Administration {
     /// Restores the buckets, revoked keys and deletions that no surviving disk knew. Call it for
     /// every source before any key is salvaged.
     pub async fn salvage_records(&self, source: &SalvageSource) -> Result<(), RetirementError> {
-        let (_, old_set) = self.open_source(source).await?;
+        let (_, old_set) = &self.open_source(source).await?;
         old_set.restore_change_logs(&self.gateway).await?;
-        Ok(self.gateway.salvage_records(&old_set).await?)
+        let positioned_disks = &OldSet::new(&self.cluster, self.search_positions().await.0);
+        Ok(self.gateway.salvage_records(&RecordSources { old_set, positioned_disks }).await?)
     }
 
     /// Restores the versions of `key` for a limited time. Repeat it while any is still restorable.

@@ -32,6 +32,13 @@ pub struct RecordGap {
     pub is_closed: bool,
 }
 
+impl RecordGap {
+    /// Returns the generation that the reset gave `set`.
+    pub fn find_successor(&self, set: SetId) -> Option<SetGeneration> {
+        self.generations.get(&set).map(|range| range.end)
+    }
+}
+
 impl RevocationRecord {
     pub fn merge_record(&mut self, other: &Self) {
         self.key_ids.extend(other.key_ids.iter().cloned());

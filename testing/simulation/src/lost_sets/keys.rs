@@ -48,9 +48,6 @@ struct TrackedKey {
     may_have_gap: Cell<bool>,
     /// The oldest first.
     versions: RefCell<Vec<Version>>,
-    /// The `null` versions of lost sets that were replaced while versioning was suspended. Salvage has
-    /// no record of that, so it may restore each under its own id.
-    replaced_null_count: Cell<usize>,
     /// Set once a request has an unknown outcome.
     is_unknown: Cell<bool>,
 }
@@ -207,10 +204,6 @@ impl TrackedKey {
         // A bucket without versioning has it while a record gap is open.
         let is_null = id.is_none_or(|id| id == VersionId::Null);
         assert!(is_null || self.is_versioned || self.may_have_gap.get(), "{id:?} is a version");
-        let has_old_null = versions.iter().any(|it| it.id == VersionId::Null && it.set.is_some());
-        if !self.is_versioned && id == Some(VersionId::Null) && has_old_null {
-            self.replaced_null_count.update(|count| count + 1);
-        }
         versions.retain(|it| self.is_versioned || !is_null || it.id != VersionId::Null);
         versions.push(Version { id: id.unwrap_or(VersionId::Null), bytes, is_held, set: None });
         Ok((kind, id))
@@ -247,8 +240,7 @@ impl TrackedKey {
         match send_request_to(world, node, |it| list_versions(it, name.clone())).await {
             _ if versions.iter().any(may_be_absent) => {}
             Ok(actual) => ensure!(
-                actual.iter().filter(|id| expected.contains(id)).eq(&expected)
-                    && actual.len() <= expected.len() + self.replaced_null_count.get(),
+                actual == expected,
                 "{name} has the versions {actual:?}, expected {expected:?}"
             ),
             Err(error) => progress = Err(error.into()),

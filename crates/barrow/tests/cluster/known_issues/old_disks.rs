@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::Range;
 
 use anyhow::Result;
+use barrow_client::{Method, Request};
 use barrow_testkit::{Cluster, Disk, DiskSnapshot};
 use barrow_types::SetId;
 
@@ -134,6 +135,23 @@ async fn use_revoked_key_after_reset_with_rolled_back_survivors() -> Result<bool
 async fn revocation_outlasts_a_reset_with_four_rolled_back_survivors() {
     let is_accepted = use_revoked_key_after_reset_with_rolled_back_survivors().await.unwrap();
     assert!(!is_accepted, "known issue: the revoked key works");
+}
+
+async fn request_status_with_revoked_key() -> Result<bool> {
+    let (cluster, _) = &start_cluster().await?;
+    add_key(cluster).await?;
+    cluster.kill_node(11).await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    cluster.kill_nodes(0..11).await?;
+    cluster.start_nodes([11]).await?;
+    let request = Request::new(Method::GET, "/_barrow/admin/status");
+    Ok(create_key_client(cluster, 11)?.send(&request).await.is_ok())
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn revoked_key_gets_no_status_from_a_node_that_has_missed_the_revocation() {
+    assert!(!request_status_with_revoked_key().await.unwrap(), "known issue: it gets the status");
 }
 
 async fn find_plain_bucket_after_reset_of_home() -> Result<bool> {

@@ -91,7 +91,9 @@ impl KeyRecord {
         let target = self.find_version(request.version, view)?;
         self.check_expectation(request, target.as_ref(), policy, view)?;
         let status = self.adopt_policy(policy);
+        // After a reset, a bucket without versioning can have versions and delete markers.
         let keeps_versions = status != VersioningStatus::Unversioned
+            || self.current.is_some_and(|label| !label.is_null || self.object.is_none())
             || self.history.as_ref().is_some_and(|history| history.may_have_noncurrent());
         // A rule judges one version, which outdated survivors may have supplied, and not its key.
         let expired = request.expected.map(|it| it.label);

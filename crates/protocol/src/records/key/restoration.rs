@@ -10,7 +10,7 @@ use barrow_types::{
 
 use super::change_log::VersionChange;
 use super::{ArchiveView, ChangeLog, ChangePage, History, KeyError, KeyRecord};
-use crate::records::bucket::{BucketGeneration, BucketRecord, VersioningStatus};
+use crate::records::bucket::{BucketGeneration, BucketInfo, BucketRecord, VersioningStatus};
 use crate::records::version::{Version, VersionLabel, VersioningState};
 
 /// A version as the disks of a retired set have it.
@@ -20,7 +20,7 @@ pub struct RetiredVersion {
     pub version: Version,
     /// That of the bucket on the same disks, if they have it.
     pub bucket_generation: Option<BucketGeneration>,
-    /// Whether that bucket or the key had versioning enabled.
+    /// Whether a write of the key would have kept the null version.
     pub is_versioning_enabled: bool,
     /// What a few of the disks have instead of the key's true versions: replaced null versions, and
     /// this one with earlier tags.
@@ -58,6 +58,15 @@ impl RetiredVersion {
             changes,
             page_count: 0,
         }
+    }
+
+    /// `bucket` is from the same disks. The key may not have seen its latest versioning status.
+    pub fn set_bucket(&mut self, bucket: &BucketInfo) {
+        let (generation, versioning) = (bucket.generation, bucket.settings.versioning);
+        self.bucket_generation = Some(generation);
+        self.is_versioning_enabled &=
+            self.versioning > Some(VersioningState { generation, versioning });
+        self.is_versioning_enabled |= versioning.status == VersioningStatus::Enabled;
     }
 
     /// Returns how many pages a comparison with `record` needs.
