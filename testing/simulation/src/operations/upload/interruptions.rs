@@ -165,9 +165,11 @@ impl Upload<'_> {
         let answer = (!reply.result.as_ref().is_err_and(is_retryable)).then_some(());
         let Some(listed) = self.accept_result(reply.result)? else { return Ok(answer) };
         for (number, attempts) in (1..).zip(bodies) {
-            if outcomes.destroyed.borrow().contains(&number) {
+            if outcomes.acknowledged.borrow().contains(&number) {
                 let is_stale = listed.iter().any(|it| it.number == number && *it != attempts[1]);
                 ensure!(!is_stale, "P2: part {number} is listed with its replaced body");
+            }
+            if outcomes.destroyed.borrow().contains(&number) {
                 continue;
             }
             let is_listed = attempts.iter().any(|body| listed.contains(body));
