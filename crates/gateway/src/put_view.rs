@@ -26,7 +26,7 @@ impl PutView {
                 Err(StoreError::ObjectLost { .. }) => false,
                 digest => digest? == compute_digest(key, object).await?,
             };
-            view.has_equal_bytes = Some(is_equal);
+            view.comparison = Some((record.find_first_identical(current.upload_id), is_equal));
         }
         Ok(view)
     }

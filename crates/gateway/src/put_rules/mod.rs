@@ -26,9 +26,9 @@ pub struct PutAttempt {
 pub(crate) struct PutView {
     /// Has the version that [`PutRequest::source`] names.
     pub archive: ArchiveView,
-    /// Whether an object of the key with the digests of the body has had its bytes. That also counts for
-    /// the objects of concurrent repetitions, which would otherwise outdate each other's comparisons.
-    pub has_equal_bytes: Option<bool>,
+    /// [`KeyRecord::find_first_identical`] of an object that has been compared with the body, and whether
+    /// all bytes are equal. Concurrent repetitions thus do not outdate each other's comparisons.
+    pub comparison: Option<(UploadId, bool)>,
 }
 
 impl PutRequest {
@@ -81,16 +81,28 @@ impl PutRequest {
                 let published = record.describe_object().filter(|_| is_current).or(replaced);
                 return published.ok_or(KeyError::OutcomeForgotten);
             }
-            let mut is_identical = false;
+            let mut first_identical = None;
             // `publish_version` reports the outcome of an upload that has ended.
             if record.find_upload(id).is_some() {
                 self.apply_source(record, &mut object, &view.archive)?;
-                if self.find_equal_digests(record, body).is_some() {
-                    is_identical = view.has_equal_bytes.ok_or(KeyError::ViewOutdated)?;
+                if let Some(current) = self.find_equal_digests(record, body) {
+                    let first = record.find_first_identical(current.upload_id);
+                    let comparison = view.comparison.filter(|it| it.0 == first);
+                    first_identical = comparison.ok_or(KeyError::ViewOutdated)?.1.then_some(first);
                 }
             }
-            let conditions = &self.select_conditions(is_identical);
-            record.publish_version(epoch, PartListDigest::default(), object, conditions, policy)
+            let conditions = &self.select_conditions(first_identical.is_some());
+            let published = record.publish_version(
+                epoch,
+                PartListDigest::default(),
+                object,
+                conditions,
+                policy,
+            )?;
+            if let Some(first) = first_identical {
+                record.record_identical_uploads(first, id);
+            }
+            Ok(published)
         })
     }
 

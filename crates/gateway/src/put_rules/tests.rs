@@ -134,7 +134,8 @@ fn other_content_under_a_used_id_is_neither_stored_nor_acknowledged() -> Result<
 }
 
 #[test]
-fn object_is_replaced_as_identical_only_after_a_comparison() -> Result<(), KeyError> {
+fn object_is_replaced_as_identical_only_after_a_comparison_with_its_bytes() -> Result<(), KeyError>
+{
     let record = &mut KeyRecord::default();
     let request =
         &PutRequest { replaces_identical_object: true, ..require_absence(create_request(None)) };
@@ -143,13 +144,19 @@ fn object_is_replaced_as_identical_only_after_a_comparison() -> Result<(), KeyEr
     assert_eq!(run_put(record, request, 2, 12), Err(KeyError::PreconditionFailed));
     assert_eq!(finish_put(record, concurrent.clone()), Err(KeyError::ViewOutdated));
 
+    let compared = record.get_object().unwrap().upload_id;
     let [different, equal] = [false, true]
-        .map(|is_equal| PutView { has_equal_bytes: Some(is_equal), ..Default::default() });
+        .map(|is_equal| PutView { comparison: Some((compared, is_equal)), ..Default::default() });
     let repeat = begin_put(record, request, 1, 13)?;
     let result = finish_put_with_view(record, concurrent.clone(), &different);
     assert_eq!(result, Err(KeyError::PreconditionFailed));
     assert!(finish_put_with_view(record, concurrent, &equal)?.modified > first.modified);
     finish_put_with_view(record, repeat, &equal)?;
+
+    // A key with the `overwrite` right may have stored other bytes with the same MD5.
+    let overtaken = begin_put(record, request, 1, 14)?;
+    run_put(record, &create_request(None), 1, 15)?;
+    assert_eq!(finish_put_with_view(record, overtaken, &equal), Err(KeyError::ViewOutdated));
     Ok(())
 }
 

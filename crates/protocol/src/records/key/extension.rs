@@ -3,6 +3,7 @@
 //! Any change may set them. They are stored only once the cluster writes version 4, so a reader
 //! must accept their default values in a record of any age.
 
+use barrow_types::UploadId;
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
@@ -15,6 +16,8 @@ pub(super) struct Extension {
     pub current_answer_count: Option<usize>,
     /// How often the running expiries of the key have been cancelled.
     pub expiry_fence_count: u64,
+    /// The first and the last upload of the latest series of objects whose bytes were found equal.
+    identical_uploads: Option<(UploadId, UploadId)>,
 }
 
 impl Extension {
@@ -24,6 +27,18 @@ impl Extension {
 }
 
 impl KeyRecord {
+    /// Returns the first upload that is known to have had the bytes of `id`, which may be `id` itself.
+    pub fn find_first_identical(&self, id: UploadId) -> UploadId {
+        self.extension
+            .identical_uploads
+            .filter(|&(_, last)| last == id)
+            .map_or(id, |(first, _)| first)
+    }
+
+    pub fn record_identical_uploads(&mut self, first: UploadId, last: UploadId) {
+        self.extension.identical_uploads = Some((first, last));
+    }
+
     pub(in crate::records) fn has_extension(&self) -> bool {
         !self.extension.is_empty()
     }
