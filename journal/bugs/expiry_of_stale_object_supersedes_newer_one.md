@@ -13,5 +13,6 @@ next sequence, so a salvaged replacement is newer.
 
 **Cost:** None.
 
-**Test:** `expiry_of_an_outdated_version_leaves_its_replacement_current` in
+**Test:** `expiry_of_an_outdated_version_leaves_its_replacement_current` and
+`deletion_of_an_outdated_null_version_by_its_unique_id_spares_its_replacement` in
 `crates/protocol/src/records/key/restoration/tests.rs`.

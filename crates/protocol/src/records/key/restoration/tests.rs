@@ -211,6 +211,18 @@ fn expiry_of_an_outdated_version_leaves_its_replacement_current() {
 }
 
 #[test]
+fn deletion_of_an_outdated_null_version_by_its_unique_id_spares_its_replacement() {
+    let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+    let [first, last] = [1000, 2000].map(|now| put_object(old, create_policy(false, now)));
+    restore_version(record, &first);
+    let version = Some(first.version.label.get_unique_id());
+    let request = DeleteRequest { version, ..DeleteRequest::default() };
+    let policy = create_policy(false, 9000);
+    record.delete_version(&request, &policy, &ArchiveView::default(), None).unwrap();
+    assert_eq!([&first, &last].map(|it| restore_version(record, it)), [Superseded, Missing]);
+}
+
+#[test]
 fn expiry_counts_only_if_the_rule_has_seen_the_true_state() {
     let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
     let [current, last] = [1000, 2000].map(|now| put_object(old, create_policy(true, now)));
