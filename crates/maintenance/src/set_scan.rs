@@ -6,22 +6,18 @@ use std::time::Duration;
 
 use barrow_disk::{DiskReport, DiskResult, Space};
 use barrow_protocol::messages::{ListMissingHolders, MissingHolders, MissingHoldersPage};
-use barrow_protocol::records::KeyRecord;
 use barrow_protocol::reports::{LATE_THRESHOLD, v2};
 use barrow_replica::DiskHandler;
 use barrow_set_client::CallError;
 use barrow_types::{
-    Holders, Limit, MemberIndex, MemberSet, RegisterId, SET_SIZE, UploadId, UploadRef, WRITE_QUORUM,
+    Holders, Limit, MemberIndex, MemberSet, RegisterId, SET_SIZE, UploadId, WRITE_QUORUM,
 };
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use tokio::time::{Instant, timeout};
 
 use crate::confirmation::get_past_instant;
 use crate::maintained::MaintainedReplica;
-use crate::repair_queue::Check;
 
-const READ_CONCURRENCY: usize = 8;
 const PAGE_SIZE: Limit<usize> = Limit::new(16_384, 2);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A disk that has had client I/O within this time counts as busy.
@@ -180,37 +176,6 @@ impl MaintainedReplica {
             merged.missing_holders.extend(page.missing_holders);
         }
         Ok((report, merged))
-    }
-
-    /// Returns whether the disk has compared its files with every object that was being published
-    /// while it caught up. Such an object can record the disk for files that a rollback has taken,
-    /// and the disk would not report that before its own copy of the register has the object.
-    pub(crate) async fn check_interrupted_uploads(&self) -> bool {
-        let uploads = self.backlog.lock().interrupted_uploads.clone();
-        let checks = stream::iter(uploads).map(|upload| self.check_interrupted_upload(upload));
-        let results: Vec<_> = checks.buffer_unordered(READ_CONCURRENCY).collect().await;
-        results.iter().all(Option::is_some)
-    }
-
-    async fn check_interrupted_upload(&self, upload: UploadRef) -> Option<()> {
-        let committed: KeyRecord = self.set.read_register(upload.register).await.ok()?;
-        let unfinished = committed.find_upload(upload.id);
-        // The version need not be current any more.
-        if unfinished.is_none() && self.set.read_version(upload).await.ok()?.is_some() {
-            if self.read_local_record(upload.register).await.ok()?.find_held_id(upload.id).is_none()
-            {
-                self.read_local_version(upload).await.ok()?.into_version()?;
-            }
-            for register in upload.list_registers() {
-                self.repair_queue.add_check(register, Check::Record);
-            }
-            self.repair_queue.flush_checks().await;
-        }
-        // A later epoch begins with a prepare phase that reveals this disk's start.
-        if unfinished.is_none_or(|it| it.get_running_epoch().is_none()) {
-            self.backlog.lock().interrupted_uploads.remove(&upload);
-        }
-        Some(())
     }
 }
 

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_set_client::Worker;
@@ -14,11 +13,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::inventory::{CHECK_CONCURRENCY, check_register};
+use super::inventory::{CHECK_CONCURRENCY, VERSION_READ_TIMEOUT, check_register};
 use crate::maintained::MaintainedReplica;
 use crate::repair_queue::{Check, CheckResult};
-
-const VERSION_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The outcome of the check of one register.
 struct CheckedRegister {

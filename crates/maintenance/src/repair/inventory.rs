@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_disk::{DiskResult, IoClass};
-use barrow_protocol::records::HeldObject;
+use barrow_protocol::records::{FileRetention, HeldObject};
 use barrow_set_client::Worker;
 use barrow_types::{MemberSet, ObjectData, PartInfo, RegisterId, UploadRef};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::batch::run_batch;
 use crate::maintained::MaintainedReplica;
@@ -20,6 +20,7 @@ use crate::repair_queue::{Check, CheckResult, MAX_RECORDED_DAMAGE};
 /// The changes of a register within this time share one check.
 pub(super) const BATCH_DELAY: Duration = Duration::from_secs(1);
 pub(super) const CHECK_CONCURRENCY: usize = 4;
+pub(super) const VERSION_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) async fn collect_changes(replica: &MaintainedReplica) {
     let worker = replica.workers.register_worker("record-changes");
@@ -89,7 +90,9 @@ pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
         if !queue.has_finished_pass() {
             continue;
         }
-        worker.track_step(replica.check_interrupted_uploads()).await;
+        if worker.track_step(replica.check_interrupted_uploads()).await {
+            worker.track_step(replica.fence_interrupted_uploads()).await;
+        }
         if !replica.backlog.lock().interrupted_uploads.is_empty() {
             continue;
         }
@@ -187,6 +190,8 @@ async fn check_object(
         }
         if is_holder {
             checked_objects.record_check(manifest);
+        } else if !replica.repair_queue.has_task(register) && is_garbage(replica, upload).await {
+            return Ok(None);
         }
     }
     let lacking =
@@ -200,6 +205,13 @@ async fn check_object(
         is_damaged: is_recorded && !is_holder,
     };
     Ok((!lacking.is_empty()).then_some(result))
+}
+
+/// Returns whether the set confirms that nothing needs the files of `upload`. A disk can delete them
+/// before its own copy of the record has the change that released them.
+async fn is_garbage(replica: &MaintainedReplica, upload: UploadRef) -> bool {
+    let retention = timeout(VERSION_READ_TIMEOUT, replica.set.read_retention(upload));
+    matches!(Box::pin(retention).await, Ok(Ok(FileRetention::Nothing)))
 }
 
 /// An audit also sees files whose directory is not fsynced. A recorded holder has those only during

@@ -6,6 +6,7 @@
 //! `rounds` orders them by the holders that remain, and `object` rebuilds them.
 
 mod batch;
+mod interrupted;
 pub(crate) mod inventory;
 pub(crate) mod object;
 mod pass;

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::StoreManifest;
+use barrow_protocol::messages::{Propose, StoreManifest};
 use barrow_types::{MemberIndex, MemberSet, SET_SIZE};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::network::cut_links;
 use super::{Incident, MAX_FAULT_DURATION, MAX_STATE_LOSS_COUNT};
-use crate::world::{DriveSet, Snapshot, World};
+use crate::world::{Disruption, DriveSet, Snapshot, World};
 
 /// A healthy drive has stored a manifest this long after it was sent.
 const MANIFEST_WRITE_DURATION: Duration = Duration::from_millis(120);
@@ -70,7 +70,7 @@ pub async fn roll_back_before_publication(incident: &Incident<'_>) {
 }
 
 /// The accept phase that records holders is delayed while the member is rolled back. Another node
-/// misses the member's start, and the member misses the record.
+/// misses the member's start, and the member misses the record and cannot pre-empt its round.
 pub async fn roll_back_during_publication(incident: &Incident<'_>) {
     let &Incident { world, set, member, duration, .. } = incident;
     let snapshot = incident.get_drive().copy_files();
@@ -79,7 +79,14 @@ pub async fn roll_back_during_publication(incident: &Incident<'_>) {
         restart_with_files(world, set, member, snapshot);
         let (node, uninformed) = (set.get_node(member), world.choose_node());
         let links = [(node, uninformed), (uninformed, node), (gateway, node)];
-        cut_links(world, &links, duration).await;
+        let rules = &world.network.rules;
+        let rule = rules.disrupt_methods(1.0, Disruption::Loss, move |message| {
+            message.sender == node && message.get_envelope().method == Propose::METHOD
+        });
+        futures::join!(
+            cut_links(world, &links, duration),
+            rules.remove_rule_after(rule, PUBLICATION_DELAY)
+        );
     }
 }
 

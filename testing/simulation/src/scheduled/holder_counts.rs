@@ -19,7 +19,7 @@ use crate::operations::settings::Setting;
 use crate::workload::Workload;
 use crate::world::{DamageKind, World};
 
-async fn sample_status(world: &World) -> Result<ClusterStatus> {
+pub(super) async fn sample_status(world: &World) -> Result<ClusterStatus> {
     let status = send_request_to(world, world.nodes[0], async |it| {
         Ok(it.node.administration.sample_cluster_status().await)
     });
@@ -39,7 +39,7 @@ async fn count_keys_at_risk(world: &World) -> Result<usize> {
     Ok(key_count)
 }
 
-async fn store_part(workload: &Workload<'_>, is_completed: bool) -> Result<UploadId> {
+pub(super) async fn store_part(workload: &Workload<'_>, is_completed: bool) -> Result<UploadId> {
     let upload = Upload::create(workload).await?;
     let part = upload.send_part(1, workload.generate_payload()).await?;
     if is_completed {

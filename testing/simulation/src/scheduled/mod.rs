@@ -6,6 +6,7 @@ mod catch_up;
 mod clock;
 mod expansion;
 mod expiry;
+mod false_alarms;
 mod full_disks;
 mod holder_counts;
 mod hot_keys;
