@@ -26,7 +26,7 @@ pub const BUCKET_PREFIX: &str = "tracked-";
 pub struct Expectation<'a> {
     /// The objects that these sets had may be lost.
     pub lost_sets: &'a [SetId],
-    /// Without survivors, they may be absent too.
+    /// Without survivors, or without space for their records, they may be absent too.
     pub has_survivors: bool,
 }
 

@@ -7,6 +7,7 @@ mod keys;
 mod operator;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +16,7 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use self::keys::{Expectation, TrackedKeys};
-use self::operator::{erase_retired_data, reset_sets, salvage_drives};
+use self::operator::{ResetOutcome, erase_retired_data, reset_sets, salvage_drives};
 use crate::checks::addressing::check_retired_address;
 use crate::faults::inject_transient_faults;
 use crate::operations::revocation::revoke_key;
@@ -47,8 +48,8 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
     for round in 0..random.generate_in(1..=2) {
         let losses = &lose_sets(world, keys, round == 0).await?;
         let sets = Vec::from_iter(losses.iter().map(|loss| loss.set.id));
-        reset_lost_sets(workload, losses, &sets).await?;
-        let has_survivors = losses.iter().all(|loss| !loss.survivors.is_empty());
+        let may_omit_keys = reset_lost_sets(workload, losses, &sets).await?;
+        let has_survivors = !may_omit_keys && losses.iter().all(|loss| !loss.survivors.is_empty());
         let expectation = Expectation { lost_sets: &sets, has_survivors };
         keys.check_keys(None, expectation).await.context("after the reset")?;
         keys.change_keys(has_survivors).await;
@@ -79,25 +80,26 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Returns whether a successor may lack keys that its survivors know.
 async fn reset_lost_sets(
     workload: &Workload<'_>,
     losses: &[Loss<'_>],
     sets: &[SetId],
-) -> Result<()> {
-    let (world, generations) = (workload.world, &Default::default());
+) -> Result<bool> {
+    let (world, outcome) = (workload.world, &ResetOutcome::default());
     let mut revoked_keys = workload.revoked_keys.borrow().clone();
     if losses.iter().filter(|loss| loss.survivors.is_empty()).count()
         == world.list_installed_sets().len()
     {
         revoked_keys.clear();
     }
-    run_under_faults(world, || reset_sets(world, sets, &revoked_keys, generations)).await?;
+    run_under_faults(world, || reset_sets(world, sets, &revoked_keys, outcome)).await?;
     // This finds a late call that has retired a successor.
-    reset_sets(world, sets, &revoked_keys, generations).await?;
+    reset_sets(world, sets, &revoked_keys, outcome).await?;
     for Loss { set, .. } in losses {
         check_retired_address(world, set, world.random.generate_in(..SET_SIZE)).await?;
     }
-    Ok(())
+    Ok(outcome.may_omit_keys.load(Relaxed))
 }
 
 /// Empties 5 or more members of some sets.

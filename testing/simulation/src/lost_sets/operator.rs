@@ -3,6 +3,8 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use barrow_maintenance::{Administration, RetirementError, SalvageState};
@@ -27,12 +29,20 @@ where
     Ok(result.context("the node has stopped")??)
 }
 
+/// What the commands for one loss have observed.
+#[derive(Default)]
+pub struct ResetOutcome {
+    generations: RefCell<BTreeMap<SetId, SetGeneration>>,
+    /// Whether a reset has omitted keys for lack of space, or a crash may have lost such a report.
+    pub may_omit_keys: Arc<AtomicBool>,
+}
+
 /// Each successor must have `revoked_keys` at once, and be the only one that its set activates.
 pub async fn reset_sets(
     world: &World,
     sets: &[SetId],
     revoked_keys: &[String],
-    generations: &RefCell<BTreeMap<SetId, SetGeneration>>,
+    ResetOutcome { generations, may_omit_keys }: &ResetOutcome,
 ) -> Result<()> {
     wait_until("the lost sets are reset", async || {
         let mut progress = Ok(());
@@ -40,7 +50,12 @@ pub async fn reset_sets(
             // The command uses a node of the last expansion.
             let newest_set = world.list_installed_sets().last().context("no set is installed")?;
             let node = newest_set.get_node(world.random.generate_in(..SET_SIZE));
-            let result = call_node(world, node, |node| run_reset(node, set)).await;
+            let result =
+                call_node(world, node, |node| run_reset(node, set, may_omit_keys.clone())).await;
+            let mut drives = sets.iter().flat_map(|set| &world.sets[set.0 as usize].drives);
+            if result.as_ref().is_err_and(|error| !error.is::<RetirementError>()) {
+                may_omit_keys.fetch_or(drives.any(Drive::has_been_full), Relaxed);
+            }
             tracing::info!(set = set.0, ?result, "reset-set");
             match result {
                 Ok(None) => progress = Err(anyhow!("set {} waits for another", set.0)),
@@ -66,8 +81,12 @@ pub async fn reset_sets(
 async fn run_reset(
     node: Arc<Administration>,
     id: SetId,
+    may_omit_keys: Arc<AtomicBool>,
 ) -> Result<Option<(SetGeneration, RevocationRecord)>, RetirementError> {
-    match node.reset_set(id, "admin").await {
+    let result = node.reset_set(id, "admin").await;
+    may_omit_keys
+        .fetch_or(result.as_ref().is_ok_and(|it| !it.first_omitted_keys.is_empty()), Relaxed);
+    match result {
         Ok(report) if !report.activated_sets.contains(&id) => return Ok(None),
         Ok(_) | Err(RetirementError::SetNotLost { .. }) => {}
         Err(error) => return Err(error),
