@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use barrow_client::{Client, Content};
+use barrow_client::{Client, Content, Method, Request};
 use barrow_testkit::{Cluster, Disk};
 use serde_json::Value;
 
@@ -65,7 +65,7 @@ fn read_files(disks: &[Disk]) -> Vec<(PathBuf, Vec<u8>)> {
     files.map(|(path, _)| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-async fn list_versions(client: &Client) -> Result<Vec<String>> {
+pub async fn list_versions(client: &Client) -> Result<Vec<String>> {
     Ok(client.list_versions(BUCKET, 1000).await?.into_iter().map(|it| it.version_id).collect())
 }
 
@@ -290,4 +290,65 @@ async fn disks_of_a_forgotten_higher_generation_do_not_retire_the_set() -> Resul
     check_salvage(cluster, &old_disks, "--yes", (2, "a higher generation than set 0")).await?;
     client.create_bucket(BUCKET).await?;
     cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn requests_that_change_no_object_supersede_no_old_one() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let content = Content::new(1, 100 * KIB);
+    client.put_object(BUCKET, "master", content).await?;
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..12, "old").await?;
+    reset_set(cluster).await?;
+    client.create_bucket(BUCKET).await?;
+    client.abort_upload(&client.create_upload(BUCKET, "master").await?).await?;
+    let create_request = |method| Request::new(method, format!("/{BUCKET}/master"));
+    let put = create_request(Method::PUT).with_body(content);
+    for request in [
+        put.clone().with_header("if-match", "\"absent\""),
+        put.with_header("content-md5", "AAAAAAAAAAAAAAAAAAAAAA=="),
+        create_request(Method::DELETE).with_header("if-match", "\"absent\""),
+        create_request(Method::DELETE).with_query("tagging", ""),
+    ] {
+        assert!(client.send(&request).await.is_err_and(|error| !error.is_retryable()));
+    }
+    check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 1.")).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn old_disks_that_return_in_turn_change_no_later_object() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    for key in ["deleted", "replaced"] {
+        client.put_object(BUCKET, key, Content::new(1, 100 * KIB)).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..5, "old").await?;
+    reset_set(cluster).await?;
+    let content = Content::new(2, 100 * KIB);
+    client.delete_object(BUCKET, "deleted").await?;
+    client.put_object(BUCKET, "replaced", content).await?;
+    for (index, old_disk) in old_disks.iter().enumerate() {
+        let position = &cluster.list_disks()[index].path;
+        let later_path = &position.with_extension("later");
+        for (removed_path, mounted_path) in
+            [(later_path, &old_disk.path), (&old_disk.path, later_path)]
+        {
+            cluster.kill_node(index).await?;
+            fs::rename(position, removed_path).and_then(|()| fs::rename(mounted_path, position))?;
+            cluster.start_node(index).await?;
+            let is_expected = |status: &Value| {
+                let disk = &status["nodes"][index]["disks"][0];
+                if mounted_path == later_path {
+                    disk["state"] == "serving"
+                } else {
+                    disk["is_retired"] == true
+                }
+            };
+            wait_for_status(cluster, "only the later disk serves", is_expected).await?;
+        }
+    }
+    assert_eq!(list_versions(client).await?, ["null"]);
+    assert_eq!(client.get_object(BUCKET, "deleted").await.unwrap_err().get_code(), "NoSuchKey");
+    Ok(client.verify_object(BUCKET, "replaced", content).await?)
 }

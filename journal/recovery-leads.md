@@ -1,0 +1,24 @@
+# Tests of the recovery tester's leads, and of five outdated scripts
+
+Tests without a path are in `crates/barrow/tests/cluster/`.
+
+| Lead | Result |
+|---|---|
+| Salvage does not locate a wrong shard, and a bad sector drops a whole window | Fixed: `spare_disks_locate_shards_that_match_their_checksums_but_not_their_part`, `any_damage_that_leaves_eight_blocks_of_each_stripe_loses_no_object` |
+| A failed write supersedes the acknowledged object | [Fixed](bugs/failed_write_supersedes_master_in_salvage.md) |
+| A rule deletes a version whose hold the survivors missed | [Fixed](bugs/rule_deletes_held_version_after_reset.md) |
+| A bucket is lost with its home | [Fixed with object lock](bugs/reset_of_home_loses_bucket.md), and otherwise a known issue |
+| A second reset revives deleted versions | [Fixed](bugs/second_reset_revives_deleted_object.md) |
+| A full successor refuses the upload that a salvage needs | By reading, it accepts that while it has 3/4 of its reserve |
+| An unlabelled survivor is retired as generation 0 | It takes the generation from its database: `second_loss_of_the_labels_keeps_the_later_registers` |
+| The fault `--capacity` counts a hard link twice | Not examined. It concerns only injected faults |
+
+These scripts for 0.2.0 stop in their set-up, because they depend on its reset.
+
+| Script | Test |
+|---|---|
+| `old_disk_makes_second_owner` | `old_disk_at_its_position_is_refused_until_it_is_erased`, and with several sets `return_old_drives` in `testing/simulation/src/lost_sets/` |
+| `old_disks_destroy_later_masters` | `old_disks_that_return_in_turn_change_no_later_object` |
+| `refused_request_discards_old_master` | `requests_that_change_no_object_supersede_no_old_one` |
+| `reset_database_lost_twice` | `disks_that_restart_during_a_reset_do_not_serve_without_the_forwards`, and `crates/protocol/tests/model/retirement.rs` |
+| `reset_late_survivor_reply` | That model, and the delayed calls of concurrent resets in `testing/simulation/src/lost_sets/` |
