@@ -12,6 +12,9 @@ until a salvage.
 A plain CreateBucket still needs only the home, so that it works while another set is down. Such a bucket can be absent until a
 salvage, but only if all its objects were on lost sets too: a write stores the bucket on its own set.
 
+**Why that has no fix:** CreateBucket is promised to succeed with only the home. Its messages then reach no other disk, so after the
+loss of the home the cluster has the same files as if the request had never been sent. The bucket is lost like any object of that set.
+
 **Cost:** CreateBucket with object lock gets 503 while any set refuses writes.
 
 **Test:** `acknowledged_bucket_with_object_lock_outlives_its_home` in `crates/barrow/tests/cluster/lost_sets.rs`.

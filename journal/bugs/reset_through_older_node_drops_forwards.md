@@ -10,10 +10,13 @@ return, listings showed their masters, GET answered 404, and status was healthy.
 **Fix:** The retirements record a reset of all known sets. A node that learns of a set with a lower generation makes the
 successors pending again, so they answer 503, and some node repeats the last steps of the reset.
 
-Before any added node returns, no running program or disk knows that the set exists, so its keys cannot be told from absent ones.
-A key that a client writes in that time has two owners. Moving the earlier versions below the later ones was not attempted, and is a known issue.
-A key that a client only deletes returns.
+A key that a client had written meanwhile then had two owners, and one that it had deleted returned. The same step now copies the
+earlier versions below the later ones, as a salvage does, and removes them from the added set. A bucket that was created again regains
+its versioning and object lock. If the later owner is full or a version is unreadable, the added set keeps that key's versions, and the node logs an error.
 
-**Cost:** A few seconds of 503, or until all 12 disks of each successor are open.
+**What has no fix:** Before any added node returns, the running nodes have the same files and messages as in a cluster that was never
+expanded. That must serve after its reset, so the keys of the added set are absent.
 
-**Test:** `added_set_that_a_reset_has_overlooked_gets_its_forwards_back` in `crates/barrow/tests/cluster/expansion.rs`.
+**Cost:** 503 for a few seconds and during those copies, or until all 12 disks of each set concerned are open.
+
+**Tests:** `crates/barrow/tests/cluster/overlooked_sets.rs`. `key_of_an_overlooked_set_is_not_absent_while_its_nodes_are_down` is expected to fail.

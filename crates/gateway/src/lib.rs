@@ -13,6 +13,7 @@ mod buckets;
 mod change_pages;
 mod cluster_records;
 mod completion;
+mod contested_keys;
 mod deletion;
 mod home;
 mod listing;
@@ -36,6 +37,7 @@ mod versions;
 
 pub use audit::AuditedDeletion;
 pub use cluster_records::{ClusterRecord, OldRecords, RecordDisk};
+pub use contested_keys::ContestedKey;
 pub use listing::page::{ListEntry, ListPage, ListRequest};
 pub use listing::versions::ListedVersion;
 pub use located_key::LocatedKey;

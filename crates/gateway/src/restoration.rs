@@ -112,13 +112,24 @@ impl Gateway {
         excluded: &BTreeSet<UploadId>,
     ) -> Result<Vec<RetiredVersion>, StoreError> {
         let (owner, record) = self.locate_key(key).await?;
+        self.list_owner_versions(&owner, &record, excluded).await
+    }
+
+    /// Like [`Self::list_other_versions`], for the `record` that `owner` has.
+    pub(crate) async fn list_owner_versions(
+        &self,
+        owner: &LocatedKey,
+        record: &KeyRecord,
+        excluded: &BTreeSet<UploadId>,
+    ) -> Result<Vec<RetiredVersion>, StoreError> {
         let held = record.get_updates().iter().map(|update| update.label);
         let mut labels = Vec::from_iter(held.chain(record.get_current_label().copied()));
         let held_sequences = Vec::from_iter(labels.iter().map(|label| label.sequence));
         let mut end = (record.get_eviction_count() > 0).then_some(u64::MAX);
         while let Some(sequence) = end {
             let held = held_sequences.clone();
-            let page = self.scan_versions(&owner.set, key, sequence, held, PAGE_LENGTH).await?;
+            let page =
+                self.scan_versions(&owner.set, &owner.name, sequence, held, PAGE_LENGTH).await?;
             end = page.get(PAGE_LENGTH - 1).map(|version| version.label.sequence);
             labels.extend(page.iter().map(|version| version.label));
         }
@@ -126,7 +137,7 @@ impl Gateway {
         let mut versions = Vec::new();
         for &id in ids.difference(excluded) {
             let version = owner.set.read_version(owner.get_upload_ref(id)).await?;
-            versions.extend(version.map(|version| RetiredVersion::new(version, &record, &[])));
+            versions.extend(version.map(|version| RetiredVersion::new(version, record, &[])));
         }
         Ok(versions)
     }

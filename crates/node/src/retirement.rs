@@ -84,8 +84,10 @@ pub(crate) async fn gossip_retirements(cluster: Arc<Cluster>) {
 /// About one node of the cluster tries in each interval.
 pub(crate) async fn include_overlooked_sets(node: Arc<Node>) {
     let cluster = &node.cluster;
-    let mut retirements = cluster.subscribe_to_retirements();
-    while retirements.wait_for(|it| it.count_required_sets() > 0).await.is_ok() {
+    loop {
+        while cluster.get_local_retirements().count_required_sets() == 0 {
+            sleep(EXCHANGE_INTERVAL).await;
+        }
         let node_count = cluster.get_map().list_nodes().len() as u32;
         sleep(cluster.environment.generate_jitter(EXCHANGE_INTERVAL * node_count)).await;
         // Status reports the unfinished reset.

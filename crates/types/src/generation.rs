@@ -132,13 +132,13 @@ impl Retirements {
     }
 
     /// Makes the successors pending again if their reset has overlooked one of the first `set_count`
-    /// sets. Returns whether that is a change.
-    pub fn detect_overlooked_sets(&mut self, set_count: usize) -> bool {
-        let last = (0..set_count as u32).rfind(|&id| self.is_overlooked(SetId(id)));
-        last.is_some_and(|id| {
+    /// sets.
+    pub fn with_overlooked_sets(mut self, set_count: usize) -> Self {
+        if let Some(id) = (0..set_count as u32).rfind(|&id| self.is_overlooked(SetId(id))) {
             let entry = SetGeneration(self.get_generation(TOTAL_RESET_ENTRY).0 + u64::from(id) + 1);
-            self.merge_retirements(&Self::from_successor(OVERLOOKED_SETS_ENTRY, entry, false))
-        })
+            self.merge_retirements(&Self::from_successor(OVERLOOKED_SETS_ENTRY, entry, false));
+        }
+        self
     }
 
     /// Returns the state after a reset that knows `set_count` sets has filled those that are pending.
@@ -154,7 +154,8 @@ impl Retirements {
         result
     }
 
-    fn is_overlooked(&self, set: SetId) -> bool {
+    /// Returns whether `set` is from before the last reset of all known sets.
+    pub fn is_overlooked(&self, set: SetId) -> bool {
         self.get_generation(set) < self.get_generation(TOTAL_RESET_ENTRY)
     }
 

@@ -15,18 +15,18 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::process::Command;
 
 use crate::operations::wait_for_output;
-use crate::{BUCKET, KIB, configure_cluster, start_cluster_with, wait_for_answer};
+use crate::{BUCKET, KIB, configure_cluster, start_cluster_with};
 
 pub fn get_content() -> Content {
     Content::new(1, 100 * KIB)
 }
 
 /// One set, which stays writable without any one node.
-fn configure_one_set() -> ClusterBuilder {
+pub fn configure_one_set() -> ClusterBuilder {
     configure_cluster().with_nodes(4).with_disks_per_node(3)
 }
 
-async fn run_with_config(config_path: &Path, arguments: &str) -> Result<Output> {
+pub async fn run_with_config(config_path: &Path, arguments: &str) -> Result<Output> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_barrow"));
     command.args(arguments.split(' ')).arg("--config").arg(config_path).kill_on_drop(true);
     Ok(command.output().await?)
@@ -40,7 +40,7 @@ async fn assert_refused(config_path: &Path, arguments: &str, expected: &str) -> 
 }
 
 /// Uploads masters until one is on `set`, and returns its key.
-async fn upload_master_to_set(cluster: &Cluster, client: &Client, set: u64) -> Result<String> {
+pub async fn upload_master_to_set(cluster: &Cluster, client: &Client, set: u64) -> Result<String> {
     for key in (0..200).map(|number| format!("set{set}/master{number}")) {
         let upload = client.create_upload(BUCKET, &key).await?;
         let part = client.upload_part(&upload, 1, get_content()).await?;
@@ -60,7 +60,7 @@ async fn wait_for_disks(cluster: &Cluster, state: &str, disk_count: usize) -> Re
     .await
 }
 
-async fn list_keys(client: &Client) -> Result<Vec<String>> {
+pub async fn list_keys(client: &Client) -> Result<Vec<String>> {
     Ok(client.list_objects(BUCKET, "").await?.into_iter().map(|object| object.key).collect())
 }
 
@@ -389,39 +389,4 @@ async fn reset_learns_of_added_sets_from_surviving_disks() -> Result<()> {
     }
     cluster.wait_until_healthy().await?;
     upload_master_to_set(&cluster, &cluster.create_node_client(4), 1).await.map(drop)
-}
-
-/// Empties and resets the first set with the file from before the expansion, while the added nodes are
-/// down. Returns the key and version of a master on their set.
-pub async fn reset_without_added_set() -> Result<(Cluster, String, String)> {
-    let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
-    client.set_versioning(BUCKET, "Enabled").await?;
-    let old_path = cluster.config_path.with_file_name("old.toml");
-    fs::copy(&cluster.config_path, &old_path)?;
-    cluster.expand_cluster(4).await?;
-    let key = upload_master_to_set(&cluster, &client, 1).await?;
-    let version = client.list_versions(BUCKET, 1000).await?.remove(0).version_id;
-    cluster.kill_nodes(4..8).await?;
-    cluster.nodes[..4]
-        .iter_mut()
-        .for_each(|it| it.command[2] = format!("--config={}", old_path.display()));
-    cluster.wipe_nodes(0..4).await?;
-    wait_until("the first set is reset", || async {
-        Ok(run_with_config(&old_path, "admin reset-set 0 --accept-data-loss")
-            .await?
-            .status
-            .success())
-    })
-    .await?;
-    Ok((cluster, key, version))
-}
-
-#[tokio::test]
-async fn added_set_that_a_reset_has_overlooked_gets_its_forwards_back() -> Result<()> {
-    let (cluster, key, _) = reset_without_added_set().await?;
-    cluster.start_nodes(4..8).await?;
-    let client = cluster.create_node_client(0);
-    wait_until("the master is listed", || async { Ok(list_keys(&client).await? == [&*key]) })
-        .await?;
-    Ok(wait_for_answer(async || client.verify_object(BUCKET, &key, get_content()).await).await??)
 }

@@ -27,6 +27,7 @@ mod mount_paths;
 mod open_uploads;
 mod operations;
 mod outdated_survivors;
+mod overlooked_sets;
 mod placement;
 mod reads;
 mod repair;

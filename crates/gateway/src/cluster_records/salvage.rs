@@ -7,11 +7,12 @@ use barrow_protocol::records::{
     BucketGeneration, BucketInfo, BucketRecord, BucketSettings, ExpansionRecord, RecordGap,
     RevocationRecord,
 };
+use barrow_set_client::SetClient;
 use barrow_types::{SetGeneration, SetId};
 
-use super::disks::{RecordDisk, read_old_records};
+use super::disks::{RecordDisk, list_set_names, read_old_records};
 use super::joining::{JoinableKind, Transfer};
-use super::merge_records;
+use super::{ClusterRecord, merge_records};
 use crate::state::Gateway;
 
 /// The old disks of one set.
@@ -100,6 +101,15 @@ impl Gateway {
         Ok(())
     }
 
+    /// Like [`Self::salvage_records`], for the buckets of a live `set` that a reset has overlooked.
+    pub async fn salvage_buckets_of_set(&self, set: &SetClient) -> Result<(), StoreError> {
+        for name in list_set_names(set, BucketRecord::INDEX_SCOPES).await? {
+            let record = self.read_record(set, &name).await?;
+            self.salvage_bucket(&OldBucket::new(name, record)).await?;
+        }
+        Ok(())
+    }
+
     /// Gaps close from the latest on, because a later one may hide a change of any earlier value.
     async fn list_salvage_steps(
         &self,
@@ -115,8 +125,7 @@ impl Gateway {
             };
             steps.push((buckets, Some(id)));
         }
-        let create_bucket =
-            |(name, record)| OldBucket { name, record, reset_generation: None, inherited: None };
+        let create_bucket = |(name, record)| OldBucket::new(name, record);
         steps.push((records.into_iter().map(create_bucket).collect(), None));
         Ok(steps)
     }
@@ -214,6 +223,10 @@ impl Gateway {
 }
 
 impl OldBucket {
+    fn new(name: String, record: BucketRecord) -> Self {
+        Self { name, record, reset_generation: None, inherited: None }
+    }
+
     /// Returns whether `current` has no change by a client that is later than this record.
     fn replaces_record(&self, current: &BucketRecord) -> bool {
         // CreateBucket raises only the home's generation. That outranks a deletion, but no setting.

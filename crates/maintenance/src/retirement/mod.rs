@@ -16,6 +16,7 @@ mod old_files;
 mod old_member;
 mod old_set;
 mod outdated;
+mod overlooked;
 mod records;
 pub(crate) mod reset;
 pub(crate) mod salvage;

@@ -4,6 +4,7 @@
 //! accepts writes or is pending too. The last of several resets fills all successors together, from
 //! all survivors, which makes their order irrelevant.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_gateway::Gateway;
@@ -23,7 +24,7 @@ use crate::administration::Administration;
 
 /// How long the disks of a successor may take to catch up.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
-const KEY_CONCURRENCY: Limit<usize> = Limit::new(64, 1);
+pub(super) const KEY_CONCURRENCY: Limit<usize> = Limit::new(64, 1);
 const MAX_REPORTED_NAMES: usize = 24;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -83,14 +84,6 @@ impl Administration {
         }
     }
 
-    /// Repeats the end of a reset that did not know of some added sets, once those have appeared.
-    pub async fn include_overlooked_sets(&self) -> Result<(), RetirementError> {
-        if self.cluster.get_retirements().count_required_sets() > 0 {
-            self.finish_resets(SetId(0), true, None).await?;
-        }
-        Ok(())
-    }
-
     /// Returns the latest generations. Unless the map is current, a configured set may have joined.
     fn list_relevant_sets(&self, is_map_current: bool) -> Vec<SetClient> {
         let cluster = &self.cluster;
@@ -119,13 +112,14 @@ impl Administration {
     }
 
     /// Fills and activates all pending successors, unless another set is lost.
-    async fn finish_resets(
+    pub(super) async fn finish_resets(
         &self,
         id: SetId,
         is_map_current: bool,
         signer_id: Option<&str>,
     ) -> Result<ResetReport, RetirementError> {
         let (retirements, sets, successors, predecessors) = loop {
+            self.announce_overlooked_sets().await;
             let retirements = self.cluster.get_retirements();
             let sets = self.list_relevant_sets(is_map_current);
             let mut awaited_sets = self.list_other_lost_sets(id, &sets).await?;
@@ -163,7 +157,14 @@ impl Administration {
             let Some(signer_id) = signer_id else { return Ok(ResetReport::default()) };
             self.protect_outdated_records(&successors, &predecessors, signer_id).await?;
         }
-        let gateway = Gateway::new(self.cluster.create_reset_view().into());
+        let cluster = Arc::new(self.cluster.create_reset_view());
+        let gateway = Arc::new(Gateway::new(cluster.clone()));
+        if retirements.count_required_sets() > 0 {
+            let administration = Administration { cluster, gateway: gateway.clone() };
+            for set in sets.iter().filter(|set| retirements.is_overlooked(set.id)) {
+                administration.merge_overlooked_set(set, &successors).await?;
+            }
+        }
         let activated_sets = successors.iter().map(|set| set.id).collect();
         let has_lost_records =
             successors.len() == sets.len() && predecessors.iter().all(|it| it.members.is_empty());
@@ -226,7 +227,7 @@ async fn wait_for_write_quorum(set: &SetClient) -> Result<(), StoreError> {
 /// Restores the keys of pending successors.
 struct Restoration<'a> {
     /// Unlike the node's own, it reaches the successors.
-    gateway: Gateway,
+    gateway: Arc<Gateway>,
     successors: &'a [SetClient],
     report: Mutex<ResetReport>,
 }
@@ -260,6 +261,7 @@ impl Restoration<'_> {
                 result = results.await.into_iter().collect::<Result<(), _>>();
             }
             if let Err(StoreError::StorageFull { .. }) = result {
+                tracing::warn!(set = set.id.0, %first_key, "the reset omits keys for lack of space");
                 self.report.lock().first_omitted_keys.push((set.id, first_key.to_string()));
                 break;
             }

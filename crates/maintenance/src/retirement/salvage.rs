@@ -291,7 +291,7 @@ impl Administration {
     }
 
     /// Returns the state of the version, and the bytes that remain to be copied.
-    async fn salvage_version(
+    pub(super) async fn salvage_version(
         &self,
         old_files: &OldFiles<'_>,
         OldVersion { retired, is_from_quorum, .. }: &OldVersion,
@@ -363,11 +363,11 @@ impl Administration {
 }
 
 /// One call of [`Administration::salvage_key`].
-struct Step {
+pub(super) struct Step {
     /// The successor of the old disks' set.
-    set: SetClient,
+    pub set: SetClient,
     /// Starts with the first copy, so that every call makes progress.
-    deadline: Option<Instant>,
+    pub deadline: Option<Instant>,
 }
 
 fn get_upload_ref(OldVersion { retired, .. }: &OldVersion) -> UploadRef {

@@ -21,6 +21,13 @@ impl Cluster {
         self.retirements.borrow().clone()
     }
 
+    /// Returns the retirements that apply to this node's requests. An added set also seems overlooked
+    /// until the node has learned its generation, so other nodes must not adopt these unchecked.
+    pub fn get_local_retirements(&self) -> Retirements {
+        let set_count = self.view.read().sets.len();
+        self.get_retirements().with_overlooked_sets(set_count)
+    }
+
     pub fn subscribe_to_retirements(&self) -> watch::Receiver<Retirements> {
         self.retirements.subscribe()
     }
@@ -87,8 +94,7 @@ impl Cluster {
     }
 
     pub(super) fn replace_retired_clients(&self, view: &mut View) {
-        self.retirements.send_if_modified(|it| it.detect_overlooked_sets(view.sets.len()));
-        for (id, successor) in self.get_retirements().iter() {
+        for (id, successor) in self.get_retirements().with_overlooked_sets(view.sets.len()).iter() {
             let lists = [(&view.map, &mut view.sets), (&self.map, &mut view.configured_sets)];
             for (map, clients) in lists {
                 let Some(client) = clients.get_mut(id.0 as usize) else { continue };

@@ -2,25 +2,18 @@
 
 use anyhow::Result;
 
-use crate::expansion::{get_content, reset_without_added_set};
-use crate::{BUCKET, wait_for_answer};
+use crate::BUCKET;
+use crate::overlooked_sets::reset_without_added_set;
 
-/// Returns whether the version from before the reset is readable.
-async fn overwrite_key_of_overlooked_set() -> Result<bool> {
-    let (cluster, key, version) = reset_without_added_set().await?;
+async fn is_key_of_overlooked_set_absent() -> Result<bool> {
+    let (cluster, key) = reset_without_added_set(async |_, _| Ok(())).await?;
     let client = cluster.create_node_client(0);
-    wait_for_answer(async || client.create_bucket(BUCKET).await).await??;
-    client.set_versioning(BUCKET, "Enabled").await?;
-    client.put_object(BUCKET, &key, "later").await?;
-    cluster.start_nodes(4..8).await?;
-    cluster.wait_until_healthy().await?;
-    let verify = async || client.verify_version(BUCKET, &key, &version, get_content()).await;
-    Ok(wait_for_answer(verify).await?.is_ok())
+    client.create_bucket(BUCKET).await?;
+    Ok(client.get_object(BUCKET, &key).await.is_err_and(|it| it.get_code() == "NoSuchKey"))
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn version_on_an_overlooked_set_survives_a_write_of_its_key() {
-    let is_readable = overwrite_key_of_overlooked_set().await.unwrap();
-    assert!(is_readable, "known issue: the earlier version is unreadable");
+async fn key_of_an_overlooked_set_is_not_absent_while_its_nodes_are_down() {
+    assert!(!is_key_of_overlooked_set_absent().await.unwrap(), "known issue: GET answers 404");
 }

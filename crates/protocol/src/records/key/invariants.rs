@@ -22,7 +22,10 @@ impl KeyRecord {
         self.check_uploads(previous)?;
         self.check_counters(previous)?;
         self.check_current_version(previous)?;
-        self.check_held_versions(previous)
+        // The versions of an abandoned key, even locked ones, have moved to another set.
+        let is_abandoned = matches!(self.get_ownership(), Ownership::Released(_))
+            && self.restoration_count > previous.restoration_count;
+        if is_abandoned { Ok(()) } else { self.check_held_versions(previous) }
     }
 
     fn check_ownership(&self, previous: &Self) -> Invariants {

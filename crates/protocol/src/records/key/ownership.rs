@@ -220,6 +220,26 @@ impl KeyRecord {
         }
     }
 
+    /// Keeps [`Self::restore_forward`] from pointing this home to the set that has `claim`.
+    pub fn exclude_forward(&mut self, claim: &Self) {
+        if self.get_ownership() == Ownership::Initial {
+            self.placement.ownership = claim.get_ownership();
+        }
+    }
+
+    /// Ends the ownership of a set that a reset has overlooked, and drops its uploads and versions.
+    pub fn abandon_key(&mut self) {
+        let Ownership::Owned(generation) = self.get_ownership() else { return };
+        self.placement.ownership = Ownership::Released(generation);
+        self.restoration_count += 1;
+        self.take_current();
+        self.uploads.clear();
+        while let Some(update) = self.get_updates().first() {
+            self.evict_update(update.revision);
+        }
+        self.history.iter_mut().for_each(|history| history.clear_noncurrent());
+    }
+
     /// Steps 1 and 2 of a transfer to this successor, from its predecessor if the home has the forward
     /// `previous` to that, and otherwise from a new home. Returns `None` if this set is the owner.
     pub fn invite_lost_key(
