@@ -251,3 +251,26 @@ async fn salvage_restores_the_settings_after_the_survivors_are_erased() -> Resul
     assert!(!read_setting(client, BUCKET, "versioning").await.contains("Status"));
     Ok(())
 }
+
+#[tokio::test]
+async fn second_salvage_removes_a_salvaged_version_whose_deletion_the_survivors_missed()
+-> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.create_bucket("versioned").await?;
+    client.set_versioning("versioned", "Enabled").await?;
+    client.put_object(BUCKET, "master", "deleted").await?;
+    client.put_object("versioned", "master", "kept").await?;
+    let deleted_id = client.put_version("versioned", "master", "deleted").await?;
+    cluster.wait_until_healthy().await?;
+    replace_disks(cluster, 0..5, "first").await?;
+    reset_set(cluster).await?;
+    let client = &stop_survivors(cluster).await?;
+    client.delete_object(BUCKET, "master").await?;
+    client.delete_version("versioned", "master", &deleted_id).await?;
+    let old_disks = &replace_other_disks_and_reset(cluster).await?;
+
+    check_salvage(cluster, old_disks, "--yes", (0, "removed: 2")).await?;
+    assert_eq!(client.get_object("versioned", "master").await?, "kept");
+    assert_eq!(client.get_object(BUCKET, "master").await.unwrap_err().get_code(), "NoSuchKey");
+    Ok(())
+}

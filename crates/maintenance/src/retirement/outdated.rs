@@ -47,7 +47,8 @@ impl OldSet<'_> {
                     let id = copy.label.upload;
                     match latest.iter().find(|version| version.label.upload == id) {
                         // That may be a failed restoration of a version from an earlier generation.
-                        None if !own_record.is_written_since_reset(copy.label) => {}
+                        None if !own_record.is_written_since_reset(copy.label)
+                            && !record.has_later_removal(&own_record, copy.label) => {}
                         None => holders
                             .entry(id)
                             .or_insert((copy, MemberSet::EMPTY))

@@ -189,6 +189,22 @@ impl KeyRecord {
         changes.is_none_or(|it| it.written_in == it.generation && it.is_written(label.sequence))
     }
 
+    /// Returns whether this record has logged a removal of the restored version `label` that
+    /// `earlier`, a value of the same register, has not.
+    pub fn has_later_removal(&self, earlier: &Self, label: VersionLabel) -> bool {
+        let Some((log, earlier)) = self.changes.as_ref().zip(earlier.changes.as_ref()) else {
+            return false;
+        };
+        let is_later_removal = |entry: DeletedRange| {
+            use VersionChange::{Deletion, Expiry, NoncurrentExpiry};
+            entry.has_sequence(label.sequence)
+                && [Deletion, Expiry, NoncurrentExpiry].into_iter().any(|it| entry.is_change(it))
+                && !earlier.deleted_ranges.contains(&entry)
+        };
+        (label.is_null && log.null_changed_in > earlier.null_changed_in)
+            || log.list_entries().any(is_later_removal)
+    }
+
     pub(super) fn log_write(&mut self, label: VersionLabel) {
         if let Some(changes) = &mut self.changes {
             changes.add_write(changes.generation, label.sequence);
