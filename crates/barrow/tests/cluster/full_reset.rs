@@ -5,7 +5,7 @@ use barrow_client::Content;
 use barrow_testkit::{Cluster, wait_until};
 
 use crate::salvage::{check_salvage, replace_disks};
-use crate::{BUCKET, KIB, start_cluster};
+use crate::{BUCKET, KIB, start_cluster, wait_for_answer};
 
 /// Leaves the survivors about `free_bytes`. Their reserve is 2 MiB.
 async fn fill_survivors(cluster: &Cluster, free_bytes: u64) -> Result<()> {
@@ -60,5 +60,16 @@ async fn reset_refuses_full_survivors_or_leaves_keys_to_the_salvage() -> Result<
     cluster.wait_until_healthy().await?;
     check_salvage(cluster, &[], "--yes", (0, "Versions restored")).await?;
     assert_eq!(client.list_objects(BUCKET, "").await?.len(), 300);
+    Ok(())
+}
+
+#[tokio::test]
+async fn reset_stores_the_buckets_in_a_reserve_that_is_too_low_for_new_ones() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    cluster.wait_until_healthy().await?;
+    replace_disks(cluster, 0..5, "old").await?;
+    fill_survivors(cluster, 1400 * KIB).await?;
+    wait_for_reset_output(cluster, "serves again").await?;
+    assert!(wait_for_answer(async || client.list_objects(BUCKET, "").await).await??.is_empty());
     Ok(())
 }

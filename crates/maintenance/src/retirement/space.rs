@@ -8,9 +8,10 @@ use futures::StreamExt;
 
 use super::RetirementError;
 
-/// Fails if a disk of the lost `set` could not even take the successor's buckets and forwards.
+/// Fails if a disk of the lost `set` may be unable to take the successor's buckets and forwards. Those
+/// may use the reserve until it is critical.
 pub(super) async fn check_space(set: &SetClient) -> Result<(), RetirementError> {
-    let disks = set.describe_members(find_members(set, DiskReport::is_reserve_critical).await);
+    let disks = set.describe_members(find_members(set, DiskReport::is_reserve_half_used).await);
     if disks.is_empty() { Ok(()) } else { Err(RetirementError::DisksFull { set: set.id.0, disks }) }
 }
 

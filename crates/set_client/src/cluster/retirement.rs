@@ -94,7 +94,10 @@ impl Cluster {
     }
 
     pub(super) fn replace_retired_clients(&self, view: &mut View) {
-        for (id, successor) in self.get_retirements().with_overlooked_sets(view.sets.len()).iter() {
+        let retirements = self.get_retirements().with_overlooked_sets(view.sets.len());
+        let pending = retirements.iter().filter(|(_, successor)| !successor.is_active);
+        *self.resources.pending_sets.lock() = pending.map(|(id, _)| id).collect();
+        for (id, successor) in retirements.iter() {
             let lists = [(&view.map, &mut view.sets), (&self.map, &mut view.configured_sets)];
             for (map, clients) in lists {
                 let Some(client) = clients.get_mut(id.0 as usize) else { continue };

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_config::StoreConfig;
-use barrow_types::{DiskId, MemberSet, PartNumber, UploadRef};
+use barrow_types::{DiskId, MemberSet, PartNumber, SetId, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
@@ -32,6 +32,8 @@ const HISTORY_BUDGET_BYTES: usize = 1 << 30;
 pub struct Resources {
     /// Until it is set, any client may be that of a retired generation, and so sends no call.
     pub(crate) retirements_loaded: SetOnce<()>,
+    /// The successors that a reset has yet to activate.
+    pub(crate) pending_sets: Mutex<BTreeSet<SetId>>,
     pub locks: ProposerLocks,
     pub ballot_clock: BallotClock,
     pub contended_registers: ContendedRegisters,
@@ -56,6 +58,7 @@ impl Resources {
     pub fn new(config: &StoreConfig) -> Self {
         Self {
             retirements_loaded: SetOnce::new(),
+            pending_sets: Mutex::default(),
             locks: ProposerLocks::default(),
             ballot_clock: BallotClock::default(),
             contended_registers: ContendedRegisters::default(),
