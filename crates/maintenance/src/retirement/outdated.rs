@@ -43,12 +43,13 @@ impl OldSet<'_> {
                 if member.get_database_error().is_none() {
                     readable.insert(member.disk.member);
                 }
+                let pages = read_records(members, record.list_later_pages(&own_record)).await?;
                 for copy in copies {
                     let id = copy.label.upload;
                     match latest.iter().find(|version| version.label.upload == id) {
                         // That may be a failed restoration of a version from an earlier generation.
                         None if !own_record.is_written_since_reset(copy.label)
-                            && !record.has_later_removal(&own_record, copy.label) => {}
+                            && !record.has_later_removal(&own_record, &pages, copy.label) => {}
                         None => holders
                             .entry(id)
                             .or_insert((copy, MemberSet::EMPTY))

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use barrow_types::{ObjectKey, SetGeneration, Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 
-use super::KeyRecord;
+use super::{ChangePage, KeyRecord};
 use crate::records::version::VersionLabel;
 
 /// What has happened to one version of an earlier generation.
@@ -190,8 +190,13 @@ impl KeyRecord {
     }
 
     /// Returns whether this record has logged a removal of the restored version `label` that
-    /// `earlier`, a value of the same register, has not.
-    pub fn has_later_removal(&self, earlier: &Self, label: VersionLabel) -> bool {
+    /// `earlier`, a value of the same register, has not. `pages` are those that the log has gained since.
+    pub fn has_later_removal(
+        &self,
+        earlier: &Self,
+        pages: &[ChangePage],
+        label: VersionLabel,
+    ) -> bool {
         let Some((log, earlier)) = self.changes.as_ref().zip(earlier.changes.as_ref()) else {
             return false;
         };
@@ -201,8 +206,9 @@ impl KeyRecord {
                 && [Deletion, Expiry, NoncurrentExpiry].into_iter().any(|it| entry.is_change(it))
                 && !earlier.deleted_ranges.contains(&entry)
         };
+        let archived = pages.iter().flat_map(|page| &page.entries).copied();
         (label.is_null && log.null_changed_in > earlier.null_changed_in)
-            || log.list_entries().any(is_later_removal)
+            || log.list_entries().chain(archived).any(is_later_removal)
     }
 
     pub(super) fn log_write(&mut self, label: VersionLabel) {

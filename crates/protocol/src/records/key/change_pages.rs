@@ -64,6 +64,13 @@ impl KeyRecord {
         })
     }
 
+    /// Returns the registers of the pages that this record counts, and `earlier` does not.
+    pub fn list_later_pages(&self, earlier: &Self) -> Vec<RegisterId> {
+        let [start, end] =
+            [earlier, self].map(|it| it.changes.as_ref().map_or(0, |log| log.get_page_count()));
+        (start..end).map(|index| RegisterId::for_change_page(&self.key, index)).collect()
+    }
+
     /// The register of `page` must have committed its entries.
     pub fn evict_change_page(&mut self, page: &ChangePage) {
         let changes: &mut ChangeLog = self.changes.get_or_insert_default();

@@ -273,3 +273,21 @@ fn acknowledged_object_replaces_a_later_write_that_was_never_chosen() {
     assert_eq!([&master, &failed].map(|it| restore_version(record, it)), [Missing, Superseded]);
     assert_eq!(record.current, Some(master.version.label));
 }
+
+#[test]
+fn later_removal_of_a_restored_version_is_found_in_a_page() {
+    let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+    let versions = Vec::from_iter(
+        (0..MAX_HELD_ENTRIES.get() + 2).map(|_| put_object(old, create_policy(true, 1000))),
+    );
+    restore_version(record, &versions[0]);
+    restore_version(record, &versions[1]);
+    let earlier = record.clone();
+    versions[1..].iter().for_each(|retired| delete_version(record, retired));
+    let pages = [record.create_change_page().unwrap()];
+    record.evict_change_page(&pages[0]);
+    assert_eq!(record.list_later_pages(&earlier), [pages[0].get_register_id()]);
+    let is_removed =
+        |index: usize| record.has_later_removal(&earlier, &pages, versions[index].version.label);
+    assert_eq!([0, 1].map(is_removed), [false, true]);
+}
