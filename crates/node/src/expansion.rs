@@ -86,14 +86,15 @@ impl Node {
         let first_index = list_sets().partition_point(|set| set.disks[0].node < first_node);
         // Until the decision, the added nodes can be removed or configured differently.
         self.administration.format_added_sets(&list_sets()[first_index..]).await?;
-        let sets = list_sets();
-        let added_sets = &sets[first_index..];
         if cluster.list_expansions().len() < number as usize {
             self.check_reachability(expansion).await?;
         }
         let listed = self.decide_expansion(number, expansion).await?;
         cluster.adopt_expansion(number, &listed)?;
 
+        // The adoption retires the clients of the older sets if their reset has overlooked the added ones.
+        let sets = list_sets();
+        let added_sets = &sets[first_index..];
         self.gateway.store_expansions(&sets).await?;
         self.gateway.copy_records(added_sets, &sets, &[]).await?;
 
