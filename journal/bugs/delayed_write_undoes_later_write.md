@@ -4,7 +4,7 @@
 - **Symptom.** A PutObject or DeleteObject that was signed 3 s before an acknowledged PutObject, and arrived after it, took effect.
 - **Cause.** Only a recorded answer to the same invocation id stopped a request. Many clients send no id, and an abandoned call has no answer.
 - **Fix.** The key's record keeps the latest signing second of its changes, and refuses an earlier signature with 503. That alone would fail concurrent
-  writers at each second's end, and a client whose clock is behind for minutes. So a prompt request is exempt, and the record remembers its last 64 refusals. The 503 is held
+  writers at each second's end, and a client whose clock is behind for minutes. So a prompt request is exempt, and the record remembers its last refusals. The 503 is held
   for 1 s, and a request for the same change that was signed after it, with the same clock offset, is accepted.
 - **What cannot be told apart.** A presigned URL states no time of sending, and two signatures of one second have no order. A proxy that delays two attempts by the same time
   delivers exactly what a client with a slow clock sends.

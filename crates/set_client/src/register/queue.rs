@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_protocol::messages::{PollProposerQueue, TICKET_LIFETIME};
-use barrow_types::{RegisterId, SET_SIZE};
+use barrow_types::{MemberIndex, RegisterId, SET_SIZE};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::client::SetClient;
+use crate::health::SetHealth;
 use crate::retry::Retry;
 
 /// A register counts as contended once other proposers have delayed one operation for this long.
@@ -87,18 +88,23 @@ impl SetClient {
         Some(Ticket { _position: position, has_waited })
     }
 
-    /// Keeps a ticket in the queue until `position` has no receiver, or a call fails.
+    /// Prefers a member that is not slow, because each turn needs round trips to it.
+    fn find_queue_member(&self, id: RegisterId) -> Option<MemberIndex> {
+        let SetHealth { slow, failed } = self.get_health();
+        let members = (0..SET_SIZE).map(|offset| (usize::from(id.0[31]) + offset) % SET_SIZE);
+        members.filter(|&it| !failed.contains(it)).min_by_key(|&it| slow.contains(it))
+    }
+
+    /// Keeps a ticket in the queue until `position` has no receiver, a call fails, or this node lacks
+    /// the quorum to use its turn.
     async fn poll_queue(self, id: RegisterId, position: watch::Sender<Option<u32>>) {
-        let (started_at, failed) = (Instant::now(), self.get_health().failed);
-        let mut members = (0..SET_SIZE).map(|offset| (usize::from(id.0[31]) + offset) % SET_SIZE);
-        let Some(member) = members.find(|&member| !failed.contains(member)) else { return };
-        let ticket = self.environment.generate_u64();
-        loop {
+        let (started_at, ticket) = (Instant::now(), self.environment.generate_u64());
+        while let Some(member) = self.find_queue_member(id) {
             let is_urgent = self.resources.contended_registers.has_urgent_change(id);
-            let call =
-                PollProposerQueue { id, ticket, is_urgent, is_finished: position.is_closed() };
+            let is_finished = position.is_closed() || self.check_known_quorum().is_err();
+            let call = PollProposerQueue { id, ticket, is_urgent, is_finished };
             let reply = self.call_member(member, &call).await;
-            let Some(reply) = reply.ok().filter(|_| !call.is_finished) else { return };
+            let Some(reply) = reply.ok().filter(|_| !is_finished) else { return };
             position.send_replace(Some(reply.value));
             let interval = match reply.value {
                 0 => MAX_POLL_INTERVAL,

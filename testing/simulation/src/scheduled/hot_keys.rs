@@ -1,28 +1,31 @@
 //! Many nodes that change one key at once.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Propose;
-use barrow_protocol::records::{ETagPattern, MAX_UPLOADS_PER_KEY, WriteConditions};
-use futures::future::try_join_all;
+use barrow_protocol::records::{ETagPattern, KeyRecord, MAX_UPLOADS_PER_KEY, WriteConditions};
+use barrow_types::{NodeId, RegisterId, SET_SIZE};
+use futures::future::{select, try_join_all};
+use tokio::time::{Instant, sleep};
 
 use super::{ONE_SET, delay_method, run_test, run_test_with_parameters};
 use crate::client::{Payload, send_request_to};
 use crate::operations::settings::Setting;
 use crate::wait::wait_until;
-use crate::world::Parameters;
+use crate::workload::Workload;
+use crate::world::{Disruption, Disruptions, Parameters};
 
 const CHANGES_PER_NODE: usize = 10;
 
-#[test]
-fn every_writer_of_a_versioned_key_succeeds_at_its_first_attempt() -> Result<()> {
-    run_test(1, ONE_SET, async |workload| {
-        let (world, key) = (workload.world, &workload.keys[0].name);
-        workload.store_setting(Setting::IsVersioningEnabled(true)).await?;
-        workload.put_version(false).await?;
+impl Workload<'_> {
+    async fn prepare_hot_key(&self) -> Result<()> {
+        let world = self.world;
+        self.store_setting(Setting::IsVersioningEnabled(true)).await?;
+        self.put_version(false).await?;
         wait_until("every node writes version 4", async || {
             let get_version =
                 |&node| world.get_endpoint(node).node.cluster.versions.get_write_version();
@@ -30,18 +33,100 @@ fn every_writer_of_a_versioned_key_succeeds_at_its_first_attempt() -> Result<()>
             Ok(oldest.filter(|&version| version >= 4).context("one writes an older version"))
         })
         .await?;
-        delay_method(world, Propose::METHOD, Duration::from_millis(200));
-        let writers = world.nodes.iter().map(async |&node| {
+        Ok(())
+    }
+
+    async fn add_delete_marker_on(&self, node: NodeId) -> Result<()> {
+        let key = self.keys[0].name.clone();
+        send_request_to(self.world, node, async move |connection| {
+            connection.node.gateway.delete_object(&key, &Default::default(), None).await
+        })
+        .await?;
+        Ok(())
+    }
+
+    /// Makes [`CHANGES_PER_NODE`] changes on all `nodes` at once, and returns the simulated duration.
+    async fn run_writers(&self, nodes: &[NodeId]) -> Result<Duration> {
+        let started_at = Instant::now();
+        let writers = nodes.iter().map(async |&node| {
             for _ in 0..CHANGES_PER_NODE {
-                let key = key.clone();
-                send_request_to(world, node, async move |connection| {
-                    connection.node.gateway.delete_object(&key, &Default::default(), None).await
-                })
-                .await?;
+                self.add_delete_marker_on(node).await?;
             }
             anyhow::Ok(())
         });
-        try_join_all(writers).await?;
+        try_join_all(writers).await.map(|_| started_at.elapsed())
+    }
+
+    /// Fails if the writers on all nodes but `impaired_node` take twice as long once the calls from
+    /// one node to another get the delay that `find_delay` returns.
+    async fn check_other_writers(
+        &self,
+        impaired_node: NodeId,
+        find_delay: impl Fn(NodeId, NodeId) -> Option<Duration> + Send + 'static,
+    ) -> Result<()> {
+        let (nodes, rules) = (&self.world.nodes, &self.world.network.rules);
+        let delay_phases = || delay_method(self.world, Propose::METHOD, Duration::from_millis(30));
+        self.prepare_hot_key().await?;
+        let phase_rule = delay_phases();
+        let normal_duration = self.run_writers(nodes).await?;
+
+        // Only the first matching rule applies.
+        rules.remove_rule(phase_rule);
+        rules.add_rule(move |message| {
+            let request = Disruption::Delay(find_delay(message.sender, message.receiver)?);
+            Some(Disruptions { request, ..Default::default() })
+        });
+        delay_phases();
+        let gateway = self.world.get_endpoint(impaired_node).node.gateway.clone();
+        let impaired_writer = pin!(async {
+            loop {
+                _ = gateway.change_key(&self.keys[0].name, KeyRecord::fence_expiries).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let other_nodes = Vec::from_iter(nodes.iter().copied().filter(|&it| it != impaired_node));
+        let other_writers = pin!(self.run_writers(&other_nodes));
+        let duration = select(impaired_writer, other_writers).await.factor_first().0?;
+        ensure!(duration < 2 * normal_duration, "took {duration:?} instead of {normal_duration:?}");
+        Ok(())
+    }
+
+    /// Returns the node of the member that is `offset` after the one with the key's proposer queue.
+    fn get_queue_node(&self, offset: usize) -> NodeId {
+        let (world, key) = (self.world, &self.keys[0].name);
+        let set = world.get_endpoint(world.nodes[0]).node.cluster.list_sets().remove(0);
+        set.disks[(usize::from(RegisterId::for_key(key).0[31]) + offset) % SET_SIZE].node
+    }
+}
+
+#[test]
+fn slow_node_with_the_proposer_queue_delays_no_other_writer() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let node = workload.get_queue_node(0);
+        let find_delay =
+            move |_, receiver| (receiver == node).then_some(Duration::from_millis(800));
+        workload.check_other_writers(node, find_delay).await
+    })
+}
+
+#[test]
+fn writer_without_a_quorum_delays_no_other_writer() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let [node, peers @ ..] = [1, 2, 3, 4, 5].map(|offset| workload.get_queue_node(offset));
+        let find_delay = move |sender, receiver| {
+            (sender == node && peers.contains(&receiver)).then_some(Duration::from_hours(1))
+        };
+        workload.check_other_writers(node, find_delay).await
+    })
+}
+
+#[test]
+fn every_writer_of_a_versioned_key_succeeds_at_its_first_attempt() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        workload.prepare_hot_key().await?;
+        delay_method(world, Propose::METHOD, Duration::from_millis(200));
+        workload.run_writers(&world.nodes).await?;
         let version_count = workload.list_versions().await?.len();
         ensure!(
             version_count == 1 + world.nodes.len() * CHANGES_PER_NODE,

@@ -21,7 +21,8 @@ const MAX_PROMPT_DISTANCE: Duration = Duration::from_secs(1);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers [`SIGNING_RESOLUTION`], and the difference that two gateways' clocks can have unnoticed.
 const MAX_OFFSET_VARIATION: Duration = Duration::from_secs(3);
-const MAX_REFUSAL_COUNT: usize = 64;
+/// A refusal must outlast those of all other writers of the key, until its retry arrives.
+const MAX_REFUSAL_COUNT: usize = 1024;
 /// A retry is accepted after this many refusals, even if prompt requests have made the same change.
 const MAX_CONTRADICTED_COUNT: usize = 3;
 
@@ -247,6 +248,17 @@ mod tests {
             assert!(!send_request(record, (0, 5_000), "delete", call));
             assert!(send_request(record, (8_000, 8_000), "delete", None));
             assert_eq!(send_request(record, (6_000, 11_000), "delete", call), expected);
+        }
+    }
+
+    #[test]
+    fn retry_of_each_of_many_refused_writers_is_accepted() {
+        let record = &mut KeyRecord::default();
+        assert!(send_request(record, (9_000, 9_000), "put", None));
+        for (times, expected) in [((7_000, 9_100), false), ((8_000, 10_100), true)] {
+            for call in 0..800 {
+                assert_eq!(send_request(record, times, &call.to_string(), Some(call)), expected);
+            }
         }
     }
 
