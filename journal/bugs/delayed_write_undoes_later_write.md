@@ -11,3 +11,10 @@
 - **Cost.** The key record has version 4 and about 8 more bytes, so the fix applies once an upgrade has finished. A client with a wrong clock sends a request twice
   if another has just changed its key. DeleteObjects then fails as a whole, so that the client repeats it.
 - **Tests.** `s3_api/delayed_writes.rs`, and those of `key/signing_order.rs`.
+
+## Clients other than botocore
+
+The [exception for streams](stale_refusal_fails_streamed_upload.md) at first covered every PutObject of such a client. A client that states
+`Content-MD5` or the body's SHA-256 can read the body again, so its stale request is now refused too. With clocks 60 s behind, `rclone copyto`,
+`rclone rcat`, `mc cp`, `s5cmd cp` and `s5cmd pipe` still succeeded. A stream without a digest remains: a refusal would fail a live upload for good,
+and a delayed one has the same bytes. The test `delayed_put_with_a_digest_is_refused_although_its_connection_stays_open` fails without this change.

@@ -9,3 +9,5 @@ Complete answers `InvalidPart`. No acknowledged part is lost.
 
 **Not fixed.** The wrong answer comes from the released program, and ends with that node's upgrade. No change of the upgraded nodes was
 tried. Refusing the old node's inventory calls would also fail its Completes, so the upgrade would no longer be rolling.
+
+**Test.** `old_node_omits_an_unreadable_part` is expected to fail, and runs with the upgrade tests of 0.2.0.

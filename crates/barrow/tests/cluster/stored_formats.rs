@@ -2,7 +2,7 @@
 //!
 //! `tests/data/` holds clusters that releases wrote. Never replace an archive. [`release`] adds one.
 
-mod release;
+pub mod release;
 mod replaced_disk;
 mod state;
 mod upgrade;

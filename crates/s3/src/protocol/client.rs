@@ -91,9 +91,15 @@ pub fn is_botocore(headers: &HeaderMap) -> bool {
     agent.contains("Botocore/") || agent.contains("aws-cli/")
 }
 
-/// Returns whether the client is known to retry a PutObject. Others cannot if its body is a stream.
+/// Returns whether the client is known to be able to retry a PutObject, which it is not if the body is
+/// a stream. One that states a digest in a header has read the body before, so that is no stream.
 pub fn can_resend_body(headers: &HeaderMap) -> bool {
-    !headers.contains_key("user-agent") || has_any_agent(headers, &["Botocore/", "aws-cli/"])
+    let has_sha256 = (headers.get("x-amz-content-sha256"))
+        .is_some_and(|hash| hash.as_bytes().iter().all(u8::is_ascii_hexdigit));
+    has_sha256
+        || headers.contains_key("content-md5")
+        || !headers.contains_key("user-agent")
+        || has_any_agent(headers, &["Botocore/", "aws-cli/"])
 }
 
 /// Returns whether the client compares listed dates with times of files that it has truncated to seconds.

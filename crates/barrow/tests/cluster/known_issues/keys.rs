@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use barrow_client::{Method, Request};
+use barrow_client::{Method, PayloadMode, Request};
 
 use crate::placement::write_new_keys_of_full_home;
 use crate::{BUCKET, KIB, start_cluster};
@@ -13,6 +13,7 @@ async fn delayed_put_on_an_open_connection_undoes_no_later_write() {
     let (cluster, client) = start_cluster().await.unwrap();
     let delayed = Request::for_object(Method::PUT, BUCKET, "object")
         .with_header("user-agent", "rclone/v1")
+        .with_payload_mode(PayloadMode::Unsigned)
         .with_signing_time(SystemTime::now() - Duration::from_mins(1))
         .with_body("earlier");
     client.put_object(BUCKET, "object", "later").await.unwrap();

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use barrow_client::{Content, Method, Request};
+use barrow_client::{Content, Method, PayloadMode, Request};
 use tokio::time::sleep;
 
 use super::privileges::{build_copy, build_deletion};
@@ -63,6 +63,25 @@ async fn delayed_put_does_not_undo_the_deletion_of_an_absent_key() -> Result<()>
     client.delete_object(BUCKET, "object").await?;
     assert_eq!(get_code(client.send(&delayed).await), "ServiceUnavailable");
     assert_eq!(get_code(client.get_object(BUCKET, "object").await), "NoSuchKey");
+    Ok(())
+}
+
+#[tokio::test]
+async fn delayed_put_with_a_digest_is_refused_although_its_connection_stays_open() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    client.put_object(BUCKET, "object", "later").await?;
+    let put = build_request(Method::PUT, "object").with_header("user-agent", "rclone/v1");
+    let put = put.with_body("a").with_payload_mode(PayloadMode::Unsigned);
+    let time = SystemTime::now() - Duration::from_mins(10);
+    for request in [
+        put.clone().with_header("content-md5", "DMF1ucDxtqgxw5niaXcmYQ=="),
+        put.with_payload_mode(PayloadMode::Signed),
+    ] {
+        let reply =
+            cluster.create_node_client(0).send_once(&request.with_signing_time(time)).await?;
+        assert_eq!(reply.status, 503);
+        assert_eq!(client.get_object(BUCKET, "object").await?, "later");
+    }
     Ok(())
 }
 

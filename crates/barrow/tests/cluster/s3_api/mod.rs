@@ -20,7 +20,7 @@ mod in_place_copies;
 mod limits;
 mod listing_arguments;
 mod part_access;
-mod part_attempts;
+pub mod part_attempts;
 mod privileges;
 pub mod repeats;
 pub mod revocation;

@@ -1,0 +1,31 @@
+//! Defects of release 0.2.0 that show during its upgrade. `BARROW_RELEASE_BINARY` must be that release.
+
+use anyhow::Result;
+
+use crate::BUCKET;
+use crate::repair::wait_for_status;
+use crate::s3_api::part_attempts::commit_shards;
+use crate::stored_formats::release::start_release;
+
+/// Interrupts a part at 6 shards, upgrades every node but the first, and returns how many parts that lists.
+async fn count_parts_on_old_node() -> Result<usize> {
+    let (mut cluster, client) = start_release(1).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let _connection = commit_shards(&cluster, &upload, 6, "1h").await?;
+    cluster.kill_nodes(0..12).await?;
+    for node in &mut cluster.nodes[1..] {
+        node.command[0] = env!("CARGO_BIN_EXE_barrow").into();
+    }
+    cluster.start_nodes(0..12).await?;
+    wait_for_status(&cluster, "12 disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
+    let client = cluster.create_node_client(0);
+    Ok(crate::wait_for_answer(async || client.list_parts(&upload).await).await??.len())
+}
+
+#[tokio::test]
+#[ignore = "needs the executable of release 0.2.0"]
+#[should_panic(expected = "known issue")]
+async fn old_node_omits_an_unreadable_part() {
+    assert_eq!(count_parts_on_old_node().await.unwrap(), 0, "known issue");
+}
