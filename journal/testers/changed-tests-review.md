@@ -39,7 +39,7 @@ A second reviewer, also a model, wrote this and the following sections. It wrote
 | Test or check | Verdict | Reason, and the correction if weaker |
 |---|---|---|
 | Simulation, `check_interrupted_parts` (509af7b) | Wrong check, replaced | Its wait for repair was satisfied by the first body, so it could empty 2 of the second body's 9 holders. The fault model has always tolerated only 1. The exemption requires an acknowledgement and exactly that loss. The check now also rejects the replaced body of every other acknowledged part |
-| Simulation, `lost_sets/keys.rs` (cf1608a) | **Weaker** | It accepts any extra version at any position, also before a salvage and in sets that were never lost, and does not read it. The key's log does record the replacement. Restore the equality, or model the exact version. This went to the developer of resets |
+| Simulation, `lost_sets/keys.rs` (cf1608a) | **Weaker** | It accepts any extra version at any position, also before a salvage and in sets that were never lost, and does not read it. The key's log does record the replacement. The developer of resets restored the equality, and fixed [the product](../bugs/gap_versions_are_lost_after_salvage.md) |
 | `put_rules/tests.rs`, comparison (61d5956) | **Weaker** | An outdated comparison no longer had to fail. The restored assertion showed [a bug](../bugs/concurrent_identical_puts_fail.md), which is fixed |
 | `bulk_deletions.rs`, stale key | Deliberate | A 503 without any deletion replaces a 500, and the new test counts the delete markers |
 | `replaced_disk.rs` | Deliberate | The disk rejoins blank instead of staying out. The test requires that only its registers are set aside |
@@ -61,7 +61,7 @@ A second reviewer, also a model, wrote this and the following sections. It wrote
 
 ## Tests that had never been seen to fail
 
-Each ran with only its fix disabled, and then with it.
+Each passed with its fix, and failed with only that fix disabled.
 
 | Test | Without its fix |
 |---|---|
@@ -72,7 +72,7 @@ Each ran with only its fix disabled, and then with it.
 
 ## Races in the new cluster tests
 
-These were found by reading, and none was seen to fail a run.
+Only the last was seen to fail a run. Another intermittent failure was [a bug](../bugs/label_update_blocks_replacement_of_hung_disk.md).
 
 | Race | Correction |
 |---|---|
@@ -83,3 +83,4 @@ These were found by reading, and none was seen to fail a run.
 | Assertions directly followed a released permit, a cleared fault, the dashboard's start or a 5 s `can-stop` | They wait for their condition |
 | An expected failure killed a holder while Complete still ran | It waits for the response |
 | The expected failures of status and s5cmd would also have occurred after a repair, or for any missing file | They check the shard, and raise their own exception |
+| `set_disk_capacity` returned once 2 disks had the capacity, so an expected failure could pass | It waits for all 12 |

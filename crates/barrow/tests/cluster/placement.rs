@@ -69,6 +69,15 @@ impl Site {
         let has_capacity =
             || async { Ok(read_load("capacity_bytes").await? == capacity - 2 * MIB) };
         wait_until("the capacity applies", has_capacity).await?;
+        // Each disk measures its space at its own time.
+        let disk_ids = self.list_disks(set);
+        crate::repair::wait_for_status(&self.cluster, "every disk has the capacity", |status| {
+            let nodes = status["nodes"].as_array().into_iter().flatten();
+            let disks = nodes.flat_map(|node| node["disks"].as_array()).flatten();
+            let members = disks.filter(|disk| disk_ids.iter().any(|id| disk["id"] == *id));
+            members.filter(|disk| disk["total_bytes"] == capacity).count() == disk_ids.len()
+        })
+        .await?;
         read_load("free_bytes").await
     }
 
