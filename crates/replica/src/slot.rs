@@ -79,6 +79,8 @@ pub struct DiskSlot<O> {
     has_retired_data: AtomicBool,
     /// Held while the disk is opened, formatted or retired, or gets another label.
     transition: tokio::sync::Mutex<Transition>,
+    /// Signals that the jobs of a replaced disk were abandoned.
+    abandonment: tokio::sync::Notify,
 }
 
 #[derive(Default)]
@@ -102,6 +104,7 @@ impl<O: Opening> DiskSlot<O> {
             contents: Mutex::new(Err(ClosedDisk::OPENING)),
             has_retired_data: AtomicBool::new(false),
             transition: tokio::sync::Mutex::default(),
+            abandonment: tokio::sync::Notify::new(),
         }
     }
 
@@ -137,7 +140,7 @@ impl<O: Opening> DiskSlot<O> {
             return Err(DiskError::InvalidArgument(reason.into()));
         }
         let _transition = self.transition.lock().await;
-        disk.format_blank_disk().await
+        self.cancel_on_abandonment(disk.format_blank_disk()).await
     }
 
     /// Durably stores the node's cluster version and retirements in the label of the open disk.
@@ -146,7 +149,21 @@ impl<O: Opening> DiskSlot<O> {
         let retirements = self.cluster.get_retirements();
         let Some(opening) = self.get_opening() else { return Ok(()) };
         let version = self.cluster.versions.get_cluster_version();
-        opening.get_replica().disk.update_label(version, retirements).await
+        self.cancel_on_abandonment(opening.get_replica().disk.update_label(version, retirements))
+            .await
+    }
+
+    /// Must enclose the I/O of every call that holds `transition`. A disk that hangs would otherwise
+    /// keep its replacement from opening.
+    async fn cancel_on_abandonment<T>(
+        &self,
+        operation: impl Future<Output = DiskResult<T>>,
+    ) -> DiskResult<T> {
+        tokio::select! {
+            biased;
+            () = self.abandonment.notified() => Err(DiskError::NotServing(DiskState::Opening)),
+            result = operation => result,
+        }
     }
 
     /// Adopts the retirements in the disk's label, and returns its map, if it is of this cluster.
@@ -169,6 +186,7 @@ impl<O: Opening> DiskSlot<O> {
                 () = self.run_opening(&worker, &create_opening, replacement.clone()) => {}
                 () = replacement.then(|()| sleep(REPLACED_DISK_TIMEOUT)) => {
                     *self.io.lock() = io.abandon_jobs();
+                    self.abandonment.notify_waiters();
                 }
             }
         }

@@ -41,6 +41,10 @@ impl<O: Opening> DiskSlot<O> {
 
     /// Makes the disk a member of a successor, and releases the lock.
     pub async fn retire_disk(&self, call: RetireDisk) -> DiskResult<()> {
+        self.cancel_on_abandonment(self.apply_retirement(call)).await
+    }
+
+    async fn apply_retirement(&self, call: RetireDisk) -> DiskResult<()> {
         let RetireDisk { attempt, generation, is_new_generation, .. } = call;
         let mut transition = self.transition.lock().await;
         let is_superseded = self.get_set().generation > generation;
@@ -86,6 +90,10 @@ impl<O: Opening> DiskSlot<O> {
 
     /// Deletes all files of retired generations. A disk that was refused as retired becomes blank.
     pub async fn erase_retired_data(&self) -> DiskResult<()> {
+        self.cancel_on_abandonment(self.erase_retired_directories()).await
+    }
+
+    async fn erase_retired_directories(&self) -> DiskResult<()> {
         let directories = {
             let _transition = self.transition.lock().await;
             if self.cluster.get_retirements().is_pending(self.set_id) {
