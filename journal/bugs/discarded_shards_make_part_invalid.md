@@ -11,10 +11,9 @@ intact blocks, but ListParts omitted the part, `at-risk` called it lost, and Com
 after a failed rebuild, and ListParts runs it below 8 whole shards. Only that check proves such a loss. Running it with every
 inventory would read each damaged part once per round of backfill.
 
-At first, an I/O error proved nothing, and seed 8000727 showed ListParts answering 503 for ever beside bad sectors. A block of a part
-now counts as lost after 10 failed reads in 2 s, each followed by a successful listing of its directory.
+An I/O error [proves nothing](transient_read_errors_make_part_invalid.md).
 
 **Cost.** Those reads. ListParts answers 503 if they take over 20 s.
 
-**Tests.** `part_is_usable_while_its_discarded_shards_complete_each_stripe`. `part_with_five_bad_blocks_in_one_stripe_is_lost` and
-the simulation's `part_with_bad_sectors_in_five_shards_of_one_stripe_is_omitted` guard the opposite case.
+**Tests.** `part_is_usable_while_its_discarded_shards_complete_each_stripe`. `part_with_five_bad_blocks_in_one_stripe_is_lost`
+guards the opposite case.

@@ -13,7 +13,7 @@ use barrow_protocol::messages::ListFiles;
 use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{
-    MemberIndex, MemberSet, ObjectData, ObjectInfo, PartInfo, READ_QUORUM, RegisterId, UploadRef,
+    MemberIndex, MemberSet, ObjectData, ObjectInfo, PartInfo, RegisterId, UploadRef,
 };
 use futures::StreamExt;
 use futures::future::join_all;
@@ -30,8 +30,6 @@ const FAILED_MEMBER_TIMEOUT: Duration = Duration::from_millis(500);
 const WRITER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Repair starts no shard of an object after 20 s of a round, and pauses after a failure.
 const WRITER_TIMEOUT: Duration = Duration::from_mins(1);
-const BAD_SECTOR_READ_COUNT: usize = 10;
-const BAD_SECTOR_READ_INTERVAL: Duration = Duration::from_millis(200);
 
 impl SetClient {
     /// Returns [`StoreError::ObjectLost`] if that is why `object` was not read, and else `error`.
@@ -89,8 +87,7 @@ impl SetClient {
         }
         for (part, holders, corrupt) in damaged_parts {
             if worst < Availability::Lost {
-                worst = worst
-                    .max(self.check_stripes(upload, part, holders, corrupt, silent, false).await);
+                worst = worst.max(self.check_stripes(upload, part, holders, corrupt, silent).await);
             }
         }
         worst
@@ -151,15 +148,13 @@ impl SetClient {
         let (&ResolvedPart { holders, corrupt, .. }, unknown) = (part, part.pending | !respondents);
         match Availability::from_members(holders, corrupt | unknown) {
             Availability::Unavailable if !corrupt.is_empty() => {
-                self.check_stripes(upload, &part.info, holders, corrupt, unknown, true).await
+                self.check_stripes(upload, &part.info, holders, corrupt, unknown).await
             }
             availability => availability,
         }
     }
 
     /// A corrupt shard may have intact blocks, so each stripe is judged by reading them.
-    /// With `counts_bad_sectors`, a lasting I/O error is a lost block. That suits a part, which its
-    /// client can then send again, but not an object, which could then be deleted.
     async fn check_stripes(
         &self,
         upload: UploadRef,
@@ -167,7 +162,6 @@ impl SetClient {
         holders: MemberSet,
         corrupt: MemberSet,
         unknown: MemberSet,
-        counts_bad_sectors: bool,
     ) -> Availability {
         let mut worst = Availability::Readable;
         for stripe in (Window { upload, part: part.clone(), range: 0..part.size }).split_stripes() {
@@ -183,32 +177,11 @@ impl SetClient {
                     Err(_) => unknown.insert(member),
                 }
             }
-            if counts_bad_sectors && holders.len() < READ_QUORUM {
-                let failed = unknown & corrupt;
-                let checks = failed.iter().map(|member| self.has_bad_sector(member, &stripe));
-                let results = failed.iter().zip(join_all(checks).await);
-                unknown =
-                    unknown - results.filter_map(|(it, is_bad)| is_bad.then_some(it)).collect();
-            }
             worst = worst.max(Availability::from_members(holders, unknown));
             if worst == Availability::Lost {
                 break;
             }
         }
         worst
-    }
-
-    /// Returns whether `member` keeps failing to read `stripe`, while it can list the directory.
-    async fn has_bad_sector(&self, member: MemberIndex, stripe: &Window) -> bool {
-        for _ in 0..BAD_SECTOR_READ_COUNT {
-            let read = self.read_verified_shard(member, stripe, IoClass::Repair).await;
-            if !matches!(read, Err(CallError::Disk(DiskError::Io(_))))
-                || self.call_member(member, &ListFiles(stripe.upload)).await.is_err()
-            {
-                return false;
-            }
-            sleep(BAD_SECTOR_READ_INTERVAL).await;
-        }
-        true
     }
 }

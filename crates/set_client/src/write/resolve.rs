@@ -129,6 +129,7 @@ impl SetClient {
         let mut retry = Retry::new(&self.environment, "listing the parts", COMMIT_TIMEOUT);
         let (mut parts, mut may_change) = (BTreeMap::new(), true);
         loop {
+            let mut cause = describe_missing_inventories(self.id, &respondents);
             for number in take(&mut numbers) {
                 match resolution.list_part(number) {
                     PartListing::Listed(part) => _ = parts.insert(number, part.clone()),
@@ -143,12 +144,18 @@ impl SetClient {
                             Ok(Availability::Unavailable) | Err(_) => {
                                 may_change |= !part.pending.is_empty();
                                 numbers.push(number);
+                                if !part.corrupt.is_empty() {
+                                    cause = StoreError::NoQuorum {
+                                        set: self.id,
+                                        available_count: part.holders.len(),
+                                        required_count: READ_QUORUM,
+                                    };
+                                }
                             }
                         }
                     }
                 }
             }
-            let cause = describe_missing_inventories(self.id, &respondents);
             match (numbers.is_empty(), take(&mut may_change)) {
                 (true, _) => return Ok(parts.into_values().collect()),
                 (false, true) => retry.wait_for_next_attempt(cause).await?,

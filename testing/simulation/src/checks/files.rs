@@ -6,10 +6,10 @@ use anyhow::{Result, ensure};
 use barrow_disk::{UploadFile, parse_upload_name};
 use barrow_gateway::ListedPart;
 use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ManifestHash, MemberSet, PartInfo, UploadRef};
+use barrow_types::{Manifest, ManifestHash, MemberSet, PartInfo, READ_QUORUM, UploadRef};
 use tokio::time::Instant;
 
-use crate::world::DriveSet;
+use crate::world::{DamageKind, DriveSet};
 
 /// Returns the members that have, at one time since `start`, held a durable shard of each of `parts`.
 pub fn find_durable_holders(
@@ -37,6 +37,19 @@ pub fn count_shards(set: &DriveSet, upload: UploadRef, part: &ListedPart) -> usi
             .is_some_and(|shard| (shard.number, shard.md5) == (part.number, part.md5))
     });
     paths.iter().map(|path| set.find_copies(path).len()).max().unwrap_or(0)
+}
+
+/// Returns whether an attempt of `upload` has under 8 intact shards, and a discarded one with a bad
+/// sector. No node can tell that error from one that ends.
+pub fn depends_on_bad_sector(set: &DriveSet, upload: UploadRef) -> bool {
+    let mut files = set.drives.iter().flat_map(|drive| drive.list_files());
+    files.any(|(path, file)| {
+        let Some(stem) = path.strip_suffix(".corrupt") else { return false };
+        let shard_path = format!("{stem}.shard");
+        file.damage.is_some_and(|damage| damage.kind == DamageKind::BadSector)
+            && parse_shard_path(upload, &shard_path).is_some()
+            && set.find_copies(&shard_path).len() < READ_QUORUM
+    })
 }
 
 fn parse_shard_path(upload: UploadRef, path: &str) -> Option<PartInfo> {

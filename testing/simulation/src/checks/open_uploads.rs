@@ -4,7 +4,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use barrow_gateway::{ListEntry, ListRequest};
 use barrow_types::{ObjectKey, READ_QUORUM, SET_SIZE, UploadId, UploadRef, mark_rare_branch};
 
-use super::files::count_shards;
+use super::files::{count_shards, depends_on_bad_sector};
 use crate::model::{Bucket, Key};
 use crate::operations::upload::{abort_upload, list_parts};
 use crate::workload::Workload;
@@ -34,9 +34,14 @@ pub async fn abort_repaired_uploads(
 
 async fn abort_if_repaired(workload: &Workload<'_>, key: &Key, id: UploadId) -> Result<()> {
     let set = workload.world.find_set(&key.name, id);
-    for part in list_parts(workload, key, id).await.result? {
+    let upload = UploadRef::new(&key.name, id);
+    let parts = match list_parts(workload, key, id).await.result {
+        Err(error) if error.is_transient() && depends_on_bad_sector(set, upload) => Vec::new(),
+        result => result?,
+    };
+    for part in parts {
         // Nothing reads the blocks of an open upload, so its damage may stay unnoticed.
-        let count = count_shards(set, UploadRef::new(&key.name, id), &part);
+        let count = count_shards(set, upload, &part);
         let damaged_count = set.find_damages(workload.world.start).len();
         ensure!(count + damaged_count >= READ_QUORUM, "ListParts shows a part with {count} shards");
         if (READ_QUORUM..SET_SIZE - damaged_count).contains(&count) {

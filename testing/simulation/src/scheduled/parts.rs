@@ -100,7 +100,7 @@ fn slow_complete_keeps_the_previous_object_once_versioning_is_enabled() -> Resul
 }
 
 #[test]
-fn part_with_bad_sectors_in_five_shards_of_one_stripe_is_omitted() -> Result<()> {
+fn read_errors_on_five_disks_do_not_prove_that_a_part_is_lost() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let (world, key) = (workload.world, &workload.keys[0].name);
         let id = create_upload(workload).await?;
@@ -114,8 +114,16 @@ fn part_with_bad_sectors_in_five_shards_of_one_stripe_is_omitted() -> Result<()>
             .iter()
             .for_each(|it| it.damage_file(&path, DamageKind::BadSector, 0));
         let set = gateway.guess_owner(key, None).set;
+        let request = CompleteRequest::new(key.clone(), id, vec![(&part).into()]);
         set.call_members(MemberSet::ALL, &VerifyShard { upload, part }).count().await;
-        ensure!(gateway.list_parts(key, id).await?.parts.is_empty(), "the part is listed");
+        let errors =
+            [gateway.list_parts(key, id).await.err(), gateway.complete_upload(request).await.err()];
+        ensure!(
+            errors.iter().all(|it| it.as_ref().is_some_and(|it| it.is_transient())),
+            "{errors:?}"
+        );
+        upload_part(workload, id, 1).await?;
+        ensure!(gateway.list_parts(key, id).await?.parts.len() == 1, "the new body is not listed");
         Ok(())
     })
 }
