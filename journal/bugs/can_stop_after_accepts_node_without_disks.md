@@ -6,8 +6,10 @@
 
 **Cause.** `--after` waited only for disks that were starting.
 
-**Fix.** It also refuses while over half of the node's disks are out of service, unless that is one failed disk. So the script,
-whose nodes have a single disk that then fails, still stops only at the write quorum: that state is the dead disk which a rolling
-restart must pass. An unmounted single disk does stop it.
+**Fix.** It also refuses while over half of the node's disks are closed, stalled or unable to store. A first fix exempted a single
+failed disk, which left the bug on nodes with one disk.
 
-**Test.** `rolling_restart_stops_after_a_node_that_returns_without_its_disks` in `tests/cluster/stop_check.rs`.
+**Cost.** The command cannot know whether a node's only disk was dead before the restart, so an operator must skip such a node.
+
+**Tests.** `rolling_restart_stops_after_a_node_that_returns_without_its_disks` and `rolling_restart_stops_after_a_node_loses_its_only_disk`
+in `tests/cluster/stop_check.rs`.

@@ -76,9 +76,10 @@ impl<P: Clone> AcceptorState<P> {
     ///
     /// A copy at the promised ballot is equivalent to an accept request that arrived late. A copy
     /// below it is not: the member has told a later proposer that it would not accept that value.
+    /// A commit mark needs no further acceptance.
     pub fn get_voted_ballot(&self) -> Option<Ballot> {
         let ballot = self.accepted.ballot;
-        (!self.is_copied || ballot == self.promised).then_some(ballot)
+        (!self.is_copied || ballot == self.promised || ballot.is_commit_mark()).then_some(ballot)
     }
 
     pub fn into_vote(self) -> Vote<P> {

@@ -82,6 +82,14 @@ pub struct Proposal<P = Payload> {
     pub value: Value<P>,
 }
 
+impl<P> Proposal<P> {
+    /// Returns the same value under a ballot that proves its commit. A write quorum must have accepted
+    /// `self`, and its round must not be continued.
+    pub fn into_commit_mark(self) -> Self {
+        Self { ballot: self.ballot.to_commit_mark(), ..self }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

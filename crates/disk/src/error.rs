@@ -41,6 +41,23 @@ pub enum DiskError {
     UnsupportedFormat(String),
 }
 
+impl DiskError {
+    /// The refusal of a change by an opening that has found its file system read-only.
+    pub(crate) fn from_read_only_opening() -> Self {
+        io::Error::from(Errno::ROFS).into()
+    }
+
+    /// Returns whether the cause is `EROFS`. A variant for it would change every reply's format.
+    pub fn is_read_only(&self) -> bool {
+        matches!(self, Self::Io(text) if text.contains(&io::Error::from(Errno::ROFS).to_string()))
+    }
+
+    /// Returns whether a full or read-only disk has refused a change, but can still read.
+    pub fn is_write_refusal(&self) -> bool {
+        *self == Self::Full || self.is_read_only()
+    }
+}
+
 impl From<DecodeError> for DiskError {
     fn from(error: DecodeError) -> Self {
         match error {

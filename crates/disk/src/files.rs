@@ -2,6 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
+use crate::error::is_out_of_space;
+use crate::format::LABEL_FILE;
 use crate::{FileSystem, OpenMode};
 
 /// Far above the size of a manifest or a label. It bounds the memory that a damaged one takes.
@@ -28,4 +30,15 @@ pub fn remove_if_present(file_system: &dyn FileSystem, path: &str) -> io::Result
 
 pub fn create_if_missing(file_system: &dyn FileSystem, directory: &str) -> io::Result<()> {
     ignore_error(ErrorKind::AlreadyExists, file_system.create_directory(directory)).map(drop)
+}
+
+/// Creates a file of which only the name matters. `name` must not exist yet.
+/// XFS needs free blocks for an empty file, but none for a link to the label.
+pub fn create_name_file(file_system: &dyn FileSystem, name: &str) -> io::Result<()> {
+    match file_system.open_file(name, OpenMode::Create) {
+        Err(error) if is_out_of_space(&error) => {
+            file_system.link_file(LABEL_FILE, name).or(Err(error))
+        }
+        result => result.map(drop),
+    }
 }

@@ -70,6 +70,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         slow_seconds: replica.activity.get_slow_period_start().map(|time| time.elapsed().as_secs()),
         is_stalled: report.load.is_stalled(),
         is_full: report.is_full,
+        serves_only_reads: replica.disk.serves_reads() && !replica.is_serving(),
         total_bytes: report.space.total_bytes,
         available_bytes: report.space.available_bytes,
         backlog_bytes: report.load.backlog_bytes,

@@ -35,7 +35,8 @@ impl NodeHandler<ScanIndexes> for Node {
         let (selection, disk_timeout) = (&call.selection, call.disk_timeout);
         let byte_limit = MAX_SCAN_BYTES / call.scans.len().max(1);
         let scan_disk = |request: DiskScanRequest| async move {
-            let replica = self.find_opening(request.address).ok().filter(|it| it.is_serving())?;
+            let replica =
+                self.find_opening(request.address).ok().filter(|it| it.disk.serves_reads())?;
             let (registers, DiskScanRequest { start, limit, .. }) =
                 (replica.disk.get_registers(), request);
             let scan = scan_names_within(registers, selection, start, limit, byte_limit);

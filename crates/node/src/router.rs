@@ -84,7 +84,7 @@ impl RouteTable for Router {
     fn add_stream_call<H: DiskRole + StreamHandler<C>, C: StreamCall>(&mut self) {
         insert_route(&mut self.streams, C::METHOD, |node, envelope, payload, stream| {
             let call: C = envelope.decode_message()?;
-            let opening = find_addressee(node, envelope, false)?;
+            let opening = find_addressee(node, envelope, C::ALLOWS_CATCHING_UP)?;
             Ok(Box::pin(async move {
                 H::select_role(&opening).serve_stream(call, payload, stream).await;
             }))

@@ -38,6 +38,8 @@ pub trait NodeCall: Message {
 /// ends without a frame.
 pub trait StreamCall: Message {
     const METHOD: &str;
+    /// See [`DiskCall::ALLOWS_CATCHING_UP`].
+    const ALLOWS_CATCHING_UP: bool = false;
 }
 
 /// The disk that a message is meant for. A node executes it only on the disk in that position and

@@ -40,7 +40,9 @@ impl Replica {
         }
         let load = self.disk.get_report().load;
         let _guard = self.read_limits.acquire_lock(class, range.end - range.start, load).await;
-        self.disk.read_shard(upload, &part, range, class).await
+        let result = self.disk.read_shard(upload, &part, range, class).await;
+        // Shards are immutable, but only a disk that has caught up may say what it lacks.
+        result.or_else(|error| self.disk.check_serving().and(Err(error)))
     }
 }
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use barrow_consensus::{Reply, StartVector, Vote};
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{Propose, ReadRevocations, ReadVote, RevocationCopy};
 use barrow_protocol::records::{REVOCATIONS_REGISTER, is_needed_for_deletion};
+use barrow_types::READ_QUORUM;
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
@@ -29,7 +30,14 @@ impl DiskHandler<ReadRevocations> for Replica {
 
 impl DiskHandler<ReadVote> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReadVote) -> DiskResult<(Vote, StartVector)> {
-        self.run_vote(call.quorum, self.disk.get_registers().read_vote(call.id)).await
+        if !self.disk.serves_reads() {
+            return Err(DiskError::NotServing(self.disk.get_state()));
+        }
+        let vote = self.disk.get_registers().read_vote(call.id);
+        match self.is_serving() || call.quorum > READ_QUORUM {
+            true => self.run_vote(call.quorum, vote).await,
+            false => vote.await,
+        }
     }
 }
 

@@ -334,6 +334,7 @@ async fn serve_disk(opening: &Arc<impl Opening>) -> ClosedDisk {
     let _own_tasks = [
         replica.environment.spawn_scoped(keep_caught_up(replica.clone())),
         replica.environment.spawn_scoped(replica.clone().run_anti_entropy()),
+        replica.environment.spawn_scoped(replica.clone().run_commit_marks()),
         replica.environment.spawn_scoped(replica.clone().record_identity()),
         replica.environment.spawn_scoped(monitor_disk(replica.clone())),
         replica.environment.spawn_scoped(replica.clone().run_read_checks()),

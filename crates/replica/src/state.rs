@@ -37,6 +37,8 @@ pub struct Backlog {
     pub start: StartVector,
     /// Whether it has stored `start` on enough peers, and merged them, to count in a write quorum.
     pub is_start_confirmed: bool,
+    /// Whether it was full or read-only when it last tried to copy the changes that it lacks.
+    pub has_refused_changes: bool,
     /// Whether its registers are known to be from the set's current history.
     pub is_identity_confirmed: bool,
 }

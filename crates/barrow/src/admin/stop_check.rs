@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use barrow_admin::CheckStop;
 use barrow_admin::calls::GetNodeReport;
-use barrow_disk::DiskState;
 use barrow_maintenance::StopCheck;
 use barrow_protocol::reports::DiskStatus;
 use barrow_types::{NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
@@ -77,13 +76,11 @@ pub async fn print_stop_check(arguments: CanStopArguments) -> Result<ExitCode> {
 /// Describes the `disks` of a restarted node that it must still bring into service. Dead ones are no
 /// obstacle, unless so many are out of service that the restart is the likely cause.
 fn list_missing_disks(disks: &[DiskStatus]) -> Vec<String> {
-    let is_closed =
-        |disk: &&DiskStatus| has_settled(disk.state) && disk.state != DiskState::Serving;
-    let closed: Vec<_> = disks.iter().filter(is_closed).map(|disk| disk.state).collect();
-    let has_lost_disks = 2 * closed.len() > disks.len() && closed != [DiskState::Failed];
-    let is_missing = |disk: &&DiskStatus| {
-        (has_lost_disks && is_closed(disk)) || (!has_settled(disk.state) && !disk.is_stalled)
-    };
+    let is_starting =
+        |disk: &DiskStatus| !has_settled(disk.state) && !disk.is_stalled && !disk.serves_only_reads;
+    let is_dead = |disk: &&DiskStatus| !is_starting(disk) && !disk.is_working();
+    let has_lost_disks = 2 * disks.iter().filter(is_dead).count() > disks.len();
+    let is_missing = |disk: &&DiskStatus| is_starting(disk) || (has_lost_disks && is_dead(disk));
     disks.iter().filter(is_missing).map(|disk| format!("{}: {}", disk.id, disk.state)).collect()
 }
 

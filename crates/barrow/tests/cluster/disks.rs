@@ -1,6 +1,7 @@
 //! Disks that are replaced, swapped, foreign, locked, unmounted or full.
 
 mod replacement;
+pub mod unwritable;
 mod xfs;
 
 use std::fs;

@@ -175,6 +175,10 @@ async fn outage_beside_two_full_disks_is_not_reported_as_a_full_set() -> Result<
     ];
     assert_eq!(statuses, [Some(503), None, Some(503)]);
     cluster.kill_node(8).await?;
-    assert_eq!(get_error_status(client.get_object(BUCKET, "small119").await), Some(503));
+    // The full disk counts in this read only if the commit was marked before the outage.
+    match client.verify_object(BUCKET, "small119", Content::new(119, 1)).await {
+        Ok(()) => {}
+        result => assert_eq!(get_error_status(result), Some(503)),
+    }
     Ok(())
 }

@@ -10,7 +10,7 @@ use serde_json::Value;
 use tokio::time::timeout;
 
 use crate::corruption::flip_bit;
-use crate::known_issues::disks::start_cluster_with_reopened_full_disk;
+use crate::disks::unwritable::start_cluster_with_reopened_full_disk;
 use crate::operations::wait_for_output;
 use crate::repair::wait_for_status;
 use crate::{BUCKET, MIB, configure_cluster, start_cluster_with};

@@ -158,7 +158,16 @@ async fn stop_that_leaves_eight_holders_needs_an_option() -> Result<()> {
 
 #[tokio::test]
 async fn rolling_restart_stops_after_a_node_that_returns_without_its_disks() -> Result<()> {
-    let builder = configure_cluster().with_disks_per_node(2);
+    assert_refusal_after_loss_of_all_disks(2).await
+}
+
+#[tokio::test]
+async fn rolling_restart_stops_after_a_node_loses_its_only_disk() -> Result<()> {
+    assert_refusal_after_loss_of_all_disks(1).await
+}
+
+async fn assert_refusal_after_loss_of_all_disks(disks_per_node: usize) -> Result<()> {
+    let builder = configure_cluster().with_disks_per_node(disks_per_node);
     let (cluster, _) = start_cluster_with(builder).await?;
     cluster.kill_node(3).await?;
     for disk in &cluster.nodes[3].disks {
@@ -170,7 +179,7 @@ async fn rolling_restart_stops_after_a_node_that_returns_without_its_disks() -> 
         let (exit_code, output) =
             run_command(&cluster, "admin can-stop node4 --after node3 --wait 5s").await?;
         assert_eq!(exit_code, 1, "{output}");
-        Ok(output.contains("node3/disk1"))
+        Ok(output.contains(&format!("node3/disk{}", disks_per_node - 1)))
     })
     .await
 }

@@ -16,6 +16,8 @@ pub enum Operation {
     Refuse,
     Read,
     DurableRead,
+    /// Writes the value back, and then sends its commit mark.
+    MarkCommit,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +51,7 @@ impl Script {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Activity {
     Waiting,
-    Reading(ReadRound),
+    Reading(ReadRound<History>),
     Proposing(Box<Proposer<History, ()>>, Request<History>),
     Succeeded(History),
     FailedDefinitely,

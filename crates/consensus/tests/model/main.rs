@@ -12,7 +12,7 @@ mod system;
 use barrow_consensus::Quorums;
 use stateright::{Checker, HasDiscoveries, Model};
 
-use client::Operation::{Append, DurableRead, Read, Refuse};
+use client::Operation::{Append, DurableRead, MarkCommit, Read, Refuse};
 use client::Script;
 use member::Loss::{Rollback, Wipe};
 use scenario::{Scenario, Weakening};
@@ -62,6 +62,23 @@ fn copies_of_a_minority_proposal_do_not_satisfy_a_read() {
     let scenario = Scenario { copy_count: 2, ..Scenario::new(FOUR_MEMBERS, scripts) };
     assert_safe(&scenario);
     assert_caught(&scenario, Weakening::CopiesVote);
+}
+
+#[test]
+fn read_of_a_commit_mark_is_linearizable() {
+    let create_scenario = |third, fourth| {
+        let scripts = [
+            Script::new(Append),
+            Script::new(MarkCommit).start_after(0),
+            Script::start_after(third, 1),
+            Script::start_after(fourth, 2),
+        ];
+        Scenario::new(FOUR_MEMBERS, scripts)
+    };
+    let (append, read) = (Script::new(Append), Script::new(Read).limit_rounds(0));
+    assert_safe(&create_scenario(append, read));
+    assert_safe(&create_scenario(read, append));
+    assert_caught(&create_scenario(read, append), Weakening::CommitMarkWithoutQuorum);
 }
 
 #[test]

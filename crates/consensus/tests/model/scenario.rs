@@ -20,6 +20,7 @@ pub enum Weakening {
     NoBlankMarker,
     NoStartVectors,
     ReadCatchUpPermitsWrites,
+    CommitMarkWithoutQuorum,
 }
 
 #[derive(Clone, Debug)]

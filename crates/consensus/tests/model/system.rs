@@ -206,6 +206,14 @@ impl State {
             && !matches!(&client.activity, Activity::Proposing(_, current) if *current == request)
         {
             let members = 0..self.members.len();
+            if scenario.scripts[index].operation == Operation::MarkCommit
+                && (matches!(client.activity, Activity::Succeeded(_))
+                    || scenario.has(Weakening::CommitMarkWithoutQuorum))
+                && let Request::Accept(proposal) = request.clone()
+            {
+                let mark = Request::Accept(proposal.into_commit_mark());
+                self.delayed_accepts.extend(members.clone().map(|member| (member, mark.clone())));
+            }
             let members = members.filter(|&member| before.deliveries[member] == Delivery::Pending);
             self.delayed_accepts.extend(members.map(|member| (member, request.clone())));
             self.delayed_accepts.sort_by_key(|(member, request)| (*member, request.get_ballot()));

@@ -62,8 +62,9 @@ pub(crate) struct OpenDisk {
     initial_damage: DamageRecord,
     pub temporary_files: TemporaryFiles,
     registers: Registers,
-    /// The name of a file that only this opening has created.
-    token: String,
+    /// The name of a file that only this opening has created. `None` if the file system was
+    /// read-only, so that the opening changes nothing.
+    token: Option<String>,
     is_labelled: AtomicBool,
     is_slow: AtomicBool,
     pub write_meter: Mutex<WriteMeter>,
@@ -107,16 +108,39 @@ impl Disk {
                 }
                 result => result?,
             }
-            prepare_volume(file_system, &token, is_labelled.then_some(&current_label))?;
+            match prepare_volume(file_system, &token, is_labelled.then_some(&current_label)) {
+                Err(error) if is_labelled && error.is_read_only() => {
+                    // Registers without the part versions beside them must not vote.
+                    file_system.list_directory(UPLOADS_DIRECTORY).map_err(|_| error)?;
+                    return Ok((None, DamageRecord::default(), None, file_system.get_space()?));
+                }
+                result => result?,
+            }
             watcher.inspect(|watcher| watcher.restart_watching());
             let failed_reads = read_optional_record(file_system, FAILED_READS_FILE)?;
-            Ok((token, DamageRecord::load(file_system)?, failed_reads, file_system.get_space()?))
+            Ok((
+                Some(token),
+                DamageRecord::load(file_system)?,
+                failed_reads,
+                file_system.get_space()?,
+            ))
         });
         let (token, initial_damage, failed_reads, space) = preparation.await?;
         let space = Arc::new(SpaceAccount::new(space));
+        let is_read_only = token.is_none();
+        let label = match expected_contents {
+            VolumeContents::Labelled(stored) if is_read_only => stored.clone(),
+            _ => label,
+        };
+        let registers = Registers::open(
+            io.clone(),
+            environment.clone(),
+            space.clone(),
+            classifier,
+            is_read_only,
+        );
         Ok(Self(Arc::new(OpenDisk {
-            registers: Registers::open(io.clone(), environment.clone(), space.clone(), classifier)
-                .await?,
+            registers: registers.await?,
             io,
             environment,
             stored_label: Mutex::new(label.clone()),
@@ -188,9 +212,12 @@ impl Disk {
             let database = disk.0.registers.is_voting().then_some(DATABASE_PATH);
             let names = ignore_error(ErrorKind::NotFound, file_system.list_directory(""))?;
             let is_present = |expected| names.iter().flatten().any(|name| name == expected);
-            let expected = [disk.0.token.as_str(), UPLOADS_DIRECTORY, TEMPORARY_DIRECTORY];
-            if !expected.into_iter().chain(label).chain(database).all(is_present) {
+            let files = [disk.0.token.as_deref(), label, database].into_iter().flatten();
+            if !files.chain([UPLOADS_DIRECTORY, TEMPORARY_DIRECTORY]).all(is_present) {
                 return Err(disk.mark_replaced());
+            }
+            if disk.0.token.is_none() && !opening::is_volume_read_only(file_system) {
+                disk.0.closed.cancel();
             }
             disk.0.space.set_space(file_system.get_space()?);
             if disk.0.space.has_room_for_metadata() && disk.0.probes.check_writes().is_ok() {
@@ -268,6 +295,12 @@ impl Disk {
         }
     }
 
+    /// Returns whether the disk has caught up, or counts in reads because it cannot.
+    pub fn serves_reads(&self) -> bool {
+        matches!(self.get_state(), DiskState::Serving | DiskState::CatchingUp)
+            && self.0.registers.is_voting_in_reads()
+    }
+
     /// Verifies the files that the next opening needs on the device. It repairs the label and the
     /// log. Damage to the register database ends its opening, and the next one repairs it.
     pub async fn scrub_root_files(&self) -> DiskResult<()> {
@@ -305,9 +338,18 @@ impl Disk {
         if is_stalled { Err(DiskError::Stalled) } else { Ok(()) }
     }
 
-    /// Fails if the volume is no longer the one that was opened.
+    /// Fails if the disk is closed, or was opened on a read-only file system.
+    pub fn check_open_for_writing(&self) -> DiskResult<()> {
+        self.check_open().and(self.get_token()).map(drop)
+    }
+
+    fn get_token(&self) -> DiskResult<&str> {
+        self.0.token.as_deref().ok_or_else(DiskError::from_read_only_opening)
+    }
+
+    /// Fails if the volume is no longer the one that was opened, or was opened read-only.
     pub(crate) fn check_token(&self, file_system: &dyn FileSystem) -> DiskResult<()> {
-        let size = ignore_error(ErrorKind::NotFound, file_system.get_file_size(&self.0.token))?;
+        let size = ignore_error(ErrorKind::NotFound, file_system.get_file_size(self.get_token()?))?;
         size.map(drop).ok_or_else(|| self.mark_replaced())
     }
 

@@ -73,6 +73,10 @@ impl CheckedFile {
         self.run_operation(|file| Ok(self.create_overlay(file).map(drop)?))
     }
 
+    pub fn is_read_only(&self) -> bool {
+        self.0.log.is_none()
+    }
+
     pub fn is_frozen(&self) -> bool {
         self.0.overlay.get().is_some()
     }

@@ -54,6 +54,8 @@ pub(super) struct Database {
     pub entry_counter: Mutex<EntryCounter>,
     member_state: Mutex<MemberState>,
     is_voting: AtomicBool,
+    /// Whether this opening votes in reads even without `is_voting`.
+    pub allows_read_votes: AtomicBool,
     /// Why the latest batch failed, if that has not ended this opening.
     pub batch_error: Mutex<Option<DiskError>>,
 }
@@ -66,10 +68,13 @@ impl Database {
 
     /// Returns the successor of this failed and closed opening.
     pub fn reopen(&self, file_system: &dyn FileSystem) -> DiskResult<Self> {
+        let classifier = self.entry_counter.lock().classifier;
+        if self.file.is_read_only() {
+            return Self::open_read_only(file_system, DATABASE_PATH, LOG_PATH, classifier);
+        }
         if self.file.has_failed_sync() {
             rewrite_file(&*file_system.open_file(DATABASE_PATH, OpenMode::ReadWrite)?)?;
         }
-        let classifier = self.entry_counter.lock().classifier;
         // The replay may fit into the file, but the checkpoint that has failed would fail again.
         Self::open_or_replace(
             file_system,
@@ -83,12 +88,13 @@ impl Database {
         file_system: &dyn FileSystem,
         database_path: &str,
         log_path: &str,
+        classifier: EntryClassifier,
     ) -> DiskResult<Self> {
         let file = CheckedFile::new(file_system.open_file(database_path, OpenMode::Read)?, None);
         file.freeze_file()?;
         let log = ignore_error(ErrorKind::NotFound, read_record_file(file_system, log_path))?;
         let (frames, _) = LogFrame::decode_log(&log.unwrap_or_default())?;
-        Self::recover_state(file, frames, &StartVector::default(), |_| None)
+        Self::recover_state(file, frames, &StartVector::default(), classifier)
     }
 
     fn open_or_replace(
@@ -165,6 +171,7 @@ impl Database {
             entry_counter: Mutex::new(EntryCounter::new(classifier)),
             member_state: Mutex::default(),
             is_voting: AtomicBool::new(false),
+            allows_read_votes: AtomicBool::new(false),
             batch_error: Mutex::default(),
         };
         database.run_transaction(|| {
@@ -219,6 +226,13 @@ impl Database {
         self.file.check_health()?;
         let is_voting = self.is_voting.load(Ordering::Acquire);
         if is_voting { Ok(()) } else { Err(DiskError::NotServing(DiskState::CatchingUp)) }
+    }
+
+    pub fn check_read_voting(&self) -> DiskResult<()> {
+        match self.allows_read_votes.load(Ordering::Acquire) {
+            true => self.file.check_health(),
+            false => self.check_voting(),
+        }
     }
 
     /// Does not block.
@@ -309,6 +323,9 @@ impl Database {
         file_system: &dyn FileSystem,
         write: impl FnOnce(&mut Batch) -> Result<T, Failure>,
     ) -> DiskResult<T> {
+        if self.file.is_read_only() {
+            return Err(self.refuse_batch(DiskError::from_read_only_opening()));
+        }
         self.run_transaction(|| {
             let log_end = self.log_offset.load(Ordering::Acquire);
             let mut batch = Batch::new(self, log_end);
@@ -320,8 +337,16 @@ impl Database {
             if is_frozen && is_log_damaged {
                 return Err(create_corruption_error("its log is damaged").into());
             }
-            if is_frozen {
-                self.store_beside_frozen_file(file_system, &frame, &member_state)?;
+            if is_frozen && member_state.starts != self.get_member_state().starts {
+                match starts_file::store_starts(file_system, &member_state.starts) {
+                    Err(error) if error.is_write_refusal() => {
+                        return Ok(Err(self.refuse_batch(error)));
+                    }
+                    result => result?,
+                }
+            }
+            if is_frozen && !self.try_append_to_log(&frame, u64::MAX)? {
+                return Err(DiskError::Full.into());
             }
             if member_state != self.get_member_state()
                 || is_log_damaged
@@ -330,7 +355,7 @@ impl Database {
             {
                 if !is_frozen && let Some(error) = self.find_read_only_error(log_end)? {
                     self.log_offset.store(log_end, Ordering::Release);
-                    return Ok(Err(self.batch_error.lock().insert(error.into()).clone()));
+                    return Ok(Err(self.refuse_batch(error.into())));
                 }
                 self.write_checkpoint(frame.0, &member_state)?;
                 if !is_frozen {
@@ -372,17 +397,9 @@ impl Database {
         *self.member_state.lock() = member_state;
     }
 
-    fn store_beside_frozen_file(
-        &self,
-        file_system: &dyn FileSystem,
-        frame: &LogFrame,
-        member_state: &MemberState,
-    ) -> DiskResult<()> {
-        let previous = self.get_member_state();
-        if member_state.starts != previous.starts {
-            starts_file::store_starts(file_system, &member_state.starts)?;
-        }
-        if self.try_append_to_log(frame, u64::MAX)? { Ok(()) } else { Err(DiskError::Full) }
+    /// Fails the current batch with `error`, but not this opening.
+    fn refuse_batch(&self, error: DiskError) -> DiskError {
+        self.batch_error.lock().insert(error).clone()
     }
 
     /// Returns `false` if the log would exceed `max_size`, or if the file system is full or read-only.

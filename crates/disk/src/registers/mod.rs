@@ -24,6 +24,7 @@ mod totals;
 mod writer;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use barrow_consensus::{AcceptorState, IndexEntry, Reply, Request, StartVector, Vote};
@@ -33,6 +34,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
+use crate::format::DATABASE_PATH;
 use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass};
 pub(crate) use compatibility::check_register_formats;
@@ -63,6 +65,8 @@ struct Shared {
     changes: broadcast::Sender<RegisterId>,
     /// The writer of the current opening.
     writer: Mutex<Writer>,
+    /// The starts that the disk has failed to store. Its next accepted request stores them.
+    unstored_starts: Arc<Mutex<StartVector>>,
     /// Locked while the file is being opened or closed.
     is_closed: Arc<tokio::sync::Mutex<bool>>,
 }
@@ -85,8 +89,12 @@ impl Registers {
         environment: Environment,
         space: Arc<SpaceAccount>,
         classifier: EntryClassifier,
+        is_read_only: bool,
     ) -> DiskResult<Self> {
-        let open = move |file_system: &dyn FileSystem| Database::open(file_system, classifier);
+        let open = move |file_system: &dyn FileSystem| match is_read_only {
+            true => Database::open_read_only(file_system, DATABASE_PATH, LOG_PATH, classifier),
+            false => Database::open(file_system, classifier),
+        };
         let database = io.run_job(IoClass::Metadata, open).await?;
         let changes = broadcast::Sender::new(CHANGE_CHANNEL_CAPACITY);
         let writer = Mutex::new(Writer::spawn(database, &io, &environment, &space, &changes));
@@ -96,12 +104,13 @@ impl Registers {
             space,
             changes,
             writer,
+            unstored_starts: Arc::default(),
             is_closed: Arc::default(),
         })))
     }
 
     pub async fn reopen_if_failed(&self) -> DiskResult<()> {
-        let Shared { io, environment, space, changes, writer, is_closed } = &*self.0;
+        let Shared { io, environment, space, changes, writer, is_closed, .. } = &*self.0;
         let is_closed = is_closed.clone().lock_owned().await;
         let previous = self.get_database();
         let health = previous.file.check_health();
@@ -156,6 +165,15 @@ impl Registers {
 
     pub fn is_voting(&self) -> bool {
         self.get_database().check_voting().is_ok()
+    }
+
+    /// Lets this opening vote in one-round reads before it has caught up. It must not be blank.
+    pub fn allow_read_votes(&self) {
+        self.get_database().allows_read_votes.store(true, Ordering::Release);
+    }
+
+    pub fn is_voting_in_reads(&self) -> bool {
+        self.get_database().check_read_voting().is_ok()
     }
 
     pub async fn wait_until_not_voting(&self) {
@@ -231,7 +249,9 @@ impl Registers {
             Request::Prepare(_) => 0,
             Request::Accept(proposal) => proposal.value.payload.count_bytes(),
         };
+        let unstored_starts = self.0.unstored_starts.clone();
         let reply = writer.submit_operation(byte_count, move |batch| {
+            batch.member_state.starts.merge(&unstored_starts.lock());
             let starts = batch.member_state.starts.clone();
             if fence.is_some_and(|fence| !fence.includes(&starts)) {
                 return Ok(Ok((Reply::Rejected(request.get_ballot()), starts)));
@@ -252,7 +272,7 @@ impl Registers {
 
     pub async fn read_vote(&self, id: RegisterId) -> DiskResult<(Vote, StartVector)> {
         let database = self.get_database();
-        database.check_voting()?;
+        database.check_read_voting()?;
         let state = match database.find_in_memory(id) {
             Some(state) => state,
             None => {
@@ -263,7 +283,9 @@ impl Registers {
                     .await?
             }
         };
-        Ok((state.into_vote(), database.get_member_state().starts))
+        let mut starts = database.get_member_state().starts;
+        starts.merge(&self.0.unstored_starts.lock());
+        Ok((state.into_vote(), starts))
     }
 }
 
@@ -308,8 +330,21 @@ impl Registers {
     }
 
     /// Durably merges `starts`, and returns the result. Every write whose reply lacks `starts` is
-    /// visible to reads by then.
+    /// visible to reads by then. That also holds if a read-only file system refuses the merge: later
+    /// votes then have `starts` from memory.
     pub async fn merge_starts(&self, starts: StartVector) -> DiskResult<StartVector> {
+        match self.store_starts(starts.clone()).await {
+            Err(error) if error.is_write_refusal() => {
+                self.0.unstored_starts.lock().merge(&starts);
+                // This waits for the requests that have passed since, if the disk is writable again.
+                self.store_starts(starts).await
+            }
+            result => result,
+        }
+    }
+
+    /// Like [`Self::merge_starts`], but a refusal has no effect.
+    pub async fn store_starts(&self, starts: StartVector) -> DiskResult<StartVector> {
         let writer = self.get_writer();
         writer.database.file.check_health()?;
         let known_starts = writer.database.get_member_state().starts;

@@ -58,7 +58,7 @@ impl ReadOnlyRegisters {
         let open = |suffix| {
             let [database, log] =
                 [DATABASE_PATH, LOG_PATH].map(|it| format!("{}{it}{suffix}", self.prefix));
-            Database::open_read_only(file_system, &database, &log)
+            Database::open_read_only(file_system, &database, &log, |_| None)
         };
         let note_row = |has_rows: &mut bool, _| {
             *has_rows = true;
@@ -82,7 +82,7 @@ impl ReadOnlyRegisters {
 
 /// Returns false if the closed database is absent, or has neither caught up nor been formatted.
 pub(crate) fn has_member_registers(file_system: &dyn FileSystem) -> bool {
-    match Database::open_read_only(file_system, DATABASE_PATH, LOG_PATH) {
+    match Database::open_read_only(file_system, DATABASE_PATH, LOG_PATH, |_| None) {
         Ok(database) => !database.get_member_state().is_blank,
         Err(error) => error != DiskError::NotFound,
     }

@@ -1,10 +1,10 @@
-//! The start numbers of a frozen database. They are the name of an empty file, which needs no block.
+//! The start numbers of a frozen database. They are the name of a file that needs no block.
 
 use barrow_consensus::StartVector;
 use barrow_types::encoding::{decode_value, encode_value};
 
-use crate::files::remove_if_present;
-use crate::{DiskResult, FileSystem, OpenMode};
+use crate::files::{create_name_file, remove_if_present};
+use crate::{DiskResult, FileSystem};
 
 const NAME_PREFIX: &str = "registers.redb.starts-";
 
@@ -19,8 +19,10 @@ pub(super) fn read_starts(file_system: &dyn FileSystem) -> DiskResult<(Vec<Strin
 pub(super) fn store_starts(file_system: &dyn FileSystem, starts: &StartVector) -> DiskResult<()> {
     let name = format!("{NAME_PREFIX}{}", hex::encode(encode_value(starts)));
     let (mut previous_names, _) = read_starts(file_system)?;
+    if !previous_names.contains(&name) {
+        create_name_file(file_system, &name)?;
+    }
     previous_names.retain(|previous| *previous != name);
-    file_system.open_file(&name, OpenMode::Create)?;
     file_system.sync_directory("")?;
     remove_files(file_system, &previous_names)
 }

@@ -12,7 +12,9 @@ use crate::format::DATABASE_PATH;
 async fn open_registers(directory: &TempDir) -> Registers {
     let io = DiskIo::new(Volume::from_directory(directory.path()));
     let space = SpaceAccount::new(crate::Space { total_bytes: 1 << 40, available_bytes: 1 << 40 });
-    Registers::open(io, Environment::from_system(), Arc::new(space), classify_entry).await.unwrap()
+    Registers::open(io, Environment::from_system(), Arc::new(space), classify_entry, false)
+        .await
+        .unwrap()
 }
 
 fn classify_entry(entry: &IndexEntry) -> Option<(&[u8], u64)> {

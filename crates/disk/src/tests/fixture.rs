@@ -95,7 +95,7 @@ impl File for DamagedFile {
     }
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         if self.is_read_only.load(Ordering::SeqCst) {
-            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+            return Err(rustix::io::Errno::ROFS.into());
         }
         self.list_pages(offset, data.len()).for_each(|it| _ = self.bad_pages.lock().remove(&it));
         self.inner.write_all_at(data, offset)

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use barrow_consensus::{Ballot, Proposal, Request};
+use barrow_consensus::{Ballot, Proposal, Request, StartVector};
 use barrow_types::RegisterId;
 use tokio::time::timeout;
 
@@ -111,13 +111,27 @@ async fn read_only_disk_refuses_changes_but_keeps_its_vote() {
     let registers = fixture.disk.get_registers().clone();
     let prepare = || registers.handle_request(REGISTER, Request::Prepare(Ballot::new(7, 0)));
     fixture.interceptor.is_read_only.store(true, Ordering::SeqCst);
-    assert!(prepare().await.is_err_and(|error| error.to_string().contains("read-only")));
+    assert!(prepare().await.is_err_and(|error| error.is_read_only()));
     assert!(registers.read_vote(REGISTER).await.is_ok() && !has_promise(&fixture).await);
 
     fixture.interceptor.is_read_only.store(false, Ordering::SeqCst);
     prepare().await.unwrap();
     fixture.reopen_disk().await;
     assert!(has_promise(&fixture).await);
+}
+
+#[tokio::test]
+async fn start_that_a_read_only_disk_could_not_store_is_in_its_later_replies() {
+    let fixture = Fixture::new().await;
+    let (registers, mut starts) = (fixture.disk.get_registers(), StartVector::default());
+    starts.record_start(3, 7);
+    fixture.interceptor.is_read_only.store(true, Ordering::SeqCst);
+    assert!(registers.merge_starts(starts.clone()).await.is_err_and(|it| it.is_read_only()));
+    assert_eq!(registers.read_vote(REGISTER).await.unwrap().1, starts);
+
+    fixture.interceptor.is_read_only.store(false, Ordering::SeqCst);
+    let reply = registers.handle_request(REGISTER, Request::Prepare(Ballot::new(7, 0))).await;
+    assert_eq!(reply.unwrap().1, starts);
 }
 
 #[tokio::test]

@@ -53,4 +53,5 @@ pub struct ReadShard {
 
 impl StreamCall for ReadShard {
     const METHOD: &str = "read.shard";
+    const ALLOWS_CATCHING_UP: bool = true;
 }

@@ -40,6 +40,8 @@ pub struct ReadVote {
 
 impl DiskCall for ReadVote {
     const METHOD: &str = "register.read";
+    /// A disk that cannot store what it lacks votes in a read quorum.
+    const ALLOWS_CATCHING_UP: bool = true;
     type Reply = (Vote, StartVector);
 }
 

@@ -149,6 +149,9 @@ pub struct DiskStatus {
     pub slow_seconds: Option<u64>,
     pub is_stalled: bool,
     pub is_full: bool,
+    /// Whether the disk is full or read-only, and serves reads although it cannot catch up.
+    #[serde(default)]
+    pub serves_only_reads: bool,
     pub has_injected_faults: bool,
     /// Whether an operation has failed within the last minute, even if its repetition succeeded.
     #[serde(default)]
@@ -194,6 +197,7 @@ impl DiskStatus {
             slow_seconds: None,
             is_stalled: false,
             is_full: false,
+            serves_only_reads: false,
             has_injected_faults: false,
             has_recent_errors: false,
             lagging_registers: 0,

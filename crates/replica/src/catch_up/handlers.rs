@@ -40,8 +40,15 @@ impl DiskHandler<ExchangeStarts> for Replica {
             return Err(DiskError::NotServing(DiskState::CatchingUp));
         }
         let read = async {
-            let starts = self.disk.get_registers().merge_starts(call.0).await?;
-            Ok(PeerSummary { starts, group_digests: self.disk.get_registers().get_group_digests() })
+            let registers = self.disk.get_registers();
+            let starts = match registers.merge_starts(call.0).await {
+                // The reply shows what is stored. Programs before cluster version 4 do not check that.
+                Err(error) if error.is_write_refusal() && self.set.get_write_version() >= 4 => {
+                    registers.merge_starts(Default::default()).await?
+                }
+                result => result?,
+            };
+            Ok(PeerSummary { starts, group_digests: registers.get_group_digests() })
         };
         read_unless_blank(self, read).await
     }

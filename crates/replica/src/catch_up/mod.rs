@@ -9,12 +9,14 @@
 //!
 //! Each step needs 7 peers with data, or 8 if the disk is blank. Peers answer while they catch up
 //! themselves, so 8 disks can start together. `anti_entropy` then repeats step 3 in the background.
+//! A full or read-only disk may be unable to finish, and then counts only in reads (`unwritable`).
 
 pub(crate) mod anti_entropy;
 pub(crate) mod handlers;
 mod identity;
 pub(crate) mod markers;
 pub(crate) mod transfer;
+mod unwritable;
 
 use std::time::Duration;
 
@@ -22,7 +24,7 @@ use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{ExchangeStarts, QUORUMS};
+use barrow_protocol::messages::{ExchangeStarts, PeerSummary, QUORUMS};
 use barrow_set_client::CallError;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, WRITE_QUORUM, mark_rare_branch};
 use futures::StreamExt;
@@ -67,7 +69,13 @@ impl Replica {
     /// Makes one attempt to catch `disk` up with its peers. After success it may vote and answer.
     pub(crate) async fn catch_up_disk(&self) -> Result<(), CatchUpError> {
         let registers = self.disk.get_registers();
-        registers.reopen_if_failed().await?;
+        if let Err(error) = registers.reopen_if_failed().await {
+            // Only a new opening of the whole disk can do without writing.
+            if error.is_read_only() {
+                self.disk.close().await;
+            }
+            return Err(error.into());
+        }
         let peers = Peers::for_replica(self);
         self.confirm_identity(peers).await?;
 
@@ -76,14 +84,37 @@ impl Replica {
         for (_, summary) in self.call_peers(peers, query).await? {
             starts.merge(&summary.starts);
         }
-        let starts = self.choose_start(starts);
-        registers.merge_starts(starts.clone()).await?;
-
-        let members = self.merge_peers(peers, starts.clone()).await?;
-        if members.len() >= WRITE_PEER_COUNT {
-            self.confirm_start(&starts);
+        let result = self.store_peer_state(peers, starts.clone()).await;
+        if let Err(CatchUpError::LocalDisk(error)) = &result
+            && error.is_write_refusal()
+            && !self.disk.is_blank()
+        {
+            mark_rare_branch!("a disk that cannot catch up serves reads");
+            // Votes count together only if their senders know each other's starts.
+            starts.merge(&registers.merge_starts(StartVector::default()).await?);
+            _ = registers.merge_starts(starts.clone()).await;
+            self.call_peers(peers, ExchangeStarts(starts)).await?;
+            registers.allow_read_votes();
+            self.update_backlog(|it| it.has_refused_changes = true);
         }
+        result
+    }
 
+    /// Runs the steps that write. `starts` are those that the disk and `peers` know.
+    async fn store_peer_state(
+        &self,
+        peers: Peers,
+        mut starts: StartVector,
+    ) -> Result<(), CatchUpError> {
+        let registers = self.disk.get_registers();
+        let chosen_number = self.update_backlog(|it| it.start.get_start_number(self.member));
+        // A new number for each attempt would keep disturbing the reads in which the disk votes.
+        if !registers.is_voting_in_reads() || starts.get_start_number(self.member) != chosen_number
+        {
+            starts = self.choose_start(starts);
+        }
+        registers.store_starts(starts.clone()).await?;
+        let members = self.merge_peers(peers, starts).await?;
         self.copy_markers(Peers { members, ..peers }).await?;
         // An accepted change erases the evidence that a record was copied, and needs a file check.
         if self.update_backlog(|it| it.was_checked.is_none()) {
@@ -113,11 +144,10 @@ impl Replica {
                 true => self.choose_start(starts),
                 false => self.update_backlog(|it| it.start.clone()),
             };
-            let starts = registers.merge_starts(starts).await?;
+            let starts = registers.store_starts(starts).await?;
             let peers = Peers { required_count: WRITE_PEER_COUNT, ..Peers::for_replica(self) };
-            let merge = Box::pin(self.merge_peers(peers, starts.clone()));
+            let merge = Box::pin(self.merge_peers(peers, starts));
             merge.await.map_err(|_| DiskError::NotServing(DiskState::CatchingUp))?;
-            self.confirm_start(&starts);
         }
     }
 
@@ -153,12 +183,20 @@ impl Replica {
 
     /// Stores `starts` on the peers, merges them, and returns those that were merged completely.
     /// They are merged one after another, so that a blank disk transfers each register once.
+    /// With enough peers, it confirms the start.
     async fn merge_peers(
         &self,
         peers: Peers,
         starts: StartVector,
     ) -> Result<MemberSet, CatchUpError> {
-        let summaries = self.call_peers(peers, ExchangeStarts(starts)).await?;
+        // A read-only peer has `starts` only in memory, which suffices only for a read quorum.
+        let has_stored = |summary: &PeerSummary| summary.starts.includes(&starts);
+        let is_usable =
+            |it: &PeerSummary| has_stored(it) || peers.required_count < WRITE_PEER_COUNT;
+        let summaries =
+            self.collect_replies(peers, ExchangeStarts(starts.clone()), is_usable).await?;
+        let storing: MemberSet =
+            summaries.iter().filter(|(_, it)| has_stored(it)).map(|&(peer, _)| peer).collect();
         let (mut merged, mut is_full) = (MemberSet::EMPTY, false);
         let mut deadline = OptionalDeadline::default();
         for (peer, summary) in summaries {
@@ -169,6 +207,9 @@ impl Replica {
                 Some(Err(error)) => tracing::debug!(peer, %error, "merging a peer failed"),
                 None => break,
             }
+        }
+        if (merged & storing).len() >= WRITE_PEER_COUNT {
+            self.confirm_start(&starts);
         }
         match peers.check_count(self, merged.len()) {
             Ok(()) => Ok(merged),
@@ -183,13 +224,24 @@ impl Replica {
         peers: Peers,
         call: C,
     ) -> Result<Vec<(MemberIndex, C::Reply)>, StoreError> {
+        self.collect_replies(peers, call, |_| true).await
+    }
+
+    /// Like [`Self::call_peers`], but a reply that fails `is_usable` counts as a failure.
+    async fn collect_replies<C: DiskCall>(
+        &self,
+        peers: Peers,
+        call: C,
+        is_usable: impl Fn(&C::Reply) -> bool,
+    ) -> Result<Vec<(MemberIndex, C::Reply)>, StoreError> {
         let mut pending = self.set.call_members(peers.members, &call);
         let mut replies = Vec::new();
         let mut deadline = OptionalDeadline::default();
         while let Some(Some((peer, result))) =
             deadline.run_step(replies.len() < peers.required_count, pending.next()).await
         {
-            replies.extend(result.map(|reply| (peer, reply.value)));
+            let value = result.ok().map(|reply| reply.value).filter(&is_usable);
+            replies.extend(value.map(|value| (peer, value)));
         }
         peers.check_count(self, replies.len())?;
         Ok(replies)

@@ -25,7 +25,7 @@ impl<O: Opening> DiskSlot<O> {
         let member_generation = match contents {
             Ok(opening) => {
                 let replica = opening.get_replica();
-                replica.disk.check_open()?;
+                replica.disk.check_open_for_writing()?;
                 (!replica.disk.is_blank()).then_some(replica.set.generation)
             }
             Err(_) if is_retired => None,

@@ -5,6 +5,7 @@
 //! proposers per register and let them skip the prepare phase. `space` refuses what `demand` says
 //! a full set has no room for. `queue` serializes the nodes that contend for one register.
 
+mod commit_marks;
 pub(crate) mod contention;
 pub(crate) mod keys;
 pub(crate) mod phases;

@@ -70,6 +70,10 @@ pub async fn fill_drives(incident: &Incident<'_>) {
     incident.impair_drives(|it| &mut it.used_bytes, CAPACITY_BYTES - free_bytes).await;
 }
 
+pub async fn make_drives_read_only(incident: &Incident<'_>) {
+    incident.impair_drives(|it| &mut it.is_read_only, true).await;
+}
+
 pub async fn make_directory_unreadable(incident: &Incident<'_>) {
     let directory = choose_upload_directory(incident);
     incident.impair_drives(|it| &mut it.unreadable_directory, directory).await;

@@ -74,6 +74,7 @@ const FAULTS: &[Fault] = list_faults![
     3 Drive drives::fail_syncs,
     2 Drive drives::hang_jobs,
     2 Drive drives::fill_drives,
+    2 Drive drives::make_drives_read_only,
     1 Drive drives::make_directory_unreadable,
     1 Loss drives::unmount_drive,
     2 Loss damage::damage_upload_files,

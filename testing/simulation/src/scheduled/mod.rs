@@ -16,6 +16,7 @@ mod listing;
 mod parts;
 mod pause;
 mod publication;
+mod read_only_disks;
 mod reads;
 mod recovery;
 mod repair_order;

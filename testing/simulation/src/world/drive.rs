@@ -40,6 +40,8 @@ pub struct DriveFaults {
     pub used_bytes: u64,
     /// The register file that has no spare page, so that each change of it needs a new block.
     pub exhausted_file: Option<RegisterFile>,
+    /// Whether every change fails with `EROFS`.
+    pub is_read_only: bool,
     /// Every operation on this directory or below it fails.
     pub unreadable_directory: Option<String>,
 }

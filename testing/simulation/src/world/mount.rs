@@ -23,6 +23,7 @@ const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(6);
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const EIO: i32 = 5;
 const ENOSPC: i32 = 28;
+const EROFS: i32 = 30;
 
 impl Drive {
     /// Returns the drive as `process` sees it. All access fails once the process is dead.
@@ -84,12 +85,17 @@ impl Mount {
         }
         let directory = directory?.into_directory()?;
         assert!(self.is_mounted(), "a node changes {path:?} of an unmounted or foreign disk");
-        Ok(directory)
+        self.check_writable().map(|()| directory)
     }
 
     fn resolve_parent<'a>(&self, path: &'a str) -> io::Result<(DirectoryInode, &'a str)> {
         let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
         Ok((self.resolve_for_writing(parent)?, name))
+    }
+
+    fn check_writable(&self) -> io::Result<()> {
+        let is_read_only = self.drive.state.lock().faults.is_read_only;
+        if is_read_only { Err(io::Error::from_raw_os_error(EROFS)) } else { Ok(()) }
     }
 
     fn check_free_space(&self) -> io::Result<()> {
@@ -298,6 +304,7 @@ impl File for OpenFile {
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         let inode = self.begin_operation()?;
+        self.mount.check_writable()?;
         let is_growth =
             !inode.lock().current.is_allocated(offset as usize + data.len().saturating_sub(1));
         let exhausted_file = self.mount.drive.state.lock().faults.exhausted_file;

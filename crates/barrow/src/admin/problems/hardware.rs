@@ -141,6 +141,10 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
             let cause = "no operation has finished for seconds";
             (Warning, "stalled", cause.into(), choose_advice(set, CHECK_DISK))
         }
+        _ if disk.serves_only_reads => {
+            let next_step = "Free some of its space or correct its mount, or replace the disk.";
+            (Warning, "read-only", String::new(), choose_advice(set, next_step))
+        }
         DiskState::Serving if disk.error.is_some() => {
             let next_step = "Correct the mount or its permissions, or replace the disk.";
             (Warning, "failing", String::new(), choose_advice(set, next_step))

@@ -69,3 +69,26 @@ async fn full_set_starts_reads_aborts_and_deletes() -> Result<()> {
     wait_until("the shards are deleted", || async { Ok(cluster.find_files("shard").is_empty()) })
         .await
 }
+
+#[tokio::test]
+#[ignore = "needs root, loop devices and mkfs.xfs"]
+async fn read_only_disk_starts_with_seven_others_and_recovers() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    crate::s3_api::wait_for_newest_version(&cluster).await?;
+    upload_master(&client, 0).await?;
+    cluster.kill_node(0).await?;
+    let mount = XfsMount::replace_directory(&cluster.list_disks()[0].path)?;
+    cluster.start_node(0).await?;
+    cluster.wait_until_healthy().await?;
+
+    cluster.kill_nodes(0..12).await?;
+    run_script(r#"mount -o remount,ro "$0""#, &mount.0)?;
+    cluster.start_nodes(0..8).await?;
+    let client = cluster.create_node_client(1);
+    wait_until("the master is readable", || async { Ok(verify_master(&client, 0).await.is_ok()) })
+        .await?;
+
+    cluster.start_nodes(8..12).await?;
+    run_script(r#"mount -o remount,rw "$0""#, &mount.0)?;
+    cluster.wait_until_healthy().await
+}

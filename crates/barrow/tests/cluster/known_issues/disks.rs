@@ -1,38 +1,26 @@
-//! Disks that cannot store what they have missed.
+//! Changes that fewer than 8 reachable disks have, and that nothing proves to be committed.
 
 use anyhow::Result;
-use barrow_client::Content;
-use barrow_testkit::Cluster;
 
-use crate::disks::wait_for_disk_state;
-use crate::repair::{upload_master, wait_for_status};
-use crate::{BUCKET, start_cluster};
+use crate::BUCKET;
+use crate::disks::unwritable::{reopen_disk_without_space, start_cluster_with_outdated_disk};
+use crate::repair::{verify_master, wait_for_status};
 
-/// The first disk is full, has missed changes and was reopened.
-pub async fn start_cluster_with_reopened_full_disk() -> Result<Cluster> {
-    let (cluster, client) = start_cluster().await?;
-    upload_master(&client, 0).await?;
-    cluster.wait_until_healthy().await?;
-    cluster.set_fault("node0/disk0", "--error-rate 1").await?;
-    wait_for_disk_state(&cluster, 0, "failed", "").await?;
-    for index in 0..200 {
-        client.put_object(BUCKET, &index.to_string(), Content::new(index, 10_000)).await?;
-    }
-    cluster.set_fault("node0/disk0", "--error-rate 0 --capacity 1MB").await?;
-    wait_for_status(&cluster, "the disk serves or gives up", |status| {
-        let disk = &status["nodes"][0]["disks"][0];
-        let mut workers = disk["workers"].as_array().into_iter().flatten();
-        disk["state"] == "serving"
-            || workers.any(|it| it["name"] == "catch-up" && it["last_error"] == "the disk is full")
+async fn list_keys_without_commit_marks() -> Result<bool> {
+    let (cluster, client) = start_cluster_with_outdated_disk().await?;
+    cluster.kill_nodes(8..12).await?;
+    reopen_disk_without_space(&cluster).await?;
+    wait_for_status(&cluster, "the disk serves reads", |status| {
+        status["nodes"][0]["disks"][0]["serves_only_reads"] == true
     })
     .await?;
-    Ok(cluster)
+    verify_master(&client, 0).await?;
+    let client = client.with_options(|options| options.max_attempts = 1)?;
+    Ok(client.list_objects(BUCKET, "").await.is_ok())
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn full_disk_serves_after_it_is_reopened() {
-    let cluster = start_cluster_with_reopened_full_disk().await.unwrap();
-    let status = cluster.get_status().await.unwrap();
-    assert_eq!(status["nodes"][0]["disks"][0]["state"], "serving", "known issue");
+async fn seven_disks_and_a_full_one_serve_the_changes_that_it_missed() {
+    assert!(list_keys_without_commit_marks().await.unwrap(), "known issue");
 }

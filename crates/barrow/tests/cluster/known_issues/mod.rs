@@ -5,7 +5,7 @@
 //! It therefore fails once the bug is fixed, and also if anything else goes wrong.
 
 mod clocks;
-pub mod disks;
+mod disks;
 mod keys;
 mod old_disks;
 mod overlooked_sets;

@@ -13,8 +13,10 @@ use barrow_types::encoding::{DecodeError, Versioned};
 use self::label::update_label_at_opening;
 use crate::bad_sectors::read_around_bad_sectors;
 use crate::disk::uploads::{DamageRecord, FailedReadRecord};
-use crate::error::is_out_of_space;
-use crate::files::{MAX_RECORD_FILE_SIZE, create_if_missing, ignore_error, remove_if_present};
+use crate::error::{is_out_of_space, is_read_only};
+use crate::files::{
+    MAX_RECORD_FILE_SIZE, create_if_missing, create_name_file, ignore_error, remove_if_present,
+};
 use crate::format::DATABASE_PATH;
 use crate::format::{
     ACTIVITY_FILE, DAMAGE_FILE, FAILED_READS_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress,
@@ -137,14 +139,13 @@ pub fn prepare_volume(
     if let Some(label) = label {
         update_label_at_opening(file_system, label)?;
     }
-    match file_system.open_file(token, OpenMode::Create) {
-        // XFS needs free blocks for an empty file, but none for a link.
-        Err(error) if is_out_of_space(&error) && label.is_some() => {
-            file_system.link_file(LABEL_FILE, token)?
-        }
-        result => drop(result?),
-    }
+    create_name_file(file_system, token)?;
     Ok(file_system.sync_directory("")?)
+}
+
+/// Tries to create a token, which the next opening removes.
+pub fn is_volume_read_only(file_system: &dyn FileSystem) -> bool {
+    file_system.open_file(TOKEN_PREFIX, OpenMode::Create).is_err_and(|error| is_read_only(&error))
 }
 
 /// Removes the register files among `names`. Those from before the loss of the label are renamed
