@@ -6,12 +6,14 @@
 
 **Cause.** The wall clocks were trusted within 5 minutes of the counted time, because that lags after every outage.
 
-**Fix.** A node also follows each set's clock with its monotonic clock, and ends no period by a jump of over 5 s that it has seen.
-`confirm-clock` accepts the jump.
+**Fix.** A period ends only by the counted time, once the wall clocks differ from it by over 5 s. A node takes that time from the members'
+memory, so a rolling restart loses none. A first fix ignored only the jumps that a node had seen, which left the bug after a restart.
 
-**What remains.** A node that first reads the set's clock after the jump accepts up to 5 minutes. For it, the jump and an outage of
-that length leave the same registers and clocks. Refusing both would make retentions end late after every restart of a cluster.
+A jump during a restart of all nodes and an outage of that length leave the same registers and clocks. Success is wrong after the one and
+403 after the other, so a request that depends on the difference gets 503, up to 5 minutes. `confirm-clock` ends that.
 
-**Cost.** After a jump, each write reads one more register until the slew of 0.1% or `confirm-clock` has made up for it.
+**Cost.** After a restart of all nodes of a set, periods end late by the outage plus up to a minute, and each write reads one more register. The slew of
+0.1% or `confirm-clock` ends both. There is one new message, `disk.read_counted_time`.
 
-**Test.** `jump_of_less_than_five_minutes_ends_no_retention`.
+**Tests.** `jump_of_less_than_five_minutes_ends_no_retention`, `small_jump_during_a_restart_ends_no_retention` and
+`only_a_restart_of_all_members_makes_the_time_uncertain`.

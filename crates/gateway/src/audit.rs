@@ -44,7 +44,7 @@ impl<'a> AuditedDeletion<'a> {
         let result = self.run_guarded(deletion).await;
         let marker = result.as_ref().ok().filter(|deletion| deletion.is_delete_marker);
         self.version = marker.and_then(|marker| marker.version).or(self.version);
-        let is_refused = matches!(result, Err(StoreError::Locked | StoreError::PreconditionFailed));
+        let is_refused = result.as_ref().is_err_and(StoreError::is_deletion_refusal);
         if self.rule.is_none() || !is_refused {
             self.write_line(result.as_ref().err(), marker.is_some());
         }
@@ -73,7 +73,7 @@ impl<'a> AuditedDeletion<'a> {
     fn write_line(self, error: Option<&StoreError>, is_delete_marker: bool) {
         let outcome = match error {
             None => "succeeded",
-            Some(StoreError::Locked) => "refused",
+            Some(StoreError::Locked | StoreError::RetentionUncertain) => "refused",
             Some(_) => "unknown",
         };
         tracing::info!(

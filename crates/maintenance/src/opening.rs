@@ -62,6 +62,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         lagging_registers: replica.get_lagging_register_count(),
         is_behind: replica.confirmation.is_overdue() || replica.lacks_markers(),
         is_unchecked: !replica.repair_queue.has_finished_pass()
+            || replica.disk.describe_watch_error().is_some()
             || replica.workers.find_status(SCRUB_WORKER).is_some_and(|it| it.has_problem())
             || replica.disk.wait_until_failed_reads_checked().now_or_never().is_none(),
         watch_error: replica.disk.describe_watch_error(),

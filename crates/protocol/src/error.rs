@@ -104,11 +104,22 @@ pub enum StoreError {
          key of that reset must first run `barrow admin salvage` or `barrow admin confirm-records`"
     )]
     SuspendedKey { key_id: String },
+    /// Only the gateway of a request creates it.
+    #[error(
+        "the version's retention has ended by the wall clocks, but they may have jumped during a \
+         restart of its set; retry in 5 minutes, or run `barrow admin confirm-clock`"
+    )]
+    RetentionUncertain,
 }
 
 impl StoreError {
     pub fn from_write_quorum(set: SetId, available_count: usize) -> Self {
         Self::NoQuorum { set, available_count, required_count: WRITE_QUORUM }
+    }
+
+    /// Returns whether a lock or a condition has prevented a deletion.
+    pub fn is_deletion_refusal(&self) -> bool {
+        matches!(self, Self::Locked | Self::RetentionUncertain | Self::PreconditionFailed)
     }
 
     /// Returns whether the operation had no effect, and may succeed if it is repeated unchanged.

@@ -8,9 +8,10 @@ use barrow_disk::{DiskError, DiskResult, FailedRead, IoClass, ObjectFingerprints
 use barrow_erasure::Fingerprint;
 use barrow_protocol::messages::{
     CheckWrites, DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock,
-    ReadFingerprints, ReadFormatState, ReportCorruptShard, VerifyManifest, VerifyRegister,
-    VerifyShard,
+    ReadCountedTime, ReadFingerprints, ReadFormatState, ReportCorruptShard, VerifyManifest,
+    VerifyRegister, VerifyShard,
 };
+use barrow_protocol::records::ClockRecord;
 use barrow_types::{PartInfo, Timestamp, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use tokio::time::sleep;
@@ -127,6 +128,12 @@ impl DiskHandler<Ping> for Replica {
 impl DiskHandler<CheckWrites> for Replica {
     async fn handle_call(self: &Arc<Self>, _: CheckWrites) -> DiskResult<()> {
         self.disk.check_writes()
+    }
+}
+
+impl DiskHandler<ReadCountedTime> for Replica {
+    async fn handle_call(self: &Arc<Self>, _: ReadCountedTime) -> DiskResult<ClockRecord> {
+        Ok(self.set.get_counted_time())
     }
 }
 

@@ -19,6 +19,7 @@ impl From<StoreError> for S3Error {
             | StoreError::Contended
             | StoreError::RetryTimeout { .. }
             | StoreError::Timeout
+            | StoreError::RetentionUncertain
             | StoreError::StaleRequest
             | StoreError::StalePart { .. } => ServiceUnavailable,
             StoreError::OutcomeUnknown

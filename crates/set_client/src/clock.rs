@@ -19,6 +19,8 @@ pub(crate) struct ClockState {
     /// The last time that the members reported.
     reading: Option<ClockReading>,
     pub counted: Option<CountedTime>,
+    /// When this node last merged the members' counted times.
+    pub members_polled_at: Option<Instant>,
     pub continuous: Option<ContinuousTime>,
     /// How far the wall clocks were ahead of `counted` when this node last stored it.
     pub uncounted_seconds: Option<i64>,

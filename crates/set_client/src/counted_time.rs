@@ -3,23 +3,26 @@
 //! The gateway chooses its first value. Each node advances it by its monotonic clock, and the
 //! members store it in a register. It therefore misses the time in which the whole set was down, and
 //! regains that slowly, or at once if an operator confirms the wall clocks. A small lead of the wall
-//! clocks is taken for such an outage, unless this node has seen them jump.
+//! clocks may be such an outage, unless this node has seen them jump. It ends no period either way.
 
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
+use barrow_protocol::messages::ReadCountedTime;
 use barrow_protocol::records::{CLOCK_REGISTER, ClockRecord};
 use barrow_types::{TimeBounds, Timestamp, mark_rare_branch};
 use tokio::time::Instant;
 
 use crate::client::SetClient;
 
-/// The wall clocks are trusted while they are this close to the counted time.
+/// The wall clocks are probably right while they are this close to the counted time.
 const TOLERANCE: Duration = Duration::from_mins(5);
 /// A smaller jump of the wall clocks cannot be told from late replies.
 const JUMP_TOLERANCE: Duration = Duration::from_secs(5);
-/// A node that reads the register for the first time starts behind by up to this much.
+/// A restart of all members loses up to this much of the counted time.
 pub const CLOCK_STORE_INTERVAL: Duration = Duration::from_mins(1);
+/// While the wall clocks differ from its counted time, a node asks the members for theirs this often.
+const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// While the counted time is behind the wall clocks, it runs faster by 1 part in this many.
 const SLEW_DIVISOR: u32 = 1000;
 
@@ -66,18 +69,22 @@ impl SetClient {
     /// Without a counted time, the earliest bound is the epoch.
     pub async fn read_time_bounds(&self) -> Result<TimeBounds, StoreError> {
         let wall_time = self.read_clock().await?;
-        let is_close = |time: &Timestamp| time.get_distance(wall_time) <= TOLERANCE;
-        if let Some(counted) = self.get_counted_time().get_time().filter(is_close)
-            && self.subtract_jumps(wall_time, counted) == wall_time
-        {
+        let is_confirmed =
+            || self.get_counted_time().time.get_distance(wall_time) <= JUMP_TOLERANCE;
+        if !is_confirmed() {
+            self.read_counted_time().await?;
+        }
+        let counted = self.get_counted_time().time;
+        let continuous_time = self.subtract_jumps(wall_time, counted);
+        if is_confirmed() {
             return Ok(wall_time.into());
         }
-        let counted = self.read_counted_time().await?;
-        if let Some(counted) = counted.filter(is_close) {
-            return Ok(TimeBounds::new(wall_time, self.subtract_jumps(wall_time, counted)));
+        let bounds = TimeBounds::new(wall_time, counted);
+        if counted.get_distance(wall_time) <= TOLERANCE {
+            return Ok(TimeBounds { earliest_after_outage: continuous_time, ..bounds });
         }
         mark_rare_branch!("the wall clocks contradict the counted time");
-        Ok(TimeBounds::new(wall_time, counted.unwrap_or_default()))
+        Ok(bounds)
     }
 
     /// Returns `wall_time` without the forward jumps that this node has seen, unless `counted_time`
@@ -95,7 +102,22 @@ impl SetClient {
     }
 
     pub async fn read_counted_time(&self) -> Result<Option<Timestamp>, StoreError> {
-        Ok(self.merge_counted_time(self.read_register(CLOCK_REGISTER).await?).get_time())
+        let (stored, ()) =
+            tokio::join!(biased; self.read_register(CLOCK_REGISTER), self.merge_member_times());
+        Ok(self.merge_counted_time(stored?).get_time())
+    }
+
+    /// The members' counts are later than the register, unless all of them have restarted since.
+    async fn merge_member_times(&self) {
+        let polled_at = self.clock.lock().members_polled_at;
+        if self.get_write_version() >= 4
+            && polled_at.is_none_or(|it| it.elapsed() >= MEMBER_POLL_INTERVAL)
+        {
+            for (_, reply) in self.poll_members(&ReadCountedTime, |_| false).await {
+                self.merge_counted_time(reply.value);
+            }
+            self.clock.lock().members_polled_at = Some(Instant::now());
+        }
     }
 
     /// Counts from `time`, unless the set has a counted time already.
@@ -165,7 +187,7 @@ impl SetClient {
     }
 
     /// Returns generation 0 until this node has read a stored time.
-    fn get_counted_time(&self) -> ClockRecord {
+    pub fn get_counted_time(&self) -> ClockRecord {
         self.clock.lock().counted.map(|it| it.extrapolate_record()).unwrap_or_default()
     }
 

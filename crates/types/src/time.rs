@@ -50,6 +50,8 @@ pub struct TimeBounds {
     pub wall_time: Timestamp,
     pub earliest: Timestamp,
     pub latest: Timestamp,
+    /// The time if a short outage is why `earliest` is behind the wall clocks. Otherwise `earliest`.
+    pub earliest_after_outage: Timestamp,
 }
 
 impl TimeBounds {
@@ -58,6 +60,7 @@ impl TimeBounds {
             wall_time,
             earliest: wall_time.min(counted_time),
             latest: wall_time.max(counted_time),
+            earliest_after_outage: wall_time.min(counted_time),
         }
     }
 }

@@ -121,20 +121,40 @@ async fn node_without_peers_does_not_call_a_presigned_url_expired() -> Result<()
     Ok(())
 }
 
-#[tokio::test]
-async fn jump_of_less_than_five_minutes_ends_no_retention() -> Result<()> {
-    let (cluster, _) = start_cluster_with_clocks().await?;
-    let client = cluster.create_node_client(0);
-    let format_time = |seconds| {
-        humantime::format_rfc3339_seconds(SystemTime::now() + Duration::from_secs(seconds))
-    };
+fn format_time(seconds_from_now: u64) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(SystemTime::now() + Duration::from_secs(seconds_from_now))
+}
+
+/// Returns the id of a version that is locked for 240 s.
+async fn put_version_with_short_retention(cluster: &Cluster, client: &Client) -> Result<String> {
     cluster.run_command(&["admin", "confirm-clock", &format_time(0).to_string()]).await?;
-    enable_default_retention(&client).await?;
+    enable_default_retention(client).await?;
     let request = Request::for_object(Method::PUT, BUCKET, "master")
         .with_header("x-amz-object-lock-mode", "COMPLIANCE")
         .with_header("x-amz-object-lock-retain-until-date", format_time(240));
     let response = client.send(&request.with_body("locked")).await?;
-    let version = response.headers["x-amz-version-id"].to_str()?;
+    Ok(response.headers["x-amz-version-id"].to_str()?.to_owned())
+}
+
+#[tokio::test]
+async fn small_jump_during_a_restart_ends_no_retention() -> Result<()> {
+    let (cluster, client) = start_cluster_with_clocks().await?;
+    let version = &put_version_with_short_retention(&cluster, &client).await?;
+    cluster.kill_nodes(0..NODE_COUNT).await?;
+    (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, "+245"))?;
+    cluster.start_nodes(0..NODE_COUNT).await?;
+    cluster.wait_until_healthy().await?;
+    let error = client.delete_version(BUCKET, "master", version).await.unwrap_err();
+    assert!(error.to_string().contains("retention"), "{error}");
+    cluster.run_command(&["admin", "confirm-clock", &format_time(245).to_string()]).await?;
+    Ok(client.delete_version(BUCKET, "master", version).await?)
+}
+
+#[tokio::test]
+async fn jump_of_less_than_five_minutes_ends_no_retention() -> Result<()> {
+    let (cluster, _) = start_cluster_with_clocks().await?;
+    let client = cluster.create_node_client(0);
+    let version = &put_version_with_short_retention(&cluster, &client).await?;
 
     (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, "+250"))?;
     for client in (0..NODE_COUNT).map(|index| cluster.create_node_client(index)) {

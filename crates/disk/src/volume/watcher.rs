@@ -73,6 +73,8 @@ struct WatcherState {
     /// The names of the files that this process is renaming or removing.
     ignored_names: Vec<String>,
     error: Option<Errno>,
+    /// How many watches the kernel has refused.
+    error_count: u64,
 }
 
 /// Watches the directories of one volume.
@@ -95,6 +97,19 @@ impl Watcher {
         self.take_changes();
         self.state.lock().error = None;
         self.add_watch(UPLOADS_DIRECTORY, None, WatchFlags::empty());
+    }
+
+    /// Precedes a check of every upload, and returns the argument of [`Self::clear_error`]. It may block.
+    pub fn start_pass(self: &Arc<Self>) -> u64 {
+        let error_count = self.state.lock().error_count;
+        self.add_watch(UPLOADS_DIRECTORY, None, WatchFlags::empty());
+        error_count
+    }
+
+    /// Follows a check of every upload. Does nothing if a watch has failed since `error_count`.
+    pub fn clear_error(&self, error_count: u64) {
+        let state = &mut *self.state.lock();
+        state.error.take_if(|_| state.error_count == error_count);
     }
 
     /// The watch ends when the directory is removed. It may block.
@@ -143,7 +158,10 @@ impl Watcher {
             Ok(watch) => _ = QUEUE.lock().watches.insert(watch, (Arc::downgrade(self), upload)),
             // The caller's next operation fails too, so no file of the directory counts.
             Err(Errno::NOENT | Errno::IO | Errno::ACCESS) => {}
-            Err(error) => self.state.lock().error = Some(error),
+            Err(error) => {
+                let state = &mut *self.state.lock();
+                (state.error, state.error_count) = (Some(error), state.error_count + 1);
+            }
         }
     }
 

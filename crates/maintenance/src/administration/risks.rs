@@ -98,7 +98,9 @@ impl Administration {
                 .run_deletion(self.gateway.delete_object(key, &request, None))
                 .await;
         match result {
-            Err(StoreError::Locked) => return Ok(LostObjectDeletion::Locked),
+            Err(StoreError::Locked | StoreError::RetentionUncertain) => {
+                return Ok(LostObjectDeletion::Locked);
+            }
             result => _ = result?,
         }
         // After a reset, the key's record may be older than the version's register.

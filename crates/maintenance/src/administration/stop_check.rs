@@ -71,18 +71,20 @@ async fn check_set(
     let usable_count = (usable - stopping).len();
     let mut fewest_holders = None;
     let reason = if usable_count < WRITE_QUORUM {
-        let unusable = set.describe_members(!(usable | stopping)).join(", ");
-        let cause = if unusable.is_empty() { unusable } else { format!(" ({state}: {unusable})") };
+        let cause = describe_cause(set, state, !(usable | stopping));
         Some(format!("{usable_count} disks would remain, and writes need {WRITE_QUORUM}{cause}"))
     } else {
         let unresponsive =
             select_members(|disk| disk.state != DiskState::Serving || disk.is_stalled);
         let expected_count = (serving - stopping).len();
         let reporters = Reporters { set, candidates: serving, unresponsive, expected_count };
-        match fetch_impact(reporters, nodes, stopping, min_holders).await {
+        // Their files may have vanished, so the data must not depend on them either.
+        let unwatched = select_members(|disk| disk.watch_error.is_some()) - stopping;
+        match fetch_impact(reporters, nodes, stopping | unwatched, min_holders).await {
             Some(impact) => {
                 fewest_holders = impact.fewest_holders;
                 describe_impact(impact, min_holders)
+                    .map(|it| it + &describe_cause(set, "unwatched", unwatched))
             }
             None => Some("no disk reports on its objects".to_owned()),
         }
@@ -93,6 +95,12 @@ async fn check_set(
         fewest_holders,
         reasons: Vec::from_iter(reason.map(|reason| format!("set {}: {reason}", set.id.0))),
     }
+}
+
+/// Returns the suffix of a reason that names the `members` in `state`, if there are any.
+fn describe_cause(set: &SetClient, state: &str, members: MemberSet) -> String {
+    let names = set.describe_members(members).join(", ");
+    if names.is_empty() { names } else { format!(" ({state}: {names})") }
 }
 
 async fn fetch_impact(

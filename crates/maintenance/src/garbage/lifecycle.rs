@@ -315,7 +315,7 @@ impl MaintainedReplica {
                         .run_deletion(self.gateway.delete_object(key, &request, None))
                         .await;
                 // The state has changed since it was read. The next pass decides again.
-                if matches!(result, Err(StoreError::Locked | StoreError::PreconditionFailed)) {
+                if result.as_ref().is_err_and(StoreError::is_deletion_refusal) {
                     return Ok(());
                 }
                 result?;

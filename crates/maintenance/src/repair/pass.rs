@@ -15,7 +15,7 @@ use barrow_replica::{RepairListener, list_open_uploads};
 use barrow_set_client::Worker;
 use barrow_types::{Limit, RegisterId, UploadRef};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -114,8 +114,11 @@ impl Pass<'_> {
             queue.add_check(register, Check::Record);
         }
         self.worker.track_step(queue.flush_checks()).await;
-        self.check_objects().await?;
-        if self.is_requested { self.check_open_uploads().await } else { Ok(()) }
+        if !self.is_requested {
+            return self.check_objects().await;
+        }
+        let checks = self.check_objects().and_then(|()| self.check_open_uploads());
+        self.replica.disk.renew_watches(checks).await
     }
 
     /// Backfill compares only the names of these shards, and rebuilds those that this discards.

@@ -125,7 +125,7 @@ impl Administration {
             ..AuditedDeletion::new("DeleteOutdatedVersion", key)
         };
         match audit.run_deletion(self.gateway.delete_object(key, &request, None)).await {
-            Err(StoreError::Locked) => Ok(SalvageState::Uncertain),
+            Err(StoreError::Locked | StoreError::RetentionUncertain) => Ok(SalvageState::Uncertain),
             result => result.map(|_| SalvageState::Removed),
         }
     }

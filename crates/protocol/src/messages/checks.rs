@@ -7,6 +7,7 @@ use barrow_types::{ManifestHash, PartInfo, SET_SIZE, Timestamp, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::DiskCall;
+use crate::records::ClockRecord;
 
 /// Fails if the disk's latest write probe has failed, for another reason than a lack of space.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +38,16 @@ impl DiskCall for ReadClock {
     const METHOD: &str = "disk.read_clock";
     const ALLOWS_CATCHING_UP: bool = true;
     type Reply = Timestamp;
+}
+
+/// Asks for the set's counted time as the disk's node has it in memory. It needs cluster version 4.
+#[derive(Serialize, Deserialize)]
+pub struct ReadCountedTime;
+
+impl DiskCall for ReadCountedTime {
+    const METHOD: &str = "disk.read_counted_time";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = ClockRecord;
 }
 
 /// Replies whether the shard is present and intact.

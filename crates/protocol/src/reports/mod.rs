@@ -162,7 +162,7 @@ pub struct DiskStatus {
     #[serde(default)]
     pub is_behind: bool,
     /// Whether the disk has yet to compare all of its files with its records, or to check a file
-    /// whose read has failed, or whether its scrub cannot advance.
+    /// whose read has failed, or whether its scrub cannot advance or it has a `watch_error`.
     #[serde(default)]
     pub is_unchecked: bool,
     /// Why the disk would not notice at once if another program removed some of its files.

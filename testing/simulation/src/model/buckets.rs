@@ -18,8 +18,8 @@ const CLOCK_TOLERANCE: Duration = Duration::from_millis(1100);
 /// If most clocks are wrong, the start and the end of an age may each be off by 5 minutes, and
 /// the counted times of two nodes may differ by 1.
 const WRONG_CLOCK_TOLERANCE: Duration = Duration::from_mins(11);
-/// A date that the client has chosen has only an end: 5 minutes, plus 0.1% of the run's duration.
-const MAX_DATE_TOLERANCE: Duration = Duration::from_secs(310);
+/// A date that the client has chosen has only an end: 5 s, plus 0.1% of the run's duration.
+const MAX_DATE_TOLERANCE: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default)]
 pub struct BucketLog {

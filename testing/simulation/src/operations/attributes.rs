@@ -96,7 +96,7 @@ pub async fn change_attributes(
         .changes
         .extend(reply.find_effect_interval().map(|it| (it, target, change)));
     match reply.result {
-        Err(StoreError::Locked) if is_retention => {}
+        Err(StoreError::Locked | StoreError::RetentionUncertain) if is_retention => {}
         Err(StoreError::ObjectLockDisabled) => {
             key.bucket.log.borrow_mut().object_lock.record_read(reply.interval, None);
         }

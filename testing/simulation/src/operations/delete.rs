@@ -83,7 +83,7 @@ pub async fn delete_version(
     let reply = send_deletion(workload, key, request, Effect::Delete).await?;
     let create_deletion = |interval| VersionDeletion { interval, id, bypasses_governance };
     key.versions.borrow_mut().deletions.extend(reply.find_effect_interval().map(create_deletion));
-    if reply.result == Err(StoreError::Locked) {
+    if matches!(reply.result, Err(StoreError::Locked | StoreError::RetentionUncertain)) {
         mark_rare_branch!("a lock refuses a deletion");
         key.versions.borrow_mut().refused_deletions.push(create_deletion(reply.interval));
         return Ok(None);

@@ -1,4 +1,6 @@
-//! One node's wrong clock, against retention and expiry.
+//! Wrong clocks and restarts, against retention and expiry.
+
+use std::time::Duration;
 
 use anyhow::Result;
 use barrow_gateway::PutRequest;
@@ -6,7 +8,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     DefaultRetention, DeleteRequest, LifecycleRule, ObjectLockSettings, RetentionPeriod,
 };
-use barrow_types::{ObjectKey, RetentionMode, Timestamp};
+use barrow_types::{NodeId, ObjectKey, RetentionMode, Timestamp};
 use tokio::time::sleep;
 
 use super::{DAY_MS, LIFECYCLE_DAY, run_test};
@@ -77,6 +79,29 @@ fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()>
         );
         assert_eq!(gateway.open_object(aging).await.err(), Some(StoreError::NoSuchKey));
         assert_eq!(gateway.open_upload(aging, upload).await.err(), Some(StoreError::NoSuchUpload));
+        Ok(())
+    })
+}
+
+#[test]
+fn only_a_restart_of_all_members_makes_the_time_uncertain() -> Result<()> {
+    run_test(1, &[(3, 4)], async |workload| {
+        let world = workload.world;
+        let restart_and_read_bounds = async |nodes: &[NodeId]| {
+            sleep(Duration::from_secs(20)).await;
+            nodes.iter().for_each(|&node| world.kill_node(node));
+            sleep(Duration::from_secs(20)).await;
+            nodes.iter().for_each(|&node| world.start_node(node));
+            sleep(Duration::from_secs(5)).await;
+            world.get_endpoint(nodes[0]).node.cluster.get_local_set().read_time_bounds().await
+        };
+        for node in world.nodes.chunks(1) {
+            let bounds = restart_and_read_bounds(node).await?;
+            assert_eq!(bounds, bounds.wall_time.into());
+        }
+        let bounds = restart_and_read_bounds(&world.nodes).await?;
+        assert!(bounds.wall_time.count_seconds_since(bounds.earliest) >= 20, "{bounds:?}");
+        assert_eq!(bounds.earliest_after_outage, bounds.wall_time);
         Ok(())
     })
 }

@@ -214,7 +214,8 @@ fn no_report_counts_a_file_that_was_truncated_while_its_node_was_down() -> Resul
             while drive.list_files().keys().any(|it| it.contains(&id) && it.ends_with(".shard")) {
                 let can_stop = can_stop_node(world, 1, WRITE_QUORUM).await?;
                 let status = sample_status(world).await?;
-                if !status.nodes[5].disks[0].is_unchecked {
+                // A status has the disks' states from before its counts.
+                if !sample_status(world).await?.nodes[5].disks[0].is_unchecked {
                     break;
                 }
                 ensure!(!can_stop, "a truncated shard counts with is_completed={is_completed}");

@@ -115,8 +115,8 @@ Problem::new(Notice, &disk.id, "small", cause, next_step)
 fn find_watch_problem(disk: &DiskStatus) -> Option<Problem> {
     let error = disk.watch_error.as_ref()?;
     let cause = format!("{error}, so only an inventory pass finds removed files");
-    let next_step = "Raise the limit with sysctl, and restart the node.";
-    Some(Problem::new(Notice, &disk.id, "unwatched", cause, next_step))
+    let next_step = "Raise the limit with sysctl, and run `barrow admin repair`.";
+    Some(Problem::new(Warning, &disk.id, "unwatched", cause, next_step))
 }
 
 /// Returns the most important problem. A set that is nearly full stands for all of its disks.
@@ -184,7 +184,7 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
             let cause = "it has yet to copy or check changes of its set";
             (Notice, "behind", cause.into(), "None, unless its node cannot connect to its peers.")
         }
-        DiskState::Serving if disk.is_unchecked => {
+        DiskState::Serving if disk.is_unchecked && disk.watch_error.is_none() => {
             let cause = "it is checking its files, after a start or a failed read";
             (Notice, "checking", cause.into(), "None. Those files count once they are checked.")
         }

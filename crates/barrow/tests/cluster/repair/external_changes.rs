@@ -5,9 +5,9 @@ use std::{fs, io};
 
 use anyhow::Result;
 use barrow_client::Content;
-use barrow_testkit::Cluster;
+use barrow_testkit::{Cluster, wait_until};
 
-use crate::operations::run_command;
+use crate::operations::{run_command, wait_for_output};
 use crate::{BUCKET, MIB, configure_cluster, start_cluster_with, wait_for_answer};
 
 /// Gets the path of a shard, and an unused path on the same file system.
@@ -111,4 +111,37 @@ async fn truncated_label_and_database_are_restored_before_status_is_healthy() ->
     cluster.start_nodes(0..8).await?;
     let client = cluster.create_node_client(0);
     Ok(wait_for_answer(async || client.verify_object(BUCKET, "master", content).await).await??)
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn disk_without_watches_counts_in_no_verdict_until_it_has_them() -> Result<()> {
+    let mut cluster = start_cluster_without_passes().await?;
+    cluster.create_client().put_object(BUCKET, "master", Content::new(1, MIB)).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_node(0).await?;
+    // The limit belongs to the node's own user namespace. It rises once `trigger` exists.
+    let trigger = cluster.get_directory().join("raise-limit");
+    let script = r#"limit=/proc/sys/user/max_inotify_watches; echo 1 > $limit
+        (while kill -0 $$ && [ ! -e "$0" ]; do sleep 0.1; done; echo 1000 > $limit; rm "$0") &
+        exec "$@""#;
+    let prefix = ["unshare", "--map-root-user", "sh", "-ec", script, &trigger.to_string_lossy()];
+    cluster.nodes[0].command.splice(..0, prefix.map(str::to_owned));
+    cluster.start_node(0).await?;
+    super::wait_for_status(&cluster, "the master has 12 holders", |status| {
+        status["objects_by_live_holders"][12] == 1
+    })
+    .await?;
+
+    fs::remove_file(&cluster.list_disks()[0].find_files("shard")[0])?;
+    let (exit_code, output) = run_command(&cluster, "admin status").await?;
+    assert_ne!(exit_code, 0, "{output}");
+    wait_for_output(&cluster, "admin can-stop node1 node2 node3", 1, "unwatched: node0").await?;
+
+    fs::write(&trigger, "")?;
+    wait_until("the limit is raised", || async { Ok(!trigger.exists()) }).await?;
+    run_command(&cluster, "admin repair").await?;
+    cluster.wait_until_healthy().await?;
+    assert_eq!(cluster.find_files("shard").len(), 12);
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use barrow_types::UploadRef;
 
-use crate::{Disk, DiskError, DiskResult, FailedRead};
+use crate::{Disk, DiskError, DiskResult, FailedRead, IoClass};
 
 impl Disk {
     /// Precedes each check of the upload's files, and the first shard that an opening adds to them.
@@ -13,6 +13,19 @@ impl Disk {
     /// Says why changes to some files would go unnoticed.
     pub fn describe_watch_error(&self) -> Option<String> {
         self.0.io.get_watcher()?.describe_error()
+    }
+
+    /// Runs `pass`, which checks every upload, and clears the watch error if all are watched then.
+    pub async fn renew_watches(
+        &self,
+        pass: impl Future<Output = DiskResult<()>>,
+    ) -> DiskResult<()> {
+        let watcher = self.0.io.get_watcher().filter(|watcher| watcher.describe_error().is_some());
+        let Some(watcher) = watcher else { return pass.await };
+        let job_watcher = watcher.clone();
+        let error_count =
+            self.run_job(IoClass::Metadata, move |_, _| Ok(job_watcher.start_pass())).await?;
+        pass.await.map(|()| watcher.clear_error(error_count))
     }
 
     /// Adds a [`FailedRead`] for each changed upload, and returns whether there were any. If they are

@@ -110,9 +110,7 @@ impl KeyRecord {
             return Ok(Deletion { version: request.version, is_delete_marker: false });
         };
         let lock = object.as_ref().map(|object| object.attributes.lock).unwrap_or_default();
-        if !lock.permits_deletion(policy.get_earliest_time(), request.bypasses_governance) {
-            return Err(KeyError::Locked);
-        }
+        policy.check_lock(|time| lock.permits_deletion(time, request.bypasses_governance))?;
         match &mut self.history {
             Some(history) if replaced.is_some() => history.remove_noncurrent(label, None),
             _ => self.remove_current(label, view)?,

@@ -89,6 +89,8 @@ pub enum KeyError {
         is_named: bool,
     },
     Locked,
+    /// The retention has ended unless the clocks have jumped during an outage.
+    RetentionUncertain,
     ObjectLockDisabled,
     /// The caller must read the [`ArchiveView`] again.
     ViewOutdated,
@@ -455,6 +457,7 @@ impl From<KeyError> for StoreError {
                 Self::DeleteMarker { version, is_named }
             }
             KeyError::Locked => Self::Locked,
+            KeyError::RetentionUncertain => Self::RetentionUncertain,
             KeyError::StaleRequest => Self::StaleRequest,
             KeyError::ObjectLockDisabled => Self::ObjectLockDisabled,
             KeyError::ViewOutdated | KeyError::BucketUnconfirmed | KeyError::SourceChanged => {

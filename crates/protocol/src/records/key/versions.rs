@@ -123,13 +123,9 @@ impl KeyRecord {
             _ if !policy.has_object_lock => return Err(KeyError::ObjectLockDisabled),
             AttributeChange::LegalHold(is_held) => attributes.lock.legal_hold = Some(is_held),
             AttributeChange::Retention { retention, bypasses_governance } => {
-                if !attributes.lock.permits_retention(
-                    retention,
-                    policy.get_earliest_time(),
-                    bypasses_governance,
-                ) {
-                    return Err(KeyError::Locked);
-                }
+                policy.check_lock(|time| {
+                    attributes.lock.permits_retention(retention, time, bypasses_governance)
+                })?;
                 attributes.lock.retention = retention;
             }
         }

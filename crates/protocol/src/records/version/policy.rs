@@ -5,6 +5,7 @@ use std::time::Duration;
 use barrow_types::{Retention, TimeBounds, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::records::KeyError;
 use crate::records::bucket::{BucketGeneration, BucketInfo, Versioning};
 
 /// Later states of a bucket's versioning compare greater.
@@ -30,6 +31,8 @@ pub struct WritePolicy {
     /// How far `now` may be ahead of the true time.
     pub max_clock_lead: Duration,
     pub max_clock_lag: Duration,
+    /// The part of `max_clock_lead` that a short outage explains as well as a jump of the clocks.
+    pub possible_outage: Duration,
 }
 
 impl WritePolicy {
@@ -43,12 +46,20 @@ impl WritePolicy {
             now: time.wall_time,
             max_clock_lead: time.wall_time.duration_since(time.earliest),
             max_clock_lag: time.latest.duration_since(time.wall_time),
+            possible_outage: time.earliest_after_outage.duration_since(time.earliest),
         }
     }
 
-    /// Returns the time that decides whether a retention has ended.
-    pub fn get_earliest_time(&self) -> Timestamp {
-        self.now.subtract_duration(self.max_clock_lead)
+    /// Fails unless a lock `permits_change` at the earliest time that may be the true one.
+    pub fn check_lock(&self, permits_change: impl Fn(Timestamp) -> bool) -> Result<(), KeyError> {
+        let earliest = self.now.subtract_duration(self.max_clock_lead);
+        if permits_change(earliest) {
+            Ok(())
+        } else if permits_change(earliest.add_duration(self.possible_outage)) {
+            Err(KeyError::RetentionUncertain)
+        } else {
+            Err(KeyError::Locked)
+        }
     }
 
     /// Returns the time from which the age of a new version counts.
