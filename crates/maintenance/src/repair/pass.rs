@@ -15,7 +15,7 @@ use barrow_replica::{RepairListener, list_open_uploads};
 use barrow_set_client::Worker;
 use barrow_types::{Limit, RegisterId, UploadRef};
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -117,7 +117,10 @@ impl Pass<'_> {
         if !self.is_requested {
             return self.check_objects().await;
         }
-        let checks = self.check_objects().and_then(|()| self.check_open_uploads());
+        let checks = async {
+            self.check_objects().await?;
+            self.check_open_uploads().await
+        };
         self.replica.disk.renew_watches(checks).await
     }
 
