@@ -62,6 +62,7 @@ def test_survivors_are_copied_out_and_only_lost_masters_are_restored():
         "#[{}] e\u0301*",
         "two\nlines{}",
         " return{}\r",
+        "symbol\u240a{}",
     ]
     keys = [pattern.format(index) for pattern in patterns for index in range(12)]
     contents = {key: bytes([index]) * 100_000 for index, key in enumerate(keys)}
