@@ -1,5 +1,7 @@
 //! Changes of one version of a key, which may have to read the registers of noncurrent versions.
 
+use std::time::Duration;
+
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, RequestTimes, Version,
@@ -8,8 +10,11 @@ use barrow_protocol::records::{
 use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, VersionId};
 
-use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey};
+use crate::located_key::LocatedKey;
 use crate::state::Gateway;
+
+/// On a contended key, one attempt can wait many seconds for the register, which outdates its view.
+const VIEW_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a change of one version does besides its swap.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +62,7 @@ impl Gateway {
         kind: ChangeKind,
         change: impl Fn(&mut KeyRecord, &WritePolicy, &ArchiveView) -> Result<T, KeyError> + Send + Sync,
     ) -> Result<Result<T, KeyError>, StoreError> {
-        let mut retry = Retry::new(&self.environment, "changing the version", CONTENTION_TIMEOUT);
+        let mut retry = Retry::new(&self.environment, "changing the version", VIEW_RETRY_TIMEOUT);
         loop {
             let (key, mut record) = self.locate_key(name).await?;
             self.archive_changes(&key, &record).await;

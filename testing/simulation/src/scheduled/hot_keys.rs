@@ -7,7 +7,9 @@ use anyhow::{Context, Result, ensure};
 use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Propose;
-use barrow_protocol::records::{ETagPattern, KeyRecord, MAX_UPLOADS_PER_KEY, WriteConditions};
+use barrow_protocol::records::{
+    DeleteRequest, ETagPattern, KeyRecord, MAX_UPLOADS_PER_KEY, WriteConditions,
+};
 use barrow_types::{NodeId, RegisterId, SET_SIZE};
 use futures::future::{select, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -36,10 +38,10 @@ impl Workload<'_> {
         Ok(())
     }
 
-    async fn add_delete_marker_on(&self, node: NodeId) -> Result<()> {
+    async fn send_deletion(&self, node: NodeId, request: DeleteRequest) -> Result<()> {
         let key = self.keys[0].name.clone();
         send_request_to(self.world, node, async move |connection| {
-            connection.node.gateway.delete_object(&key, &Default::default(), None).await
+            connection.node.gateway.delete_object(&key, &request, None).await
         })
         .await?;
         Ok(())
@@ -50,7 +52,7 @@ impl Workload<'_> {
         let started_at = Instant::now();
         let writers = nodes.iter().map(async |&node| {
             for _ in 0..CHANGES_PER_NODE {
-                self.add_delete_marker_on(node).await?;
+                self.send_deletion(node, DeleteRequest::default()).await?;
             }
             anyhow::Ok(())
         });
@@ -132,6 +134,24 @@ fn every_writer_of_a_versioned_key_succeeds_at_its_first_attempt() -> Result<()>
             version_count == 1 + world.nodes.len() * CHANGES_PER_NODE,
             "{version_count} versions"
         );
+        Ok(())
+    })
+}
+
+#[test]
+fn concurrent_deletions_of_different_versions_do_not_outdate_each_other() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        workload.prepare_hot_key().await?;
+        workload.run_writers(&world.nodes).await?;
+        let versions = workload.list_versions().await?;
+        delay_method(world, Propose::METHOD, Duration::from_millis(30));
+        let deletions = versions.iter().zip(world.nodes.iter().cycle()).map(|(version, &node)| {
+            let request = DeleteRequest { version: Some(version.id), ..Default::default() };
+            workload.send_deletion(node, request)
+        });
+        try_join_all(deletions).await?;
+        ensure!(workload.list_versions().await?.is_empty());
         Ok(())
     })
 }

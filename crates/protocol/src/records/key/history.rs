@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::KeyError;
 use crate::records::version::{Version, VersionLabel, VersionUpdate, VersioningState};
 
-/// A request that has read version registers must read them again after this many evictions.
-const EVICTION_LOG_LENGTH: Limit<usize> = Limit::new(32, 2);
+/// A request that has read version registers must read them again after this many evictions. Each request
+/// that waits ahead of it for the key's register can cause one.
+const EVICTION_LOG_LENGTH: Limit<usize> = Limit::new(512, 2);
 
 /// What a request has read from version registers, after it had read the key's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
