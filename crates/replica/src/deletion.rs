@@ -1,17 +1,21 @@
 //! Deletes files as soon as a change of their key's register has made them garbage.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_disk::{Deletion, DiskResult};
-use barrow_protocol::messages::ReleaseFiles;
+use barrow_protocol::messages::{CheckLease, ReleaseFiles};
 use barrow_protocol::records::FileRetention;
-use barrow_types::UploadRef;
+use barrow_set_client::CallError;
+use barrow_types::{READ_QUORUM, SET_SIZE, UploadRef};
+use tokio::time::sleep;
 
 use crate::handler::DiskHandler;
 use crate::replica::Replica;
 
 /// Deletions that may wait for their grace period on one disk. The sweep finds any others.
 const MAX_PENDING_DELETIONS: usize = 65_536;
+const LEASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl DiskHandler<ReleaseFiles> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReleaseFiles) -> DiskResult<()> {
@@ -22,6 +26,12 @@ impl DiskHandler<ReleaseFiles> for Replica {
             self.apply_retention(UploadRef { register: call.register, id }, retention).await?;
         }
         Ok(())
+    }
+}
+
+impl DiskHandler<CheckLease> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: CheckLease) -> DiskResult<bool> {
+        Ok(self.disk.has_lease(call.0))
     }
 }
 
@@ -59,11 +69,34 @@ impl Replica {
         });
     }
 
-    async fn delete_after_leases(&self, upload: UploadRef) -> DiskResult<()> {
+    async fn delete_after_leases(&self, upload: UploadRef) -> Result<(), CallError> {
         let grace_period = self.config.garbage.grace_period;
-        while let Deletion::Deferred(delay) = self.disk.delete_upload(upload, grace_period).await? {
-            tokio::time::sleep(delay).await;
+        loop {
+            sleep(self.disk.request_deletion(upload, grace_period)).await;
+            if self.set.get_write_version() >= 4 && self.has_peer_lease(upload).await? {
+                sleep(LEASE_POLL_INTERVAL).await;
+            } else if self.disk.delete_upload(upload, grace_period).await? == Deletion::Done {
+                return Ok(());
+            }
         }
-        Ok(())
+    }
+
+    /// Returns whether a reader that does not reach this disk has a lease on `upload`.
+    async fn has_peer_lease(&self, upload: UploadRef) -> Result<bool, CallError> {
+        let failed = self.set.get_health().failed;
+        let mut peers = Vec::from_iter((1..SET_SIZE).map(|it| (self.member + it) % SET_SIZE));
+        peers.sort_by_key(|&peer| failed.contains(peer));
+        let (mut unconfirmed_count, mut last_error) = (peers.len(), CallError::Timeout);
+        for peer in peers {
+            match self.set.call_member(peer, &CheckLease(upload)).await {
+                Ok(reply) if reply.value => return Ok(true),
+                Ok(_) => unconfirmed_count -= 1,
+                Err(error) => last_error = error,
+            }
+            if unconfirmed_count < READ_QUORUM {
+                return Ok(false);
+            }
+        }
+        Err(last_error)
     }
 }

@@ -22,6 +22,16 @@ impl DiskCall for RenewLease {
     type Reply = ();
 }
 
+/// Asks whether a lease on the upload's files is running. From cluster version 4.
+#[derive(Serialize, Deserialize)]
+pub struct CheckLease(pub UploadRef);
+
+impl DiskCall for CheckLease {
+    const METHOD: &str = "read.check_lease";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = bool;
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct ListFiles(pub UploadRef);
 

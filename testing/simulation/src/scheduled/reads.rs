@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_gateway::{CompleteRequest, ListedPart};
-use barrow_protocol::envelope::StreamCall;
-use barrow_protocol::messages::ReadShard;
+use barrow_protocol::envelope::{DiskCall, StreamCall};
+use barrow_protocol::messages::{ReadShard, RenewLease};
 use barrow_set_client::{ObjectStream, PartCheck};
 use barrow_types::PartNumber;
 use futures::TryStreamExt;
@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::parts::{PART_SIZE, create_upload, upload_part};
 use super::pause::put_object;
-use super::{ONE_SET, delay_calls, run_test, run_test_with_parameters};
+use super::{ONE_SET, delay_calls, drop_calls, run_test, run_test_with_parameters};
 use crate::workload::Workload;
 use crate::world::Parameters;
 
@@ -66,6 +66,21 @@ fn download_with_a_long_lease_survives_an_overwrite_after_restarts() -> Result<(
         }
         put_object(world, &workload.keys[0].name).await?;
         sleep(Duration::from_mins(2)).await;
+        finish_download(download).await
+    })
+}
+
+#[test]
+fn download_survives_an_overwrite_on_disks_that_its_leases_did_not_reach() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        drop_calls(world, |_, call| {
+            call.method == RenewLease::METHOD && call.address.is_some_and(|it| it.member < 4)
+        });
+        let download = start_download(workload).await?;
+        put_object(world, &workload.keys[0].name).await?;
+        sleep(Duration::from_mins(2)).await;
+        world.nodes[8..].iter().for_each(|&node| world.kill_node(node));
         finish_download(download).await
     })
 }

@@ -44,6 +44,11 @@ impl Disk {
         retention.leased_until = retention.leased_until.max(Some(Instant::now() + duration));
     }
 
+    pub fn has_lease(&self, upload: UploadRef) -> bool {
+        let retentions = self.0.uploads.retentions.lock();
+        retentions.get(&upload).is_some_and(|it| it.leased_until > Some(Instant::now()))
+    }
+
     /// Deletes the files of `upload` once `grace` has passed since both the first call and the end
     /// of the last lease. Both are kept in memory, so a restart grants readers a new grace period
     /// in which to renew their leases. Call again after [`Deletion::Deferred`].
@@ -90,7 +95,7 @@ impl Disk {
     }
 
     /// Returns the time until the files of `upload` may be deleted.
-    fn request_deletion(&self, upload: UploadRef, grace: Duration) -> Duration {
+    pub fn request_deletion(&self, upload: UploadRef, grace: Duration) -> Duration {
         let now = Instant::now();
         let mut retentions = self.0.uploads.retentions.lock();
         let retention = retentions.entry(upload).or_default();
