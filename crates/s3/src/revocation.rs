@@ -105,7 +105,9 @@ impl Request {
         let refresh = self.get_gateway().refresh_revocations(None);
         match self.service.admin.get_quorum_requirement(self.head.uri.path()) {
             QuorumRequirement::Diagnostic => {
-                _ = timeout(DIAGNOSTIC_REFRESH_TIMEOUT, refresh).await;
+                if let Ok(Ok(())) = timeout(DIAGNOSTIC_REFRESH_TIMEOUT, refresh).await {
+                    self.get_gateway().check_suspension(&self.access_key.id)?;
+                }
             }
             QuorumRequirement::Recovery => _ = refresh.await,
             QuorumRequirement::Required => {

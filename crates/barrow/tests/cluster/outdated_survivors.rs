@@ -129,6 +129,14 @@ async fn revoked_key_neither_resets_the_set_nor_works_afterwards() -> Result<()>
     })
     .await?;
     client.put_object(BUCKET, "master", "content").await?;
+    let status_request = &Request::new(Method::GET, "/_barrow/admin/status");
+    wait_until("status refuses the suspended key", || async {
+        Ok(key_client
+            .send(status_request)
+            .await
+            .is_err_and(|it| it.to_string().contains("is suspended")))
+    })
+    .await?;
     for expected in ["is suspended", "is revoked"] {
         for result in [
             key_client.get_object(BUCKET, "master").await.map(drop),
