@@ -107,6 +107,11 @@ impl Retirements {
         self.get_generation(FORMAT_ENTRY)
     }
 
+    /// Returns the state in which the set's own reset or format has left it.
+    pub fn find_successor(&self, set: SetId) -> Option<Successor> {
+        self.0.get(&set).copied()
+    }
+
     pub fn get_generation(&self, set: SetId) -> SetGeneration {
         self.0.get(&set).map_or(SetGeneration::FIRST, |successor| successor.generation)
     }

@@ -4,7 +4,9 @@ use barrow_gateway::{OldRecords, RecordDisk};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{RECORD_GAP_VERSION, RETIREMENTS_REGISTER, RecordGap};
 use barrow_set_client::SetClient;
-use barrow_types::{Retirements, SetGeneration, SetId};
+use barrow_types::{Retirements, SetGeneration, SetId, Successor};
+use bytes::Bytes;
+use futures::future::try_join_all;
 
 use super::old_member::OldMember;
 use super::old_set::{
@@ -13,7 +15,7 @@ use super::old_set::{
 use crate::administration::Administration;
 
 impl Administration {
-    /// Opens a gap unless one of `predecessors` has all acknowledged records. `successors` are all sets.
+    /// Opens a gap unless one of `predecessors` has all acknowledged records. `successors` include all active sets.
     pub(super) async fn protect_outdated_records(
         &self,
         successors: &[SetClient],
@@ -26,7 +28,10 @@ impl Administration {
         let mut generations = Vec::new();
         for predecessor in predecessors {
             // Any later generation is that of an unfinished reset.
-            let members = predecessor.list_generations().pop().unwrap_or_default();
+            let mut members = predecessor.list_generations().pop().unwrap_or_default();
+            if !members.is_empty() && !has_served(members).await? {
+                members = &[];
+            }
             if count_readable_members(members) >= MIN_DATABASE_COUNT {
                 return Ok(());
             }
@@ -43,17 +48,31 @@ impl OldSet<'_> {
     pub async fn remove_superseded_generations(&mut self) -> Result<(), StoreError> {
         let mut latest = SetGeneration::FIRST;
         for members in self.list_generations() {
-            let (set, generation) = (members[0].disk.set, members[0].disk.generation);
-            let mut stored: Vec<Retirements> =
-                read_records(members, vec![RETIREMENTS_REGISTER]).await?;
-            if !stored[0].merge_retirements(&Retirements::from_successor(set, generation, true)) {
-                latest = generation;
+            if read_successor(members).await?.is_some_and(|it| it.is_active) {
+                latest = members[0].disk.generation;
                 break;
             }
         }
         self.members.retain(|member| member.disk.generation >= latest);
         Ok(())
     }
+}
+
+/// Returns the state that `members`, which have one generation, have stored for that.
+async fn read_successor(members: &[OldMember<'_>]) -> Result<Option<Successor>, StoreError> {
+    let stored: Vec<Retirements> = read_records(members, vec![RETIREMENTS_REGISTER]).await?;
+    let disk = &members[0].disk;
+    Ok(stored[0].find_successor(disk.set).filter(|it| it.generation == disk.generation))
+}
+
+/// Returns false if an unfinished reset may have formatted `members`. That stores the retirements
+/// before any indexed record, whereas a format leaves them to the replicator.
+async fn has_served(members: &[OldMember<'_>]) -> Result<bool, StoreError> {
+    if let Some(successor) = read_successor(members).await? {
+        return Ok(successor.is_active);
+    }
+    let scans = members.iter().map(|it| it.scan_page(Bytes::new(), Bytes::new()));
+    Ok(try_join_all(scans).await?.iter().any(|scan| !scan.rows.is_empty()))
 }
 
 /// The disks from which a salvage takes the cluster records.

@@ -152,7 +152,12 @@ impl Administration {
             }
         };
 
-        if successors.len() == sets.len() {
+        // An added set has the cluster records only once it is active.
+        let mut active_sets = sets.iter().take(self.cluster.count_active_sets());
+        let is_total_loss = successors.len() == sets.len()
+            || (retirements.count_required_sets() == 0
+                && active_sets.all(|set| retirements.is_pending(set.id)));
+        if is_total_loss {
             // A gap needs a trusted key, so only a command finishes the reset of every set.
             let Some(signer_id) = signer_id else { return Ok(ResetReport::default()) };
             self.protect_outdated_records(&successors, &predecessors, signer_id).await?;
@@ -166,8 +171,7 @@ impl Administration {
             }
         }
         let activated_sets = successors.iter().map(|set| set.id).collect();
-        let has_lost_records =
-            successors.len() == sets.len() && predecessors.iter().all(|it| it.members.is_empty());
+        let has_lost_records = is_total_loss && predecessors.iter().all(|it| it.members.is_empty());
         let report =
             Mutex::new(ResetReport { activated_sets, has_lost_records, ..ResetReport::default() });
         let restoration = Restoration { gateway, successors: &successors, report };

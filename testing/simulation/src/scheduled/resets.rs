@@ -3,26 +3,74 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_protocol::envelope::NodeCall;
-use barrow_protocol::messages::ExchangeRetirements;
-use barrow_types::{NodeId, SetId};
+use barrow_maintenance::ResetReport;
+use barrow_protocol::envelope::{DiskCall, NodeCall};
+use barrow_protocol::messages::{ExchangeRetirements, Propose, RetireDisk};
+use barrow_protocol::records::ExpansionRecord;
+use barrow_types::{NodeId, SET_SIZE, SetId};
 use tokio::time::sleep;
 
-use super::{ONE_SET, run_test};
+use super::{ONE_SET, drop_calls, run_test};
 use crate::operations::membership::expand_cluster;
 use crate::world::{Disruption, Disruptions, Snapshot, World};
 
 const SETTLING_TIME: Duration = Duration::from_mins(1);
 
-/// Empties the drives of set 0, and makes one attempt to reset it.
-async fn replace_and_reset_first_set(world: &World) -> Result<()> {
+async fn replace_first_set(world: &World) {
     world.sets[0].drives.iter().for_each(|drive| drive.lose_state(Snapshot::new_empty()));
-    world.list_installed_nodes().iter().for_each(|&node| world.restart_node(node));
+    (0..SET_SIZE).for_each(|member| world.restart_node(world.sets[0].get_node(member)));
     sleep(Duration::from_secs(15)).await;
-    let administration = world.get_endpoint(NodeId(0)).node.administration.clone();
+}
+
+/// Makes one attempt.
+async fn reset_first_set(world: &World, node: NodeId) -> Result<ResetReport> {
+    let administration = world.get_endpoint(node).node.administration.clone();
     let report = administration.reset_set(SetId(0), "admin").await?;
     ensure!(report.activated_sets == [SetId(0)], "set 0 is not active: {report:?}");
+    Ok(report)
+}
+
+async fn replace_and_reset_first_set(world: &World) -> Result<()> {
+    replace_first_set(world).await;
+    reset_first_set(world, NodeId(0)).await.map(drop)
+}
+
+async fn check_reset_opens_gap(world: &World, node: NodeId) -> Result<()> {
+    let report = reset_first_set(world, node).await?;
+    ensure!(report.has_unconfirmed_records, "the reset has opened no record gap");
     Ok(())
+}
+
+#[test]
+fn drives_of_an_interrupted_reset_are_no_survivors() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        replace_first_set(world).await;
+        drop_calls(world, |_, call| {
+            call.method == RetireDisk::METHOD
+                && call.decode_message().is_ok_and(|it: RetireDisk| it.disk.node >= NodeId(5))
+        });
+        ensure!(reset_first_set(world, NodeId(0)).await.is_err(), "the reset has finished");
+        world.network.rules.clear_rules();
+        sleep(SETTLING_TIME).await;
+        check_reset_opens_gap(world, NodeId(0)).await
+    })
+}
+
+#[test]
+fn set_that_has_not_joined_confirms_no_record() -> Result<()> {
+    run_test(1, &[(12, 1); 2], async |workload| {
+        let world = workload.world;
+        drop_calls(world, |_, call| {
+            let id = ExpansionRecord::get_register_id(1);
+            call.method == Propose::METHOD
+                && call.decode_message().is_ok_and(|it: Propose| it.id == id)
+        });
+        expand_cluster(world, Duration::ZERO).await;
+        sleep(SETTLING_TIME).await;
+        replace_first_set(world).await;
+        check_reset_opens_gap(world, world.sets[1].get_node(0)).await
+    })
 }
 
 /// Blank drives have no cluster version, so the nodes begin to raise it before the reset does.
