@@ -10,8 +10,8 @@ use barrow_disk::{
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{
-    DiskScan, FindOldDisks, ListOldFiles, OldDisk, OldVolume, ReadOldManifest, ReadOldRegisters,
-    ReadOldShard, ScanOldIndex,
+    CheckOldDatabase, DiskScan, FindOldDisks, ListOldFiles, OldDisk, OldVolume, ReadOldManifest,
+    ReadOldRegisters, ReadOldShard, ScanOldIndex,
 };
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::{NodeHandler, create_name_visitor};
@@ -177,6 +177,12 @@ impl NodeHandler<ScanOldIndex> for Node {
         let visit_row =
             create_name_visitor(Selection::new(call.prefix, ""), call.limit, MAX_SCAN_BYTES);
         self.open_old_disk(&call.disk).await?.scan_index(call.start, scan, visit_row).await
+    }
+}
+
+impl NodeHandler<CheckOldDatabase> for Node {
+    async fn handle_call(self: &Arc<Self>, call: CheckOldDatabase) -> DiskResult<bool> {
+        self.open_old_disk(&call.0).await?.has_complete_registers().await
     }
 }
 

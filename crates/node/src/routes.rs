@@ -77,6 +77,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
 
     router.add_node_call::<FindOldDisks>();
     router.add_node_call::<ScanOldIndex>();
+    router.add_node_call::<CheckOldDatabase>();
     router.add_node_call::<ReadOldRegisters>();
     router.add_node_call::<ListOldFiles>();
     router.add_node_call::<ReadOldManifest>();

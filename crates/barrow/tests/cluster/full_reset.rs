@@ -29,7 +29,7 @@ async fn fill_survivors(cluster: &Cluster, free_bytes: u64) -> Result<()> {
     Ok(())
 }
 
-async fn wait_for_reset_output(cluster: &Cluster, expected: &str) -> Result<()> {
+pub async fn wait_for_reset_output(cluster: &Cluster, expected: &str) -> Result<()> {
     wait_until(&format!("reset-set prints {expected:?}"), || async {
         let output =
             cluster.try_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await?;

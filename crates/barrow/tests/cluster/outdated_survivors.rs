@@ -4,8 +4,10 @@ use anyhow::Result;
 use barrow_client::{Client, Method, Request};
 use barrow_testkit::{Cluster, Disk, wait_until};
 
+use crate::full_reset::wait_for_reset_output;
 use crate::lost_objects::reset_set;
 use crate::lost_sets::{LOST_SET, Site};
+use crate::repair::wait_for_status;
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::{check_salvage, replace_disks};
 use crate::{BUCKET, start_cluster};
@@ -281,4 +283,20 @@ async fn second_salvage_removes_a_salvaged_version_whose_deletion_the_survivors_
     assert_eq!(client.get_object("versioned", "master").await?, "kept");
     assert_eq!(client.get_object(BUCKET, "master").await.unwrap_err().get_code(), "NoSuchKey");
     Ok(())
+}
+
+#[tokio::test]
+async fn databases_with_only_the_records_of_their_log_count_as_incomplete() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..12).await?;
+    for disk in cluster.list_disks() {
+        std::fs::remove_file(disk.path.join("registers.redb"))?;
+    }
+    cluster.start_nodes(0..12).await?;
+    wait_for_reset_output(cluster, "Too few disks have survived").await?;
+    wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
+    check_salvage(cluster, &[], "--yes", (2, "the list may lack keys")).await
 }

@@ -96,6 +96,14 @@ impl ReadOnlyDisk {
         .await
     }
 
+    /// Returns false if the disk lost its registers, and has not finished a catch-up since.
+    pub async fn has_complete_registers(&self) -> DiskResult<bool> {
+        self.access_registers(move |registers, file_system| {
+            registers.access_database(file_system, |it| Ok(!it.get_member_state().is_blank))
+        })
+        .await
+    }
+
     /// See [`Registers::scan_index`](super::Registers::scan_index).
     pub async fn scan_index<S: Send + 'static>(
         &self,

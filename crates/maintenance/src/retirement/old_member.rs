@@ -10,11 +10,14 @@ use barrow_disk::{DiskError, DiskResult};
 use barrow_gateway::RecordDisk;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::NodeCall;
-use barrow_protocol::messages::{DiskScan, OldDisk, OldVolume, ReadOldRegisters, ScanOldIndex};
+use barrow_protocol::messages::{
+    CheckOldDatabase, DiskScan, OldDisk, OldVolume, ReadOldRegisters, ScanOldIndex,
+};
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, Cluster};
 use barrow_types::{Limit, RegisterId};
 use bytes::Bytes;
+use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
 /// Keys or registers per call.
@@ -31,11 +34,13 @@ pub(super) struct OldMember<'a> {
     pub disk: OldDisk,
     /// Once it is set, the disk counts as one without records.
     database_error: OnceLock<DiskError>,
+    /// The reply to [`CheckOldDatabase`], which precedes the first read of a record.
+    is_complete: OnceCell<DiskResult<bool>>,
 }
 
 impl<'a> OldMember<'a> {
     pub fn new(cluster: &'a Cluster, disk: OldDisk) -> Self {
-        Self { cluster, disk, database_error: OnceLock::new() }
+        Self { cluster, disk, database_error: OnceLock::new(), is_complete: OnceCell::new() }
     }
 
     pub fn describe_location(&self) -> String {
@@ -45,6 +50,11 @@ impl<'a> OldMember<'a> {
     /// Returns why a read of the disk's database has failed.
     pub fn get_database_error(&self) -> Option<&DiskError> {
         self.database_error.get()
+    }
+
+    /// Returns whether the reads so far have found every record that the disk's member has accepted.
+    pub fn has_all_records(&self) -> bool {
+        self.get_database_error().is_none() && self.is_complete.get() != Some(&Ok(false))
     }
 
     /// The inner error means that the data is missing or damaged. The outer one means that the disk
@@ -95,7 +105,16 @@ impl<'a> OldMember<'a> {
         if self.get_database_error().is_some() {
             return Ok(None);
         }
-        let result = self.call_disk(create_call).await?;
+        let check_database = || async {
+            match self.cluster.versions.get_write_version() {
+                ..4 => Ok(Ok(true)),
+                _ => self.call_disk(CheckOldDatabase).await,
+            }
+        };
+        let result = match self.is_complete.get_or_try_init(check_database).await? {
+            Ok(_) => self.call_disk(create_call).await?,
+            Err(error) => Err(error.clone()),
+        };
         Ok(result.map_err(|error| self.database_error.set(error)).ok())
     }
 

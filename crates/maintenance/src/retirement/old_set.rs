@@ -71,6 +71,9 @@ impl<'a> OldSet<'a> {
         let describe_member = |member: &OldMember<'_>| {
             let reason = match member.get_database_error() {
                 Some(error) => error.to_string(),
+                None if !member.has_all_records() => {
+                    "some were lost with an earlier database".to_owned()
+                }
                 None if member.disk.has_known_generation() => return None,
                 None => "the disk has no intact label".to_owned(),
             };
@@ -174,8 +177,7 @@ impl<'a> OldSet<'a> {
 /// Survivors that know every acknowledged change stand for all members, as they do in a reset. A
 /// salvage can thus add the keys for which the reset had no space.
 fn collect_deciding_members(members: &[OldMember<'_>]) -> MemberSet {
-    let is_survivor =
-        |it: &&OldMember<'_>| !it.disk.directory.is_empty() && it.get_database_error().is_none();
+    let is_survivor = |it: &&OldMember<'_>| !it.disk.directory.is_empty() && it.has_all_records();
     let survivors: MemberSet =
         members.iter().filter(is_survivor).map(|it| it.disk.member).collect();
     if survivors.len() >= MIN_DATABASE_COUNT { MemberSet::ALL } else { collect_members(members) }
@@ -185,9 +187,9 @@ pub(super) fn collect_members(members: &[OldMember<'_>]) -> MemberSet {
     members.iter().map(|it| it.disk.member).collect()
 }
 
-/// Counts the members whose database has answered every call so far.
+/// Counts the members whose database is complete, and has answered every call so far.
 pub(super) fn count_readable_members(members: &[OldMember<'_>]) -> usize {
-    let readable = members.iter().filter(|member| member.get_database_error().is_none());
+    let readable = members.iter().filter(|member| member.has_all_records());
     readable.map(|it| it.disk.member).collect::<MemberSet>().len()
 }
 

@@ -40,7 +40,7 @@ impl OldSet<'_> {
             let (record, latest) = read_key(members, key).await?;
             let (mut holders, mut readable) = (BTreeMap::new(), MemberSet::EMPTY);
             for (member, (own_record, copies)) in members.iter().zip(disks) {
-                if member.get_database_error().is_none() {
+                if member.has_all_records() {
                     readable.insert(member.disk.member);
                 }
                 let pages = read_records(members, record.list_later_pages(&own_record)).await?;

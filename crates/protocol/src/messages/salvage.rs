@@ -69,6 +69,16 @@ impl NodeCall for ScanOldIndex {
     type Reply = DiskResult<DiskScan>;
 }
 
+/// Returns false if the disk's database has only part of the registers that its member has accepted.
+#[derive(Serialize, Deserialize)]
+pub struct CheckOldDatabase(pub OldDisk);
+
+impl NodeCall for CheckOldDatabase {
+    const METHOD: &str = "salvage.check_database";
+    const TIMEOUT: Duration = OLD_DISK_TIMEOUT;
+    type Reply = DiskResult<bool>;
+}
+
 /// Returns one state for each id.
 #[derive(Serialize, Deserialize)]
 pub struct ReadOldRegisters {
