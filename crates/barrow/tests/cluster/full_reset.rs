@@ -66,10 +66,12 @@ async fn reset_refuses_full_survivors_or_leaves_keys_to_the_salvage() -> Result<
 #[tokio::test]
 async fn reset_stores_the_buckets_in_a_reserve_that_is_too_low_for_new_ones() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
+    // A disk with less than 8 MiB would have a smaller reserve.
+    client.put_object(BUCKET, "master", Content::new(1, 64 << 20)).await?;
     cluster.wait_until_healthy().await?;
     replace_disks(cluster, 0..5, "old").await?;
     fill_survivors(cluster, 1400 * KIB).await?;
     wait_for_reset_output(cluster, "serves again").await?;
-    assert!(wait_for_answer(async || client.list_objects(BUCKET, "").await).await??.is_empty());
+    assert_eq!(wait_for_answer(async || client.list_objects(BUCKET, "").await).await??.len(), 1);
     Ok(())
 }
