@@ -11,7 +11,7 @@ and Complete with A's ETag got `InvalidPart`.
 higher marker and reads again, or it is refused. Letting it always win would let an abandoned request undo its client's next
 one, so it is refused in two cases:
 
-- It was signed in an earlier second than the other. Its client [may have given up](abandoned_part_wins_within_five_seconds.md).
+- It was signed in an earlier second than the other, and has run for 1 s or arrived late. Its client [may have given up](abandoned_part_wins_within_five_seconds.md).
 - The other began after its body had ended. A client that has lost the response sends such a request.
 
 The higher marker keeps the counter of the version that it outranks. With the next counter, a marker that a pause has delayed

@@ -22,6 +22,8 @@ use super::{
 /// Covers the truncation of a signing time to seconds, the transmission of the headers, and the lag
 /// of a cached reading of the set's clock.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
+/// A client that abandons a request sooner can sign the next in the same second, which has no order.
+const MIN_CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The leading bits of an attempt id that hold a URL's signing second. They span the 7 days for
 /// which a URL can be valid.
 const URL_TIME_BITS: u32 = 20;
@@ -58,6 +60,8 @@ impl SigningTime {
 pub struct RequestTiming {
     pub signing_time: SigningTime,
     pub arrival: Timestamp,
+    /// The time since `arrival`, without any wait for [`Precedence::AfterDelay`].
+    pub age: Duration,
     /// The latest time at which a client with a correct clock can have signed a stored attempt.
     pub max_signing_time: Timestamp,
 }
@@ -159,12 +163,14 @@ pub fn compare_with_overlaps(
     inventories: &[(MemberIndex, &Inventory)],
 ) -> Precedence {
     let sending_time = timing.get_sending_time();
+    let may_have_timed_out =
+        timing.age >= MIN_CLIENT_TIMEOUT || timing.get_transit_time() >= CLOCK_TOLERANCE;
     let compare = |rival: &PartInfo| {
         if Some(rival.version) <= last_predecessor
             || is_earlier_second(rival.modified, sending_time)
         {
             Precedence::Immediate
-        } else if is_earlier_second(sending_time, rival.modified) {
+        } else if may_have_timed_out && is_earlier_second(sending_time, rival.modified) {
             Precedence::Stale
         } else {
             Precedence::AfterDelay

@@ -1,4 +1,5 @@
 use std::ops::Range;
+use std::time::Duration;
 
 use barrow_disk::Inventory;
 use barrow_types::{MemberIndex, PartInfo, PartVersion, SET_SIZE, Timestamp};
@@ -40,7 +41,7 @@ impl Set {
 
     /// The request arrives in the second in which it was signed.
     fn is_stale(&self, content: u8, second: u64) -> bool {
-        let timing = create_timing(SigningTime::Header(Timestamp(second * 1000)), second);
+        let timing = create_timing(SigningTime::Header(Timestamp(second * 1000)), second, 0);
         self.compare_with_predecessors(content, &timing) == Precedence::Stale
     }
 
@@ -72,10 +73,15 @@ impl Set {
     }
 }
 
-fn create_timing(signing_time: SigningTime, arrival_second: u64) -> RequestTiming {
+fn create_timing(
+    signing_time: SigningTime,
+    arrival_second: u64,
+    age_seconds: u64,
+) -> RequestTiming {
     RequestTiming {
         signing_time,
         arrival: Timestamp(arrival_second * 1000),
+        age: Duration::from_secs(age_seconds),
         max_signing_time: MAX_SIGNING_TIME,
     }
 }
@@ -203,21 +209,24 @@ fn replacement_is_immediate_only_if_its_signature_shows_that_it_was_not_delayed(
         (SigningTime::Url(get_time(10)), 60, Precedence::AfterDelay),
         (SigningTime::Unknown, 11, Precedence::AfterDelay),
     ] {
-        let timing = create_timing(signing_time, arrival_second);
+        let timing = create_timing(signing_time, arrival_second, 0);
         assert_eq!(set.compare_with_predecessors(b'b', &timing), expected, "{signing_time:?}");
         assert_eq!(set.compare_with_predecessors(b'a', &timing), Precedence::Immediate);
     }
 }
 
 #[test]
-fn overlapping_request_is_stale_beside_a_later_signature() {
+fn request_that_may_have_timed_out_is_stale_beside_a_later_signature() {
     let mut set = Set::default();
     set.commit_replacement(1, b'a', 10, 0..0);
-    for (second, expected) in
-        [(9, Precedence::Stale), (10, Precedence::AfterDelay), (11, Precedence::Immediate)]
-    {
+    for (second, age_seconds, expected) in [
+        (9, 0, Precedence::AfterDelay),
+        (9, 1, Precedence::Stale),
+        (10, 60, Precedence::AfterDelay),
+        (11, 60, Precedence::Immediate),
+    ] {
         let part = create_replacement(0, b'b', second);
-        let timing = create_timing(SigningTime::Header(part.modified), second);
+        let timing = create_timing(SigningTime::Header(part.modified), second, age_seconds);
         let inventories = set.list_inventories(0..8);
         assert_eq!(compare_with_overlaps(&part, &timing, None, &inventories), expected);
     }

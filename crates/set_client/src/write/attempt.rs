@@ -56,7 +56,7 @@ impl SetClient {
             permit: permit.clone(),
             opening,
             highest_known: at_body_end.find_highest_version(&part),
-            has_waited_for_disconnect: false,
+            delay: Duration::ZERO,
         };
         if !fanout.run_alongside(ordering.check_before_commit(&at_body_end)).await?? {
             drop((fanout, segments));

@@ -38,7 +38,8 @@ pub(super) struct AttemptOrdering {
     pub opening: OpeningStates,
     /// The highest version that existed before the body ended, including that of `part`.
     pub highest_known: PartVersion,
-    pub has_waited_for_disconnect: bool,
+    /// The time that the attempt has waited for a disconnect.
+    pub delay: Duration,
 }
 
 impl AttemptOrdering {
@@ -105,9 +106,9 @@ impl AttemptOrdering {
 
     /// Returns false if the attempt is stale.
     async fn wait_for_precedence(&mut self, precedence: Precedence) -> bool {
-        if precedence == Precedence::AfterDelay && !self.has_waited_for_disconnect {
-            self.has_waited_for_disconnect = true;
-            sleep(DISCONNECT_DELAY).await;
+        if precedence == Precedence::AfterDelay && self.delay.is_zero() {
+            self.delay = DISCONNECT_DELAY;
+            sleep(self.delay).await;
         }
         precedence != Precedence::Stale
     }
@@ -121,6 +122,7 @@ impl AttemptOrdering {
         Ok(RequestTiming {
             signing_time: self.signing_time,
             arrival: now.subtract_duration(age),
+            age: age.saturating_sub(self.delay),
             max_signing_time,
         })
     }

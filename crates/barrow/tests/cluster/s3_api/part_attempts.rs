@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use barrow_client::{Content, Method, Part, Upload};
 use barrow_testkit::{Cluster, wait_until};
 
@@ -158,6 +158,29 @@ async fn last_acknowledged_of_two_overlapping_attempts_wins() -> Result<()> {
 }
 
 #[tokio::test]
+async fn attempt_that_was_signed_a_second_earlier_wins_if_it_is_acknowledged_last() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    // On a slow machine it becomes stale, which gives 503 before its commit and 500 after.
+    for _ in 0..20 {
+        let upload = client.create_upload(BUCKET, "master").await?;
+        let mut earlier = start_part(&cluster, &upload, 1).await?;
+        client.upload_part(&upload, 1, "b").await?;
+        earlier.send_bytes(b"a").await?;
+        let response = earlier.read_response().await?;
+        let expected = match &response[..12] {
+            "HTTP/1.1 200" => b"a",
+            "HTTP/1.1 500" | "HTTP/1.1 503" => b"b",
+            _ => panic!("unexpected {response:?}"),
+        };
+        assert_eq!(complete_listed_parts(&cluster, &upload).await?, expected);
+        if expected == b"a" {
+            return Ok(());
+        }
+    }
+    bail!("the attempt with the earlier signature was never acknowledged")
+}
+
+#[tokio::test]
 async fn attempt_that_ends_last_outranks_one_that_was_signed_in_the_same_second() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[]).await?;
     let upload = client.create_upload(BUCKET, "master").await?;
@@ -177,17 +200,15 @@ async fn attempt_that_ends_last_outranks_one_that_was_signed_in_the_same_second(
 #[tokio::test]
 async fn attempt_that_may_have_timed_out_is_refused_and_its_retry_wins() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[]).await?;
-    for age_seconds in [1, 60] {
-        let upload = client.create_upload(BUCKET, "master").await?;
-        let mut stalled = start_part(&cluster, &upload, age_seconds).await?;
-        client.upload_part(&upload, 1, "b").await?;
-        let parts = client.list_parts(&upload).await?;
-        assert!(!finish_part(&mut stalled, b'a').await?);
-        assert_eq!(client.list_parts(&upload).await?, parts);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let mut stalled = start_part(&cluster, &upload, 60).await?;
+    client.upload_part(&upload, 1, "b").await?;
+    let parts = client.list_parts(&upload).await?;
+    assert!(!finish_part(&mut stalled, b'a').await?);
+    assert_eq!(client.list_parts(&upload).await?, parts);
 
-        assert!(finish_part(&mut start_part(&cluster, &upload, age_seconds).await?, b'a').await?);
-        assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"a");
-    }
+    assert!(finish_part(&mut start_part(&cluster, &upload, 60).await?, b'a').await?);
+    assert_eq!(complete_listed_parts(&cluster, &upload).await?, b"a");
     Ok(())
 }
 
