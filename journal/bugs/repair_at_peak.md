@@ -4,12 +4,28 @@
 
 **Symptom.** After a disk had been out for 40 s, no shard of 8 open masters was rebuilt in 2 minutes.
 
-**Cause.** At saturation, backfill postponed every part with over 9 shards, unless the set lacked at most 32.
+**Causes.**
 
-**Fix.** The postponement is deleted, so uploads get the same I/O class and share as objects. With disks of 400 kB/s and parts of
-128 KiB, 74 shards were rebuilt in 125 s instead of none. That restored none of the 8 uploads in that time: repair beside clients
-makes one read at a time per disk, and on such slow disks each waits over 1 s.
+- At saturation, backfill postponed every part with over 9 shards, unless the set lacked at most 32.
+- Beside clients, a disk ran one read for repair at a time. Each waits for the scheduler's window, which holds 32 small shards. So repair of
+  small parts got 3% of the disk instead of 12%, for objects too.
 
-**Cost.** Ingest in that single pair of runs was 78% of the disks' bandwidth instead of 80%.
+**Fix.** The postponement is deleted, so uploads get the same I/O class as objects. A disk runs up to 1 MiB of repair's reads at a time, and at most 8.
+Reads of 1 MiB, as for parts of 8 MiB or more, still run one at a time.
 
-**Test.** `many_parts_regain_their_twelfth_shard_while_clients_saturate_the_disks` in `tests/cluster/open_uploads.rs`.
+These are single runs of the tester's script, with disks of 400 kB/s and parts of 128 KiB:
+
+| Build | Rebuilt shards per second | Share of the returned disk's shard writes | Ingest, of the disks' bandwidth |
+|---|---|---|---|
+| 0.3.0 | 0 | 0 | 80% |
+| Without the postponement | 0.6 | 3% | 78% |
+| **Also with the limit in bytes** | 2.2 | 11% | 72% |
+| Also with 16 or 32 parts at a time instead of 8; not kept | 2.2 | 11% | 73% |
+
+All 8 uploads had 12 holders again after 433 s, with 905 rebuilt shards.
+
+**The script's limit.** It expects that within 120 s, which no share of 12% can meet: the disk has missed 40 s of writes, and so needs at least
+40 s / 0.125 = 320 s. It passes with `duration=440`, where the earlier builds would have rebuilt under a third of the shards.
+120 s would take a third of the disk from clients.
+
+**Tests.** `many_parts_regain_their_twelfth_shard_while_clients_saturate_the_disks` and `small_repair_reads_beside_clients_are_limited_by_bytes`.

@@ -1,4 +1,4 @@
-//! Sends large reads, and repair's reads beside clients, to the disk one at a time.
+//! Sends large reads to the disk one at a time, and limits repair's reads beside clients by bytes.
 //!
 //! The kernel cuts a large read into dozens of commands. An idle drive runs them in order, with one
 //! seek. A busy one resumes at whichever is nearest, and needs about four. A small read also cannot
@@ -7,17 +7,28 @@
 use std::time::Duration;
 
 use barrow_disk::{DiskLoad, IoClass};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Only disks that seek get reads of this size, from readers whose read-ahead covers a wait.
 const MIN_LARGE_READ_BYTES: u64 = 2 << 20;
 const CLIENT_IDLE_TIME: Duration = Duration::from_secs(5);
+/// A read waits for the disk scheduler's whole window of clients' jobs, so repair gets only the share
+/// of the disk that it has of that window. This leaves the share to the scheduler.
+const MAX_BYTES_IN_FLIGHT: u64 = 1 << 20;
+/// What a read counts at least, as an allowance for its seek.
+const MIN_READ_COST_BYTES: u64 = 128 << 10;
 
 /// The classes have separate locks, so that the disk's scheduler decides their shares.
-#[derive(Default)]
 pub struct ReadLimits {
-    client_lock: Mutex<()>,
-    repair_lock: Mutex<()>,
+    client_lock: Semaphore,
+    repair_lock: Semaphore,
+}
+
+impl Default for ReadLimits {
+    fn default() -> Self {
+        let create_lock = || Semaphore::new(MAX_BYTES_IN_FLIGHT as usize);
+        Self { client_lock: create_lock(), repair_lock: create_lock() }
+    }
 }
 
 impl ReadLimits {
@@ -27,14 +38,15 @@ impl ReadLimits {
         class: IoClass,
         size: u64,
         load: DiskLoad,
-    ) -> Option<MutexGuard<'_, ()>> {
+    ) -> Option<SemaphorePermit<'_>> {
         let has_clients = load.client_idle_time.is_some_and(|time| time < CLIENT_IDLE_TIME);
         let is_large = size >= MIN_LARGE_READ_BYTES;
-        match class {
-            IoClass::Repair if is_large || has_clients => Some(self.repair_lock.lock().await),
-            _ if is_large => Some(self.client_lock.lock().await),
-            _ => None,
-        }
+        let lock = match class {
+            IoClass::Repair if is_large || has_clients => &self.repair_lock,
+            _ if is_large => &self.client_lock,
+            _ => return None,
+        };
+        lock.acquire_many(size.clamp(MIN_READ_COST_BYTES, MAX_BYTES_IN_FLIGHT) as u32).await.ok()
     }
 }
 
@@ -60,5 +72,12 @@ mod tests {
         assert_eq!(count_started_reads(IoClass::Repair, 1 << 20, active), 1);
         assert_eq!(count_started_reads(IoClass::Repair, 1 << 20, idle), 20);
         assert_eq!(count_started_reads(IoClass::Repair, 4 << 20, idle), 1);
+    }
+
+    #[test]
+    fn small_repair_reads_beside_clients_are_limited_by_bytes() {
+        for (size, expected) in [(16 << 10, 8), (256 << 10, 4)] {
+            assert_eq!(count_started_reads(IoClass::Repair, size, Some(Duration::ZERO)), expected);
+        }
     }
 }
