@@ -12,7 +12,7 @@ the permits, and their permits do not count toward their set's share for other c
 A share alone does not help while clients that were not known to be slow have all permits: a part of 64 MiB at 300 kB/s keeps one for 224 s.
 So a request that has waited for 3 s evicts a body beyond that share. Beside 64 such parts, a healthy one took at most 8.6 s, and before got `SlowDown`.
 
-**Cost:** Slow clients together get 24 of a node's 32 permits, even if it is otherwise idle, and further bodies can time out in the queue. A body above the minimum
-rate can lose an attempt, though not a third or later one.
+**Cost:** Slow clients together get 24 of a node's 32 permits while others wait, and further bodies can time out in the queue. A body above the minimum
+rate can lose an attempt. [A later fix](slow_share_starves_requests_beside_free_permits.md) has narrowed both.
 
 **Test:** `crates/barrow/tests/cluster/s3_api/slow_bodies.rs`, and the tests of slow bodies in `crates/admission/src/scheduler/tests.rs`.

@@ -12,3 +12,17 @@ changes later.
 **Cost.** One semaphore operation per accept.
 
 **Test.** `queued_records_are_bounded_in_bytes`.
+
+**The other bounds.** These are single bursts through one of 12 nodes, at the input limits. The memory table had no row for the documents of
+requests, inventories and manifests, and now has.
+
+| Burst | Highest peak of a node |
+|---|---|
+| 512 GETs, 256 HEADs, 256 parts or 128 Aborts of a key whose 256 open uploads have the largest ASCII headers and tags | 411 MB |
+| 128 ListParts of 10,000 parts | 415 MB |
+| 128 Completes of that upload, each with a document of 4 MB | 831 MB |
+| 256 listings of 1,000 keys of 1,024 bytes, all escaped | 856 MB |
+| 128 invalid documents of 4 MB | 561 MB |
+
+A request drops each copy of a record as soon as it has compared it, so it rarely holds all 12. In the burst of 512 GETs, the disks' nodes reached their limit of
+unsent replies and dropped some, and 291 GETs got a retryable 503.

@@ -59,6 +59,10 @@ pub struct Request {
 }
 
 impl Request {
+    fn can_be_resent(&self) -> bool {
+        self.part.is_some() || !self.origin.may_be_stream
+    }
+
     fn get_upload(&self) -> Option<UploadId> {
         self.part.map(|(upload, _)| upload)
     }

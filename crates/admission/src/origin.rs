@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use barrow_types::SetId;
 use parking_lot::Mutex;
@@ -13,12 +14,14 @@ pub struct BodyOrigin {
     pub client_id: u64,
     /// The set that a copy reads.
     pub source_set: Option<SetId>,
+    /// Whether a PutObject may have a stream as its body, which its client cannot send again.
+    pub may_be_stream: bool,
     pub progress: Arc<BodyProgress>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum BodySpeed {
-    /// The body has ended without having been slow.
+    /// The body has ended and is not slow.
     Fast,
     #[default]
     Unknown,
@@ -31,6 +34,8 @@ pub enum BodySpeed {
 #[derive(Default)]
 pub struct BodyProgress {
     speed: Mutex<BodySpeed>,
+    /// The bytes that have arrived, and how long they were awaited.
+    transfer: Mutex<(u64, Duration)>,
     is_evicted: AtomicBool,
 }
 
@@ -41,6 +46,18 @@ impl BodyProgress {
 
     pub fn set_speed(&self, speed: BodySpeed) {
         *self.speed.lock() = speed;
+    }
+
+    pub fn record_wait(&self, duration: Duration, byte_count: u64) {
+        let mut transfer = self.transfer.lock();
+        *transfer = (transfer.0 + byte_count, transfer.1 + duration);
+    }
+
+    /// Returns whether a body of `size` bytes ends within `duration` at its mean rate.
+    pub(crate) fn ends_within(&self, size: u64, duration: Duration) -> bool {
+        let (received_bytes, wait_time) = *self.transfer.lock();
+        size.saturating_sub(received_bytes) as f64 * wait_time.as_secs_f64()
+            < received_bytes as f64 * duration.as_secs_f64()
     }
 
     /// Returns whether the reader must fail the body, because a waiting request needs its permit.

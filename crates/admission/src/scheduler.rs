@@ -173,11 +173,17 @@ impl Scheduler {
         let shares = self.granted.values().map(|request| self.get_share(request));
         let mut counts = PermitCounts::new(self.limits.permits, shares);
         let mut delays = DelayCache::new();
+        let has_only_slow_waiters =
+            self.waiting.values().all(|it| self.get_share(&it.request).0 == Bottleneck::Client);
         for rank @ Rank { ticket, .. } in self.rank_waiters(now) {
             let Entry { request, eligible_from } = &self.waiting[&ticket];
             let share = self.get_share(request);
+            // After a fifth of its timeout, a slow client gets the permits that nobody else requests.
+            let may_exceed_share = has_only_slow_waiters
+                && (now - *eligible_from) * 4 >= ticket.deadline - now
+                && counts.can_exceed_share(request.can_be_resent());
             if now >= *eligible_from
-                && counts.has_room(share, ticket.retry_count, self.sets.len())
+                && (may_exceed_share || counts.has_room(share, ticket.retry_count, self.sets.len()))
                 && self.is_within_delay_limit(rank, &mut delays)
             {
                 self.grant_permit(ticket, compute_delay_limit(rank), now);

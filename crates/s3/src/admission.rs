@@ -14,7 +14,9 @@ use crate::error::{Result, S3Error};
 use crate::operation::Operation;
 use crate::pool_permit::TransferablePermit;
 use crate::pools::SHORT_QUEUE_TIMEOUT;
-use crate::protocol::client::{ClientKind, find_attempt_number, get_attempt_number};
+use crate::protocol::client::{
+    ClientKind, can_resend_body, find_attempt_number, get_attempt_number,
+};
 use crate::rate_monitor::RateMonitor;
 use crate::request::Request;
 
@@ -168,7 +170,8 @@ impl Request {
     pub fn create_upload_monitor(&self) -> (BodyOrigin, RateMonitor) {
         let client = (self.client, &self.access_key.id, self.head.headers.get(USER_AGENT));
         let client_id = BuildHasherDefault::<DefaultHasher>::new().hash_one(client);
-        let origin = BodyOrigin { client_id, ..Default::default() };
+        let may_be_stream = !can_resend_body(&self.head.headers);
+        let origin = BodyOrigin { client_id, may_be_stream, ..Default::default() };
         let attempt = get_attempt_number(&self.head.headers);
         let monitor =
             RateMonitor::for_upload(&self.service.config, origin.progress.clone(), attempt);

@@ -22,7 +22,7 @@ pub(crate) struct RateMonitor {
     min_bytes_per_second: u64,
     max_lag: Duration,
     idle_timeout: Duration,
-    /// The body is slow once it has been awaited this long, or lags by a fifth of it.
+    /// The body is slow once it has been awaited this long, and while it lags by a fifth of it.
     slow_wait_time: Duration,
     wait_time: Duration,
     is_slow: bool,
@@ -69,15 +69,17 @@ impl RateMonitor {
         self.has_stalled.fetch_or(self.idle_time >= STALL_THRESHOLD, Relaxed);
 
         self.wait_time += duration;
-        self.is_slow |=
-            self.wait_time >= self.slow_wait_time || self.lag >= self.slow_wait_time / 5;
+        self.is_slow = self.wait_time >= self.slow_wait_time || self.lag >= self.slow_wait_time / 5;
 
         let is_below_minimum = self.lag == self.max_lag;
-        if let Some(progress) = self.progress.as_ref().filter(|_| self.is_slow) {
+        if let Some(progress) = &self.progress {
+            progress.record_wait(duration, byte_count as u64);
             progress.set_speed(if is_below_minimum {
                 BodySpeed::BelowMinimum
-            } else {
+            } else if self.is_slow {
                 BodySpeed::Slow
+            } else {
+                BodySpeed::Unknown
             });
         }
         let message = if self.idle_time >= self.idle_timeout {
@@ -96,5 +98,22 @@ impl RateMonitor {
         if let Some(progress) = &self.progress {
             progress.set_speed(if self.is_slow { BodySpeed::Slow } else { BodySpeed::Fast });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn body_that_catches_up_after_a_stall_ends_as_fast() -> Result<()> {
+        let progress = Arc::<BodyProgress>::default();
+        let mut monitor = RateMonitor::for_upload(&S3Config::default(), progress.clone(), 1);
+        (0..6).try_for_each(|_| monitor.record_wait(RateMonitor::CHECK_INTERVAL, 0))?;
+        assert_eq!(progress.get_speed(), BodySpeed::Slow);
+        monitor.record_wait(RateMonitor::CHECK_INTERVAL, 8 << 20)?;
+        monitor.record_end();
+        assert_eq!(progress.get_speed(), BodySpeed::Fast);
+        Ok(())
     }
 }

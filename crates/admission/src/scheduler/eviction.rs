@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::shares::{Bottleneck, PermitCounts};
-use super::{Entry, STOCK_RETRY_COUNT, Scheduler, Ticket};
+use super::{Entry, Scheduler, Ticket};
 use crate::BodySpeed;
 
 /// How long a request waits before it evicts a body that is above the minimum rate.
@@ -19,7 +19,12 @@ impl Scheduler {
         let mut victims = Vec::from_iter(remaining.clone().filter_map(|(ticket, request)| {
             let speed = request.origin.progress.get_speed();
             let is_evictable = speed == BodySpeed::BelowMinimum
-                || speed == BodySpeed::Slow && ticket.retry_count < STOCK_RETRY_COUNT;
+                || speed == BodySpeed::Slow
+                    && request.can_be_resent()
+                    && !request
+                        .origin
+                        .progress
+                        .ends_within(request.size, self.limits.queue_timeout / 3);
             is_evictable.then_some((speed, ticket, request))
         }));
         if victims.is_empty() {

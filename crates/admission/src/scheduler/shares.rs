@@ -47,6 +47,13 @@ impl PermitCounts {
         self.count_ordinary_permits() < self.permit_count / 4
     }
 
+    /// Returns whether a slow client may have a permit beyond its share. It leaves one to other
+    /// clients, or an eighth if they cannot evict its body.
+    pub fn can_exceed_share(&self, is_evictable: bool) -> bool {
+        let reserved_count = if is_evictable { 1 } else { self.permit_count.div_ceil(8) };
+        self.free_count > reserved_count
+    }
+
     /// Each of `set_count` sets may always have an equal share, and each source of copies an eighth.
     /// Either may have more while it leaves as many free as it holds.
     ///

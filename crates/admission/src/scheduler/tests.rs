@@ -253,8 +253,8 @@ fn retries_of_slow_put_objects_leave_permits_to_another_client() {
 }
 
 #[test]
-fn bodies_above_the_minimum_rate_lose_only_permits_beyond_their_share_and_no_last_attempt() {
-    for (attempt, expected_count) in [(1, 8), (3, 0)] {
+fn bodies_above_the_minimum_rate_lose_only_permits_beyond_their_share() {
+    for attempt in [1, 3] {
         let mut fixture = Fixture::new(32, 64);
         fixture.submit_requests(40, 0, |it| {
             it.part = it
@@ -265,8 +265,51 @@ fn bodies_above_the_minimum_rate_lose_only_permits_beyond_their_share_and_no_las
         fixture.set_speeds(BodySpeed::Slow);
         assert_eq!(fixture.remove_evicted_after(30), 0);
         let others: [Ticket; 16] = fixture.submit_parts(0, 1);
-        assert_eq!([1, 2, 10].map(|it| fixture.remove_evicted_after(it)), [0, expected_count, 0]);
-        assert_eq!(fixture.count_granted(&others), expected_count);
+        assert_eq!([1, 2, 10].map(|it| fixture.remove_evicted_after(it)), [0, 8, 0]);
+        assert_eq!(fixture.count_granted(&others), 8);
+    }
+}
+
+#[test]
+fn last_attempts_are_evicted_after_first_attempts() {
+    let mut fixture = Fixture::new(32, 64);
+    fixture.submit_requests(8, 0, |_| {});
+    let last_attempts = fixture.submit_requests(24, 0, |it| it.attempt = 3);
+    fixture.set_speeds(BodySpeed::Slow);
+    let _: [Ticket; 16] = fixture.submit_parts(0, 1);
+    assert_eq!(fixture.remove_evicted_after(3), 8);
+    assert!(last_attempts.iter().all(|ticket| fixture.scheduler.granted.contains_key(ticket)));
+}
+
+#[test]
+fn stream_or_body_that_ends_soon_is_not_evicted_above_the_minimum_rate() {
+    for (may_be_stream, size, expected_count) in [(false, 100, 1), (true, 100, 0), (false, 20, 0)] {
+        let mut fixture = Fixture::new(32, 64);
+        fixture.submit_requests(32, 0, |it| {
+            (it.part, it.size, it.origin.may_be_stream) = (None, size, may_be_stream);
+            it.origin.progress.record_wait(Duration::from_secs(10), 10);
+        });
+        fixture.set_speeds(BodySpeed::Slow);
+        let [_] = fixture.submit_parts(0, 1);
+        assert_eq!(fixture.remove_evicted_after(3), expected_count);
+    }
+}
+
+#[test]
+fn slow_client_gets_free_permits_beyond_its_share_until_another_client_waits() {
+    for (may_be_stream, expected_count) in [(false, 7), (true, 4)] {
+        let mut fixture = Fixture::new(32, 64);
+        let change = |it: &mut Request| (it.part, it.origin.may_be_stream) = (None, may_be_stream);
+        let holders = fixture.submit_requests(24, 0, change);
+        fixture.set_speeds(BodySpeed::Slow);
+        let waiters = fixture.submit_requests(16, 0, change);
+        assert_eq!(fixture.count_granted(&waiters), 0);
+        assert_eq!(fixture.remove_evicted_after(10), 0);
+        assert_eq!(fixture.count_granted(&waiters), expected_count);
+
+        let others: [Ticket; 8] = fixture.submit_parts(0, 1);
+        holders[..expected_count].iter().for_each(|&ticket| fixture.remove_request(ticket));
+        assert_eq!(fixture.count_granted(&others), 8);
     }
 }
 
