@@ -170,8 +170,8 @@ async fn shard_commit_of_a_disk_wiped_since_does_not_count() -> Result<()> {
     let (reply, wipe_result) = tokio::join!(client.send_once(&request), wipe_before_ninth_commit);
     wipe_result?;
 
-    assert_eq!(reply?.status, StatusCode::INTERNAL_SERVER_ERROR);
-    client.send(&request).await?;
+    assert_eq!(reply?.status, StatusCode::OK);
+    assert_eq!(disks[1].find_files("shard").len(), 1, "the wiped disk lacks its shard");
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use barrow_client::{Content, Method, Part, Upload};
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::{join_all, try_join_all};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::repair::wait_for_status;
 use crate::{BUCKET, MIB, start_cluster};
@@ -110,4 +110,26 @@ async fn complete_stops_rebuilding_on_a_slow_disk_once_its_ninth_holder_returns(
     let rebuilt_count = cluster.list_disks()[9].find_files("shard").len();
     assert!(rebuilt_count < parts.len(), "Complete has waited for all {rebuilt_count} shards");
     Ok(client.verify_object(BUCKET, "master-0", content.0).await?)
+}
+
+#[tokio::test]
+async fn complete_resumes_after_a_failure_that_leaves_the_set_a_quorum() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let (client, content) = (cluster.create_node_client(0), Content::new(1, MIB));
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.kill_nodes(9..12).await?;
+    let parts = [client.upload_part(&upload, 1, content).await?];
+    cluster.kill_nodes(7..9).await?;
+    try_join_all((9..12).map(|node| cluster.start_node(node))).await?;
+    wait_for_status(&cluster, "10 disks serve", |it| it["sets"][0]["live_disk_count"] == 10)
+        .await?;
+    let start_holder = async {
+        // The first search for holders ends after 20 s, and the next one lasts as long.
+        sleep(Duration::from_secs(24)).await;
+        cluster.start_node(7).await
+    };
+    let (completion, start) = tokio::join!(client.complete_upload(&upload, &parts), start_holder);
+    start?;
+    completion?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
 }

@@ -21,6 +21,8 @@ use crate::manifests::StoredManifest;
 const MIN_FAILED_ROUNDS: u32 = 4;
 /// Further failed rounds are repeated for this long, in which a restarted disk can return.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long rounds without progress wait for a part to have 8 reachable shards again.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a running round checks whether it still needs its rebuilds.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -29,17 +31,28 @@ pub struct HolderSearch<'a> {
     upload: UploadRef,
     /// Members that failed in an earlier round.
     failed_members: MemberSet,
-    retry: Retry,
+    /// These limit each kind of [`RoundFailure`] since the last round that made progress.
+    member_retry: Option<Retry>,
+    source_retry: Option<Retry>,
 }
 
-/// The members that a round could not use, and the error to report if no later round succeeds.
-struct RoundFailure(MemberSet, StoreError);
+/// Each variant has the error to report if no later round succeeds.
+enum RoundFailure {
+    /// The round could not use these members.
+    Members(MemberSet, StoreError),
+    /// Under 8 shards of a part could be read, although the set has a write quorum.
+    Sources(StoreError),
+}
 
 impl<'a> HolderSearch<'a> {
     pub fn new(key: &'a LocatedKey, upload: UploadRef) -> Self {
-        let retry = Retry::new(&key.set.environment, "finding 9 holders", SEARCH_TIMEOUT)
-            .with_min_attempts(MIN_FAILED_ROUNDS);
-        Self { key, upload, failed_members: MemberSet::EMPTY, retry }
+        Self {
+            key,
+            upload,
+            failed_members: MemberSet::EMPTY,
+            member_retry: None,
+            source_retry: None,
+        }
     }
 
     /// Tries to store `manifest` on 9 members, given what `respondents` reported about its `parts`.
@@ -57,15 +70,28 @@ impl<'a> HolderSearch<'a> {
             result = self.store_on_candidates(manifest, parts, respondents, candidates, is_obsolete) => result,
             stored = self.store_on_other_holders(manifest, candidates, is_obsolete) => Ok(Some(stored)),
         };
-        match result {
-            Ok(stored) => Ok(stored),
-            Err(RoundFailure(_, error @ StoreError::InvalidPart { .. })) => Err(error),
-            Err(RoundFailure(members, error)) => {
+        let create_retry = |timeout| {
+            Retry::new(&self.key.set.environment, "finding 9 holders", timeout)
+                .with_min_attempts(MIN_FAILED_ROUNDS)
+        };
+        let (retry, error) = match result {
+            Ok(stored) => {
+                (self.member_retry, self.source_retry) = (None, None);
+                return Ok(stored);
+            }
+            Err(RoundFailure::Members(_, error @ StoreError::InvalidPart { .. })) => {
+                return Err(error);
+            }
+            Err(RoundFailure::Members(members, error)) => {
                 mark_rare_branch!("Complete replaces a member that has failed");
                 self.failed_members = self.failed_members | members;
-                self.retry.wait_for_next_attempt(error).await.map(|()| None)
+                (self.member_retry.get_or_insert_with(|| create_retry(SEARCH_TIMEOUT)), error)
             }
-        }
+            Err(RoundFailure::Sources(error)) => {
+                (self.source_retry.get_or_insert_with(|| create_retry(SOURCE_TIMEOUT)), error)
+            }
+        };
+        retry.wait_for_next_attempt(error).await.map(|()| None)
     }
 
     fn choose_candidates(&self, parts: &[ResolvedPart], respondents: MemberSet) -> MemberSet {
@@ -114,7 +140,7 @@ impl<'a> HolderSearch<'a> {
     ) -> Result<Option<StoredManifest>, RoundFailure> {
         if candidates.len() < WRITE_QUORUM {
             let error = StoreError::from_write_quorum(self.key.set.id, candidates.len());
-            return Err(RoundFailure(MemberSet::EMPTY, error));
+            return Err(RoundFailure::Members(MemberSet::EMPTY, error));
         }
         let results: Vec<_> = stream::iter(0..parts.len())
             .take_while(|_| ready(!is_obsolete.load(Relaxed)))
@@ -135,7 +161,7 @@ impl<'a> HolderSearch<'a> {
         let mut stored = StoredManifest::send_manifest(self.key, manifest, candidates);
         match stored.wait_for_quorum().await {
             Ok(()) => Ok(Some(stored)),
-            Err(error) => Err(RoundFailure(candidates - stored.get_members(), error)),
+            Err(error) => Err(RoundFailure::Members(candidates - stored.get_members(), error)),
         }
     }
 
@@ -155,9 +181,10 @@ impl<'a> HolderSearch<'a> {
             Err(_)
                 if set.check_part(self.upload, part, respondents).await == Availability::Lost =>
             {
-                return Err(RoundFailure(targets, describe_loss(part)));
+                return Err(RoundFailure::Members(targets, describe_loss(part)));
             }
-            Err(error) => return Err(RoundFailure(targets, error)),
+            Err(error @ StoreError::NoQuorum { .. }) => return Err(RoundFailure::Sources(error)),
+            Err(error) => return Err(RoundFailure::Members(targets, error)),
         };
         if !outcome.rebuilt.is_empty() {
             mark_rare_branch!("Complete rebuilds a shard");
@@ -168,7 +195,7 @@ impl<'a> HolderSearch<'a> {
             return Ok(outcome.rebuilt);
         }
         let error = StoreError::from_write_quorum(set.id, (candidates - outcome.failed).len());
-        Err(RoundFailure(outcome.failed, error))
+        Err(RoundFailure::Members(outcome.failed, error))
     }
 }
 

@@ -25,6 +25,8 @@ const ROUND_DURATION: Duration = Duration::from_secs(20);
 /// One pass restores a quorum, one adds the other members, and one records the result.
 const MAX_PASS_COUNT: usize = 3;
 const UPLOAD_CONCURRENCY: usize = 32;
+/// Admission lets the write delay reach this only while parts wait for most of the queue timeout.
+const OVERLOAD_WRITE_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run_backfill_rounds(replica: &MaintainedReplica) {
     let worker = replica.workers.register_worker(BACKFILL_WORKER);
@@ -34,6 +36,12 @@ pub(crate) async fn run_backfill_rounds(replica: &MaintainedReplica) {
             worker.track_run(BackfillRound::new(replica).run_uploads()).await;
         }
     }
+}
+
+/// Returns the class of the rebuilds that give an upload 9 holders. Complete would otherwise make
+/// them at client priority, but it can wait for them, whereas an upload fails if a part waits too long.
+fn select_quorum_class(write_delay: Duration) -> IoClass {
+    if write_delay < OVERLOAD_WRITE_DELAY { IoClass::Client } else { IoClass::Repair }
 }
 
 struct BackfillRound<'a> {
@@ -91,10 +99,10 @@ impl<'a> BackfillRound<'a> {
         parts.sort_by_key(|part| (part.holders | part.pending).len());
         let health = self.replica.set.get_health();
         let live = respondents - health.failed;
-        // Complete would have to rebuild the shards for a quorum at client priority anyway.
         let quorum_members =
             choose_holders(&parts, live, MemberSet::EMPTY, health.slow) - health.slow;
-        let mut result = self.rebuild_parts(upload, &parts, quorum_members, IoClass::Client).await;
+        let class = select_quorum_class(self.replica.backfill.tracker.lock().get_write_delay());
+        let mut result = self.rebuild_parts(upload, &parts, quorum_members, class).await;
         // A member that cannot be written must not keep the others from getting their shards.
         if !matches!(result, Some(Ok(()))) {
             let members = live - self.excluded;
@@ -171,5 +179,16 @@ impl<'a> BackfillRound<'a> {
         metrics::counter!("barrow_backfill_rebuilt_shards_total")
             .increment(outcome.rebuilt.len() as u64);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rebuilds_for_a_quorum_have_client_priority_at_saturation_but_not_in_overload() {
+        assert_eq!(select_quorum_class(Duration::from_secs(4)), IoClass::Client);
+        assert_eq!(select_quorum_class(Duration::from_millis(5500)), IoClass::Repair);
     }
 }

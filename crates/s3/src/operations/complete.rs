@@ -1,12 +1,15 @@
 //! CompleteMultipartUpload.
 
 use barrow_config::Right;
+use std::time::Duration;
+
 use barrow_gateway::CompleteRequest;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::PublishedObject;
 use barrow_set_client::Retry;
 use barrow_types::ChecksumAlgorithm;
 use http::HeaderMap;
+use tokio::time::Instant;
 
 use super::multipart::find_required_creator;
 use super::put::WriteGuard;
@@ -25,6 +28,11 @@ use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::Response;
+
+/// How long a Complete is repeated although 9 disks report that they serve. The gap may have ended
+/// before that check, and a disk that has just failed or started passes it without being able to vote.
+const UNCONFIRMED_OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
+const RESUME_DELAY: Duration = Duration::from_millis(500);
 
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;
@@ -73,7 +81,7 @@ async fn complete_across_outages(
 ) -> Result<PublishedObject, StoreError> {
     let mut retry =
         Retry::new(&request.get_gateway().environment, "resuming Complete", LONG_REQUEST_TIMEOUT);
-    let mut may_take_effect = false;
+    let (mut may_take_effect, mut unconfirmed_since) = (false, None);
     loop {
         let error = match request.get_gateway().complete_upload(completion.clone()).await {
             Ok(object) => return Ok(object),
@@ -82,10 +90,19 @@ async fn complete_across_outages(
         may_take_effect |= error == StoreError::OutcomeUnknown;
         let is_transient =
             matches!(error, StoreError::OutcomeUnknown | StoreError::NoQuorum { .. });
-        if !is_transient
-            || !request.wait_for_outage_end().await
-            || retry.wait_for_next_attempt(error.clone()).await.is_err()
-        {
+        let failing_since = *unconfirmed_since.get_or_insert_with(Instant::now);
+        let can_resume = if is_transient && request.wait_for_outage_end().await {
+            unconfirmed_since = None;
+            retry.wait_for_next_attempt(error.clone()).await.is_ok()
+        } else {
+            let deadline = request.get_outage_deadline(failing_since).retry;
+            is_transient
+                && Instant::now() + RESUME_DELAY
+                    < deadline.min(failing_since + UNCONFIRMED_OUTAGE_TIMEOUT)
+                && !request.service.isolation.is_isolated()
+                && retry.wait_for_delay(RESUME_DELAY, error.clone()).await.is_ok()
+        };
+        if !can_resume {
             return Err(if may_take_effect { StoreError::OutcomeUnknown } else { error });
         }
     }

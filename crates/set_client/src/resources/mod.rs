@@ -27,7 +27,7 @@ use crate::register::contention::BallotClock;
 use crate::register::queue::ContendedRegisters;
 
 /// Has room for 10 parts of 64 MiB.
-const HISTORY_BUDGET_BYTES: usize = 1 << 30;
+pub(crate) const HISTORY_BUDGET_BYTES: usize = 1 << 30;
 
 pub struct Resources {
     /// Until it is set, any client may be that of a retired generation, and so sends no call.
@@ -41,7 +41,7 @@ pub struct Resources {
     /// Each part whose stragglers outlive its request holds a receiver.
     pub background_writes: watch::Sender<()>,
     pub manifests: Mutex<ManifestCache>,
-    /// Has a permit for each byte that retries may keep of their frames.
+    /// Has a permit for each byte that attempts may keep of their frames.
     pub history_budget: Arc<Semaphore>,
     pub read_budget: ReadBudget,
     pub rebuild_budget: RebuildBudget,

@@ -6,8 +6,8 @@
 //! failed is ever dropped.
 //!
 //! A *standby* stream queues its frames under that budget, and sends them only if the quorum comes
-//! to need its disk. Until then it costs the disk nothing. A retry also keeps its
-//! frames, so that a standby stream can follow one that has failed.
+//! to need its disk. Until then it costs the disk nothing. An attempt with standby streams also keeps
+//! its frames, so that such a stream can follow one that has failed.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -29,6 +29,7 @@ use super::sender::ShardSender;
 use super::streams::{REVIEW_INTERVAL, Review, StreamStates};
 use crate::client::SetClient;
 use crate::error::CallError;
+use crate::resources::HISTORY_BUDGET_BYTES;
 use crate::resources::straggler_budget::StragglerBudget;
 
 /// Returns the members that have reached one step of the attempt.
@@ -72,26 +73,31 @@ impl Fanout {
     }
 
     /// Fails if the delay that the disks reported at the opening exceeds the limit of `permit`. A
-    /// retry gets a standby stream for each member that has none. It must precede the first payload.
+    /// retry, or an attempt that one failed stream would end, gets a standby stream for each member
+    /// that has none. It must precede the first payload.
     pub(crate) fn confirm_permit(&mut self, permit: &Permit) -> Result<(), StoreError> {
-        self.states.confirm_members(self.set.get_load(), permit.get_delay_limit())?;
+        let load = self.set.get_load();
+        self.states.confirm_members(load, permit.get_delay_limit())?;
         self.close_senders();
         permit.record_announcement();
-        if permit.is_retry() {
+        let working_count = (self.states.unfinished - load.health.failed).len();
+        if permit.is_retry() || working_count <= WRITE_QUORUM {
             let members = self.states.add_standby_streams();
             self.create_senders(members, Command::Open);
             if !needs_refusals(self.states.target.version) {
-                self.history = self.reserve_history();
+                self.history = self.reserve_history(permit.is_retry());
             }
         }
         Ok(())
     }
 
-    fn reserve_history(&self) -> Option<FrameHistory> {
+    /// First attempts leave half of the budget to retries, which may be a client's last attempts.
+    fn reserve_history(&self, is_retry: bool) -> Option<FrameHistory> {
         let byte_count = u32::try_from(self.states.target.length * SET_SIZE as u64).ok()?;
-        let budget = self.set.resources.history_budget.clone();
-        let _memory = budget.try_acquire_many_owned(byte_count).ok()?;
-        Some(FrameHistory { frames: Vec::new(), _memory })
+        let budget = &self.set.resources.history_budget;
+        let _memory = budget.clone().try_acquire_many_owned(byte_count).ok()?;
+        (is_retry || budget.available_permits() >= HISTORY_BUDGET_BYTES / 2)
+            .then_some(FrameHistory { frames: Vec::new(), _memory })
     }
 
     /// Replaces the failed stream of `member` with a standby stream, if the frames were kept.

@@ -7,7 +7,9 @@ use async_trait::async_trait;
 use barrow_disk::UploadFile;
 use barrow_gateway::{CompleteRequest, ListedPart};
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{ReadInventory, StoreManifest, StoreRecord, VerifyShard};
+use barrow_protocol::messages::{
+    ClaimShard, ReadInventory, StoreManifest, StoreRecord, VerifyShard,
+};
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, BodyError, PartRequest, VerifiedDigests};
 use barrow_types::{MemberSet, PartNumber, UploadId, UploadRef};
@@ -15,7 +17,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
 
-use super::{ONE_SET, delay_method, run_test};
+use super::{ONE_SET, delay_method, drop_calls, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
 use crate::world::{DamageKind, Disruption, Disruptions};
@@ -198,6 +200,46 @@ fn upload_during_restarts(attempt: u32) -> Result<Result<()>> {
             }
         };
         Ok(futures::join!(restart_nodes, upload_slow_part(workload, id, attempt)).1)
+    })
+}
+
+#[test]
+fn first_attempt_with_nine_streams_replaces_a_failed_one_with_a_returned_disk() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, id) = (workload.world, create_upload(workload).await?);
+        world.nodes[9..].iter().for_each(|&node| world.kill_node(node));
+        let move_fault = async {
+            sleep(Duration::from_secs(30)).await;
+            world.start_node(world.nodes[9]);
+            sleep(Duration::from_secs(30)).await;
+            world.kill_node(world.nodes[8]);
+        };
+        futures::join!(move_fault, upload_slow_part(workload, id, 1)).1
+    })
+}
+
+#[test]
+fn complete_waits_for_the_eighth_shard_of_a_part_while_the_set_has_a_quorum() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, id) = (workload.world, create_upload(workload).await?);
+        world.nodes[9..].iter().for_each(|&node| world.kill_node(node));
+        let payload = upload_part(workload, id, 1).await?;
+        let part = ListedPart { number: 1, md5: payload.md5, checksum: None };
+        workload.contents.add_multipart(&[payload], Instant::now());
+        let backfill_rule = drop_calls(world, |_, call| call.method == ClaimShard::METHOD);
+        world.nodes[9..].iter().for_each(|&node| world.start_node(node));
+        sleep(Duration::from_secs(30)).await;
+        world.nodes[7..9].iter().for_each(|&node| world.kill_node(node));
+        world.network.rules.remove_rule(backfill_rule);
+
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let request = CompleteRequest::new(workload.keys[0].name.clone(), id, vec![part]);
+        let start_holder = async {
+            sleep(Duration::from_secs(14)).await;
+            world.start_node(world.nodes[7]);
+        };
+        futures::join!(gateway.complete_upload(request), start_holder).0?;
+        Ok(())
     })
 }
 
