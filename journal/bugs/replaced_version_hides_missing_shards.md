@@ -3,7 +3,7 @@
 **Found** by the simulation (seed 7002528 of 9a80edb), and shown on real processes by the tester who diagnosed it, a model.
 
 **Symptom.** A version had 9 holders and was overwritten during `status`, which exited with 0. Without any race, the metrics
-dropped that version from the degraded objects for 30 s.
+dropped that version from the degraded objects for 30 s (`replaced_version_resets_lost_shard_metrics`).
 
 **Cause.** A missing holder is work in progress until its deadline, and the repair queue kept deadlines per register. A replaced
 version moves to its own register, where it looked new.

@@ -181,10 +181,17 @@ impl<O: Opening> DiskSlot<O> {
         loop {
             let io = self.get_io();
             let replacement = io.wait_for_replacement(io.read_root_id().await).shared();
+            let opening = async {
+                self.run_opening(&worker, &create_opening, replacement.clone()).await;
+                // Closing waits only for the registers, but any job that hangs blocks the replacement.
+                if replacement.peek().is_some() {
+                    io.wait_until_idle().await;
+                }
+            };
             tokio::select! {
                 biased;
-                () = self.run_opening(&worker, &create_opening, replacement.clone()) => {}
-                () = replacement.then(|()| sleep(REPLACED_DISK_TIMEOUT)) => {
+                () = opening => {}
+                () = replacement.clone().then(|()| sleep(REPLACED_DISK_TIMEOUT)) => {
                     *self.io.lock() = io.abandon_jobs();
                     self.abandonment.notify_waiters();
                 }

@@ -113,7 +113,8 @@ async fn list_set(client: &AdminClient, set: SetId) -> RiskReport {
         }
     }
     if !is_complete {
-        let cause = "too few of its disks serve, and have compared and checked their records";
+        let cause =
+            "too few of its disks serve, and have compared and checked their records and files";
         report.errors.push(format!("the list of set {} may be incomplete: {cause}", set.0));
     }
     report

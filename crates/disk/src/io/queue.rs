@@ -216,6 +216,10 @@ impl<J> Queue<J> {
         write_time
     }
 
+    pub fn has_running_jobs(&self) -> bool {
+        !self.running.is_empty()
+    }
+
     pub fn get_load(&self, now: Instant) -> DiskLoad {
         let stalled_since = self.running.get(1).map(|job| job.started_at.max(self.job_finished_at));
         DiskLoad {

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use super::DiskIo;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl DiskIo {
     /// Identifies the directory that has the volume's path now. It does not wait behind other jobs.
@@ -27,6 +28,13 @@ impl DiskIo {
         }
         while self.read_root_id().await.is_none_or(|id| Some(id) == root_id) {
             sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns once no job is running.
+    pub async fn wait_until_idle(&self) {
+        while self.0.queue.lock().has_running_jobs() {
+            sleep(IDLE_POLL_INTERVAL).await;
         }
     }
 

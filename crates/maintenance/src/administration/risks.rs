@@ -35,7 +35,7 @@ pub enum LostObjectDeletion {
 pub struct RiskListing {
     #[serde(flatten)]
     pub page: RiskPage,
-    /// Whether too few members serve to know of every key.
+    /// Whether too few members serve to know of every key, or one may have lost files unnoticed.
     #[serde(default)]
     pub may_omit_keys: bool,
 }
@@ -53,6 +53,7 @@ impl Administration {
         let nodes = reporters.candidates.iter().map(|member| set.disks[member].node);
         let nodes = join_all(nodes.map(|node| self.get_node_status(node))).await;
         let mut disks = nodes.iter().flat_map(|node| &node.disks).filter(|disk| disk.set == id.0);
+        let has_unwatched_disk = disks.clone().any(|disk| disk.watch_error.is_some());
         // Such a holder may lack the last change of a record, and then does not help to read it.
         let may_lack_records = disks.any(|it| {
             it.state == DiskState::Serving && (it.is_behind || it.is_full || it.error.is_some())
@@ -66,7 +67,7 @@ impl Administration {
             let objects: Vec<_> = checks.buffered(CHECK_CONCURRENCY).collect().await;
             page.objects = objects.into_iter().flatten().collect();
         }
-        Ok(RiskListing { page, may_omit_keys: live_count == 0 })
+        Ok(RiskListing { page, may_omit_keys: live_count == 0 || has_unwatched_disk })
     }
 
     /// Deletes the object that the upload `id` published, if it is proven lost.

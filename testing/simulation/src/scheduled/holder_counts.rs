@@ -8,6 +8,7 @@ use barrow_protocol::envelope::{DiskCall, StreamCall};
 use barrow_protocol::messages::{
     ClaimShard, Propose, ReadInventory, ReadVote, RiskCursor, WriteShard,
 };
+use barrow_protocol::records::DeleteRequest;
 use barrow_protocol::reports::{Availability, ClusterStatus, Health};
 use barrow_types::{MemberIndex, SetId, UploadId, UploadRef, WRITE_QUORUM};
 use tokio::time::{Instant, sleep};
@@ -74,13 +75,34 @@ fn overdue_version_stays_degraded_when_it_moves_to_its_own_register() -> Result<
     run_test(1, ONE_SET, async |workload| {
         store_overdue_version(workload).await?;
         store_part(workload, true).await?;
-        let replaced_at = Instant::now();
-        while replaced_at.elapsed() < 10 * SECOND {
-            let counts = sample_status(workload.world).await?.objects_by_live_holders;
-            ensure!(counts[9] >= 1, "{counts:?} after {:?}", replaced_at.elapsed());
-        }
-        Ok(())
+        check_version_stays_degraded(workload.world).await
     })
+}
+
+#[test]
+fn overdue_version_stays_degraded_when_it_becomes_current_again() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        store_overdue_version(workload).await?;
+        store_part(workload, true).await?;
+        sleep(35 * SECOND).await;
+        let (world, key) = (workload.world, workload.keys[0].name.clone());
+        let deletion = send_request_to(world, world.nodes[0], async move |it| {
+            let version = it.node.gateway.open_object(&key).await?.version;
+            let request = DeleteRequest { version, ..Default::default() };
+            it.node.gateway.delete_object(&key, &request, None).await
+        });
+        ensure!(!deletion.await?.is_delete_marker);
+        check_version_stays_degraded(workload.world).await
+    })
+}
+
+async fn check_version_stays_degraded(world: &World) -> Result<()> {
+    let moved_at = Instant::now();
+    while moved_at.elapsed() < 10 * SECOND {
+        let counts = sample_status(world).await?.objects_by_live_holders;
+        ensure!(counts[9] >= 1, "{counts:?} after {:?}", moved_at.elapsed());
+    }
+    Ok(())
 }
 
 #[test]

@@ -25,10 +25,24 @@ async fn disk_that_is_exchanged_for_its_copy_regains_what_the_copy_lacks() -> Re
 
 #[tokio::test]
 async fn replacement_is_rebuilt_while_the_old_disk_hangs() -> Result<()> {
+    replace_disk_with_fault("--stall").await
+}
+
+#[tokio::test]
+async fn replacement_is_rebuilt_while_only_shards_hang_on_the_old_disk() -> Result<()> {
+    replace_disk_with_fault("--straggle-rate 1 --straggle-delay 1h").await
+}
+
+async fn replace_disk_with_fault(fault: &str) -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     let disk = cluster.list_disks()[0];
-    cluster.set_fault(&disk.id, "--stall").await?;
+    cluster.set_fault(&disk.id, fault).await?;
     upload_master(&client, 0).await?;
+    wait_for_status(&cluster, "a job hangs", |status| {
+        let disk = &status["nodes"][0]["disks"][0];
+        disk["is_stalled"] == true || disk["backlog_bytes"].as_u64() > Some(0)
+    })
+    .await?;
     fs::rename(&disk.path, cluster.get_directory().join("removed"))?;
     fs::create_dir(&disk.path)?;
     wait_for_rebuild(&cluster).await

@@ -134,8 +134,10 @@ async fn disk_without_watches_counts_in_no_verdict_until_it_has_them() -> Result
     .await?;
 
     fs::remove_file(&cluster.list_disks()[0].find_files("shard")[0])?;
-    let (exit_code, output) = run_command(&cluster, "admin status").await?;
-    assert_ne!(exit_code, 0, "{output}");
+    for command in ["admin status", "admin at-risk"] {
+        let (exit_code, output) = run_command(&cluster, command).await?;
+        assert_ne!(exit_code, 0, "{output}");
+    }
     wait_for_output(&cluster, "admin can-stop node1 node2 node3", 1, "unwatched: node0").await?;
 
     fs::write(&trigger, "")?;
