@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use barrow_types::SetId;
+use barrow_types::{RegisterId, SetId};
 use parking_lot::Mutex;
 
 #[derive(Clone, Default)]
@@ -16,6 +16,8 @@ pub struct BodyOrigin {
     pub source_set: Option<SetId>,
     /// Whether a PutObject may have a stream as its body, which its client cannot send again.
     pub may_be_stream: bool,
+    /// The key of an object, if its writers wait for each other.
+    pub contended_key: Option<RegisterId>,
     pub progress: Arc<BodyProgress>,
 }
 

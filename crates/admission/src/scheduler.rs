@@ -184,6 +184,7 @@ impl Scheduler {
                 && counts.can_exceed_share(request.can_be_resent());
             if now >= *eligible_from
                 && (may_exceed_share || counts.has_room(share, ticket.retry_count, self.sets.len()))
+                && self.is_within_key_share(request, counts.free_count)
                 && self.is_within_delay_limit(rank, &mut delays)
             {
                 self.grant_permit(ticket, compute_delay_limit(rank), now);
@@ -194,6 +195,13 @@ impl Scheduler {
                 return;
             }
         }
+    }
+
+    /// The writers of a contended key leave three times as many permits free as they hold.
+    fn is_within_key_share(&self, request: &Request, free_count: usize) -> bool {
+        let key = request.origin.contended_key;
+        let holders = self.granted.values().filter(|it| it.origin.contended_key == key);
+        key.is_none() || 3 * holders.count() < free_count
     }
 
     fn grant_permit(&mut self, ticket: Ticket, delay_limit: Duration, now: Instant) {

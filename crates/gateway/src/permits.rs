@@ -19,7 +19,9 @@ use async_trait::async_trait;
 use barrow_admission::{Admission, BodyOrigin, Permit, Refusal};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, SetClient, WriteKind};
-use barrow_types::{ChecksumAlgorithm, ChecksumType, PartNumber, UploadId, mark_rare_branch};
+use barrow_types::{
+    ChecksumAlgorithm, ChecksumType, PartNumber, RegisterId, UploadId, mark_rare_branch,
+};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
@@ -86,6 +88,11 @@ pub enum WriteError {
 pub(crate) trait BodyWrite {
     type Output;
 
+    /// Returns the register that the request changes under its permit, if that is contended.
+    fn find_contended_key(&self) -> Option<RegisterId> {
+        None
+    }
+
     /// Fails unless the bucket or the upload exists.
     async fn open_target(&mut self) -> Result<Option<UploadChecksum>, StoreError>;
 
@@ -114,7 +121,7 @@ impl Gateway {
             size: source.get_declared_length(),
             node_count: self.cluster.get_map().list_nodes().len(),
             predict_delay: Arc::new(move |bytes| predictor.predict_write_delay(upload, bytes)),
-            origin: source.get_origin(),
+            origin: BodyOrigin { contended_key: write.find_contended_key(), ..source.get_origin() },
         };
         let kind = part.map_or(WriteKind::NewUpload, |_| WriteKind::Other);
         let start_signal = source.get_start_signal().clone();

@@ -14,7 +14,8 @@ use barrow_protocol::records::{
 };
 use barrow_set_client::{Body, Crc64, Retry, VerifiedDigests, report_memory_error};
 use barrow_types::{
-    Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, Timestamp, UploadId,
+    Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, RegisterId,
+    Timestamp, UploadId,
 };
 use bytes::BytesMut;
 use futures::future::join_all;
@@ -84,6 +85,10 @@ struct Put {
 
 impl BodyWrite for Put {
     type Output = PublishedObject;
+
+    fn find_contended_key(&self) -> Option<RegisterId> {
+        Some(self.key.register).filter(|&register| self.key.set.is_contended(register))
+    }
 
     async fn open_target(&mut self) -> Result<Option<UploadChecksum>, StoreError> {
         self.gateway.check_bucket_known(&self.request.key.bucket).await.map(|()| None)

@@ -74,6 +74,11 @@ pub(crate) struct Ticket {
 }
 
 impl SetClient {
+    /// Returns whether other nodes have recently delayed this one's changes of the register `id`.
+    pub fn is_contended(&self, id: RegisterId) -> bool {
+        self.resources.contended_registers.is_contended(id)
+    }
+
     /// Waits for the earlier proposers of `id`. Returns `None` at once unless it is contended.
     pub(crate) async fn acquire_ticket(&self, id: RegisterId) -> Option<Ticket> {
         if !self.resources.contended_registers.is_contended(id) || self.get_write_version() < 4 {

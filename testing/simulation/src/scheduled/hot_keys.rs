@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use barrow_admission::Limits;
 use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Propose;
@@ -152,6 +153,28 @@ fn concurrent_deletions_of_different_versions_do_not_outdate_each_other() -> Res
         });
         try_join_all(deletions).await?;
         ensure!(workload.list_versions().await?.is_empty());
+        Ok(())
+    })
+}
+
+#[test]
+fn writers_of_a_contended_key_leave_most_permits_free() -> Result<()> {
+    let set_limits = |it: &mut Parameters| {
+        it.admission_limits =
+            Limits { permits: 8, queue_limit: 64, queue_timeout: Duration::from_secs(50) }
+    };
+    run_test_with_parameters(1, ONE_SET, set_limits, async |workload| {
+        let (world, node) = (workload.world, workload.world.nodes[0]);
+        workload.prepare_hot_key().await?;
+        delay_method(world, Propose::METHOD, Duration::from_millis(100));
+        workload.run_writers(&world.nodes).await?;
+        let puts = (0..8).map(|_| {
+            let request = PutRequest::new(workload.keys[0].name.clone());
+            let payload = Payload::generate(&world.random);
+            send_request_to(world, node, async |it| it.put_object(request, payload).await)
+        });
+        try_join_all(puts).await?;
+        assert_eq!(world.get_endpoint(node).admission.get_status().permits_in_use_peak, 2);
         Ok(())
     })
 }
