@@ -19,7 +19,7 @@ use barrow_types::{
 };
 use bytes::BytesMut;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey, repeat_until_outcome_known};
 use crate::manifests::StoredManifest;
@@ -149,7 +149,7 @@ impl Put {
         let data = ObjectData::Inline(content.freeze());
         let object = summary.into_info(id, self.request.attributes.clone(), data);
         permit.record_commit();
-        self.publish_object(epoch, policy, object, None).await
+        self.publish_object(epoch, policy, object, None, body).await
     }
 
     async fn store_sharded(
@@ -177,7 +177,7 @@ impl Put {
         let data = receipts.build_object_data(receipts.get_fence())?;
         let object = summary.into_info(upload_id, attributes.clone(), data);
         permit.record_commit();
-        let published = self.publish_object(epoch, policy, object, Some(receipts)).await?;
+        let published = self.publish_object(epoch, policy, object, Some(receipts), body).await?;
         manifest.record_late_holders();
         Ok(published)
     }
@@ -231,6 +231,7 @@ impl Put {
         mut policy: PolicyReading,
         mut object: ObjectInfo,
         receipts: Option<&ManifestReceipts>,
+        body: &mut dyn Body,
     ) -> Result<PublishedObject, StoreError> {
         object.modified = policy.get_time(self.request.arrival);
         let Self { gateway, key, request, unpublished_upload, .. } = self;
@@ -257,7 +258,7 @@ impl Put {
                 repeat_until_outcome_known(&gateway.environment, commit_change).await??;
             *unpublished_upload = unpublished_upload.filter(|_| is_unfinished);
             if result == Err(KeyError::StaleRequest) && !request.can_resend_body {
-                sleep(DISCONNECT_TIMEOUT).await;
+                body.wait_for_disconnect(DISCONNECT_TIMEOUT).await?;
                 request.conditions.set_delivery(Delivery::Confirmed);
             } else if !matches!(result, Err(KeyError::EpochEnded | KeyError::ViewOutdated)) {
                 return result.map_err(convert_error);

@@ -1,9 +1,10 @@
 //! The body of a part, object or copy, as the gateway's permit protocol sees it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_admission::BodyOrigin;
+use barrow_admission::{BodyOrigin, BodySpeed};
 use barrow_gateway::{BodySource, UploadChecksum, WriteError};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, VerifiedDigests};
@@ -33,6 +34,12 @@ impl<'a> UploadSource<'a> {
     /// Returns this source's own failure if it caused `error`.
     pub fn explain_error(&mut self, error: WriteError) -> S3Error {
         self.body.take_failure().unwrap_or_else(|| error.into())
+    }
+
+    async fn repeat_key_check(&mut self) -> Result<(), BodyError> {
+        let key_check =
+            self.key_check.as_mut().expect("a request is authorized before its body is read");
+        key_check.repeat_before_write().await.map_err(|failure| self.body.retain_failure(failure))
     }
 
     /// The store needs the length of a body in advance, so a short one without a length is read here.
@@ -95,13 +102,19 @@ impl Body for UploadSource<'_> {
     }
 
     async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
-        let Self { body, key_check, .. } = self;
-        let digests =
-            body.verify_digests().await.map_err(|failure| body.retain_failure(failure))?;
-        let key_check =
-            key_check.as_mut().expect("a request is authorized before its body is read");
-        key_check.repeat_before_write().await.map_err(|failure| body.retain_failure(failure))?;
-        Ok(digests)
+        let digests = self
+            .body
+            .verify_digests()
+            .await
+            .map_err(|failure| self.body.retain_failure(failure))?;
+        self.repeat_key_check().await.map(|()| digests)
+    }
+
+    async fn wait_for_disconnect(&mut self, duration: Duration) -> Result<(), BodyError> {
+        // The request keeps its permit, so its client gets only the share of a slow one.
+        self.origin.progress.set_speed(BodySpeed::Slow);
+        tokio::time::sleep(duration).await;
+        self.repeat_key_check().await
     }
 }
 

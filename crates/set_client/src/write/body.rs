@@ -1,5 +1,7 @@
 //! The source of a part's bytes.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use barrow_hashing::Crc64;
 use barrow_protocol::StoreError;
@@ -17,6 +19,13 @@ pub trait Body: Send {
 
     /// After the last chunk, verifies the length, signature and checksums.
     async fn finish(&mut self) -> Result<VerifiedDigests, BodyError>;
+
+    /// After [`Self::finish`], waits for `duration`, in which a closing connection cancels the request.
+    /// Fails if the client may no longer write.
+    async fn wait_for_disconnect(&mut self, duration: Duration) -> Result<(), BodyError> {
+        tokio::time::sleep(duration).await;
+        Ok(())
+    }
 }
 
 pub struct VerifiedDigests {

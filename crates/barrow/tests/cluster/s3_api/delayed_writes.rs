@@ -1,12 +1,14 @@
 //! Changes of a key that arrive after one with a later signature.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use barrow_client::{Content, Method, PayloadMode, Request};
+use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use super::privileges::{build_copy, build_deletion};
+use super::revocation::{KEY_ID, add_key, create_key_client};
 use super::wire::{CONTINUE, RawConnection, sign_head, sign_head_at};
 use super::{build_request, get_code, start_small_cluster};
 use crate::{BUCKET, KIB};
@@ -105,6 +107,49 @@ async fn stale_stream_is_applied_only_if_its_client_stays_connected() -> Result<
     connection.send_bytes(b"b").await?;
     connection.expect_response("200 OK").await?;
     assert_eq!(client.get_object(BUCKET, "object").await?, "b");
+    Ok(())
+}
+
+/// Returns a PutObject of `agent` with a clock that is behind, whose body may be a stream.
+pub fn build_stale_stream(key: &str, agent: &str) -> Request {
+    let request = build_request(Method::PUT, key).with_header("user-agent", agent);
+    sign_earlier(&request.with_payload_mode(PayloadMode::Unsigned).with_body("stale"), 600)
+}
+
+#[tokio::test]
+async fn stale_stream_publishes_nothing_after_the_revocation_of_its_key() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    add_key(&cluster).await?;
+    client.put_object(BUCKET, "object", "later").await?;
+    let (key_client, request) =
+        (create_key_client(&cluster, 0)?, build_stale_stream("object", "mc"));
+    let revoke_key = async {
+        // The request waits for 2 s. On a slow machine, the revocation may precede or follow that.
+        sleep(Duration::from_millis(300)).await;
+        ensure!(cluster.try_command(&["admin", "revoke-key", KEY_ID]).await?.status.success());
+        anyhow::Ok(Instant::now())
+    };
+    let started_at = Instant::now();
+    let (reply, revoked_at) = tokio::join!(key_client.send_once(&request), revoke_key);
+    if revoked_at? < started_at + Duration::from_secs(2) {
+        assert!(!reply?.status.is_success());
+        assert_eq!(client.get_object(BUCKET, "object").await?, "later");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn stale_streams_of_one_client_leave_permits_free() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[("admission.permits", "4")]).await?;
+    let (client, keys) = (cluster.create_node_client(0), ["a", "b", "c", "d"]);
+    for key in keys {
+        cluster.create_node_client(1).put_object(BUCKET, key, "later").await?;
+    }
+    let send_stream = async |key| client.send(&build_stale_stream(key, "mc")).await;
+    send_stream("a").await?;
+    try_join_all(keys.map(&send_stream)).await?;
+    let metrics = cluster.get_node_metrics(0).await?;
+    assert!(metrics.sum_values("barrow_admission_permits_in_use_peak") < 4.0);
     Ok(())
 }
 

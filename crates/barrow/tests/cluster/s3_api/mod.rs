@@ -11,7 +11,7 @@ mod configuration;
 mod connections;
 mod copies;
 mod dates;
-mod delayed_writes;
+pub mod delayed_writes;
 mod extreme_values;
 mod framing;
 mod health;

@@ -1,0 +1,8 @@
+# boto3 with a clock that is behind cannot stream onto a new key
+
+- **Found by** the third clients tester, a model.
+- **Symptom.** `put_object` with the body of a GetObject, 5 s behind and over TLS, fails with `UnseekableStreamError` if the key has just been written.
+- **Cause.** The request is [stale](delayed_write_undoes_later_write.md) and gets 503, and botocore cannot rewind the stream for its retry.
+- **Not fixed.** A request that a proxy has delayed by 5 s has the same bytes and arrival time. Accepting both would let that one undo a later write,
+  so both are refused. The client sees the failure, and nothing is lost.
+- **Test.** `stream_of_boto3_with_a_clock_that_is_behind_needs_no_retry` is expected to fail.
