@@ -25,6 +25,9 @@ No order can sustain that load. By Little's law a part takes 118 s on average. T
 A first attempt that succeeds earns one token, so five of those (59 s) pay for one third attempt (160 s), which averages only 76 s. More would need
 a wait past the timeout or the client's 60 s, or reading bodies without a permit.
 
+The script's scaled default is beyond the same bound, and failed a master after 182 s. It keeps 30 s in flight, and two attempts take at most 28 s:
+two timeouts of 10 s, a backoff of 1 s and a write delay of 7 s.
+
 **Cost:** In the model with 250 s in flight, goodput is 84 to 90% over four seeds, instead of 86 to 93%.
 
 **Test:** The two tests of the retry quota in `crates/admission/tests/overload.rs`. The one with 118 s is expected to fail.

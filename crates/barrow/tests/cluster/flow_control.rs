@@ -70,11 +70,11 @@ async fn complete_resumes_after_it_has_lost_its_quorum() -> Result<()> {
     cluster.kill_nodes(9..12).await?;
     // Each of the steps of Complete now waits for this disk.
     cluster.set_fault(&cluster.nodes[8].disks[0].id, "--latency 2s").await?;
-    let count_appends = || get_gateway_metric(&cluster, "barrow_register_log_appends_total");
-    let append_count = count_appends().await?;
     let interrupt_quorum = async {
-        wait_until("Complete has begun", || async { Ok(count_appends().await? > append_count) })
-            .await?;
+        wait_until("Complete stores the manifest", || async {
+            Ok(!cluster.find_files("manifest").is_empty())
+        })
+        .await?;
         cluster.kill_node(8).await?;
         wait_until("Complete waits", || async {
             Ok(cluster.nodes[0].read_log()?.contains("waits for its set to regain a quorum"))
