@@ -24,7 +24,10 @@ pub async fn limit_capacity(cluster: &Cluster, disk_count: usize, capacity: u64)
     wait_for_status(cluster, "the capacity applies", |status| {
         (0..disk_count).all(|index| status["nodes"][index]["disks"][0]["total_bytes"] == capacity)
     })
-    .await
+    .await?;
+    // A gateway assumes for a second that disks with over 1 GiB free are not full.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    Ok(())
 }
 
 /// Stores objects, shrinks `disk_count` disks until they are just full, and returns the keys.
