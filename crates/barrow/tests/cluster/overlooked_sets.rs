@@ -3,12 +3,13 @@
 use std::fs;
 
 use anyhow::Result;
-use barrow_client::Client;
+use barrow_client::{Client, Content};
 use barrow_testkit::{Cluster, wait_until};
 
 use crate::expansion::{
     configure_one_set, get_content, list_keys, run_with_config, upload_master_to_set,
 };
+use crate::repair::wait_for_status;
 use crate::salvage::list_versions;
 use crate::{BUCKET, start_cluster_with, wait_for_answer};
 
@@ -104,4 +105,75 @@ async fn deletion_of_a_key_on_an_overlooked_set_stays_in_effect() -> Result<()> 
     assert_eq!(client.get_object(BUCKET, key).await.unwrap_err().get_code(), "NoSuchKey");
     assert!(list_keys(&client).await?.is_empty());
     Ok(client.verify_version(BUCKET, key, &ids[1], get_content()).await?)
+}
+
+/// Like [`reset_without_added_set`], and then writes "later" to the key.
+pub async fn overwrite_key_of_overlooked_set(
+    prepare: impl AsyncFnOnce(&Client, &str) -> Result<()>,
+) -> Result<(Cluster, Client, String)> {
+    let (cluster, key) = reset_without_added_set(prepare).await?;
+    let client = cluster.create_node_client(0);
+    client.create_bucket(BUCKET).await?;
+    client.put_object(BUCKET, &key, "later").await?;
+    Ok((cluster, client, key))
+}
+
+#[tokio::test]
+async fn overlooked_set_serves_no_key_before_the_merge() -> Result<()> {
+    let (cluster, client, key) = &overwrite_key_of_overlooked_set(async |_, _| Ok(())).await?;
+    // The merge needs all disks of set 0.
+    cluster.kill_node(3).await?;
+    cluster.start_nodes(4..8).await?;
+    let is_waiting = |status: &serde_json::Value| {
+        let has_serving_disks = |node: usize| {
+            (0..3).all(|disk| status["nodes"][node]["disks"][disk]["state"] == "serving")
+        };
+        status["sets"][0]["is_reset_pending"] == true && (4..8).all(has_serving_disks)
+    };
+    wait_for_status(cluster, "only the merge is missing", is_waiting).await?;
+    match cluster.create_node_client(4).get_object(BUCKET, key).await {
+        Ok(body) => assert!(body == "later", "GET returns the replaced object"),
+        Err(error) => assert!(error.is_retryable(), "{error}"),
+    }
+    cluster.start_node(3).await?;
+    assert_eq!(wait_for_answer(async || client.get_object(BUCKET, key).await).await??, "later");
+    Ok(())
+}
+
+#[tokio::test]
+async fn bucket_of_an_overlooked_set_outlasts_the_deletion_of_a_namesake() -> Result<()> {
+    let (cluster, key) = &reset_without_added_set(async |client, _| {
+        Ok(client.set_versioning(BUCKET, "Enabled").await?)
+    })
+    .await?;
+    let client = cluster.create_node_client(0);
+    client.create_bucket(BUCKET).await?;
+    client.delete_bucket(BUCKET).await?;
+    cluster.start_nodes(4..8).await?;
+    wait_until("the master is listed", || async { Ok(list_keys(&client).await?.len() == 1) })
+        .await?;
+    cluster.wait_until_healthy().await?;
+    client.put_object(BUCKET, key, "later").await?;
+    Ok(client.verify_version(BUCKET, key, "null", get_content()).await?)
+}
+
+#[tokio::test]
+async fn home_without_space_for_an_overlooked_version_serves_again() -> Result<()> {
+    let (cluster, client, key) = &overwrite_key_of_overlooked_set(async |client, key| {
+        Ok(client.put_object(BUCKET, key, Content::new(1, 64 << 20)).await.map(drop)?)
+    })
+    .await?;
+    cluster.set_fault("all", "--capacity 8MiB").await?;
+    let is_small = |status: &serde_json::Value| {
+        (0..12)
+            .all(|index| status["nodes"][index / 3]["disks"][index % 3]["total_bytes"] == 8 << 20)
+    };
+    wait_for_status(cluster, "the capacity applies", is_small).await?;
+    cluster.start_nodes(4..8).await?;
+    wait_for_status(cluster, "both sets serve", |status| {
+        (0..2).all(|set| status["sets"][set]["is_reset_pending"] == false)
+    })
+    .await?;
+    assert_eq!(wait_for_answer(async || client.get_object(BUCKET, key).await).await??, "later");
+    Ok(())
 }

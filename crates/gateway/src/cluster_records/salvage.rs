@@ -104,8 +104,31 @@ impl Gateway {
     /// Like [`Self::salvage_records`], for the buckets of a live `set` that a reset has overlooked.
     pub async fn salvage_buckets_of_set(&self, set: &SetClient) -> Result<(), StoreError> {
         for name in list_set_names(set, BucketRecord::INDEX_SCOPES).await? {
-            let record = self.read_record(set, &name).await?;
-            self.salvage_bucket(&OldBucket::new(name, record)).await?;
+            let old_record: BucketRecord = self.read_record(set, &name).await?;
+            let Some(old) = old_record.get_bucket() else { continue };
+            let is_deleted = |record: &BucketRecord| {
+                record.get_deleted_generations().is_some_and(|it| it.contains(&old.generation))
+            };
+            let home = &self.get_bucket_home(&name);
+            // The deletion of a namesake has not checked that this bucket is empty.
+            let recreate = |record: &mut BucketRecord| {
+                if record.get_bucket().is_none() && !is_deleted(record) {
+                    record.create_bucket(&name, &old.owner, old.created, &old.settings);
+                    record.supersede_retired_homes(home.generation);
+                }
+            };
+            let current = self.change_record(home, &name, recreate).await?;
+            let restore =
+                |settings: &mut BucketSettings| settings.restore_protection(&old.settings);
+            if !is_deleted(&current)
+                && current.get_bucket().is_some_and(|it| restore(&mut it.settings.clone()))
+            {
+                let change = |settings: &mut BucketSettings| {
+                    restore(settings);
+                    Ok(())
+                };
+                self.change_bucket_settings(&name, None, change).await?;
+            }
         }
         Ok(())
     }

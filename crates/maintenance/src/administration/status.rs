@@ -75,7 +75,8 @@ impl Administration {
             if health <= expected || elapsed + pause >= LATE_THRESHOLD {
                 let retirements = self.cluster.get_local_retirements();
                 let sets = summaries.into_iter().map(|SetSummary { status, .. }| SetStatus {
-                    is_reset_pending: retirements.is_pending(SetId(status.set)),
+                    is_reset_pending: retirements.is_pending(SetId(status.set))
+                        || retirements.count_required_sets() > 0,
                     ..status
                 });
                 let sets = sets.collect();

@@ -192,6 +192,7 @@ impl<'a> ObjectFiles<'a> {
         }
         match holders.len() {
             WRITE_QUORUM.. => Ok(()),
+            _ if set.lacks_room(part.size).await => Err(StoreError::StorageFull { set: set.id }),
             holder_count => Err(StoreError::from_write_quorum(set.id, holder_count)),
         }
     }

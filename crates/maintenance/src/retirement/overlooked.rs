@@ -33,6 +33,7 @@ impl Administration {
         let retirements = self.cluster.get_local_retirements();
         let Some(index) = retirements.count_required_sets().checked_sub(1) else { return };
         if let Some(set) = self.cluster.find_set(SetId(index as u32))
+            && let set = self.cluster.get_latest_generation(set.id)
             && set.generation == retirements.get_generation(set.id)
             && set.check_write_quorum().await.is_ok()
         {
@@ -47,6 +48,7 @@ impl Administration {
         successors: &[SetClient],
     ) -> Result<(), RetirementError> {
         self.gateway.salvage_buckets_of_set(set).await?;
+        self.gateway.copy_records(std::slice::from_ref(set), successors, &[]).await?;
         for home in successors {
             let keys = Vec::from_iter(self.gateway.list_claims(set, home.id).await?);
             for batch in keys.chunks(KEY_CONCURRENCY.get()) {

@@ -3,12 +3,13 @@
 //! A [`SetClient`] never changes its generation, so no operation spans two. All calls of a retired
 //! client fail. Requests get that client until the successor is active.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use barrow_config::StoreConfig;
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::ExchangeRetirements;
-use barrow_types::{NodeId, Retirements, SetId};
+use barrow_types::{NodeId, Retirements, SetGeneration, SetId, Successor};
 use tokio::sync::watch;
 
 use super::growth::View;
@@ -97,7 +98,16 @@ impl Cluster {
         let retirements = self.get_retirements().with_overlooked_sets(view.sets.len());
         let pending = retirements.iter().filter(|(_, successor)| !successor.is_active);
         *self.resources.pending_sets.lock() = pending.map(|(id, _)| id).collect();
-        for (id, successor) in retirements.iter() {
+        // An overlooked set has outdated keys and buckets until the reset has merged them.
+        let is_merging = retirements.count_required_sets() > 0;
+        let mut successors = BTreeMap::from_iter(retirements.iter());
+        for id in (0..view.sets.len() as u32).map(SetId).filter(|&id| retirements.is_overlooked(id))
+        {
+            successors
+                .entry(id)
+                .or_insert(Successor { generation: SetGeneration::FIRST, is_active: true });
+        }
+        for (id, successor) in successors {
             let lists = [(&view.map, &mut view.sets), (&self.map, &mut view.configured_sets)];
             for (map, clients) in lists {
                 let Some(client) = clients.get_mut(id.0 as usize) else { continue };
@@ -106,7 +116,7 @@ impl Cluster {
                     latest.mark_retired();
                     *latest = self.create_set_client(map, id, successor.generation);
                 }
-                if successor.is_active {
+                if successor.is_active && !is_merging {
                     *client = latest.clone();
                 } else if !client.is_retired() {
                     *client = self.create_set_client(map, id, successor.generation);
