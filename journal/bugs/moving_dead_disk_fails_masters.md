@@ -33,7 +33,7 @@ These are single runs of development builds, on a machine with a load of about 5
 | Also the wait for a part's shards | 1, 1, 0 |
 | Also backfill that yields | 0, 0, 0, and 38 while the load was 175 |
 | That, after a starting disk began to fence every open upload | 58, 123, 68, from Complete |
-| Also the repetition of Complete | 9, 0 |
+| Also the repetition of Complete | 9, 0, 1, 1 |
 
 **What remains.** Third attempts of parts get `SlowDown`. The set reaches 55% of its roofline, with about 5,000 rebuilt shards. So the
 76 s in flight take about 140 s, which three queue timeouts barely cover. Avoiding those rebuilds needs a handoff of missed shards.
