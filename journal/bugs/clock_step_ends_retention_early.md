@@ -13,7 +13,8 @@ A jump during a restart of all nodes and an outage of that length leave the same
 403 after the other, so a request that depends on the difference gets 503, up to 5 minutes. `confirm-clock` ends that.
 
 **Cost.** After a restart of all nodes of a set, periods end late by the outage plus up to a minute, and each write reads one more register. The slew of
-0.1% or `confirm-clock` ends both. There is one new message, `disk.read_counted_time`.
+0.1% or `confirm-clock` ends both. A tester found that the rolling upgrade also loses up to a minute, because older
+programs do not tell their count. There is one new message, `disk.read_counted_time`.
 
 **Tests.** `jump_of_less_than_five_minutes_ends_no_retention`, `small_jump_during_a_restart_ends_no_retention` and
 `only_a_restart_of_all_members_makes_the_time_uncertain`.

@@ -189,10 +189,9 @@ impl Replica {
         peers: Peers,
         starts: StartVector,
     ) -> Result<MemberSet, CatchUpError> {
-        // A read-only peer has `starts` only in memory, which suffices only for a read quorum.
+        // A read-only peer has `starts` only in memory, which suffices to start serving reads.
         let has_stored = |summary: &PeerSummary| summary.starts.includes(&starts);
-        let is_usable =
-            |it: &PeerSummary| has_stored(it) || peers.required_count < WRITE_PEER_COUNT;
+        let is_usable = |it: &PeerSummary| has_stored(it) || !self.is_serving();
         let summaries =
             self.collect_replies(peers, ExchangeStarts(starts.clone()), is_usable).await?;
         let storing: MemberSet =

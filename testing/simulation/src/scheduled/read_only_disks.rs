@@ -6,9 +6,10 @@ use anyhow::{Result, ensure};
 use barrow_types::{READ_QUORUM, SET_SIZE};
 use tokio::time::sleep;
 
-use super::{ONE_SET, run_test};
+use super::{ONE_SET, create_upload_on, run_test};
 use crate::client::send_request_to;
 use crate::workload::Workload;
+use crate::world::Snapshot;
 
 const SETTLING_TIME: Duration = Duration::from_secs(30);
 
@@ -71,4 +72,40 @@ fn disk_that_becomes_read_only_after_a_failed_write_serves_reads() -> Result<()>
         drive.change_faults(|it| (it.sync_error_rate, it.is_read_only) = (0.0, true));
         check_reads_from_eight_disks(workload).await
     })
+}
+
+#[test]
+fn four_blank_disks_catch_up_from_eight_that_include_a_read_only_one() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        workload.put_version(false).await?;
+        sleep(SETTLING_TIME).await;
+        make_drives_read_only(workload, 1);
+        for member in READ_QUORUM..SET_SIZE {
+            workload.world.sets[0].replace_files(member, Snapshot::new_empty());
+        }
+        sleep(SETTLING_TIME).await;
+        workload.put_version(false).await
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn failed_change_leaves_a_key_readable_from_seven_disks_and_a_read_only_one() {
+    let result = run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let gateway = &world.get_endpoint(world.nodes[1]).node.gateway.clone();
+        // This member gets the record as a copy.
+        world.kill_node(world.nodes[5]);
+        create_upload_on(gateway, key).await?;
+        sleep(SETTLING_TIME).await;
+        world.start_node(world.nodes[5]);
+        sleep(SETTLING_TIME).await;
+        make_drives_read_only(workload, 1);
+        world.nodes[READ_QUORUM..].iter().for_each(|&node| world.kill_node(node));
+        gateway.locate_key(key).await?;
+        ensure!(gateway.change_key(key, |_| ()).await.is_err());
+        sleep(SETTLING_TIME).await;
+        Ok(gateway.locate_key(key).await.is_ok())
+    });
+    assert!(result.unwrap(), "known issue");
 }
