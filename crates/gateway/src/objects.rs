@@ -46,7 +46,8 @@ impl Gateway {
         let previous_date =
             record.get_previous_date().filter(|_| id.is_none_or(|id| id == VersionId::Null));
         let version = record.has_history().then_some(version);
-        Ok(OpenObject { key, info, version, previous_date, _lease })
+        let may_share_second = previous_date.is_some() && record.may_share_second(info.modified);
+        Ok(OpenObject { key, info, version, previous_date, may_share_second, _lease })
     }
 
     /// Returns the object that an attempt of `invocation` has published, if the key remembers one.
@@ -100,6 +101,8 @@ pub struct OpenObject {
     pub version: Option<VersionId>,
     /// The latest date of the other objects that the same lookup may have returned earlier.
     pub previous_date: Option<Timestamp>,
+    /// Whether one of those may have a date in the same second as this object.
+    pub may_share_second: bool,
     _lease: Option<RemoteHandle<()>>,
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use barrow_client::{Content, Method, Request};
 use barrow_disk::ShardFooter;
 use barrow_erasure::{BLOCK_SIZE, PartEncoder, PartIdentity, STRIPE_SIZE};
@@ -56,9 +56,13 @@ impl Fixture {
 
     /// Changes one block and keeps its checksum valid.
     fn falsify_block(&self, shard_index: usize, stripe_index: usize) -> Result<()> {
+        self.falsify_bytes(shard_index, stripe_index * STORED_BLOCK_SIZE + 100 * shard_index)
+    }
+
+    fn falsify_bytes(&self, shard_index: usize, offset: usize) -> Result<()> {
         let path = &self.shards[shard_index].0;
         let mut bytes = fs::read(path)?;
-        let block = &mut bytes[stripe_index * STORED_BLOCK_SIZE + 100 * shard_index..];
+        let block = &mut bytes[offset..];
         block.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
         overwrite_file(path, &bytes)
     }
@@ -134,6 +138,18 @@ async fn verify_finds_wrong_data_and_parity_shards_and_has_them_repaired() -> Re
         blocks.iter().try_for_each(|&(shard, stripe)| fixture.falsify_block(shard, stripe))?;
         let verification = fixture.verify_object().await?;
         assert_eq!(verification["min_intact_shards"], 12 - blocks.len(), "{verification}");
+        fixture.wait_until_restored().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_locates_three_equal_errors_at_one_offset() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    for third_index in 2..12 {
+        [0, 1, third_index].into_iter().try_for_each(|index| fixture.falsify_bytes(index, 0))?;
+        let verification = fixture.verify_object().await?;
+        assert_eq!(verification["min_intact_shards"], 9, "{verification}");
         fixture.wait_until_restored().await?;
     }
     Ok(())
@@ -242,6 +258,21 @@ async fn scrub_finds_wrong_data_and_parity_shards_in_its_first_and_later_passes(
         fixture.wait_until_restored().await?;
     }
     Ok(())
+}
+
+/// Returns a cluster whose scrub has failed on a stripe with 5 wrong blocks.
+pub async fn scrub_undecodable_part() -> Result<Cluster> {
+    let fixture = Fixture::new().await?;
+    (0..5).try_for_each(|shard_index| fixture.falsify_block(shard_index, 0))?;
+    let output = fixture.cluster.try_command(&["admin", "scrub", "--wait"]).await?;
+    let errors = String::from_utf8(output.stderr)?;
+    ensure!(!output.status.success() && errors.contains("has not verified every file"), "{errors}");
+    Ok(fixture.cluster)
+}
+
+#[tokio::test]
+async fn scrub_fails_on_shards_that_cannot_be_decoded() -> Result<()> {
+    scrub_undecodable_part().await.map(drop)
 }
 
 #[tokio::test]

@@ -91,6 +91,17 @@ async fn scrub_rewrites_a_corrupt_label() -> Result<()> {
 }
 
 #[tokio::test]
+async fn scrub_replaces_the_label_of_another_disk() -> Result<()> {
+    let cluster = start_cluster_with_object().await?;
+    let [own, other] = [0, 1].map(|index| cluster.nodes[index].disks[0].path.join("label"));
+    fs::write(own, fs::read(other)?)?;
+    cluster.run_command(&["admin", "scrub", "--wait"]).await?;
+    cluster.kill_node(0).await?;
+    cluster.start_node(0).await?;
+    cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
 async fn waiting_commands_end_with_a_stalled_disk_and_scrub_names_it() -> Result<()> {
     let cluster = start_cluster_with_object().await?;
     cluster.set_fault("node7/disk0", "--stall").await?;

@@ -89,6 +89,7 @@ impl PutRequest {
                     let first = record.find_first_identical(current.upload_id);
                     let comparison = view.comparison.filter(|it| it.0 == first);
                     first_identical = comparison.ok_or(KeyError::ViewOutdated)?.1.then_some(first);
+                    object.checksum = current.checksum.clone().or(object.checksum.take());
                 }
             }
             let conditions = &self.select_conditions(first_identical.is_some());

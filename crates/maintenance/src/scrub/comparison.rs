@@ -21,21 +21,23 @@ use crate::maintained::MaintainedReplica;
 impl MaintainedReplica {
     /// Has the wrong shards of the object with the manifest `hash` repaired, on any member.
     /// `shards` are the disk's intact ones. It does nothing unless they include every part.
+    /// Returns false if shards disagree, and the wrong ones could not be identified.
     pub(super) async fn compare_fingerprints(
         &self,
         upload: UploadRef,
         hash: ManifestHash,
         shards: &BTreeMap<PartInfo, Fingerprint>,
-    ) -> DiskResult<()> {
+        has_known_conflict: bool,
+    ) -> DiskResult<bool> {
         let parts = Manifest::from_bytes(&self.disk.read_manifest(upload, hash).await?)?.parts;
         let mut own = ObjectFingerprints::default();
         for part in &parts {
-            let Some(shard) = shards.get(part) else { return Ok(()) };
+            let Some(shard) = shards.get(part) else { return Ok(true) };
             own[part.version.get_shard_index(self.member)] ^= shard.0;
         }
         let is_unchanged = self.disk.store_fingerprints(upload, Some(own)).await == Ok(false);
-        if is_unchanged && usize::from(hash.0[0]) % SET_SIZE != self.member {
-            return Ok(());
+        if is_unchanged && !has_known_conflict && usize::from(hash.0[0]) % SET_SIZE != self.member {
+            return Ok(true);
         }
 
         let mut members = [None; SET_SIZE];
@@ -45,18 +47,20 @@ impl MaintainedReplica {
         while let Some((member, reply)) = replies.next().await {
             members[member] = reply.ok().and_then(|reply| reply.value);
         }
-        let mut conflicts = [None; SET_SIZE];
+        let (mut conflicts, mut is_resolved) = ([None; SET_SIZE], true);
         for part in &parts {
             let conflict = &mut conflicts[part.version.get_shard_index(self.member)];
             if !*conflict.get_or_insert_with(|| has_conflict(&members, part)) {
                 continue;
             }
             mark_rare_branch!("scrub finds fingerprints that disagree");
-            if let Err(error) = self.set.discard_wrong_shards(upload, part, IoClass::Repair).await {
+            let result = self.set.discard_wrong_shards(upload, part, IoClass::Repair).await;
+            is_resolved &= matches!(result, Ok(Some(_)));
+            if let Err(error) = result {
                 tracing::warn!(disk = self.get_name(), %error, "scrub cannot compare shards that disagree");
             }
         }
-        Ok(())
+        Ok(is_resolved)
     }
 }
 

@@ -6,7 +6,7 @@
 mod comparison;
 mod pace;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +42,7 @@ pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
         stored,
         checkpoint_at: Instant::now(),
         pass: Pass::default(),
+        undecodable_uploads: BTreeSet::new(),
     };
     loop {
         let result = scrub.run_step().await;
@@ -63,6 +64,8 @@ struct Scrub {
     stored: Option<ScrubProgress>,
     checkpoint_at: Instant,
     pass: Pass,
+    /// Their shards disagree, so every pass compares them again.
+    undecodable_uploads: BTreeSet<UploadRef>,
 }
 
 /// The state of the current pass that is not stored.
@@ -221,8 +224,13 @@ impl Scrub {
             }
         }
         for hash in inventory.manifests {
+            let has_conflict = self.undecodable_uploads.remove(&upload);
+            let comparison = self.replica.compare_fingerprints(upload, hash, &shards, has_conflict);
             // The disk checks a manifest whose read has failed.
-            let _ = self.replica.compare_fingerprints(upload, hash, &shards).await;
+            if comparison.await == Ok(false) {
+                self.undecodable_uploads.insert(upload);
+                self.pass.has_skipped_files = true;
+            }
         }
         Ok(false)
     }

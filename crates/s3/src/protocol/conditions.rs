@@ -103,7 +103,7 @@ pub fn is_range_current(headers: &HeaderMap, opened: &OpenObject) -> Result<bool
 fn is_unmodified_since(opened: &OpenObject, date: SystemTime, has_range: bool) -> bool {
     match truncate_to_second(opened.info.modified).cmp(&date) {
         Ordering::Less => !is_date_ambiguous(opened, date),
-        Ordering::Equal => !has_range || opened.previous_date.map(truncate_to_second) != Some(date),
+        Ordering::Equal => !has_range || !opened.may_share_second,
         Ordering::Greater => false,
     }
 }

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use sha2::{Digest, Sha256};
 
 use super::RETRY_TIMEOUT;
-use super::locator::{list_present, locate_wrong_blocks, select_shards};
+use super::locator::{list_exclusions, list_present, locate_wrong_blocks, select_shards};
 use super::recoder::PartRecoder;
 use crate::client::SetClient;
 use crate::read::fetch::FetchRequest;
@@ -29,6 +29,8 @@ struct Comparison {
     differences: BTreeMap<MemberIndex, ExpectedBlock>,
     /// The members that the spare shards show to be wrong. Only the first pass computes them.
     suspects: MemberSet,
+    /// Other members that would explain the same stripes.
+    alternatives: Vec<MemberSet>,
     /// The members that returned blocks.
     respondents: MemberSet,
     /// The members that did not return every block.
@@ -99,10 +101,10 @@ impl SetClient {
             return Ok(first.has_matching_md5.then_some(first));
         }
         // One spare shard detects a wrong block without locating it, so each member is tried too.
-        let Comparison { suspects, respondents, .. } = first;
+        let Comparison { suspects, alternatives, respondents, .. } = first;
         let others = respondents - suspects;
         let extended = others.iter().map(|member| suspects | MemberSet::from_iter([member]));
-        for excluded in [suspects].into_iter().chain(extended) {
+        for excluded in [suspects].into_iter().chain(alternatives).chain(extended) {
             if !excluded.is_empty()
                 && (respondents - excluded).len() >= READ_QUORUM
                 && let Ok(comparison) = self.compare_shards(upload, part, excluded, class).await
@@ -157,7 +159,7 @@ impl SetClient {
                 }
             }
             if has_difference && excluded.is_empty() {
-                comparison.suspects = extend_suspects(comparison.suspects, &window, &stored).await;
+                extend_suspects(&mut comparison, &window, &stored).await;
             }
         }
         comparison.has_matching_md5 = recoder.verify_md5().await;
@@ -189,18 +191,18 @@ pub(super) fn find_difference(
     })
 }
 
-async fn extend_suspects(
-    mut suspects: MemberSet,
-    window: &Window,
-    shards: &WindowShards,
-) -> MemberSet {
+async fn extend_suspects(comparison: &mut Comparison, window: &Window, shards: &WindowShards) {
     for (index, stripe) in window.split_stripes().enumerate() {
         let start = index * STORED_BLOCK_SIZE;
         let range = start..start + stripe.get_shard_length();
         let blocks = shards.each_ref().map(|shard| Some(shard.as_ref()?.slice(range.clone())));
-        suspects = suspects | locate_wrong_blocks(&stripe, &blocks, suspects);
+        let wrong = locate_wrong_blocks(&stripe, &blocks, comparison.suspects);
+        if !(wrong - comparison.suspects).is_empty() {
+            let others = list_exclusions(&stripe, &blocks).filter(|&it| !(wrong - it).is_empty());
+            comparison.alternatives.extend(others);
+            comparison.suspects = comparison.suspects | wrong;
+        }
         // A search can decode the stripe 300 times.
         tokio::task::yield_now().await;
     }
-    suspects
 }

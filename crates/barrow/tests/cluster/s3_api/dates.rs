@@ -133,6 +133,28 @@ async fn date_of_a_replaced_object_validates_nothing() -> Result<()> {
 }
 
 #[tokio::test]
+async fn restored_version_continues_no_range_of_its_predecessor() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let put_dated_object = async |body| {
+        client.put_object(BUCKET, "object", body).await?;
+        get_http_date(&client, "object").await
+    };
+    wait_until("two versions share a second", || async {
+        Ok(put_dated_object("first").await? == put_dated_object("second").await?)
+    })
+    .await?;
+    let (date, second) = (get_http_date(&client, "object").await?, Timestamp::now().as_second());
+    wait_until("a second has passed", || async { Ok(Timestamp::now().as_second() > second + 1) })
+        .await?;
+    let marker = client.add_delete_marker(BUCKET, "object").await?;
+    client.delete_version(BUCKET, "object", &marker).await?;
+    let headers = [("if-unmodified-since", &*date), ("range", "bytes=1-")];
+    assert_eq!(read_conditionally(&client, "object", &headers).await?.0, 412);
+    Ok(())
+}
+
+#[tokio::test]
 async fn date_of_a_deleted_version_does_not_validate_its_predecessor() -> Result<()> {
     let (_cluster, client) = start_small_cluster(&[]).await?;
     client.set_versioning(BUCKET, "Enabled").await?;

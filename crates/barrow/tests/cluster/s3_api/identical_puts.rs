@@ -1,7 +1,7 @@
 //! PutObjects that equal the current object, from an access key without the `overwrite` right.
 
 use anyhow::Result;
-use barrow_client::{Content, Method};
+use barrow_client::{Content, Method, PayloadMode};
 use futures::future::try_join_all;
 
 use super::access::{add_key_with_rights, add_render_key};
@@ -82,5 +82,22 @@ async fn identical_put_with_a_failing_condition_is_refused() -> Result<()> {
         get_code(writer.send(&put.with_header("if-none-match", etag)).await),
         "AccessDenied"
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn identical_put_keeps_the_stored_checksum() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let writer = add_key_with_rights(&cluster, &["write"]).await?;
+    for size in OBJECT_SIZES {
+        let (key, header) = (&size.to_string(), "x-amz-checksum-crc32");
+        let put = build_request(Method::PUT, key).with_body(Content::new(1, size));
+        let stored =
+            client.send(&put.clone().with_payload_mode(PayloadMode::UnsignedTrailer)).await?;
+        writer.send(&put.with_payload_mode(PayloadMode::Unsigned)).await?;
+        let head = build_request(Method::HEAD, key).with_header("x-amz-checksum-mode", "ENABLED");
+        let expected = stored.get_header(header).unwrap();
+        assert_eq!(client.send(&head).await?.get_header(header), Some(expected));
+    }
     Ok(())
 }

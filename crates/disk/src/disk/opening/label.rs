@@ -34,10 +34,16 @@ fn update_label(file_system: &dyn FileSystem, label: &Label) -> DiskResult<()> {
     Ok(file_system.sync_directory("")?)
 }
 
-fn read_label_from_device(file_system: &dyn FileSystem) -> DiskResult<Label> {
+/// Ignores the fields that a failed update may have changed on the device.
+fn verify_label(file_system: &dyn FileSystem, expected: Label) -> DiskResult<()> {
     let file = file_system.open_file(LABEL_FILE, OpenMode::Read)?;
     let length = file.get_size()?.min(MAX_RECORD_FILE_SIZE) as usize;
-    Ok(decode_sealed(&file.read_from_device(0, length)?)?)
+    let label: Label = decode_sealed(&file.read_from_device(0, length)?)?;
+    let Label { cluster_version, retirements, .. } = label.clone();
+    match label == (Label { cluster_version, retirements, ..expected }) {
+        true => Ok(()),
+        false => Err(DiskError::Corrupt("the identity in the label".into())),
+    }
 }
 
 /// Like [`update_label`], but also works without a free block: the label then takes some of the
@@ -95,13 +101,15 @@ impl Disk {
         if !self.is_labelled() {
             return Ok(());
         }
-        self.run_label_job(|disk, file_system| match read_label_from_device(file_system) {
-            Err(error @ (DiskError::Corrupt(_) | DiskError::Io(_))) => {
-                tracing::error!(%error, "rewriting a damaged label");
-                let label = disk.0.stored_label.lock().clone();
-                disk.write_root_record(file_system, LABEL_FILE, &label)
+        self.run_label_job(|disk, file_system| {
+            let label = disk.0.stored_label.lock().clone();
+            match verify_label(file_system, label.clone()) {
+                Err(error @ (DiskError::Corrupt(_) | DiskError::Io(_))) => {
+                    tracing::error!(%error, "rewriting a damaged label");
+                    disk.write_root_record(file_system, LABEL_FILE, &label)
+                }
+                result => result,
             }
-            result => result.map(drop),
         })
         .await
     }

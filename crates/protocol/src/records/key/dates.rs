@@ -18,6 +18,13 @@ impl KeyRecord {
         self.removed_modified
     }
 
+    /// Returns whether a version with `date` may share its second with another.
+    pub fn may_share_second(&self, date: Timestamp) -> bool {
+        let second = Some(get_second(date));
+        self.removed_modified.map(get_second) == second
+            || self.extension.last_shared_date.map(get_second) >= second
+    }
+
     /// Returns the date of the version that replaces the current one at `now`. `initiated` is the
     /// start of its upload, and `None` for a delete marker.
     pub(super) fn assign_date(
@@ -29,13 +36,21 @@ impl KeyRecord {
         let dates = dates.into_iter().flatten();
         self.removed_modified = dates.clone().max();
         let previous = dates.filter(|it| it.0.saturating_sub(now.0) < CLOCK_TOLERANCE_MS).max();
-        compute_date(initiated.map_or(now, |it| it.min(now)), previous, now)
+        let date = compute_date(initiated.map_or(now, |it| it.min(now)), previous, now);
+        if initiated.is_some() && previous.map(get_second) == Some(get_second(date)) {
+            self.extension.last_shared_date = Some(date);
+        }
+        date
     }
+}
+
+fn get_second(date: Timestamp) -> u64 {
+    date.0 / 1000
 }
 
 fn compute_date(start: Timestamp, previous: Option<Timestamp>, now: Timestamp) -> Timestamp {
     let Some(previous) = previous else { return start };
-    let next_second = Timestamp((previous.0 / 1000 + 1) * 1000);
+    let next_second = Timestamp((get_second(previous) + 1) * 1000);
     // Sync tools compare milliseconds, and rclone tells the versions of a key apart by them.
     start.max(if next_second <= now { next_second } else { Timestamp(previous.0 + 1) })
 }

@@ -3,7 +3,7 @@
 //! Any change may set them. They are stored only once the cluster writes version 4, so a reader
 //! must accept their default values in a record of any age.
 
-use barrow_types::UploadId;
+use barrow_types::{Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
@@ -18,6 +18,8 @@ pub(super) struct Extension {
     pub expiry_fence_count: u64,
     /// The first and the last upload of the latest series of objects whose bytes were found equal.
     identical_uploads: Option<(UploadId, UploadId)>,
+    /// The latest date of an object whose predecessor has a date in the same second.
+    pub last_shared_date: Option<Timestamp>,
 }
 
 impl Extension {
