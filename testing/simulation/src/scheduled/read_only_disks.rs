@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_types::{READ_QUORUM, SET_SIZE};
+use barrow_protocol::messages::RiskCursor;
+use barrow_protocol::reports::Availability;
+use barrow_types::{READ_QUORUM, SET_SIZE, SetId};
 use tokio::time::sleep;
 
+use super::holder_counts::store_part;
 use super::{ONE_SET, create_upload_on, run_test};
 use crate::client::send_request_to;
 use crate::workload::Workload;
@@ -108,4 +111,23 @@ fn failed_change_leaves_a_key_readable_from_seven_disks_and_a_read_only_one() {
         Ok(gateway.locate_key(key).await.is_ok())
     });
     assert!(result.unwrap(), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn at_risk_counts_a_disk_that_was_reopened_read_only() {
+    let result = run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        store_part(workload, true).await?;
+        sleep(SETTLING_TIME).await;
+        make_drives_read_only(workload, 1);
+        world.restart_node(world.nodes[0]);
+        world.nodes[READ_QUORUM..].iter().for_each(|&node| world.kill_node(node));
+        sleep(SETTLING_TIME).await;
+        let node = world.get_endpoint(world.nodes[1]).node.clone();
+        let start = RiskCursor::Object(String::new());
+        Ok(node.administration.list_keys_at_risk(SetId(0), start).await?.page.objects[0]
+            .availability)
+    });
+    assert_eq!(result.unwrap(), Availability::Readable, "known issue");
 }
