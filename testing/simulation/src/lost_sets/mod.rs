@@ -4,7 +4,7 @@
 //! 8 of each set. Clients go on meanwhile. In the end every key must be as if nothing had been lost.
 
 mod keys;
-mod operator;
+pub mod operator;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;

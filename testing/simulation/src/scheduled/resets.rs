@@ -7,12 +7,13 @@ use barrow_maintenance::ResetReport;
 use barrow_protocol::envelope::{DiskCall, NodeCall};
 use barrow_protocol::messages::{ExchangeRetirements, Propose, RetireDisk};
 use barrow_protocol::records::ExpansionRecord;
-use barrow_types::{NodeId, SET_SIZE, SetId};
+use barrow_types::{NodeId, READ_QUORUM, SET_SIZE, SetId};
 use tokio::time::sleep;
 
 use super::{ONE_SET, drop_calls, run_test};
+use crate::lost_sets::operator::salvage_drives;
 use crate::operations::membership::expand_cluster;
-use crate::world::{Disruption, Disruptions, Snapshot, World};
+use crate::world::{Disruption, Disruptions, Drive, Snapshot, World};
 
 const SETTLING_TIME: Duration = Duration::from_mins(1);
 
@@ -41,19 +42,47 @@ async fn check_reset_opens_gap(world: &World, node: NodeId) -> Result<()> {
     Ok(())
 }
 
+/// Replaces the drives of set 0, and runs a reset that formats only `drive_count` of them.
+async fn interrupt_reset(world: &World, drive_count: usize) -> Result<()> {
+    replace_first_set(world).await;
+    let skipped_disks = world.sets[0].disks[drive_count..].to_vec();
+    drop_calls(world, move |_, call| {
+        call.method == RetireDisk::METHOD
+            && call.decode_message().is_ok_and(|it: RetireDisk| skipped_disks.contains(&it.disk))
+    });
+    ensure!(reset_first_set(world, NodeId(0)).await.is_err(), "the reset has finished");
+    world.network.rules.clear_rules();
+    sleep(SETTLING_TIME).await;
+    Ok(())
+}
+
 #[test]
 fn drives_of_an_interrupted_reset_are_no_survivors() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
+        interrupt_reset(workload.world, 5).await?;
+        check_reset_opens_gap(workload.world, NodeId(0)).await
+    })
+}
+
+#[test]
+fn salvage_closes_the_gap_after_an_interrupted_reset() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
         let world = workload.world;
-        replace_first_set(world).await;
-        drop_calls(world, |_, call| {
-            call.method == RetireDisk::METHOD
-                && call.decode_message().is_ok_and(|it: RetireDisk| it.disk.node >= NodeId(5))
-        });
-        ensure!(reset_first_set(world, NodeId(0)).await.is_err(), "the reset has finished");
-        world.network.rules.clear_rules();
+        let copy_drive = |drive: &Drive| {
+            let copy = Drive::new(world.random.clone(), Duration::ZERO);
+            copy.restore_snapshot(drive.copy_files());
+            (NodeId(0), copy)
+        };
         sleep(SETTLING_TIME).await;
-        check_reset_opens_gap(world, NodeId(0)).await
+        let old_drives = Vec::from_iter(world.sets[0].drives[..READ_QUORUM].iter().map(copy_drive));
+        interrupt_reset(world, 2).await?;
+        check_reset_opens_gap(world, NodeId(0)).await?;
+        salvage_drives(world, &old_drives).await?;
+        let gateway = world.get_endpoint(NodeId(0)).node.gateway.clone();
+        gateway.refresh_revocations(None).await?;
+        let revocations = gateway.get_known_revocations();
+        ensure!(!revocations.has_open_gap(), "a gap is open after the salvage: {revocations:?}");
+        Ok(())
     })
 }
 
