@@ -185,6 +185,7 @@ impl Scheduler {
             if now >= *eligible_from
                 && (may_exceed_share || counts.has_room(share, ticket.retry_count, self.sets.len()))
                 && self.is_within_key_share(request, counts.free_count)
+                && self.is_within_stream_share(request)
                 && self.is_within_delay_limit(rank, &mut delays)
             {
                 self.grant_permit(ticket, compute_delay_limit(rank), now);
@@ -202,6 +203,14 @@ impl Scheduler {
         let key = request.origin.contended_key;
         let holders = self.granted.values().filter(|it| it.origin.contended_key == key);
         key.is_none() || 3 * holders.count() < free_count
+    }
+
+    /// A slow stream cannot be evicted, so those of one client leave an eighth of the permits.
+    fn is_within_stream_share(&self, request: &Request) -> bool {
+        let (permits, client_id) = (self.limits.permits, request.origin.client_id);
+        let streams = self.granted.values().filter(|it| !it.can_be_resent());
+        request.can_be_resent()
+            || streams.filter(|it| it.origin.client_id == client_id).count() < permits - permits / 8
     }
 
     fn grant_permit(&mut self, ticket: Ticket, delay_limit: Duration, now: Instant) {

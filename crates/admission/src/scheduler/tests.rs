@@ -286,6 +286,7 @@ fn stream_or_body_that_ends_soon_is_not_evicted_above_the_minimum_rate() {
     for (may_be_stream, size, expected_count) in [(false, 100, 1), (true, 100, 0), (false, 20, 0)] {
         let mut fixture = Fixture::new(32, 64);
         fixture.submit_requests(32, 0, |it| {
+            it.origin.client_id = it.get_upload().unwrap().nonce;
             (it.part, it.size, it.origin.may_be_stream) = (None, size, may_be_stream);
             it.origin.progress.record_wait(Duration::from_secs(10), 10);
         });
@@ -293,6 +294,15 @@ fn stream_or_body_that_ends_soon_is_not_evicted_above_the_minimum_rate() {
         let [_] = fixture.submit_parts(0, 1);
         assert_eq!(fixture.remove_evicted_after(3), expected_count);
     }
+}
+
+#[test]
+fn streams_of_one_client_leave_an_eighth_of_the_permits() {
+    let mut fixture = Fixture::new(32, 64);
+    fixture.submit_requests(40, 0, |it| (it.part, it.origin.may_be_stream) = (None, true));
+    fixture.set_speeds(BodySpeed::Slow);
+    let others: [Ticket; 8] = fixture.submit_parts(0, 1);
+    assert_eq!(fixture.count_granted(&others), 4);
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! Parts whose requests or inventories take long.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
 use barrow_disk::UploadFile;
-use barrow_gateway::{CompleteRequest, ListedPart};
+use barrow_gateway::{CompleteRequest, Gateway, ListedPart};
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{
     ClaimShard, ReadInventory, StoreManifest, StoreRecord, VerifyShard,
@@ -101,23 +102,41 @@ fn slow_complete_keeps_the_previous_object_once_versioning_is_enabled() -> Resul
     })
 }
 
+/// Returns a gateway, and the Complete of a part that has a bad sector in 5 blocks of one stripe.
+async fn upload_unreadable_part(
+    workload: &Workload<'_>,
+) -> Result<(Arc<Gateway>, UploadId, CompleteRequest)> {
+    let (world, key) = (workload.world, &workload.keys[0].name);
+    let id = create_upload(workload).await?;
+    upload_part(workload, id, 1).await?;
+    sleep(Duration::from_secs(1)).await;
+    let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+    let (upload, part) =
+        (UploadRef::new(key, id), gateway.list_parts(key, id).await?.parts.remove(0));
+    let path = UploadFile::Shard(part.clone()).get_path(upload);
+    world.sets[0].drives[..5].iter().for_each(|it| it.damage_file(&path, DamageKind::BadSector, 0));
+    let set = gateway.guess_owner(key, None).set;
+    let request = CompleteRequest::new(key.clone(), id, vec![(&part).into()]);
+    set.call_members(MemberSet::ALL, &VerifyShard { upload, part }).count().await;
+    Ok((gateway, id, request))
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn upload_can_be_resumed_beside_lasting_bad_sectors() {
+    let is_listed = run_test(1, ONE_SET, async |workload| {
+        let (gateway, id, _) = upload_unreadable_part(workload).await?;
+        sleep(Duration::from_mins(5)).await;
+        Ok(gateway.list_parts(&workload.keys[0].name, id).await.is_ok())
+    });
+    assert!(is_listed.unwrap(), "known issue");
+}
+
 #[test]
 fn read_errors_on_five_disks_do_not_prove_that_a_part_is_lost() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        let (world, key) = (workload.world, &workload.keys[0].name);
-        let id = create_upload(workload).await?;
-        upload_part(workload, id, 1).await?;
-        sleep(Duration::from_secs(1)).await;
-        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
-        let (upload, part) =
-            (UploadRef::new(key, id), gateway.list_parts(key, id).await?.parts.remove(0));
-        let path = UploadFile::Shard(part.clone()).get_path(upload);
-        world.sets[0].drives[..5]
-            .iter()
-            .for_each(|it| it.damage_file(&path, DamageKind::BadSector, 0));
-        let set = gateway.guess_owner(key, None).set;
-        let request = CompleteRequest::new(key.clone(), id, vec![(&part).into()]);
-        set.call_members(MemberSet::ALL, &VerifyShard { upload, part }).count().await;
+        let key = &workload.keys[0].name;
+        let (gateway, id, request) = upload_unreadable_part(workload).await?;
         let errors =
             [gateway.list_parts(key, id).await.err(), gateway.complete_upload(request).await.err()];
         ensure!(
