@@ -1,6 +1,6 @@
 //! Completes that have to rebuild shards: their memory, and what they wait for.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use barrow_client::{Content, Method, Part, Upload};
@@ -8,8 +8,9 @@ use barrow_testkit::{Cluster, wait_until};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
+use crate::disks::wait_for_disk_state;
 use crate::repair::wait_for_status;
-use crate::{BUCKET, MIB, start_cluster};
+use crate::{BUCKET, MIB, repeat_until_conclusive, start_cluster};
 
 /// Uploads `upload_count` times `content` while nodes 9 to 11 are down. Node 9 then returns with a
 /// disk of `bandwidth`, and node 8 goes down, so that a Complete has to rebuild every part.
@@ -114,6 +115,18 @@ async fn complete_stops_rebuilding_on_a_slow_disk_once_its_ninth_holder_returns(
 
 #[tokio::test]
 async fn complete_resumes_after_a_failure_that_leaves_the_set_a_quorum() -> Result<()> {
+    repeat_until_conclusive(
+        "the holder returns during the second search",
+        complete_with_late_holder,
+    )
+    .await
+}
+
+/// Starts the eighth holder of a part after Complete's first search for holders. Returns false if
+/// Complete has searched twice, and the holder's start was too slow for the second search.
+async fn complete_with_late_holder() -> Result<bool> {
+    const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
+    const MARGIN: Duration = Duration::from_secs(4);
     let (cluster, _) = start_cluster().await?;
     let (client, content) = (cluster.create_node_client(0), Content::new(1, MIB));
     let upload = client.create_upload(BUCKET, "master").await?;
@@ -123,13 +136,24 @@ async fn complete_resumes_after_a_failure_that_leaves_the_set_a_quorum() -> Resu
     try_join_all((9..12).map(|node| cluster.start_node(node))).await?;
     wait_for_status(&cluster, "10 disks serve", |it| it["sets"][0]["live_disk_count"] == 10)
         .await?;
+    let started_at = Instant::now();
+    let complete_upload =
+        async { (client.complete_upload(&upload, &parts).await, started_at.elapsed()) };
     let start_holder = async {
-        // The first search for holders ends after 20 s, and the next one lasts as long.
-        sleep(Duration::from_secs(24)).await;
-        cluster.start_node(7).await
+        sleep(SEARCH_TIMEOUT + MARGIN).await;
+        cluster.start_node(7).await?;
+        wait_for_disk_state(&cluster, 7, "serving", "").await.map(|()| started_at.elapsed())
     };
-    let (completion, start) = tokio::join!(client.complete_upload(&upload, &parts), start_holder);
-    start?;
-    completion?;
-    Ok(client.verify_object(BUCKET, "master", content).await?)
+    let ((completion, reply_delay), holder_delay) = tokio::join!(complete_upload, start_holder);
+    let is_holder_late = holder_delay? + MARGIN > 2 * SEARCH_TIMEOUT;
+    match completion {
+        Err(error)
+            if error.is_retryable() && is_holder_late && reply_delay >= 2 * SEARCH_TIMEOUT =>
+        {
+            return Ok(false);
+        }
+        result => result?,
+    };
+    client.verify_object(BUCKET, "master", content).await?;
+    Ok(true)
 }

@@ -48,8 +48,9 @@ mod usage;
 mod versions;
 
 use std::cell::Cell;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use barrow_client::Client;
 use barrow_testkit::{Cluster, ClusterBuilder, wait_until};
 
@@ -77,6 +78,23 @@ async fn create_test_bucket(cluster: Cluster) -> Result<(Cluster, Client)> {
 
 async fn start_cluster() -> Result<(Cluster, Client)> {
     start_cluster_with(configure_cluster()).await
+}
+
+/// Repeats `run_trial` while it returns false, which means that it has missed a time window of the
+/// server. Unlike [`wait_until`], this fails at the first error.
+async fn repeat_until_conclusive(
+    description: &str,
+    run_trial: impl AsyncFn() -> Result<bool>,
+) -> Result<()> {
+    const TIMEOUT: Duration = Duration::from_mins(5);
+    let started_at = Instant::now();
+    while !run_trial().await? {
+        ensure!(
+            started_at.elapsed() < TIMEOUT,
+            "timeout of {TIMEOUT:?} repeating until {description}"
+        );
+    }
+    Ok(())
 }
 
 /// Repeats `send_request` after retryable errors, and returns its first other result.

@@ -5,11 +5,13 @@ use std::fs;
 use anyhow::Result;
 use barrow_client::{Client, Content};
 use barrow_testkit::{Cluster, wait_until};
+use serde_json::Value;
 
 use crate::expansion::{
     configure_one_set, get_content, list_keys, run_with_config, upload_master_to_set,
 };
 use crate::repair::wait_for_status;
+use crate::s3_api::wait_for_newest_version;
 use crate::salvage::list_versions;
 use crate::{BUCKET, start_cluster_with, wait_for_answer};
 
@@ -36,6 +38,12 @@ pub async fn reset_without_added_set(
             .await?
             .status
             .success())
+    })
+    .await?;
+    wait_for_newest_version(&cluster).await?;
+    wait_until("all disks of the first set serve", || async {
+        let output = run_with_config(&old_path, "admin status --json").await?;
+        Ok(serde_json::from_slice::<Value>(&output.stdout)?["sets"][0]["live_disk_count"] == 12)
     })
     .await?;
     Ok((cluster, key))

@@ -1,6 +1,6 @@
 //! The choice of a master's set, and keys whose owner is not their home.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Request, Upload};
@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use crate::s3_api::repeats::RequestExt;
-use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster_with};
+use crate::{BUCKET, KIB, MIB, configure_cluster, repeat_until_conclusive, start_cluster_with};
 
 const PART_SIZE: u64 = 64 * KIB;
 
@@ -403,16 +403,25 @@ async fn download_from_stalled_set(
         disks[..failed_count].iter().map(|it| site.cluster.set_fault(it, "--error-rate 1")),
     )
     .await?;
-    wait_until("the failed disks have left service", || async {
-        let status = site.cluster.get_status().await?;
-        let disks = (0..24).map(|index| &status["nodes"][index / 8]["disks"][index % 8]);
-        Ok(disks.filter(|disk| disk["state"] == "serving").count() == 24 - failed_count)
+    let stalled = &disks[failed_count..5];
+    repeat_until_conclusive("the GETs start before a disk reports its stall", async || {
+        wait_until("the failed disks have left service", || async {
+            let status = site.cluster.get_status().await?;
+            let disks = (0..24).map(|index| &status["nodes"][index / 8]["disks"][index % 8]);
+            Ok(disks.filter(|disk| disk["state"] == "serving").count() == 24 - failed_count)
+        })
+        .await?;
+        client.get_object(BUCKET, &master_key).await?;
+        let started_at = Instant::now();
+        try_join_all(stalled.iter().map(|it| site.cluster.set_fault(it, "--stall"))).await?;
+        // A disk reports a stall after 3 s.
+        let is_in_time = started_at.elapsed() < Duration::from_secs(2);
+        if !is_in_time {
+            try_join_all(stalled.iter().map(|it| site.cluster.clear_fault(it))).await?;
+        }
+        Ok(is_in_time)
     })
     .await?;
-    client.get_object(BUCKET, &master_key).await?;
-    for disk in &disks[failed_count..5] {
-        site.cluster.set_fault(disk, "--stall").await?;
-    }
     let read_healthy_set = async {
         loop {
             client.verify_object(BUCKET, &healthy_key, content).await?;

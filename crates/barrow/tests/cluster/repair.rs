@@ -17,7 +17,7 @@ use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 const PART_COUNT: u64 = 3;
 
-fn get_content(index: u64) -> Content {
+pub fn get_content(index: u64) -> Content {
     Content::new(index, PART_COUNT * MIB)
 }
 

@@ -9,7 +9,7 @@ use barrow_testkit::Cluster;
 use serde_json::Value;
 use tokio::time::timeout;
 
-use crate::corruption::flip_bit;
+use crate::corruption::{flip_bit, overwrite_file};
 use crate::disks::unwritable::start_cluster_with_reopened_full_disk;
 use crate::operations::wait_for_output;
 use crate::repair::wait_for_status;
@@ -94,7 +94,10 @@ async fn scrub_rewrites_a_corrupt_label() -> Result<()> {
 async fn scrub_replaces_the_label_of_another_disk() -> Result<()> {
     let cluster = start_cluster_with_object().await?;
     let [own, other] = [0, 1].map(|index| cluster.nodes[index].disks[0].path.join("label"));
-    fs::write(own, fs::read(other)?)?;
+    let label = fs::read(other)?;
+    overwrite_file(&own, &label)?;
+    // The two labels can differ in length.
+    fs::File::options().write(true).open(own)?.set_len(label.len() as u64)?;
     cluster.run_command(&["admin", "scrub", "--wait"]).await?;
     cluster.kill_node(0).await?;
     cluster.start_node(0).await?;

@@ -8,6 +8,8 @@ use anyhow::ensure;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::*;
+use crate::repair::get_content;
+use crate::wait_for_answer;
 
 fn run_script(script: &str, path: &Path) -> Result<()> {
     let status = Command::new("sh").args(["-ec", script]).arg(path).status()?;
@@ -85,8 +87,8 @@ async fn read_only_disk_starts_with_seven_others_and_recovers() -> Result<()> {
     run_script(r#"mount -o remount,ro "$0""#, &mount.0)?;
     cluster.start_nodes(0..8).await?;
     let client = cluster.create_node_client(1);
-    wait_until("the master is readable", || async { Ok(verify_master(&client, 0).await.is_ok()) })
-        .await?;
+    wait_for_answer(async || client.verify_object(BUCKET, "master0", get_content(0)).await)
+        .await??;
 
     cluster.start_nodes(8..12).await?;
     run_script(r#"mount -o remount,rw "$0""#, &mount.0)?;

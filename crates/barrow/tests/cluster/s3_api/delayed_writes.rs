@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use barrow_client::{Content, Method, PayloadMode, Request};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -11,7 +11,7 @@ use super::privileges::{build_copy, build_deletion};
 use super::revocation::{KEY_ID, add_key, create_key_client};
 use super::wire::{CONTINUE, RawConnection, sign_head, sign_head_at};
 use super::{build_request, get_code, start_small_cluster};
-use crate::{BUCKET, KIB};
+use crate::{BUCKET, KIB, repeat_until_conclusive};
 
 fn sign_earlier(request: &Request, age_seconds: u64) -> Request {
     request.clone().with_signing_time(SystemTime::now() - Duration::from_secs(age_seconds))
@@ -118,24 +118,31 @@ pub fn build_stale_stream(key: &str, agent: &str) -> Request {
 
 #[tokio::test]
 async fn stale_stream_publishes_nothing_after_the_revocation_of_its_key() -> Result<()> {
-    let (cluster, client) = start_small_cluster(&[]).await?;
-    add_key(&cluster).await?;
-    client.put_object(BUCKET, "object", "later").await?;
-    let (key_client, request) =
-        (create_key_client(&cluster, 0)?, build_stale_stream("object", "mc"));
-    let revoke_key = async {
-        // The request waits for 2 s. On a slow machine, the revocation may precede or follow that.
-        sleep(Duration::from_millis(300)).await;
-        ensure!(cluster.try_command(&["admin", "revoke-key", KEY_ID]).await?.status.success());
-        anyhow::Ok(Instant::now())
-    };
-    let started_at = Instant::now();
-    let (reply, revoked_at) = tokio::join!(key_client.send_once(&request), revoke_key);
-    if revoked_at? < started_at + Duration::from_secs(2) {
-        assert!(!reply?.status.is_success());
+    const DISCONNECT_DELAY: Duration = Duration::from_secs(2);
+    repeat_until_conclusive("the key is revoked while the request waits", async || {
+        let (cluster, client) = start_small_cluster(&[]).await?;
+        add_key(&cluster).await?;
+        client.put_object(BUCKET, "object", "later").await?;
+        let (key_client, request) =
+            (create_key_client(&cluster, 0)?, build_stale_stream("object", "mc"));
+        let started_at = Instant::now();
+        let send_request =
+            async { anyhow::Ok((key_client.send_once(&request).await?, started_at.elapsed())) };
+        let revoke_key = async {
+            sleep(Duration::from_millis(300)).await;
+            cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+            Ok(started_at.elapsed())
+        };
+        let ((reply, reply_delay), revocation_delay) = tokio::try_join!(send_request, revoke_key)?;
+        if revocation_delay >= DISCONNECT_DELAY {
+            return Ok(false);
+        }
+        assert!(!reply.status.is_success());
         assert_eq!(client.get_object(BUCKET, "object").await?, "later");
-    }
-    Ok(())
+        // An earlier reply means that the revocation has preceded the wait.
+        Ok(reply_delay >= DISCONNECT_DELAY)
+    })
+    .await
 }
 
 #[tokio::test]

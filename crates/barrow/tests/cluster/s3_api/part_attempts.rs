@@ -2,14 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use barrow_client::{Content, Method, Part, Upload};
 use barrow_testkit::{Cluster, wait_until};
 
 use super::start_small_cluster;
 use super::wire::{CONTINUE, RawConnection, sign_head_at};
 use crate::repair::wait_for_status;
-use crate::{BUCKET, KIB, start_cluster};
+use crate::{BUCKET, KIB, repeat_until_conclusive, start_cluster};
 
 /// Returns the headers of part 1, of one byte.
 fn sign_part(cluster: &Cluster, upload: &Upload, signed_at: SystemTime) -> Result<String> {
@@ -161,7 +161,7 @@ async fn last_acknowledged_of_two_overlapping_attempts_wins() -> Result<()> {
 async fn attempt_that_was_signed_a_second_earlier_wins_if_it_is_acknowledged_last() -> Result<()> {
     let (cluster, client) = start_small_cluster(&[]).await?;
     // On a slow machine it becomes stale, which gives 503 before its commit and 500 after.
-    for _ in 0..20 {
+    repeat_until_conclusive("the earlier signature is acknowledged", async || {
         let upload = client.create_upload(BUCKET, "master").await?;
         let mut earlier = start_part(&cluster, &upload, 1).await?;
         client.upload_part(&upload, 1, "b").await?;
@@ -173,11 +173,9 @@ async fn attempt_that_was_signed_a_second_earlier_wins_if_it_is_acknowledged_las
             _ => panic!("unexpected {response:?}"),
         };
         assert_eq!(complete_listed_parts(&cluster, &upload).await?, expected);
-        if expected == b"a" {
-            return Ok(());
-        }
-    }
-    bail!("the attempt with the earlier signature was never acknowledged")
+        Ok(expected == b"a")
+    })
+    .await
 }
 
 #[tokio::test]
