@@ -44,12 +44,10 @@ impl Gateway {
         self.environment.spawn_task(inherit_deadline(async move {
             _ = sender.send(completion.run_request().await)
         }));
-        self.verify_storage_full(
-            receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown)),
-            0,
-            WriteKind::Other,
-        )
-        .await
+        let result = receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown));
+        let published = self.verify_storage_full(result, 0, WriteKind::Other).await?;
+        self.wait_for_date(published.modified).await;
+        Ok(published)
     }
 }
 

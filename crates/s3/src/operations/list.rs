@@ -226,10 +226,11 @@ fn get_continuation_entry<T>(page: &ListPage<T>) -> Option<&ListEntry<T>> {
 }
 
 fn add_object_elements(request: &Request, xml: &mut XmlWriter, object: &ObjectSummary) {
+    let modified = request.get_gateway().get_visible_date(object.modified);
     if needs_whole_seconds(&request.head.headers) {
-        xml.add_element("LastModified", format_iso_date(object.modified));
+        xml.add_element("LastModified", format_iso_date(modified));
     } else {
-        xml.add_element("LastModified", format_precise_date(object.modified));
+        xml.add_element("LastModified", format_precise_date(modified));
     }
     add_content_elements(xml, object);
 }

@@ -108,9 +108,13 @@ fn check_date(workload: &Workload<'_>, object: &ObjectInfo) -> Result<()> {
         workload.world.get_timestamp(),
         workload.contents.find_content(object.etag)?.start.elapsed(),
     );
+    let upgrade_lead = match workload.world.parameters.has_old_programs {
+        true => barrow_protocol::records::MAX_DATE_LEAD,
+        false => Duration::ZERO,
+    };
     // A gateway subtracts the time since the start from a reading that may be as old.
     let is_close = now.duration_since(object.modified) <= 2 * age + MAX_DATE_LAG
-        && object.modified.duration_since(now) <= MAX_DATE_LEAD;
+        && object.modified.duration_since(now) <= MAX_DATE_LEAD + upgrade_lead;
     let is_valid = is_close || workload.world.may_have_wrong_set_clock();
     ensure!(is_valid, "at {now:?}, an object of age {age:?} has the date {:?}", object.modified);
     Ok(())

@@ -11,6 +11,7 @@ use super::privileges::build_copy;
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, start_small_cluster};
 use crate::BUCKET;
+use crate::stored_formats::release::{restart_with, start_release};
 
 /// Returns the first `LastModified` in the document of `response`.
 fn parse_document_date(response: &Response) -> Result<Timestamp> {
@@ -128,6 +129,46 @@ async fn date_of_a_replaced_object_validates_nothing() -> Result<()> {
         (&[("if-unmodified-since", &seen_date)], 412),
     ] {
         assert_eq!(read_conditionally(&client, "hot", headers).await?.0, expected, "{headers:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the executable of a release"]
+async fn date_of_a_replaced_object_validates_nothing_during_an_upgrade() -> Result<()> {
+    let (mut cluster, _) = start_release(1).await?;
+    restart_with(&mut cluster, 0, env!("CARGO_BIN_EXE_barrow")).await?;
+    cluster.wait_until_healthy().await?;
+    let [upgraded_client, old_client] = &[0, 1].map(|it| cluster.create_node_client(it));
+    // 10 concurrent writers reach the limit by which a date may lead the clock.
+    for writer_count in [1, 1, 1, 10] {
+        crate::wait_for_answer(async || upgraded_client.put_object(BUCKET, "hot", "first").await)
+            .await??;
+        let date = get_modification_time(upgraded_client, "hot").await?;
+        assert!(date <= Timestamp::now(), "{date} is in the future");
+        let mut seen_date = get_http_date(upgraded_client, "hot").await?;
+        let mut writers = Vec::new();
+        for index in 0..writer_count {
+            let client = cluster.create_node_client(0);
+            let body = format!("body {index}");
+            writers.push(tokio::spawn(async move { client.put_object(BUCKET, "hot", body).await }));
+            wait_until("the replacement is visible", || async {
+                let (_, body) = read_conditionally(old_client, "hot", &[]).await?;
+                Ok(body == format!("body {index}"))
+            })
+            .await?;
+            let date = &*seen_date;
+            for headers in
+                [&[("if-modified-since", date)][..], &[("if-range", date), ("range", "bytes=1-")]]
+            {
+                let response = read_conditionally(old_client, "hot", headers).await?;
+                assert_eq!(response, (200, format!("body {index}")), "{headers:?}");
+            }
+            seen_date = get_http_date(upgraded_client, "hot").await?;
+        }
+        for writer in writers {
+            writer.await??;
+        }
     }
     Ok(())
 }

@@ -41,6 +41,7 @@ use self::change_log::ChangeLog;
 pub use self::change_pages::{CHANGE_PAGE_SCOPE, ChangePage};
 pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
+pub use self::dates::{MAX_DATE_LEAD, SHARED_SECOND_VERSION, compute_visible_date};
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
 use self::extension::Extension;
 pub use self::history::ArchiveView;

@@ -191,7 +191,7 @@ impl KeyRecord {
         policy: &WritePolicy,
     ) -> VersionLabel {
         let is_null = self.adopt_policy(policy) != VersioningStatus::Enabled;
-        let modified = self.assign_date(initiated, policy.now);
+        let modified = self.assign_date(initiated, policy);
         let previous = self.take_current();
         let (sequence, published) =
             (self.compute_min_sequence(policy.now), policy.get_latest_time());
