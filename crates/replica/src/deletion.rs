@@ -31,7 +31,9 @@ impl DiskHandler<ReleaseFiles> for Replica {
 
 impl DiskHandler<CheckLease> for Replica {
     async fn handle_call(self: &Arc<Self>, call: CheckLease) -> DiskResult<bool> {
-        Ok(self.disk.has_lease(call.0))
+        // An opening has lost all leases, and readers have one grace period to renew them.
+        let may_lack_leases = self.opened_at.elapsed() < self.config.garbage.grace_period;
+        Ok(may_lack_leases || self.disk.has_lease(call.0))
     }
 }
 

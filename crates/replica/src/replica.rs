@@ -9,6 +9,7 @@ use barrow_runtime::Environment;
 use barrow_set_client::{SetClient, Workers};
 use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::active_uploads::ActiveUploads;
 use crate::proposer_queues::ProposerQueues;
@@ -32,6 +33,7 @@ pub struct Replica {
     pub set: SetClient,
     pub member: MemberIndex,
     pub disk: Disk,
+    pub opened_at: Instant,
     pub environment: Environment,
     pub config: Arc<StoreConfig>,
     pub workers: Workers,
@@ -57,6 +59,7 @@ impl Replica {
         repair_listener: Arc<dyn RepairListener>,
     ) -> Self {
         Self {
+            opened_at: Instant::now(),
             environment: set.environment.clone(),
             config: set.config.clone(),
             workers: Workers::for_disk(

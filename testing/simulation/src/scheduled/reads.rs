@@ -1,5 +1,6 @@
 //! Downloads that are running when nodes pause or restart.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -80,6 +81,35 @@ fn download_survives_an_overwrite_on_disks_that_its_leases_did_not_reach() -> Re
         let download = start_download(workload).await?;
         put_object(world, &workload.keys[0].name).await?;
         sleep(Duration::from_mins(2)).await;
+        world.nodes[8..].iter().for_each(|&node| world.kill_node(node));
+        finish_download(download).await
+    })
+}
+
+#[test]
+fn download_survives_an_overwrite_and_a_restart_of_disks_that_have_its_leases() -> Result<()> {
+    let set_durations = |it: &mut Parameters| {
+        it.config.read.lease_duration = Duration::from_secs(30);
+        it.config.garbage.grace_period = Duration::from_secs(15);
+    };
+    run_test_with_parameters(1, ONE_SET, set_durations, async |workload| {
+        let world = workload.world;
+        let drop_renewals = |members: Range<usize>| {
+            drop_calls(world, move |_, call| {
+                call.method == RenewLease::METHOD
+                    && call.address.is_some_and(|it| members.contains(&it.member))
+            })
+        };
+        drop_renewals(1..5);
+        let download = start_download(workload).await?;
+        put_object(world, &workload.keys[0].name).await?;
+        sleep(Duration::from_mins(1)).await;
+        // The restarted disk misses one renewal.
+        let rule = drop_renewals(5..6);
+        world.restart_node(world.nodes[5]);
+        sleep(Duration::from_secs(5)).await;
+        world.network.rules.remove_rule(rule);
+        sleep(Duration::from_secs(10)).await;
         world.nodes[8..].iter().for_each(|&node| world.kill_node(node));
         finish_download(download).await
     })
