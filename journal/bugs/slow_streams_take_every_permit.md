@@ -1,6 +1,6 @@
 # The slow streams of one client could hold every permit
 
-- **Found by** a review of the changed tests, by a model. It was not reproduced on a cluster.
+- **Found by** a review of the changed tests, and the fixes tester, both models.
 - **Cause.** A stream above the minimum rate is no longer evicted, and a body's speed is unknown when it gets its permit.
 - **Fix.** The possible streams of one client get at most seven eighths of the permits.
 - **Cost.** Such a client runs 28 PutObjects per node instead of 32.

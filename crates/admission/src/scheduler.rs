@@ -55,6 +55,13 @@ pub(crate) struct Ticket {
     pub retry_count: u32,
 }
 
+impl Ticket {
+    /// Returns whether a stock client would send `request` again after an eviction.
+    fn can_be_retried(&self, request: &Request) -> bool {
+        self.retry_count < STOCK_RETRY_COUNT && request.can_be_resent()
+    }
+}
+
 /// A grant has the longest delay of the set at which the request may start.
 pub(crate) type Decision = (Ticket, Result<Duration, Refusal>);
 
@@ -181,10 +188,10 @@ impl Scheduler {
             // After a fifth of its timeout, a slow client gets the permits that nobody else requests.
             let may_exceed_share = has_only_slow_waiters
                 && (now - *eligible_from) * 4 >= ticket.deadline - now
-                && counts.can_exceed_share(request.can_be_resent());
+                && counts.can_exceed_share(ticket.can_be_retried(request));
             if now >= *eligible_from
                 && (may_exceed_share || counts.has_room(share, ticket.retry_count, self.sets.len()))
-                && self.is_within_key_share(request, counts.free_count)
+                && self.is_within_key_share(request)
                 && self.is_within_stream_share(request)
                 && self.is_within_delay_limit(rank, &mut delays)
             {
@@ -198,19 +205,25 @@ impl Scheduler {
         }
     }
 
-    /// The writers of a contended key leave three times as many permits free as they hold.
-    fn is_within_key_share(&self, request: &Request, free_count: usize) -> bool {
+    /// The writers of a contended key leave three times as many permits free as they hold. Slow ones
+    /// wait for their clients and not for the key, so they have the share of slow clients instead.
+    fn is_within_key_share(&self, request: &Request) -> bool {
         let key = request.origin.contended_key;
-        let holders = self.granted.values().filter(|it| it.origin.contended_key == key);
-        key.is_none() || 3 * holders.count() < free_count
+        let holders = self.list_faster_holders(BodySpeed::Slow);
+        let holders = holders.filter(|it| it.origin.contended_key == key);
+        key.is_none() || 3 * holders.count() < (self.limits.permits - self.granted.len()).max(1)
     }
 
-    /// A slow stream cannot be evicted, so those of one client leave an eighth of the permits.
+    /// A stream above the minimum rate cannot be evicted, so those of one client leave an eighth of the permits.
     fn is_within_stream_share(&self, request: &Request) -> bool {
         let (permits, client_id) = (self.limits.permits, request.origin.client_id);
-        let streams = self.granted.values().filter(|it| !it.can_be_resent());
-        request.can_be_resent()
-            || streams.filter(|it| it.origin.client_id == client_id).count() < permits - permits / 8
+        let holders = self.list_faster_holders(BodySpeed::BelowMinimum);
+        let streams = holders.filter(|it| !it.can_be_resent() && it.origin.client_id == client_id);
+        request.can_be_resent() || streams.count() < permits - permits / 8
+    }
+
+    fn list_faster_holders(&self, speed: BodySpeed) -> impl Iterator<Item = &Request> {
+        self.granted.values().filter(move |it| it.origin.progress.get_speed() < speed)
     }
 
     fn grant_permit(&mut self, ticket: Ticket, delay_limit: Duration, now: Instant) {
@@ -242,9 +255,13 @@ impl Scheduler {
         delay <= compute_delay_limit(rank)
     }
 
-    /// Returns the requests that wait for a permit and not for their set, in their order.
+    /// Returns the requests that wait for a permit and not for their set, key or client, in their order.
     fn list_permit_waiters(&self, now: Instant) -> impl Iterator<Item = Ticket> {
         let (ranks, mut delays) = (self.rank_waiters(now).into_iter(), DelayCache::new());
+        let ranks = ranks.filter(|rank| {
+            let request = &self.waiting[&rank.ticket].request;
+            self.is_within_key_share(request) && self.is_within_stream_share(request)
+        });
         ranks.filter(move |&it| self.is_within_delay_limit(it, &mut delays)).map(|it| it.ticket)
     }
 

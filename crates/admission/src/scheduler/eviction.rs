@@ -20,7 +20,7 @@ impl Scheduler {
             let speed = request.origin.progress.get_speed();
             let is_evictable = speed == BodySpeed::BelowMinimum
                 || speed == BodySpeed::Slow
-                    && request.can_be_resent()
+                    && ticket.can_be_retried(request)
                     && !request
                         .origin
                         .progress

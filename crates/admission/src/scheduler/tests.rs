@@ -253,8 +253,8 @@ fn retries_of_slow_put_objects_leave_permits_to_another_client() {
 }
 
 #[test]
-fn bodies_above_the_minimum_rate_lose_only_permits_beyond_their_share() {
-    for attempt in [1, 3] {
+fn bodies_above_the_minimum_rate_lose_only_permits_beyond_their_share_and_no_last_attempt() {
+    for (attempt, expected_count) in [(1, 8), (3, 0)] {
         let mut fixture = Fixture::new(32, 64);
         fixture.submit_requests(40, 0, |it| {
             it.part = it
@@ -265,8 +265,8 @@ fn bodies_above_the_minimum_rate_lose_only_permits_beyond_their_share() {
         fixture.set_speeds(BodySpeed::Slow);
         assert_eq!(fixture.remove_evicted_after(30), 0);
         let others: [Ticket; 16] = fixture.submit_parts(0, 1);
-        assert_eq!([1, 2, 10].map(|it| fixture.remove_evicted_after(it)), [0, 8, 0]);
-        assert_eq!(fixture.count_granted(&others), 8);
+        assert_eq!([1, 2, 10].map(|it| fixture.remove_evicted_after(it)), [0, expected_count, 0]);
+        assert_eq!(fixture.count_granted(&others), expected_count);
     }
 }
 
@@ -303,6 +303,28 @@ fn streams_of_one_client_leave_an_eighth_of_the_permits() {
     fixture.set_speeds(BodySpeed::Slow);
     let others: [Ticket; 8] = fixture.submit_parts(0, 1);
     assert_eq!(fixture.count_granted(&others), 4);
+}
+
+fn write_contended_key(request: &mut Request) {
+    (request.part, request.origin.contended_key) = (None, Some(barrow_types::RegisterId([1; 32])));
+}
+
+#[test]
+fn waiters_for_the_share_of_a_key_evict_no_body() {
+    let mut fixture = Fixture::new(32, 64);
+    let [_] = fixture.submit_parts(0, 1);
+    fixture.set_speeds(BodySpeed::BelowMinimum);
+    fixture.submit_requests(50, 0, write_contended_key);
+    assert_eq!(fixture.remove_evicted_after(10), 0);
+}
+
+#[test]
+fn slow_bodies_do_not_use_the_share_of_their_key() {
+    let mut fixture = Fixture::new(32, 64);
+    fixture.submit_requests(8, 0, write_contended_key);
+    fixture.set_speeds(BodySpeed::BelowMinimum);
+    let waiter = fixture.submit_requests(1, 0, write_contended_key);
+    assert_eq!(fixture.count_granted(&waiter), 1);
 }
 
 #[test]

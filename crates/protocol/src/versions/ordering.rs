@@ -163,8 +163,8 @@ pub fn compare_with_overlaps(
     inventories: &[(MemberIndex, &Inventory)],
 ) -> Precedence {
     let sending_time = timing.get_sending_time();
-    let may_have_timed_out =
-        timing.age >= MIN_CLIENT_TIMEOUT || timing.get_transit_time() >= CLOCK_TOLERANCE;
+    let may_have_timed_out = timing.age >= MIN_CLIENT_TIMEOUT
+        || timing.get_transit_time() + timing.age >= CLOCK_TOLERANCE;
     let compare = |rival: &PartInfo| {
         if Some(rival.version) <= last_predecessor
             || is_earlier_second(rival.modified, sending_time)

@@ -216,6 +216,17 @@ fn replacement_is_immediate_only_if_its_signature_shows_that_it_was_not_delayed(
 }
 
 #[test]
+fn transit_time_counts_toward_the_timeout_of_a_request() {
+    let mut set = Set::default();
+    set.commit_replacement(1, b'a', 10, 0..0);
+    let part = create_replacement(0, b'b', 8);
+    let mut timing = create_timing(SigningTime::Header(part.modified), 0, 0);
+    (timing.arrival, timing.age) = (Timestamp(9_700), Duration::from_millis(850));
+    let precedence = compare_with_overlaps(&part, &timing, None, &set.list_inventories(0..8));
+    assert_eq!(precedence, Precedence::Stale);
+}
+
+#[test]
 fn request_that_may_have_timed_out_is_stale_beside_a_later_signature() {
     let mut set = Set::default();
     set.commit_replacement(1, b'a', 10, 0..0);
