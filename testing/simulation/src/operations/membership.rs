@@ -117,10 +117,12 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
 fn check_write_versions(world: &World, expected: u16) -> Result<()> {
     for &node in world.list_installed_nodes() {
         let actual = world.get_endpoint(node).node.cluster.versions.get_write_version();
-        // Such a node has not read the version in its labels yet.
+        // Such a node has not read the version in its labels yet. A blank disk has no label.
         let is_starting = actual == OLDEST_VERSION
             && expected < NEWEST_VERSION
-            && world.get_endpoint(node).node.slots.iter().all(|slot| slot.get_opening().is_none());
+            && world.get_endpoint(node).node.slots.iter().all(|slot| {
+                slot.get_opening().and_then(|it| it.disk.get_cluster_version()).is_none()
+            });
         ensure!(
             actual == expected || is_starting,
             "node {} writes version {actual}, expected {expected}",

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::{ONE_SET, run_test_with_parameters};
 use crate::operations::membership::{check_membership, upgrade_nodes};
 use crate::wait::wait_until;
-use crate::world::{Parameters, World};
+use crate::world::{Parameters, Snapshot, World};
 
 const FAULT_DURATION: Duration = Duration::from_mins(5);
 
@@ -78,5 +78,26 @@ fn refused_reset_does_not_end_the_upgrade() -> Result<()> {
         world.kill_node(old_nodes[0]);
         let administration = world.get_endpoint(upgraded_nodes[0]).node.administration.clone();
         assert!(administration.reset_set(SetId(17), "admin").await.is_err());
+    })
+}
+
+#[test]
+fn node_with_only_a_blank_disk_learns_the_version_once_its_peers_return() -> Result<()> {
+    let adjust = |it: &mut Parameters| (it.has_old_programs, it.old_version) = (true, 3);
+    run_test_with_parameters(1, ONE_SET, adjust, async |workload| {
+        let (world, node) = (workload.world, workload.world.sets[0].get_node(0));
+        let get_version = || world.get_endpoint(node).node.cluster.versions.get_write_version();
+        sleep(Duration::from_secs(10)).await;
+        let peers = Vec::from_iter(world.nodes.iter().copied().filter(|&it| it != node));
+        peers.iter().for_each(|&peer| world.kill_node(peer));
+        world.sets[0].drives[0].lose_state(Snapshot::new_empty());
+        world.restart_node(node);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(get_version(), OLDEST_VERSION);
+        check_membership(world)?;
+        peers.iter().for_each(|&peer| world.start_node(peer));
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(get_version(), 3);
+        Ok(())
     })
 }
