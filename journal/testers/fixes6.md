@@ -36,3 +36,34 @@ Scripts are in scripts/fixes6. Set `TMPDIR` and optionally `BASE_PORT`. "Old" is
 - **Expected** a fast part gets a permit. **Got** `SlowDown` after 50 s for its third attempt. Control (`User-Agent: aws-cli/2`) 200 after 3.1 s. Old fails too.
 - **Cause.** `eviction.rs:23` never evicts a stream above the minimum rate, and `shares.rs` `has_room` lets streams of a sender that is not yet known to be slow take the last permits.
 - **Script.** `streams_take_every_permit.py`
+
+Finds 2 to 5 each showed in 2 of 2 runs. Old passes find 2, so that is a regression too.
+
+## 6. Completes that wait for sources keep their permits for 44 s, and intact uploads cannot complete or abort (medium; regression; fb9ffc60)
+- **Promise.** A3 ("Requests proceed ... while a quorum remains"), B9; uploads.md: "Wait up to 20 s without progress".
+- **Trigger.** 128 uploads get a part while 3 nodes are down. Those return and 2 others stop, so 10 disks serve and the parts have 7 reachable shards. All complete through one node (96 fill the set's share).
+- **Expected** Complete and Abort of intact uploads succeed. **Got** `SlowDown` for both after 25 s; the 96 running Completes fail after 43 to 45 s. 2 of 2. Control (8 reachable shards) passes. Old passes: those Completes fail in 4 s.
+- **Cause.** `crates/gateway/src/completion/holders.rs:25` waits 20 s under the pool permit. `crates/s3/src/operations/complete.rs:93` starts its 10 s only at that failure, so the whole wait always runs twice, which exceeds the pool's queue timeout of 25 s.
+- **Scripts.** `unavailable_completes_take_every_permit.py`; `complete_without_sources.py` shows the 44 s for a single request.
+
+## 7. A hot key starves a slow client beside 6 free permits (low; regression; 4b336338 with e1d88bf6)
+- **Promise.** A3. It reopens `small_put_fails_beside_free_permits`.
+- **Trigger.** A client has 24 bodies at 200 kB/s. 6 writers on that node, and 10 on others, write one unrelated key.
+- **Expected** its PutObject of 5 bytes gets 200. **Got** `SlowDown` after 50 s, with 26 of 32 permits in use. 2 of 2. Control (no hot key) 200 after 10 s. Old 200.
+- **Cause.** `has_only_slow_waiters` (`scheduler.rs:176`) counts waiters that cannot use a free permit. By reading, so does any waiter for a busy or failed set.
+- **Script.** `hot_key_starves_slow_client.py`
+
+Find 3 showed in 3 of 3 runs. Old fails it too, but with all 32 permits in use.
+
+## Without a violation
+- Recorded histories under faults, one run each: cases/bugs/history (seed 62); multipart on 12x1 (61) and 4x3 (63); power loss on ext4 images (64); upgrade from 9a80edb (65).
+- `nine_streams_under_faults.py`: 891 acknowledged parts, each with at least 9 shard files; 297 objects exact after 4 losses. It runs on tmpfs, so it does not check fsync.
+- `disks_wiped_during_commit.py`: 31 trials with emptied or rolled-back disks during a commit.
+- Five scripts of clients3: body_above_minimum_rate, brief_stall, small_put, stale_puts and revoked_key.
+- One pair of short runs on 9 disks with parts of 64 MiB showed no loss of goodput against 2ec53856. The gateway's peak memory was 997 MB instead of 352 MB.
+
+## Not tried
+- 9d53ef4f, 0ca4a12 and 25848e4 were read, and had no test of their own beyond the histories.
+- After 25848e4, the 503 of ListParts does not name the part that has to be sent again.
+- `can_resend_body` takes a stream with a precomputed `Content-MD5` (JavaScript or Java SDK) for one that can be sent again.
+- With a client clock that is ahead, the transit time of find 1 is 0 for a delay of up to that lead.

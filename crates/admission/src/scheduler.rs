@@ -180,8 +180,10 @@ impl Scheduler {
         let shares = self.granted.values().map(|request| self.get_share(request));
         let mut counts = PermitCounts::new(self.limits.permits, shares);
         let mut delays = DelayCache::new();
-        let has_only_slow_waiters =
-            self.waiting.values().all(|it| self.get_share(&it.request).0 == Bottleneck::Client);
+        let has_only_slow_waiters = self.waiting.values().all(|it| {
+            self.get_share(&it.request).0 == Bottleneck::Client
+                || !self.is_within_own_shares(&it.request)
+        });
         for rank @ Rank { ticket, .. } in self.rank_waiters(now) {
             let Entry { request, eligible_from } = &self.waiting[&ticket];
             let share = self.get_share(request);
@@ -191,8 +193,7 @@ impl Scheduler {
                 && counts.can_exceed_share(ticket.can_be_retried(request));
             if now >= *eligible_from
                 && (may_exceed_share || counts.has_room(share, ticket.retry_count, self.sets.len()))
-                && self.is_within_key_share(request)
-                && self.is_within_stream_share(request)
+                && self.is_within_own_shares(request)
                 && self.is_within_delay_limit(rank, &mut delays)
             {
                 self.grant_permit(ticket, compute_delay_limit(rank), now);
@@ -203,6 +204,10 @@ impl Scheduler {
                 return;
             }
         }
+    }
+
+    fn is_within_own_shares(&self, request: &Request) -> bool {
+        self.is_within_key_share(request) && self.is_within_stream_share(request)
     }
 
     /// The writers of a contended key leave three times as many permits free as they hold. Slow ones
@@ -258,10 +263,7 @@ impl Scheduler {
     /// Returns the requests that wait for a permit and not for their set, key or client, in their order.
     fn list_permit_waiters(&self, now: Instant) -> impl Iterator<Item = Ticket> {
         let (ranks, mut delays) = (self.rank_waiters(now).into_iter(), DelayCache::new());
-        let ranks = ranks.filter(|rank| {
-            let request = &self.waiting[&rank.ticket].request;
-            self.is_within_key_share(request) && self.is_within_stream_share(request)
-        });
+        let ranks = ranks.filter(|it| self.is_within_own_shares(&self.waiting[&it.ticket].request));
         ranks.filter(move |&it| self.is_within_delay_limit(it, &mut delays)).map(|it| it.ticket)
     }
 

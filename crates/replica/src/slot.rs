@@ -180,13 +180,14 @@ impl<O: Opening> DiskSlot<O> {
         let worker = self.cluster.workers.register_worker(&format!("open-disk{}", self.id.index));
         loop {
             let io = self.get_io();
-            let replacement = io.wait_for_replacement(io.read_root_id().await).shared();
+            let root_id = io.read_root_id().await;
+            let replacement = io.wait_for_replacement(root_id).shared();
             let opening = async {
-                self.run_opening(&worker, &create_opening, replacement.clone()).await;
-                // Closing waits only for the registers, but any job that hangs blocks the replacement.
-                if replacement.peek().is_some() {
-                    io.wait_until_idle().await;
+                while !io.is_replaced(root_id).await {
+                    self.run_opening(&worker, &create_opening, replacement.clone()).await;
                 }
+                // Closing waits only for the registers, but any job that hangs blocks the replacement.
+                io.wait_until_idle().await;
             };
             tokio::select! {
                 biased;

@@ -328,6 +328,18 @@ fn slow_bodies_do_not_use_the_share_of_their_key() {
 }
 
 #[test]
+fn waiters_for_the_share_of_a_key_reserve_no_permit_from_slow_clients() {
+    let mut fixture = Fixture::new(32, 64);
+    let change = |it: &mut Request| (it.part, it.origin.client_id) = (None, 1);
+    fixture.submit_requests(24, 0, change);
+    fixture.set_speeds(BodySpeed::Slow);
+    let waiter = fixture.submit_requests(1, 0, change);
+    fixture.submit_requests(6, 0, write_contended_key);
+    assert_eq!(fixture.remove_evicted_after(10), 0);
+    assert_eq!(fixture.count_granted(&waiter), 1);
+}
+
+#[test]
 fn slow_client_gets_free_permits_beyond_its_share_until_another_client_waits() {
     for (may_be_stream, expected_count) in [(false, 7), (true, 4)] {
         let mut fixture = Fixture::new(32, 64);

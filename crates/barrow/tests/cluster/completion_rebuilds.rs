@@ -127,15 +127,9 @@ async fn complete_resumes_after_a_failure_that_leaves_the_set_a_quorum() -> Resu
 async fn complete_with_late_holder() -> Result<bool> {
     const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
     const MARGIN: Duration = Duration::from_secs(4);
-    let (cluster, _) = start_cluster().await?;
-    let (client, content) = (cluster.create_node_client(0), Content::new(1, MIB));
-    let upload = client.create_upload(BUCKET, "master").await?;
-    cluster.kill_nodes(9..12).await?;
-    let parts = [client.upload_part(&upload, 1, content).await?];
-    cluster.kill_nodes(7..9).await?;
-    try_join_all((9..12).map(|node| cluster.start_node(node))).await?;
-    wait_for_status(&cluster, "10 disks serve", |it| it["sets"][0]["live_disk_count"] == 10)
-        .await?;
+    let content = Content::new(1, MIB);
+    let (cluster, upload, parts) = upload_with_seven_holders(content).await?;
+    let client = cluster.create_node_client(0);
     let started_at = Instant::now();
     let complete_upload =
         async { (client.complete_upload(&upload, &parts).await, started_at.elapsed()) };
@@ -156,4 +150,18 @@ async fn complete_with_late_holder() -> Result<bool> {
     };
     client.verify_object(BUCKET, "master", content).await?;
     Ok(true)
+}
+
+/// Returns a set with 10 serving disks, of which 7 have the only part of the upload.
+pub async fn upload_with_seven_holders(content: Content) -> Result<(Cluster, Upload, [Part; 1])> {
+    let (cluster, _) = start_cluster().await?;
+    let client = cluster.create_node_client(0);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.kill_nodes(9..12).await?;
+    let parts = [client.upload_part(&upload, 1, content).await?];
+    cluster.kill_nodes(7..9).await?;
+    try_join_all((9..12).map(|node| cluster.start_node(node))).await?;
+    wait_for_status(&cluster, "10 disks serve", |it| it["sets"][0]["live_disk_count"] == 10)
+        .await?;
+    Ok((cluster, upload, parts))
 }

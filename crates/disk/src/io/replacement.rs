@@ -21,12 +21,16 @@ impl DiskIo {
         receiver.await.ok()?.ok()
     }
 
-    /// Returns once a directory other than `root_id` has the volume's path.
+    /// Returns whether a directory other than `root_id` has the volume's path.
+    pub async fn is_replaced(&self, root_id: Option<(u64, u64)>) -> bool {
+        self.read_root_id().await.is_some_and(|id| Some(id) != root_id)
+    }
+
     pub async fn wait_for_replacement(&self, root_id: Option<(u64, u64)>) {
         if self.0.volume.directory.is_none() {
             return pending().await;
         }
-        while self.read_root_id().await.is_none_or(|id| Some(id) == root_id) {
+        while !self.is_replaced(root_id).await {
             sleep(POLL_INTERVAL).await;
         }
     }
