@@ -1,34 +1,38 @@
 # Verification of the fixes in 0.4.0
 
-`testers/` has the reports of the testers, all models, and their scripts.
+`testers/` has the reports of the testers, all models, their scripts, and the reviews of changed tests.
 
 ## Cost on the degraded peak
 
 Three alternating runs of the [rig](../docs/performance/degraded-peak.md) on an idle machine with 32 cores. No master failed.
-79880a4 lacks the later changes of admission, register queues, hedged reads and retried parts, whose cost is unmeasured.
 
-| | 9a80edb | 79880a4 |
+| | 9a80edb | 748627b |
 |---|---|---|
-| Goodput, MB/s | 375, 378, 377 | 380, 381, 379 |
-| Reads, MB/s | 463, 456, 459 | 466, 462, 456 |
-| Ingest, CPU s/GB | 10.9, 9.9, 9.7 | 12.0, 11.2, 11.3 |
-| fsyncs, thousands | 57 | 80 |
+| Goodput, MB/s | 376, 379, 376 | 380, 380, 376 |
+| Reads, MB/s | 463, 468, 467 | 465, 469, 470 |
+| Part p99, s | 23.5, 21.1, 20.6 | 22.5, 24.9, 26.0 |
+| Ingest, CPU s/GB | 10.9, 9.2, 9.3 | 11.1, 10.9, 11.1 |
+| fsyncs, thousands | 57 | 81 |
 
 Each part now has a marker. With modelled fsyncs of 30 ms on a busy machine, that cost 10 to 18% of ingest.
 
 ## Scripts of the earlier testers
 
-On 2f801db, 98 of 100 pass. One shows the defect of s5cmd. The other waits for cluster version 3 in its set-up, and passed
-once adapted to 4. The load scripts `boto3_retry_quota` and `repair_at_peak`, and sweep seed 5095, still fail.
+On 5de8981, 98 of 100 pass. One shows the defect of s5cmd. The other waits for cluster version 3 in its set-up, and passed
+once adapted to 4. The load script `boto3_retry_quota` and sweep seed 5095 still fail, and `repair_at_peak` needs 433 s instead of 120 s.
 
 ## Simulation
 
-On 2f801db, 6 of seeds 0 to 1099 fail, all after a reset has enabled versioning in a bucket without it.
+| Commit | Fresh seeds | Failed | Diagnosis |
+|---|---|---|---|
+| e76d598 | 4,000 | 101349 | The reset of a full set omitted keys, as documented. The check now permits that |
+| | | 103578 | Salvage trusted a key's outdated versioning state. Fixed in b7521ec |
+| 7ed1197 | An unfinished batch | 202231 | As 101349 |
+| 2ec5385 | 3,000 | 301288 | A gap began at an abandoned generation. Fixed in 83fd62f |
+| 5de8981 | 3,000 | 402143 | The check expected a cluster version from a blank disk |
+| 748627b | A batch from 500000 | 500581 | **Undiagnosed.** A key is absent between a second reset and its salvage. The log has I/O errors in a retired database during that reset |
 
-| Seeds | Diagnosis, from the log and by reading |
-|---|---|
-| 44, 156, 733 | Salvage left versioning enabled; see `bugs/reset_disables_versioning.md` |
-| 234, and by its message 784 | Salvage kept a replaced `null` version under its own id. The check now permits one such version for each replacement. Nobody has reviewed that change |
-| 1060 | **Open.** Salvage returns the bucket to "never versioned" although a key has gained a version, and the listing of versions omits it. The reads were right |
+## Checks that are too weak
 
-Seed 864 on b82f1b6, where a late shard degrades the status, is undiagnosed. No batch of 3,000 fresh seeds has finished.
+The [second review](testers/changed-tests-review-2.md) names three in the simulation that are not corrected: those for omitted keys, for
+ListParts beside bad sectors, and for durations. Nobody has reviewed the changes of tests after 5de8981.
