@@ -21,7 +21,7 @@ from typing import Any
 
 import boto3
 from botocore.config import Config
-from cluster import DEFAULT_BINARY, REGION, TIMEOUT_SECONDS, find_base_port, wait_until
+from cluster import DEFAULT_BINARY, REGION, TIMEOUT_SECONDS, Cluster, find_base_port, wait_until
 from programs import REPOSITORY
 
 NODE_NUMBERS = [1, 2, 3, 7]
@@ -189,6 +189,19 @@ class Site:
             f"access_key_id={key[0]} secret_access_key={key[1]}"
         )
 
+    def connect_other_store(self, store: Cluster) -> None:
+        """Prepares the shell for backup.md, with `store` as both the backup and the old store."""
+        self.add_rclone_remote("barrow", self.endpoint, self.admin_key)
+        for name in ["old", "backup"]:
+            self.add_rclone_remote(name, store.endpoint, (store.access_key, store.secret_key))
+        with (self.workstation / "aws.conf").open("a") as file:
+            file.write(
+                f"[profile old]\naws_access_key_id = {store.access_key}\n"
+                f"aws_secret_access_key = {store.secret_key}\n"
+            )
+        self.run_commands(f"OLD_ENDPOINT_URL={store.endpoint}")
+        self.run_section("backup.md#keys-that-rclone-cannot-copy")
+
     def read_secret(self, name: str) -> str:
         return (self.workstation / f"site/secrets/{name}.key").read_text().strip()
 
@@ -243,6 +256,10 @@ def upload_master(s3: Any, bucket: str, key: str, content: bytes) -> None:
     etag = s3.upload_part(**upload, PartNumber=1, Body=content)["ETag"]
     parts = [{"PartNumber": 1, "ETag": etag}]
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+
+def list_keys(s3: Any, bucket: str) -> list[str]:
+    return [entry["Key"] for entry in s3.list_objects_v2(Bucket=bucket)["Contents"]]
 
 
 def read_object(s3: Any, bucket: str, key: str) -> bytes:

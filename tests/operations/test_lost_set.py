@@ -1,10 +1,17 @@
 """The documented procedures for a lost set, as they are printed."""
 
 import json
-from typing import Any
 
 from cluster import run_cluster, wait_until
-from procedures import Site, deploy_site, read_blocks, read_object, split_commands, upload_master
+from procedures import (
+    Site,
+    deploy_site,
+    list_keys,
+    read_blocks,
+    read_object,
+    split_commands,
+    upload_master,
+)
 
 # Placement by load can put all masters on set 0. By their hashes, both sets get some.
 SETTINGS = "placement.sample_count = 1"
@@ -29,10 +36,6 @@ def replace_five_disks(site: Site) -> tuple[str, int]:
     # A reset is refused until every other set accepts writes.
     wait_until(has_other_set_caught_up)
     return host, number
-
-
-def list_keys(s3: Any, bucket: str) -> list[str]:
-    return [entry["Key"] for entry in s3.list_objects_v2(Bucket=bucket)["Contents"]]
 
 
 def test_one_old_disk_restores_every_master():
@@ -68,9 +71,7 @@ def test_survivors_are_copied_out_and_only_lost_masters_are_restored():
     contents = {key: bytes([index]) * 100_000 for index, key in enumerate(keys)}
     with deploy_site(SETTINGS, disk_count=6) as site, run_cluster("http") as other_store:
         s3, backup = site.create_client(), other_store.create_client()
-        site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
-        key = (other_store.access_key, other_store.secret_key)
-        site.add_rclone_remote("backup", other_store.endpoint, key)
+        site.connect_other_store(other_store)
         for name, content in contents.items():
             upload_master(s3, "masters", name, content)
         site.run_section("backup.md#back-up")
@@ -84,7 +85,6 @@ def test_survivors_are_copied_out_and_only_lost_masters_are_restored():
         wait_until(lambda: '"name"' in site.try_command("barrow admin list masters --json")[1])
 
         restore, _, list_missing = read_blocks("backup.md#after-the-loss-of-objects")
-        site.run_commands(next(split_commands(restore)))
         site.run_section("backup.md#copy-out-while-a-set-is-lost", {"backup:masters": "backup:out"})
         survivors = list_keys(backup, "out")
         listing = site.run_commands("barrow admin list masters --json | cat")
@@ -109,9 +109,7 @@ def test_locked_lost_masters_are_restored_as_new_versions():
     contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
     with deploy_site(SETTINGS, disk_count=6) as site, run_cluster("http") as other_store:
         s3 = site.create_client()
-        site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
-        key = (other_store.access_key, other_store.secret_key)
-        site.add_rclone_remote("backup", other_store.endpoint, key)
+        site.connect_other_store(other_store)
         s3.put_object_lock_configuration(
             Bucket="masters", ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"}
         )

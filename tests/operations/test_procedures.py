@@ -174,10 +174,7 @@ def mark_time():
 def test_masters_are_migrated_backed_up_and_restored(site):
     with run_cluster("http") as other_store:
         s3, other = site.create_client(), other_store.create_client()
-        site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
-        for name in ["old", "backup"]:
-            key = (other_store.access_key, other_store.secret_key)
-            site.add_rclone_remote(name, other_store.endpoint, key)
+        site.connect_other_store(other_store)
         other.create_bucket(Bucket="masters")
         upload_master(other, "masters", MASTER_KEY, b"first")
         site.run_section("backup.md#migrate-in")
@@ -189,7 +186,7 @@ def test_masters_are_migrated_backed_up_and_restored(site):
         site.run_section("backup.md#back-up")
         restore_time = mark_time()
         upload_master(s3, "masters", MASTER_KEY, b"later")
-        _, check = split_commands(*read_blocks("backup.md#back-up"))
+        _, check, _ = split_commands(*read_blocks("backup.md#back-up"))
         assert "1 differences found" in site.try_command(check)[1]
         upload_master(s3, "masters", "replaced.mov", b"draft")
         site.run_section("backup.md#back-up")
