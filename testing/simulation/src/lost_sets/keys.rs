@@ -26,8 +26,9 @@ pub const BUCKET_PREFIX: &str = "tracked-";
 pub struct Expectation<'a> {
     /// The objects that these sets had may be lost.
     pub lost_sets: &'a [SetId],
-    /// Without survivors, or without space for their records, they may be absent too.
-    pub has_survivors: bool,
+    /// Without survivors, or without space for their records, a set may lack all keys from this
+    /// `bucket/key` on.
+    pub first_omitted_keys: &'a [(SetId, String)],
 }
 
 #[derive(Clone)]
@@ -219,7 +220,10 @@ impl TrackedKey {
         let (name, versions) = (&self.name, self.versions.borrow().clone());
         let may_be_lost =
             |it: &Version| it.set.is_some_and(|set| expectation.lost_sets.contains(&set));
-        let may_be_absent = |it: &Version| may_be_lost(it) && !expectation.has_survivors;
+        let may_be_absent = |it: &Version| {
+            let mut omissions = expectation.first_omitted_keys.iter();
+            omissions.any(|(set, first_key)| it.set == Some(*set) && name.to_string() >= *first_key)
+        };
         let mut progress = Ok(());
         let reads = versions.iter().map(|version| (Some(version.id), Some(version)));
         for (id, expected) in reads.chain([(None, versions.last())]) {

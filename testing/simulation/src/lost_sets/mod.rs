@@ -7,13 +7,12 @@ mod keys;
 pub mod operator;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_types::{MemberSet, NodeId, READ_QUORUM, SET_SIZE, SetId};
 use futures::future::try_join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use self::keys::{Expectation, TrackedKeys};
 use self::operator::{ResetOutcome, erase_retired_data, reset_sets, salvage_drives};
@@ -48,11 +47,13 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
     for round in 0..random.generate_in(1..=2) {
         let losses = &lose_sets(world, keys, round == 0).await?;
         let sets = Vec::from_iter(losses.iter().map(|loss| loss.set.id));
-        let may_omit_keys = reset_lost_sets(workload, losses, &sets).await?;
-        let has_survivors = !may_omit_keys && losses.iter().all(|loss| !loss.survivors.is_empty());
-        let expectation = Expectation { lost_sets: &sets, has_survivors };
+        let mut first_omitted_keys = reset_lost_sets(workload, losses, &sets).await?;
+        let emptied = losses.iter().filter(|loss| loss.survivors.is_empty());
+        first_omitted_keys.extend(emptied.map(|loss| (loss.set.id, String::new())));
+        let are_locks_known = first_omitted_keys.is_empty();
+        let expectation = Expectation { lost_sets: &sets, first_omitted_keys: &first_omitted_keys };
         keys.check_keys(None, expectation).await.context("after the reset")?;
-        keys.change_keys(has_survivors).await;
+        keys.change_keys(are_locks_known).await;
         if random.generate_bool(0.5) {
             return_old_drives(world, &losses[0], keys, expectation).await?;
         }
@@ -67,7 +68,7 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
         if random.generate_bool(0.5) {
             run_under_faults(world, || salvage_drives(world, &drives)).await?;
         } else {
-            futures::join!(salvage_drives(world, &drives), keys.change_keys(has_survivors)).0?;
+            futures::join!(salvage_drives(world, &drives), keys.change_keys(are_locks_known)).0?;
         }
         keys.change_keys(true).await;
         salvage_drives(world, &drives).await?;
@@ -80,13 +81,13 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether a successor may lack keys that its survivors know.
+/// Returns each successor that may lack keys that its survivors know, with the first such key.
 async fn reset_lost_sets(
     workload: &Workload<'_>,
     losses: &[Loss<'_>],
     sets: &[SetId],
-) -> Result<bool> {
-    let (world, outcome) = (workload.world, &ResetOutcome::default());
+) -> Result<Vec<(SetId, String)>> {
+    let (world, outcome) = (workload.world, &ResetOutcome::new(Instant::now()));
     let mut revoked_keys = workload.revoked_keys.borrow().clone();
     if losses.iter().filter(|loss| loss.survivors.is_empty()).count()
         == world.list_installed_sets().len()
@@ -99,7 +100,7 @@ async fn reset_lost_sets(
     for Loss { set, .. } in losses {
         check_retired_address(world, set, world.random.generate_in(..SET_SIZE)).await?;
     }
-    Ok(outcome.may_omit_keys.load(Relaxed))
+    outcome.check_omitted_keys(world)
 }
 
 /// Empties 5 or more members of some sets.

@@ -3,13 +3,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use barrow_maintenance::{Administration, RetirementError, SalvageState};
 use barrow_protocol::records::{REVOCATIONS_REGISTER, RevocationRecord};
 use barrow_types::{NodeId, SET_SIZE, SetGeneration, SetId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::keys::BUCKET_PREFIX;
 use crate::wait::wait_until;
@@ -30,11 +30,32 @@ where
 }
 
 /// What the commands for one loss have observed.
-#[derive(Default)]
 pub struct ResetOutcome {
+    start: Instant,
     generations: RefCell<BTreeMap<SetId, SetGeneration>>,
-    /// Whether a reset has omitted keys for lack of space, or a crash may have lost such a report.
-    pub may_omit_keys: Arc<AtomicBool>,
+    /// The `first_omitted_keys` of all reports. A crash that may have lost a report adds the empty key.
+    first_omitted_keys: Arc<Mutex<Vec<(SetId, String)>>>,
+}
+
+impl ResetOutcome {
+    pub fn new(start: Instant) -> Self {
+        Self { start, generations: RefCell::default(), first_omitted_keys: Arc::default() }
+    }
+
+    fn has_had_full_drive(&self, world: &World, set: SetId) -> bool {
+        world.sets[set.0 as usize].drives.iter().any(|drive| drive.has_been_full_since(self.start))
+    }
+
+    /// Returns the sets and the first keys that they may lack. Fails if such a set had no full drive.
+    pub fn check_omitted_keys(&self, world: &World) -> Result<Vec<(SetId, String)>> {
+        let keys = self.first_omitted_keys.lock().clone();
+        let invalid = keys.iter().find(|(set, _)| !self.has_had_full_drive(world, *set));
+        ensure!(
+            invalid.is_none(),
+            "a reset has omitted keys from {invalid:?} without a full drive"
+        );
+        Ok(keys)
+    }
 }
 
 /// Each successor must have `revoked_keys` at once, and be the only one that its set activates.
@@ -42,7 +63,7 @@ pub async fn reset_sets(
     world: &World,
     sets: &[SetId],
     revoked_keys: &[String],
-    ResetOutcome { generations, may_omit_keys }: &ResetOutcome,
+    outcome @ ResetOutcome { generations, first_omitted_keys, .. }: &ResetOutcome,
 ) -> Result<()> {
     wait_until("the lost sets are reset", async || {
         let mut progress = Ok(());
@@ -51,10 +72,11 @@ pub async fn reset_sets(
             let newest_set = world.list_installed_sets().last().context("no set is installed")?;
             let node = newest_set.get_node(world.random.generate_in(..SET_SIZE));
             let result =
-                call_node(world, node, |node| run_reset(node, set, may_omit_keys.clone())).await;
-            let mut drives = sets.iter().flat_map(|set| &world.sets[set.0 as usize].drives);
+                call_node(world, node, |node| run_reset(node, set, first_omitted_keys.clone()))
+                    .await;
             if result.as_ref().is_err_and(|error| !error.is::<RetirementError>()) {
-                may_omit_keys.fetch_or(drives.any(Drive::has_been_full), Relaxed);
+                let full_sets = sets.iter().filter(|&&set| outcome.has_had_full_drive(world, set));
+                first_omitted_keys.lock().extend(full_sets.map(|&set| (set, String::new())));
             }
             tracing::info!(set = set.0, ?result, "reset-set");
             match result {
@@ -81,11 +103,10 @@ pub async fn reset_sets(
 async fn run_reset(
     node: Arc<Administration>,
     id: SetId,
-    may_omit_keys: Arc<AtomicBool>,
+    first_omitted_keys: Arc<Mutex<Vec<(SetId, String)>>>,
 ) -> Result<Option<(SetGeneration, RevocationRecord)>, RetirementError> {
     let result = node.reset_set(id, "admin").await;
-    may_omit_keys
-        .fetch_or(result.as_ref().is_ok_and(|it| !it.first_omitted_keys.is_empty()), Relaxed);
+    first_omitted_keys.lock().extend(result.iter().flat_map(|it| it.first_omitted_keys.clone()));
     match result {
         Ok(report) if !report.activated_sets.contains(&id) => return Ok(None),
         Ok(_) | Err(RetirementError::SetNotLost { .. }) => {}
@@ -95,16 +116,21 @@ async fn run_reset(
     Ok(Some((set.generation, set.read_register(REVOCATIONS_REGISTER).await?)))
 }
 
-/// Each of `drives` is mounted on its node.
+/// Mounts each of `drives` on its node, and returns the paths.
+pub fn mount_drives(world: &World, drives: &[(NodeId, Drive)]) -> Vec<String> {
+    let mut paths = Vec::new();
+    for (node, drive) in drives {
+        let (endpoint, path) = (world.get_endpoint(*node), format!("old{}", paths.len()));
+        let volume = drive.mount_volume(endpoint.process);
+        endpoint.node.old_disks.mount_volume(&path, volume);
+        paths.push(path);
+    }
+    paths
+}
+
 pub async fn salvage_drives(world: &World, drives: &[(NodeId, Drive)]) -> Result<()> {
     wait_until("the salvage has finished", async || {
-        let mut paths = Vec::new();
-        for (node, drive) in drives {
-            let (endpoint, path) = (world.get_endpoint(*node), format!("old{}", paths.len()));
-            let volume = drive.mount_volume(endpoint.process);
-            endpoint.node.old_disks.mount_volume(&path, volume);
-            paths.push(path);
-        }
+        let paths = mount_drives(world, drives);
         Ok(call_node(world, world.choose_node(), |node| run_salvage(node, paths)).await)
     })
     .await

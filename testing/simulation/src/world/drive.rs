@@ -53,7 +53,8 @@ pub(super) struct DriveState {
     /// Increases when the tree is replaced, which invalidates open files.
     pub generation: u64,
     pub faults: DriveFaults,
-    has_been_full: bool,
+    /// The time of the last change of `faults` before or after which `used_bytes` was not 0.
+    last_full_time: Option<Instant>,
     /// Since the latest state loss.
     synced_paths: BTreeSet<String>,
     /// What `synced_paths` was at each state loss, and the time of that.
@@ -112,7 +113,7 @@ impl Drive {
             other_root: None,
             generation: 0,
             faults: DriveFaults::default(),
-            has_been_full: false,
+            last_full_time: None,
             synced_paths: BTreeSet::new(),
             lost_states: Vec::new(),
             deletion_times: BTreeMap::new(),
@@ -122,12 +123,20 @@ impl Drive {
 
     pub fn change_faults(&self, change: impl FnOnce(&mut DriveFaults)) {
         let mut state = self.state.lock();
+        let was_full = state.faults.used_bytes > 0;
         change(&mut state.faults);
-        state.has_been_full |= state.faults.used_bytes > 0;
+        if was_full || state.faults.used_bytes > 0 {
+            state.last_full_time = Some(Instant::now());
+        }
     }
 
     pub fn has_been_full(&self) -> bool {
-        self.state.lock().has_been_full
+        self.state.lock().last_full_time.is_some()
+    }
+
+    pub fn has_been_full_since(&self, time: Instant) -> bool {
+        let state = self.state.lock();
+        state.faults.used_bytes > 0 || state.last_full_time >= Some(time)
     }
 
     /// Unmounts the drive lazily and shows `files` at its path, or mounts it again for `None`.
