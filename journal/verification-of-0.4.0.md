@@ -30,7 +30,7 @@ once adapted to 4. The load script `boto3_retry_quota` and sweep seed 5095 still
 | 7ed1197 | An unfinished batch | 202231 | As 101349 |
 | 2ec5385 | 3,000 | 301288 | A gap began at an abandoned generation. Fixed in 83fd62f |
 | 5de8981 | 3,000 | 402143 | The check expected a cluster version from a blank disk |
-| 748627b | A batch from 500000 | 500581 | **Undiagnosed.** A key is absent between a second reset and its salvage. The log has I/O errors in a retired database during that reset |
+| 748627b | A batch from 500000 | 500581 | The reset [skipped its only survivor](bugs/reset_skips_survivor_with_io_error.md) after a transient I/O error. Fixed |
 
 ## Checks that are too weak
 

@@ -62,7 +62,8 @@ impl AdminCall for SalvageRecords {
     const NAME: &str = "salvage-records";
     const TIMEOUT: Duration = CALL_TIMEOUT;
     const IS_REPEATABLE: bool = true;
-    type Reply = ();
+    /// Why records may be missing. Release 0.3.0 always replies `None`.
+    type Reply = Option<String>;
 }
 
 #[derive(Serialize, Deserialize)]

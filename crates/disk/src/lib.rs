@@ -36,6 +36,7 @@ pub use read_only::ReadOnlyDisk;
 pub use report::{
     DiskLoad, DiskReport, DiskState, STALL_THRESHOLD, ServiceRate, Space, WriteEstimate,
 };
+pub use retired::parse_retired_directory;
 pub use volume::{
     Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, RunningSyncs, Volume,
 };

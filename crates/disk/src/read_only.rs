@@ -34,6 +34,11 @@ impl ReadOnlyDisk {
         Self(Arc::new(Contents { io, registers: ReadOnlyRegisters::new(&prefix), prefix }))
     }
 
+    /// Allows further openings of a database that has failed with I/O errors.
+    pub fn reset_failure_count(&self) {
+        self.0.registers.reset_failure_count();
+    }
+
     pub async fn get_inventory(&self, upload: UploadRef) -> DiskResult<Inventory> {
         let path = self.0.prefix.clone() + &get_upload_path(upload);
         let names = self.0.io.run_job(IoClass::Metadata, move |file_system| {

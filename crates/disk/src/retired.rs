@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 
 use barrow_buffer::ALIGNMENT;
+use barrow_types::{Incarnation, SetGeneration};
 
 use crate::disk::opening::{ORPHAN_SUFFIX, lock_volume, read_root_record};
 use crate::files::{create_if_missing, ignore_error, remove_if_present};
@@ -147,6 +148,14 @@ fn retire_contents(file_system: &dyn FileSystem, label: &Label, has_label: bool)
         file.sync_data()?;
     }
     sync_directories()
+}
+
+/// Returns the fields of the label that a path of [`DiskIo::list_retired_directories`] repeats.
+pub fn parse_retired_directory(path: &str) -> Option<(SetGeneration, Incarnation)> {
+    let (generation, incarnation) =
+        path.split_once('/')?.1.trim_end_matches('+').split_once('-')?;
+    let parse_hex = |text| u64::from_str_radix(text, 16).ok();
+    Some((SetGeneration(parse_hex(generation)?), Incarnation(parse_hex(incarnation)?)))
 }
 
 /// Returns the first directory of the disk with `label` in which a move of `names` replaces nothing.

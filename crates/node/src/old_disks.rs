@@ -7,6 +7,7 @@ use std::time::Duration;
 use barrow_consensus::AcceptorState;
 use barrow_disk::{
     DiskError, DiskIo, DiskResult, DiskState, Inventory, Label, ReadOnlyDisk, ShardFooter, Volume,
+    parse_retired_directory,
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{
@@ -44,6 +45,12 @@ impl OldDisks {
     pub fn mount_volume(&self, path: &str, volume: Volume) {
         self.mounted_volumes.lock().insert(path.to_owned(), volume);
     }
+
+    fn list_open_disks(&self, volume: &OldVolume) -> Vec<ReadOnlyDisk> {
+        let openings = self.openings.lock();
+        let openings = openings.iter().filter(|(disk, _)| disk.volume == *volume);
+        openings.filter_map(|(_, (opening, _))| opening.get().cloned()).collect()
+    }
 }
 
 impl Node {
@@ -78,6 +85,15 @@ impl Node {
         Ok(OldDisk { set, generation, member, incarnation, volume, directory, node })
     }
 
+    /// Describes a retired `directory` of a configured disk by its name and that disk's position.
+    fn describe_survivor(&self, volume: &OldVolume, directory: &str) -> Option<OldDisk> {
+        let (&OldVolume::Position(index), node) = (volume, self.cluster.node) else { return None };
+        let (generation, incarnation) = parse_retired_directory(directory)?;
+        let (set, member) = self.cluster.map.locate_disk(DiskId { node, index });
+        let (volume, directory) = (volume.clone(), directory.to_owned());
+        Some(OldDisk { set, generation, member, incarnation, volume, directory, node })
+    }
+
     /// Without a readable label, the shards tell the disk's set and member.
     async fn identify_old_disk(
         &self,
@@ -100,7 +116,10 @@ impl Node {
                 return Ok([self.describe_old_disk(&label, volume, directory)?].into());
             }
             Ok(None) => None,
-            Err(error @ DiskError::Io(_)) => Some(error),
+            Err(error @ DiskError::Io(_)) => match self.describe_survivor(volume, directory) {
+                Some(disk) => return Ok([disk].into()),
+                None => Some(error),
+            },
             Err(error) => return Err(error),
         };
         let describe_disk = |ShardFooter { upload, part, shard_index }| OldDisk {
@@ -162,6 +181,9 @@ impl NodeHandler<FindOldDisks> for Node {
         FindOldDisks(volume): FindOldDisks,
     ) -> DiskResult<Vec<OldDisk>> {
         let (io, mut disks) = (self.access_volume(&volume)?, Vec::new());
+        // Every command begins with this call, and must not get the cached errors of an earlier one.
+        let openings = self.old_disks.list_open_disks(&volume);
+        openings.iter().for_each(ReadOnlyDisk::reset_failure_count);
         // The root comes first, because a reset moves its label to a subdirectory.
         disks.extend(self.identify_old_disk(&io, &volume, "").await?);
         for directory in io.list_retired_directories().await? {

@@ -167,7 +167,9 @@ async fn restore_entries(
     report: &mut SalvageReport,
 ) -> Result<()> {
     for (source, _) in &plan {
-        client.call_cluster(&SalvageRecords { source: source.clone() }).await?;
+        report
+            .errors
+            .extend(client.call_cluster(&SalvageRecords { source: source.clone() }).await?);
     }
     let total_bytes =
         plan.iter().flat_map(|(_, entries)| entries).map(|it| it.remaining_bytes).sum();
@@ -193,6 +195,8 @@ async fn restore_entries(
     }
     progress.finish_and_clear();
     report.versions = plan.into_iter().flat_map(|(_, entries)| entries).collect();
+    let finished = report.versions.iter_mut().filter(|entry| entry.state != SalvageState::Failed);
+    report.errors.extend(finished.filter_map(|entry| entry.error.take()));
     Ok(())
 }
 

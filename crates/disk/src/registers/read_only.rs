@@ -1,5 +1,8 @@
 //! The registers of a disk that must not be changed.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use barrow_consensus::AcceptorState;
 use barrow_types::RegisterId;
 use bytes::Bytes;
@@ -18,18 +21,17 @@ const MAX_FAILED_OPENINGS: usize = 3;
 pub(crate) struct ReadOnlyRegisters {
     /// Precedes the paths of the files.
     prefix: String,
-    opening: Mutex<Opening>,
-}
-
-#[derive(Default)]
-struct Opening {
-    database: Option<DiskResult<Database>>,
-    failure_count: usize,
+    database: Mutex<Option<DiskResult<Database>>>,
+    failure_count: AtomicUsize,
 }
 
 impl ReadOnlyRegisters {
     pub fn new(prefix: &str) -> Self {
-        Self { prefix: prefix.to_owned(), opening: Mutex::default() }
+        Self { prefix: prefix.to_owned(), database: Mutex::default(), failure_count: 0.into() }
+    }
+
+    pub fn reset_failure_count(&self) {
+        self.failure_count.store(0, Relaxed);
     }
 
     /// An I/O error fails a [`Database`] for good, so the next call opens it again.
@@ -38,14 +40,16 @@ impl ReadOnlyRegisters {
         file_system: &dyn FileSystem,
         read: impl FnOnce(&Database) -> DiskResult<T>,
     ) -> DiskResult<T> {
-        let Opening { database, failure_count } = &mut *self.opening.lock();
+        let database = &mut *self.database.lock();
         let opened = database.get_or_insert_with(|| self.open_database(file_system));
         let result = opened.as_ref().map_err(Clone::clone).and_then(read);
         match result {
-            Ok(_) => *failure_count = 0,
+            Ok(_) => self.reset_failure_count(),
             Err(DiskError::Overloaded) => *database = None,
-            Err(DiskError::Io(_)) if *failure_count + 1 < MAX_FAILED_OPENINGS => {
-                (*database, *failure_count) = (None, *failure_count + 1);
+            Err(DiskError::Io(_))
+                if self.failure_count.fetch_add(1, Relaxed) + 1 < MAX_FAILED_OPENINGS =>
+            {
+                *database = None;
             }
             Err(_) => {}
         }
@@ -68,7 +72,9 @@ impl ReadOnlyRegisters {
             Err(DiskError::NotFound) => open(ORPHAN_SUFFIX),
             Ok(blank) if blank.get_member_state().is_blank => {
                 open(ORPHAN_SUFFIX).or_else(|error| {
-                    if blank.scan_index(Bytes::new(), false, note_row)? {
+                    if matches!(error, DiskError::NotFound | DiskError::Corrupt(_))
+                        && blank.scan_index(Bytes::new(), false, note_row)?
+                    {
                         Ok(blank)
                     } else {
                         Err(error)

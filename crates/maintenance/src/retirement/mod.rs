@@ -51,6 +51,12 @@ pub enum RetirementError {
         disks.join(", ")
     )]
     DisksFull { set: u32, disks: Vec<String> },
+    #[error(
+        "the reset of set {set} needs records that it cannot read; repeat the command, and if the error \
+         stays, mount those disks at other paths for a salvage, and empty disks in their place: {}",
+        failures.join("; ")
+    )]
+    SurvivorsUnreadable { set: u32, failures: Vec<String> },
     #[error("another reset of set {set} is running, or a node has restarted; repeat the command")]
     LockLost { set: u32 },
     #[error(

@@ -36,11 +36,19 @@ pub(super) struct OldMember<'a> {
     database_error: OnceLock<DiskError>,
     /// The reply to [`CheckOldDatabase`], which precedes the first read of a record.
     is_complete: OnceCell<DiskResult<bool>>,
+    /// If set, an I/O error of the database fails the call instead of setting `database_error`.
+    pub is_required: bool,
 }
 
 impl<'a> OldMember<'a> {
     pub fn new(cluster: &'a Cluster, disk: OldDisk) -> Self {
-        Self { cluster, disk, database_error: OnceLock::new(), is_complete: OnceCell::new() }
+        Self {
+            cluster,
+            disk,
+            database_error: OnceLock::new(),
+            is_complete: OnceCell::new(),
+            is_required: false,
+        }
     }
 
     pub fn describe_location(&self) -> String {
@@ -50,6 +58,11 @@ impl<'a> OldMember<'a> {
     /// Returns why a read of the disk's database has failed.
     pub fn get_database_error(&self) -> Option<&DiskError> {
         self.database_error.get()
+    }
+
+    /// Returns whether the database has failed with an error that may be transient.
+    pub fn has_io_error(&self) -> bool {
+        matches!(self.get_database_error(), Some(DiskError::Io(_)))
     }
 
     /// Returns whether the reads so far have found every record that the disk's member has accepted.
@@ -115,7 +128,13 @@ impl<'a> OldMember<'a> {
             Ok(_) => self.call_disk(create_call).await?,
             Err(error) => Err(error.clone()),
         };
-        Ok(result.map_err(|error| self.database_error.set(error)).ok())
+        match result {
+            Err(error @ DiskError::Io(_)) if self.is_required => {
+                let (disk, reason) = (self.describe_location(), error.to_string());
+                Err(StoreError::DiskUnreachable { disk, reason })
+            }
+            result => Ok(result.map_err(|error| self.database_error.set(error)).ok()),
+        }
     }
 
     pub async fn scan_page(&self, prefix: Bytes, start: Bytes) -> Result<DiskScan, StoreError> {

@@ -93,6 +93,13 @@ impl<'a> OldSet<'a> {
         generations.is_empty() || !generations.into_iter().all(is_complete)
     }
 
+    /// Returns the members whose I/O errors may hide acknowledged records.
+    pub fn list_unreadable_members(&self) -> Vec<&OldMember<'a>> {
+        let mut generations = self.list_generations();
+        generations.retain(|members| count_readable_members(members) < MIN_DATABASE_COUNT);
+        generations.into_iter().flatten().filter(|member| member.has_io_error()).collect()
+    }
+
     /// Preserves what the keys without versions know about deletions of still older versions.
     pub async fn restore_change_logs(&self, gateway: &Gateway) -> Result<(), StoreError> {
         for members in self.list_generations() {

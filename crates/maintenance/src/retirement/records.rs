@@ -8,6 +8,7 @@ use barrow_types::{Retirements, SetGeneration, SetId, Successor};
 use bytes::Bytes;
 use futures::future::try_join_all;
 
+use super::RetirementError;
 use super::old_member::OldMember;
 use super::old_set::{
     MIN_DATABASE_COUNT, OldSet, collect_members, count_readable_members, read_records,
@@ -54,6 +55,17 @@ impl OldSet<'_> {
             }
         }
         self.members.retain(|member| member.disk.generation >= latest);
+        Ok(())
+    }
+
+    /// Fails if an I/O error has hidden records, and makes every later I/O error fail its call. A
+    /// repeated reset would not remove what this one has taken from the other, outdated survivors.
+    pub fn require_records(&mut self, set: SetId) -> Result<(), RetirementError> {
+        if !self.list_unreadable_members().is_empty() {
+            let failures = Vec::from_iter(self.describe_skipped_records());
+            return Err(RetirementError::SurvivorsUnreadable { set: set.0, failures });
+        }
+        self.members.iter_mut().for_each(|member| member.is_required = true);
         Ok(())
     }
 }

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::RetirementError;
+use super::old_member::describe_location;
 use super::old_set::OldSet;
 use super::space::{check_space, has_space_for_keys};
 use crate::administration::Administration;
@@ -131,6 +132,7 @@ impl Administration {
                     wait_for_write_quorum(set).await?;
                     let mut predecessor = self.find_survivors(set).await?;
                     predecessor.remove_superseded_generations().await?;
+                    predecessor.require_records(set.id)?;
                     predecessors.push(predecessor);
                     successors.push(set.clone());
                 }
@@ -212,6 +214,15 @@ impl Administration {
         let replies =
             self.call_all_disks(set, |disk| FindOldDisks(OldVolume::Position(disk.index)));
         let mut disks = replies.await?.concat();
+        // A disk whose own label is unreadable may not have been retired yet.
+        let unknown =
+            disks.iter().filter(|it| it.directory.is_empty() && !it.has_known_generation());
+        let describe_disk =
+            |disk| format!("{}: its label is unreadable", describe_location(&self.cluster, disk));
+        let failures = Vec::from_iter(unknown.map(describe_disk));
+        if !failures.is_empty() {
+            return Err(RetirementError::DisksUnavailable { set: set.id.0, failures });
+        }
         disks.retain(|disk| disk.set == set.id && disk.generation < set.generation);
         Ok(OldSet::new(&self.cluster, disks))
     }

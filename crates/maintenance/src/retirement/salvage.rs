@@ -77,7 +77,7 @@ pub struct SalvageEntry {
     /// The part of `size` that is yet to be copied.
     pub remaining_bytes: u64,
     pub state: SalvageState,
-    /// The cause of [`SalvageState::Failed`].
+    /// The cause of [`SalvageState::Failed`]. With another `state`, I/O errors may have hidden records.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
     /// The damaged or unreadable files of the version, with their disks.
@@ -204,22 +204,23 @@ impl Administration {
         entries
             .retain(|entry| !matches!(entry.state, SalvageState::Restored | SalvageState::Removed));
         if old_set.may_omit_keys(set) {
-            errors.push(format!(
-                "too few old disks of set {} have readable records, so the list may lack keys",
-                set.id.0
-            ));
+            errors.push(describe_incomplete_records(set.id));
         }
         let skipped_records = old_set.describe_skipped_records();
         Ok(SalvagePage { entries, next_start, skipped_records, errors })
     }
 
     /// Restores the buckets, revoked keys and deletions that no surviving disk knew. Call it for
-    /// every source before any key is salvaged.
-    pub async fn salvage_records(&self, source: &SalvageSource) -> Result<(), RetirementError> {
-        let (_, old_set) = &self.open_source(source).await?;
+    /// every source before any key is salvaged. Returns a message if I/O errors may have hidden some.
+    pub async fn salvage_records(
+        &self,
+        source: &SalvageSource,
+    ) -> Result<Option<String>, RetirementError> {
+        let (set, old_set) = &self.open_source(source).await?;
         old_set.restore_change_logs(&self.gateway).await?;
         let positioned_disks = &OldSet::new(&self.cluster, self.search_positions().await.0);
-        Ok(self.gateway.salvage_records(&RecordSources { old_set, positioned_disks }).await?)
+        self.gateway.salvage_records(&RecordSources { old_set, positioned_disks }).await?;
+        Ok(find_read_error(old_set, set))
     }
 
     /// Restores the versions of `key` for a limited time. Repeat it while any is still restorable.
@@ -230,7 +231,14 @@ impl Administration {
     ) -> Result<Vec<SalvageEntry>, RetirementError> {
         let (set, old_set) = self.open_source(source).await?;
         let step = &mut Step { set, deadline: None };
-        Ok(self.salvage_versions(&old_set, key, Some(step)).await?)
+        let mut entries = self.salvage_versions(&old_set, key, Some(step)).await?;
+        if let Some(reason) = find_read_error(&old_set, &step.set) {
+            if entries.is_empty() {
+                return Err(StoreError::UnreadableRecord { reason }.into());
+            }
+            entries.iter_mut().for_each(|it| _ = it.error.get_or_insert_with(|| reason.clone()));
+        }
+        Ok(entries)
     }
 
     /// Without a `step`, it only determines the states. An error fails only its own version.
@@ -368,6 +376,16 @@ pub(super) struct Step {
     pub set: SetClient,
     /// Starts with the first copy, so that every call makes progress.
     pub deadline: Option<Instant>,
+}
+
+fn describe_incomplete_records(SetId(set): SetId) -> String {
+    format!("too few old disks of set {set} have readable records, so the list may lack keys")
+}
+
+/// Every call opens its own `old_set`, so an I/O error can begin after the keys were listed.
+fn find_read_error(old_set: &OldSet<'_>, live_set: &SetClient) -> Option<String> {
+    (old_set.may_omit_keys(live_set) && !old_set.list_unreadable_members().is_empty())
+        .then(|| describe_incomplete_records(live_set.id))
 }
 
 fn get_upload_ref(OldVersion { retired, .. }: &OldVersion) -> UploadRef {

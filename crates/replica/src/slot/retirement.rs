@@ -67,7 +67,7 @@ impl<O: Opening> DiskSlot<O> {
             disk.close().await;
         }
         if !is_labelled {
-            label.generation = self.read_stored_generation().await;
+            label.generation = self.read_stored_generation().await?;
         }
         self.get_io().retire_contents(label).await?;
         if is_new_generation {
@@ -82,10 +82,13 @@ impl<O: Opening> DiskSlot<O> {
     }
 
     /// Returns the generation that the closed disk's own records name, or else the invalid one.
-    async fn read_stored_generation(&self) -> SetGeneration {
-        let state = ReadOnlyDisk::new(self.get_io(), "").read_register(RETIREMENTS_REGISTER).await;
-        let stored = state.ok().and_then(|it| decode_record(&it.accepted.value.payload).ok());
-        stored.map_or(SetGeneration::INVALID, |it: Retirements| it.get_generation(self.set_id))
+    async fn read_stored_generation(&self) -> DiskResult<SetGeneration> {
+        let disk = ReadOnlyDisk::new(self.get_io(), "");
+        let stored: Option<Retirements> = match disk.read_register(RETIREMENTS_REGISTER).await {
+            Err(DiskError::NotFound | DiskError::Corrupt(_)) => None,
+            state => decode_record(&state?.accepted.value.payload).ok(),
+        };
+        Ok(stored.map_or(SetGeneration::INVALID, |it| it.get_generation(self.set_id)))
     }
 
     /// Deletes all files of retired generations. A disk that was refused as retired becomes blank.

@@ -1,26 +1,42 @@
-//! Resets of a cluster whose drives were all replaced.
+//! Resets of a cluster with few or no surviving drives.
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use barrow_maintenance::ResetReport;
 use barrow_protocol::envelope::{DiskCall, NodeCall};
-use barrow_protocol::messages::{ExchangeRetirements, Propose, RetireDisk};
+use barrow_protocol::messages::{ExchangeRetirements, FindOldDisks, Propose, RetireDisk};
 use barrow_protocol::records::ExpansionRecord;
 use barrow_types::{NodeId, READ_QUORUM, SET_SIZE, SetId};
 use tokio::time::sleep;
 
 use super::{ONE_SET, drop_calls, run_test};
-use crate::lost_sets::operator::salvage_drives;
+use crate::lost_sets::operator::{mount_drives, salvage_drives};
 use crate::operations::membership::expand_cluster;
+use crate::workload::Workload;
 use crate::world::{Disruption, Disruptions, Drive, Snapshot, World};
 
 const SETTLING_TIME: Duration = Duration::from_mins(1);
 
 async fn replace_first_set(world: &World) {
-    world.sets[0].drives.iter().for_each(|drive| drive.lose_state(Snapshot::new_empty()));
+    replace_first_drives(world, SET_SIZE).await;
+}
+
+async fn replace_first_drives(world: &World, drive_count: usize) {
+    let drives = &world.sets[0].drives[..drive_count];
+    drives.iter().for_each(|drive| drive.lose_state(Snapshot::new_empty()));
     (0..SET_SIZE).for_each(|member| world.restart_node(world.sets[0].get_node(member)));
     sleep(Duration::from_secs(15)).await;
+}
+
+async fn copy_first_drives(world: &World) -> Vec<(NodeId, Drive)> {
+    let copy_drive = |drive: &Drive| {
+        let copy = Drive::new(world.random.clone(), Duration::ZERO);
+        copy.restore_snapshot(drive.copy_files());
+        (NodeId(0), copy)
+    };
+    sleep(SETTLING_TIME).await;
+    world.sets[0].drives[..READ_QUORUM].iter().map(copy_drive).collect()
 }
 
 /// Makes one attempt.
@@ -68,13 +84,7 @@ fn drives_of_an_interrupted_reset_are_no_survivors() -> Result<()> {
 fn salvage_closes_the_gap_after_an_interrupted_reset() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let world = workload.world;
-        let copy_drive = |drive: &Drive| {
-            let copy = Drive::new(world.random.clone(), Duration::ZERO);
-            copy.restore_snapshot(drive.copy_files());
-            (NodeId(0), copy)
-        };
-        sleep(SETTLING_TIME).await;
-        let old_drives = Vec::from_iter(world.sets[0].drives[..READ_QUORUM].iter().map(copy_drive));
+        let old_drives = copy_first_drives(world).await;
         interrupt_reset(world, 2).await?;
         check_reset_opens_gap(world, NodeId(0)).await?;
         salvage_drives(world, &old_drives).await?;
@@ -127,5 +137,85 @@ fn node_that_learns_of_an_added_set_before_its_generation_stops_no_set() -> Resu
         let active_count = sets.iter().filter(|set| !set.is_reset_pending).count();
         ensure!(active_count == 2, "{active_count} sets are active, expected 2");
         Ok(administration.gateway.create_bucket("later", "admin").await.map(drop)?)
+    })
+}
+
+/// Stores one object, and retires set 0 with `survivor_count` survivors. Every access to the retired
+/// `file_name` of the last one then fails.
+async fn retire_with_unreadable_file(
+    workload: &Workload<'_>,
+    survivor_count: usize,
+    file_name: &str,
+) -> Result<()> {
+    let (world, survivor) = (workload.world, &workload.world.sets[0].drives[SET_SIZE - 1]);
+    workload.put_version(false).await?;
+    sleep(SETTLING_TIME).await;
+    replace_first_drives(world, SET_SIZE - survivor_count).await;
+    drop_calls(world, |_, call| call.method == FindOldDisks::METHOD);
+    ensure!(reset_first_set(world, NodeId(0)).await.is_err(), "the reset has finished");
+    world.network.rules.clear_rules();
+    let mut paths = survivor.list_files().into_keys();
+    let path = paths.find(|path| path.starts_with("retired/") && path.ends_with(file_name));
+    let path = path.with_context(|| format!("the survivor has no retired {file_name}"))?;
+    survivor.change_faults(|faults| faults.unreadable_directory = Some(path));
+    Ok(())
+}
+
+async fn check_reset_restores_key(workload: &Workload<'_>) -> Result<()> {
+    reset_first_set(workload.world, NodeId(0)).await?;
+    let gateway = workload.world.get_endpoint(NodeId(0)).node.gateway.clone();
+    let (_, record) = gateway.locate_key(&workload.keys[0].name).await?;
+    ensure!(record.has_versions(), "the key is absent after the reset");
+    Ok(())
+}
+
+#[test]
+fn reset_waits_for_the_database_of_its_only_survivor() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        retire_with_unreadable_file(workload, 1, "registers.redb").await?;
+        let result = reset_first_set(world, NodeId(0)).await;
+        let names_disk = result.as_ref().is_err_and(|it| it.to_string().contains("node11/disk0"));
+        ensure!(names_disk, "the reset has returned {result:?}, expected an error of node11/disk0");
+        world.sets[0].drives[SET_SIZE - 1].change_faults(|it| it.unreadable_directory = None);
+        check_reset_restores_key(workload).await
+    })
+}
+
+#[test]
+fn reset_skips_an_unreadable_database_beside_four_readable_ones() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        retire_with_unreadable_file(workload, 5, "registers.redb").await?;
+        check_reset_restores_key(workload).await
+    })
+}
+
+#[test]
+fn reset_uses_the_records_of_a_survivor_with_an_unreadable_label() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        retire_with_unreadable_file(workload, 1, "label").await?;
+        check_reset_restores_key(workload).await
+    })
+}
+
+#[test]
+fn salvage_reports_read_errors_that_begin_after_its_listing() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        workload.put_version(false).await?;
+        let old_drives = copy_first_drives(world).await;
+        replace_and_reset_first_set(world).await?;
+        let node = world.get_endpoint(NodeId(0)).node.administration.clone();
+        let source =
+            &node.find_salvage_sources(&mount_drives(world, &old_drives)).await?.sources[0];
+        // The node closes the idle databases meanwhile.
+        sleep(SETTLING_TIME).await;
+        for (_, drive) in &old_drives {
+            drive.change_faults(|it| it.unreadable_directory = Some("registers.redb".into()));
+        }
+        ensure!(node.salvage_records(source).await?.is_some(), "salvage_records reports no error");
+        let result = node.salvage_key(source, &workload.keys[0].name).await;
+        ensure!(result.is_err(), "salvage_key has returned {result:?}");
+        Ok(())
     })
 }
