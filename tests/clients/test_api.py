@@ -201,6 +201,10 @@ def test_presigned_url_permits_only_its_own_request(cluster, bucket, target, sig
         ("PUT", put_url, {"x-amz-copy-source": f"{bucket}/private"}),
         ("PUT", f"{put_url}&x-amz-copy-source={bucket}/private", {}),
         ("PUT", f"{put_url}&tagging", {}),
+        ("PUT", f"{put_url}&legal-hold", {}),
+        ("PUT", f"{put_url}&retention", {}),
+        ("GET", f"{get_url}&tagging", {}),
+        ("GET", f"{get_url}&attributes", {"x-amz-object-attributes": "ObjectParts"}),
         ("DELETE", put_url, {}),
         ("PUT", s3.generate_presigned_url("put_object", target, ExpiresIn=-10), {}),
     ]:
@@ -215,6 +219,23 @@ def test_presigned_url_lasts_at_most_seven_days(cluster, target, signature_versi
     for day_count, expected_status in [(7, 200), (8, 400), (20 * 365, 400)]:
         url = s3.generate_presigned_url("get_object", target, ExpiresIn=day_count * 86400)
         assert cluster.send_request("GET", url)[0] == expected_status
+
+
+def test_default_presigned_urls_read_locks_and_attributes(cluster, s3, target):
+    s3.put_bucket_versioning(Bucket=target["Bucket"], VersioningConfiguration={"Status": "Enabled"})
+    s3.put_object_lock_configuration(
+        Bucket=target["Bucket"], ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"}
+    )
+    lock = {"ObjectLockMode": "GOVERNANCE", "ObjectLockRetainUntilDate": "2100-01-01T00:00:00Z"}
+    s3.put_object(**target, **lock, ObjectLockLegalHoldStatus="ON", Body=b"master")
+    for operation, arguments, expected in [
+        ("get_object_retention", {}, b"<Mode>GOVERNANCE<"),
+        ("get_object_legal_hold", {}, b"<Status>ON<"),
+        ("get_object_attributes", {"ObjectAttributes": ["ObjectSize"]}, b"<ObjectSize>6<"),
+    ]:
+        url = cluster.create_client().generate_presigned_url(operation, {**target, **arguments})
+        assert "AWSAccessKeyId" in url
+        assert expected in cluster.send_request("GET", url)[1]
 
 
 def test_bucket_is_deleted_only_without_objects(s3, bucket, target):

@@ -8,6 +8,7 @@ use barrow_signature::encode_path;
 use barrow_types::ObjectKey;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
+use http::Method;
 use http::request::Parts;
 use sha1::Sha1;
 
@@ -20,6 +21,9 @@ use crate::protocol::query::{Query, SUBRESOURCES};
 
 /// The signed query parameters besides `response-*` and the sub-resources.
 const SIGNED_ARGUMENTS: [&str; 2] = ["partNumber", "versionId"];
+/// botocore signs none of these sub-resources. Adding one to a GetObject URL reveals nothing: its
+/// response has the lock's headers, and GetObjectAttributes needs a signed header.
+const UNSIGNED_READ_SUBRESOURCES: [&str; 3] = ["attributes", "legal-hold", "retention"];
 
 pub(super) fn verify_presigned_url(
     head: &Parts,
@@ -50,15 +54,20 @@ pub(super) fn verify_presigned_url(
             "Expires is {remaining_seconds}s from now, above {MAX_PRESIGNED_LIFETIME:?}."
         )));
     }
-    Hmac::<Sha1>::new_from_slice(access_key.secret.expose_value().as_bytes())
+    let mac = Hmac::<Sha1>::new_from_slice(access_key.secret.expose_value().as_bytes())
         .expect("HMAC accepts a key of any length")
-        .chain_update(canonicalize_headers(head, get_field("Expires")))
-        .chain_update(canonicalize_resource(target, query)?)
-        .verify_slice(&BASE64_STANDARD.decode(get_field("Signature")).unwrap_or_default())
-        .map_err(|_| {
-            let message = "The signature does not match the URL, its method or its Content-Type.";
-            ErrorCode::SignatureDoesNotMatch.with_message(message)
-        })?;
+        .chain_update(canonicalize_headers(head, get_field("Expires")));
+    let signature = BASE64_STANDARD.decode(get_field("Signature")).unwrap_or_default();
+    let matches_without = |unsigned_names| -> Result<bool> {
+        let resource = canonicalize_resource(target, query, unsigned_names)?;
+        Ok(mac.clone().chain_update(resource).verify_slice(&signature).is_ok())
+    };
+    let is_valid = matches_without(&[])?
+        || head.method == Method::GET && matches_without(&UNSIGNED_READ_SUBRESOURCES)?;
+    if !is_valid {
+        let message = "The signature does not match the URL, its method or its Content-Type.";
+        return Err(ErrorCode::SignatureDoesNotMatch.with_message(message));
+    }
     Ok(Authentication { access_key: access_key.clone(), signing: PayloadSigning::Unsigned })
 }
 
@@ -76,7 +85,11 @@ fn canonicalize_headers(Parts { method, headers, .. }: &Parts, expiry: &str) -> 
     lines.join(&b'\n')
 }
 
-fn canonicalize_resource(target: &ObjectKey, query: &Query) -> Result<String> {
+fn canonicalize_resource(
+    target: &ObjectKey,
+    query: &Query,
+    unsigned_names: &[&str],
+) -> Result<String> {
     // With an unsigned sub-resource, the holder of a URL could change its operation.
     let is_signed = |name: &str| {
         SUBRESOURCES.contains(&name)
@@ -84,6 +97,7 @@ fn canonicalize_resource(target: &ObjectKey, query: &Query) -> Result<String> {
             || name.starts_with("response-")
     };
     let mut parameters: Vec<_> = query.iter().filter(|(name, _)| is_signed(name)).collect();
+    parameters.retain(|(name, _)| !unsigned_names.contains(name));
     parameters.sort_unstable();
     let mut resource = encode_path(format!("/{target}"));
     for (index, (name, value)) in parameters.into_iter().enumerate() {
@@ -126,8 +140,11 @@ mod tests {
             ("response-content-type=a%26tagging", false),
             ("partNumber=1%26uploadId%3D2", false),
         ] {
-            let result =
-                canonicalize_resource(&ObjectKey::new("b", "k"), &Query::parse(query).unwrap());
+            let result = canonicalize_resource(
+                &ObjectKey::new("b", "k"),
+                &Query::parse(query).unwrap(),
+                &[],
+            );
             assert_eq!(result.is_ok(), is_accepted, "{query}");
         }
     }
