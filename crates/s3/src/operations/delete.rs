@@ -1,12 +1,13 @@
 //! DeleteObject and DeleteObjects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use barrow_config::Right;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    DeleteRequest, Deletion, Delivery, KeyRecord, RequestTimes, VersioningStatus, WriteConditions,
+    DeleteRequest, Deletion, Delivery, InvocationId, KeyRecord, RequestTimes, VersioningStatus,
+    WriteConditions,
 };
 use barrow_types::{ObjectKey, VersionId};
 use futures::{StreamExt, TryFutureExt, stream};
@@ -124,12 +125,15 @@ async fn check_signing_order(request: &Request, objects: &[ObjectElement]) -> Re
     if times.is_prompt() {
         return Ok(times);
     }
+    let entries = BTreeSet::from_iter(objects.iter().map(|it| (&it.key, &it.version_id)));
+    let digest = InvocationId::from_identity(&entries);
     let check_object = |index: usize| async move {
         let key = ObjectKey::new(&request.target.bucket, &objects[index].key);
         check_key_length(&key.key)?;
         let version = parse_version_id("VersionId", objects[index].version_id.as_deref())?;
         let version = authorize_deletion(request, &key, version).await?;
-        let check = |record: &mut KeyRecord| record.check_deletion_order(times, version);
+        let check =
+            |record: &mut KeyRecord| record.check_bulk_deletion_order(times, version, digest);
         let (_, result) = request.get_gateway().change_key(&key, check).await?;
         Result::Ok(result.map_err(StoreError::from)?)
     };

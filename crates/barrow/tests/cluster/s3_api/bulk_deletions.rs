@@ -69,3 +69,22 @@ async fn stale_key_makes_no_other_key_get_two_delete_markers() -> Result<()> {
     assert_eq!(client.list_versions(BUCKET, 1000).await?.len(), 3);
     Ok(())
 }
+
+#[tokio::test]
+async fn refusal_of_another_request_confirms_no_delayed_deletion() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    let keys = ["first", "second", "third"];
+    for key in keys {
+        client.put_object(BUCKET, key, "later").await?;
+    }
+    for request in
+        [build_request(Method::DELETE, "first"), build_deletion(&keys[..2]), build_deletion(&keys)]
+    {
+        let signed_at = SystemTime::now() - Duration::from_mins(10);
+        assert_eq!(client.send_once(&request.with_signing_time(signed_at)).await?.status, 503);
+    }
+    for key in keys {
+        assert_eq!(client.get_object(BUCKET, key).await?, "later");
+    }
+    Ok(())
+}

@@ -165,6 +165,21 @@ impl KeyRecord {
         }
     }
 
+    /// Like [`Self::check_deletion_order`], for one entry of a DeleteObjects. A retry confirms all
+    /// entries, so it must also follow the refusal of a request with the same `entries_digest`.
+    pub fn check_bulk_deletion_order(
+        &mut self,
+        request: RequestTimes,
+        version: Option<VersionId>,
+        entries_digest: InvocationId,
+    ) -> Result<bool, KeyError> {
+        let result = self.check_deletion_order(request, version);
+        if result != Ok(false) {
+            self.extension.signing_order.check_request(request, &entries_digest)?;
+        }
+        result
+    }
+
     /// Applies `change` unless `request` is stale. `description` must be equal in its retries.
     pub fn apply_in_order<T>(
         &mut self,
