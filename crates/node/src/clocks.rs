@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
+use barrow_protocol::messages::ReadAgreedTime;
+use barrow_replica::NodeHandler;
 use barrow_set_client::{CLOCK_STORE_INTERVAL, SetClient};
+use barrow_types::Timestamp;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -22,11 +25,19 @@ pub(crate) async fn survey_peer_clocks(node: Arc<Node>) {
     let (clocks, worker) =
         (&node.cluster.peer_clocks, node.cluster.workers.register_worker("peer-clocks"));
     for slot in node.slots.iter().cycle() {
-        let has_answer = worker.track_step(clocks.survey_set(&slot.get_set())).await;
+        let set = slot.get_set();
+        let has_answer = worker.track_step(clocks.survey_set(&set)).await;
+        worker.track_step(clocks.resolve_tie(&node.cluster, &set)).await;
         worker.record_run(if has_answer { Ok(()) } else { Err("no peer has reported its clock") });
         let offset = clocks.compare_clocks().find_offset_seconds().unwrap_or(0);
         metrics::gauge!("barrow_clock_offset_seconds").set(offset as f64);
         sleep(if has_answer { SURVEY_INTERVAL } else { SURVEY_RETRY_DELAY }).await;
+    }
+}
+
+impl NodeHandler<ReadAgreedTime> for Node {
+    async fn handle_call(self: &Arc<Self>, _: ReadAgreedTime) -> Timestamp {
+        self.cluster.peer_clocks.get_agreed_time()
     }
 }
 

@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_protocol::messages::ReadClock;
+use barrow_protocol::messages::{ReadAgreedTime, ReadClock};
 use barrow_runtime::Environment;
 use barrow_types::{MemberSet, NodeId, Timestamp};
 use futures::StreamExt;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::SetClient;
+use crate::cluster::Cluster;
 
 /// A later reply is ignored, so this is also the largest error of a reading.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,12 +30,42 @@ pub struct PeerClocks {
     state: Mutex<State>,
 }
 
+/// A time, and the instant at which it was current.
+#[derive(Clone, Copy)]
+struct Reading(Timestamp, Instant);
+
+impl Reading {
+    fn extrapolate_time(self) -> Timestamp {
+        self.0.add_duration(self.1.elapsed())
+    }
+}
+
 #[derive(Default)]
 struct State {
-    /// The wall clock of each other node in the last survey, and when its reply arrived.
-    readings: BTreeMap<NodeId, (Timestamp, Instant)>,
+    /// The wall clock of each other node in the last survey.
+    readings: BTreeMap<NodeId, Reading>,
+    /// The latest median of any survey without a tie.
+    agreed_time: Option<Reading>,
+    /// During a tie, the latest agreed time of all nodes in the survey.
+    tie_breaker: Option<Reading>,
     /// When a client's signature last agreed with the peers and not with this node.
     contradicted_at: Option<Instant>,
+}
+
+impl State {
+    /// Returns `local` and the peers' times in ascending order.
+    fn list_times(&self, local: Timestamp) -> Vec<Timestamp> {
+        let peers = self.readings.values().map(|reading| reading.extrapolate_time());
+        let mut times: Vec<_> = peers.chain([local]).collect();
+        times.sort_unstable();
+        times
+    }
+}
+
+/// Returns the median of the sorted `times`, or the two middle ones if they differ measurably.
+fn find_median(times: &[Timestamp]) -> Result<Timestamp, (Timestamp, Timestamp)> {
+    let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
+    if upper.get_distance(lower) > RESOLUTION { Err((lower, upper)) } else { Ok(upper) }
 }
 
 /// What the clocks show at one instant. The peers' are advanced by the monotonic clock, so a jump of
@@ -69,15 +101,48 @@ impl PeerClocks {
         let requested_at = Instant::now();
         let replies = set.call_members(peers, &ReadClock).take_until(sleep(REPLY_TIMEOUT));
         let readings = replies.filter_map(|(member, reply)| async move {
-            let reading = (reply.ok()?.value, Instant::now());
+            let reading = Reading(reply.ok()?.value, Instant::now());
             (reading.1 - requested_at <= REPLY_TIMEOUT).then(|| (set.disks[member].node, reading))
         });
         let readings: BTreeMap<_, _> = readings.collect().await;
         let has_answer = !readings.is_empty();
         if has_answer {
-            self.state.lock().readings = readings;
+            let mut state = self.state.lock();
+            state.readings = readings;
+            let now = Instant::now();
+            if let Ok(median) = find_median(&state.list_times(self.environment.get_timestamp()))
+                && state.agreed_time.is_none_or(|it| it.extrapolate_time() < median)
+            {
+                state.agreed_time = Some(Reading(median, now));
+            }
         }
         has_answer
+    }
+
+    /// If half of the surveyed clocks are ahead of the others, finds out whether they have jumped.
+    ///
+    /// Only their own nodes can tell, because this node's monotonic clock stops while its machine is
+    /// suspended. Without every answer the later half counts, which prolongs no presigned URL.
+    pub async fn resolve_tie(&self, cluster: &Cluster, set: &SetClient) {
+        let (requested_at, local) = (Instant::now(), self.environment.get_timestamp());
+        let has_tie = find_median(&self.state.lock().list_times(local)).is_err();
+        let mut tie_breaker = None;
+        if has_tie && set.get_write_version() >= 4 {
+            let peers = Vec::from_iter(self.state.lock().readings.keys().copied());
+            let own_time = self.get_agreed_time().max(set.get_counted_time().time);
+            let calls = peers.into_iter().map(|node| cluster.call_node(node, &ReadAgreedTime));
+            if let Ok(Ok(times)) = timeout(REPLY_TIMEOUT, try_join_all(calls)).await {
+                tie_breaker =
+                    Some(Reading(times.into_iter().fold(own_time, Ord::max), requested_at));
+            }
+        }
+        self.state.lock().tie_breaker = tie_breaker;
+    }
+
+    /// Returns the reply to [`ReadAgreedTime`].
+    pub fn get_agreed_time(&self) -> Timestamp {
+        let agreed_time = self.state.lock().agreed_time;
+        agreed_time.map_or_else(|| self.environment.get_timestamp(), Reading::extrapolate_time)
     }
 
     pub fn has_readings(&self) -> bool {
@@ -86,10 +151,11 @@ impl PeerClocks {
 
     pub fn compare_clocks(&self) -> ClockComparison {
         let (local, state) = (self.environment.get_timestamp(), self.state.lock());
-        let peers = state.readings.values().map(|(time, at)| time.add_duration(at.elapsed()));
-        let mut times: Vec<_> = peers.chain([local]).collect();
-        times.sort_unstable();
-        let (median, has_peers) = (times[times.len() / 2], times.len() > 1);
+        let mut times = state.list_times(local);
+        let has_peers = times.len() > 1;
+        let median = find_median(&times).unwrap_or_else(|(lower, upper)| {
+            state.tie_breaker.map_or(upper, |it| it.extrapolate_time().clamp(lower, upper))
+        });
         let median = if median.get_distance(local) > RESOLUTION { median } else { local };
         times.retain(|time| time.get_distance(median) > RESOLUTION);
         ClockComparison { local, median, outliers: has_peers.then_some(times) }

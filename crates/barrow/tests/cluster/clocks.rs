@@ -103,20 +103,92 @@ async fn node_with_a_wrong_clock_serves_valid_requests_and_leaves_the_rotation()
     Ok(())
 }
 
+/// Returns the response of node `index` to a URL for `master` that expires `offset_hours` + 1 hours from now.
+pub async fn fetch_presigned_url(
+    cluster: &Cluster,
+    index: usize,
+    offset_hours: i64,
+) -> Result<String> {
+    let (now, offset) = (SystemTime::now(), Duration::from_hours(offset_hours.unsigned_abs()));
+    let signed_at = if offset_hours < 0 { now - offset } else { now + offset };
+    let port = cluster.nodes[index].get_endpoint().get_address().1;
+    let address = format!("127.0.0.1:{port}");
+    let (uri, lifetime) =
+        (format!("http://{address}/{BUCKET}/master").parse()?, Duration::from_hours(1));
+    let uri = cluster.credentials.presign_uri(&Method::GET, &uri, signed_at, lifetime)?;
+    let (mut socket, mut response) = (TcpStream::connect(&address).await?, String::new());
+    socket.write_all(format!("GET {uri} HTTP/1.0\r\nhost: {address}\r\n\r\n").as_bytes()).await?;
+    socket.read_to_string(&mut response).await?;
+    Ok(response)
+}
+
+/// Waits until the response to a URL that was signed `offset_hours` from now has one of `expected_texts`.
+pub async fn wait_for_url_response(
+    cluster: &Cluster,
+    index: usize,
+    offset_hours: i64,
+    expected_texts: &[&str],
+) -> Result<()> {
+    wait_until(&format!("node {index} answers {expected_texts:?} at {offset_hours} h"), || async {
+        let response = fetch_presigned_url(cluster, index, offset_hours).await?;
+        Ok(expected_texts.iter().any(|text| response.contains(text)))
+    })
+    .await
+}
+
+/// Returns a cluster with `master` whose node 2 is down. The others have read their peers' clocks.
+pub async fn start_cluster_with_two_clocks() -> Result<Cluster> {
+    let (cluster, client) = start_cluster_with_clocks().await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_node(2).await?;
+    for index in 0..2 {
+        wait_for_url_response(&cluster, index, 0, &["200 OK"]).await?;
+    }
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn jump_of_one_of_two_clocks_neither_ends_nor_prolongs_a_presigned_url() -> Result<()> {
+    let cluster = start_cluster_with_two_clocks().await?;
+    for offset_hours in [2, -2] {
+        set_clock_offset(&cluster, 1, &format!("{offset_hours:+}h"))?;
+        for index in 0..2 {
+            wait_for_url_response(&cluster, index, offset_hours, &["its clock"]).await?;
+            wait_for_url_response(&cluster, index, 0, &["200 OK"]).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn correction_of_one_of_two_clocks_ends_a_presigned_url() -> Result<()> {
+    let cluster = start_cluster_with_two_clocks().await?;
+    (0..2).try_for_each(|index| set_clock_offset(&cluster, index, "-2h"))?;
+    wait_for_url_response(&cluster, 1, -2, &["200 OK"]).await?;
+    // Node 0 then knows only the wrong time, as after a suspension of its machine.
+    cluster.kill_node(0).await?;
+    cluster.start_nodes([0]).await?;
+    wait_for_url_response(&cluster, 0, -4, &["403 Forbidden"]).await?;
+    set_clock_offset(&cluster, 1, "+0")?;
+    wait_until("node 0 finds that its clock is behind", || async {
+        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_clock_offset_seconds") < -7000.0)
+    })
+    .await?;
+    for index in 0..2 {
+        let response = fetch_presigned_url(&cluster, index, -2).await?;
+        assert!(response.contains("its clock"), "{response}");
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn node_without_peers_does_not_call_a_presigned_url_expired() -> Result<()> {
     let (cluster, _) = start_cluster_with_clocks().await?;
     cluster.kill_nodes(0..NODE_COUNT).await?;
     set_clock_offset(&cluster, 0, "+2h")?;
     cluster.start_nodes(0..1).await?;
-    let port = cluster.nodes[0].get_endpoint().get_address().1;
-    let address = format!("127.0.0.1:{port}");
-    let (uri, lifetime) =
-        (format!("http://{address}/{BUCKET}/master").parse()?, Duration::from_hours(1));
-    let uri = cluster.credentials.presign_uri(&Method::GET, &uri, SystemTime::now(), lifetime)?;
-    let (mut socket, mut response) = (TcpStream::connect(&address).await?, String::new());
-    socket.write_all(format!("GET {uri} HTTP/1.0\r\nhost: {address}\r\n\r\n").as_bytes()).await?;
-    socket.read_to_string(&mut response).await?;
+    let response = fetch_presigned_url(&cluster, 0, 0).await?;
     assert!(response.contains(" 503 ") && response.contains("its clock"), "{response}");
     Ok(())
 }

@@ -6,7 +6,7 @@ use barrow_disk::STALL_THRESHOLD;
 use barrow_types::{ManifestHash, PartInfo, SET_SIZE, Timestamp, UploadRef};
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::DiskCall;
+use crate::envelope::{DiskCall, NodeCall};
 use crate::records::ClockRecord;
 
 /// Fails if the disk's latest write probe has failed, for another reason than a lack of space.
@@ -37,6 +37,16 @@ pub struct ReadClock;
 impl DiskCall for ReadClock {
     const METHOD: &str = "disk.read_clock";
     const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Timestamp;
+}
+
+/// Asks for the latest time on which the node has seen most clocks agree, advanced by its monotonic
+/// clock, or else for its wall clock. It needs cluster version 4.
+#[derive(Serialize, Deserialize)]
+pub struct ReadAgreedTime;
+
+impl NodeCall for ReadAgreedTime {
+    const METHOD: &str = "node.read_agreed_time";
     type Reply = Timestamp;
 }
 

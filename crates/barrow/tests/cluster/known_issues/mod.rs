@@ -4,6 +4,7 @@
 //! A test has `#[should_panic(expected = "known issue")]`, and only its last assertion has that text.
 //! It therefore fails once the bug is fixed, and also if anything else goes wrong.
 
+mod clocks;
 mod disks;
 mod keys;
 mod old_disks;
