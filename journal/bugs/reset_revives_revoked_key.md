@@ -16,4 +16,4 @@ would only refuse the valid keys of the other history as well, until the operato
 
 **Cost:** Clients wait for that command. A list with a gap has format version 2, so below cluster version 4 a reset opens none.
 
-**Test:** `revoked_key_neither_resets_the_set_nor_works_afterwards` in `crates/barrow/tests/cluster/outdated_survivors.rs`.
+**Test:** `revoked_key_neither_resets_the_set_nor_works_afterwards` in `crates/barrow/tests/cluster/outdated_survivors.rs`. It fails with the fix reverted.

@@ -12,7 +12,8 @@ cannot be revoked, so the caller has a valid one. `fault` and `cluster format` n
 
 **What has no fix:** Status and the other reports still accept a revoked key on a node that reaches no disk with the revocation. That
 node has the same files and messages as in a history without the revocation, where it must report the outage to that key. A
-monitoring key has no other secret to prove.
+monitoring key has no other secret to prove. Letting `revoke-key` wait for every node would only move the case: the key would
+still work on a node that was down, and the command would fail whenever one is.
 
 **Cost:** The operator needs all those secrets, or has to remove the other keys from the nodes' files.
 

@@ -11,3 +11,4 @@ salvage it was current again, with exit status 0.
 stays if its key is forwarded and has logged over 256 changes, because those continue on another set.
 
 **Test:** `second_salvage_removes_a_salvaged_version_whose_deletion_the_survivors_missed` in `crates/barrow/tests/cluster/outdated_survivors.rs`.
+`later_removal_of_a_restored_version_is_found_in_a_page` fails if the pages of the change log are ignored.

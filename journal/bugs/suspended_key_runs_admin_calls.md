@@ -8,4 +8,4 @@
 
 **Fix:** They check it whenever a set has answered. `fault` also needs [the proof of every admin key](revoked_admin_key_resets_set.md) otherwise.
 
-**Test:** `revoked_key_neither_resets_the_set_nor_works_afterwards` in `crates/barrow/tests/cluster/outdated_survivors.rs`.
+**Test:** `revoked_key_neither_resets_the_set_nor_works_afterwards` in `crates/barrow/tests/cluster/outdated_survivors.rs`. It fails with the fix reverted.

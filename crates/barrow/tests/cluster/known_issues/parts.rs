@@ -9,6 +9,7 @@ use barrow_testkit::{Cluster, wait_until};
 use tokio::time::sleep;
 
 use crate::completion_rebuilds::upload_with_seven_holders;
+use crate::s3_api::part_attempts::{finish_part, start_part};
 use crate::{BUCKET, MIB, start_cluster};
 
 async fn start_upload() -> Result<(Cluster, Client, Upload, Part)> {
@@ -42,6 +43,16 @@ async fn part_that_is_delayed_by_the_lead_of_its_clock_leaves_the_acknowledged_b
     sleep(CLOCK_LEAD).await;
     client.send_once(&delayed).await.unwrap();
     assert!(is_listed(&client, &upload, &part).await.unwrap(), "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn overlapping_attempt_with_an_earlier_signature_is_acknowledged() {
+    let (cluster, client) = start_cluster().await.unwrap();
+    let upload = client.create_upload(BUCKET, "master").await.unwrap();
+    let mut earlier = start_part(&cluster, &upload, 60).await.unwrap();
+    client.upload_part(&upload, 1, "b").await.unwrap();
+    assert!(finish_part(&mut earlier, b'a').await.unwrap(), "known issue");
 }
 
 #[tokio::test]

@@ -24,7 +24,11 @@ async fn send_head(cluster: &Cluster, upload: &Upload, age_seconds: u64) -> Resu
 }
 
 /// Like [`send_head`], and returns once the part has opened its streams.
-async fn start_part(cluster: &Cluster, upload: &Upload, age_seconds: u64) -> Result<RawConnection> {
+pub async fn start_part(
+    cluster: &Cluster,
+    upload: &Upload,
+    age_seconds: u64,
+) -> Result<RawConnection> {
     let mut connection = send_head(cluster, upload, age_seconds).await?;
     connection.expect_response(CONTINUE).await?;
     Ok(connection)
@@ -123,7 +127,7 @@ async fn part_that_has_failed_with_eight_shards_is_not_listed() -> Result<()> {
 }
 
 /// Sends the only byte of a part, and returns whether it was acknowledged or refused for a retry.
-async fn finish_part(connection: &mut RawConnection, byte: u8) -> Result<bool> {
+pub async fn finish_part(connection: &mut RawConnection, byte: u8) -> Result<bool> {
     connection.send_bytes(&[byte]).await?;
     let response = connection.read_response().await?;
     let is_acknowledged = response.starts_with("HTTP/1.1 200");
