@@ -15,11 +15,10 @@ use crate::world::{INITIAL_UNIX_TIME_MS, World};
 
 /// A set's clock may lag by the time of its messages.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(1100);
-/// If most clocks are wrong, the start and the end of an age may each be off by 5 minutes, and
-/// the counted times of two nodes may differ by 1.
-const WRONG_CLOCK_TOLERANCE: Duration = Duration::from_mins(11);
-/// A date that the client has chosen has only an end: 5 s, plus 0.1% of the run's duration.
-const MAX_DATE_TOLERANCE: Duration = Duration::from_secs(15);
+/// If most clocks are wrong, the start and the end of an age may each be off by this much.
+const WRONG_CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+/// Clocks that stay ahead add 1 part in this many of that time.
+const SLEW_DIVISOR: u32 = 1000;
 
 #[derive(Debug, Default)]
 pub struct BucketLog {
@@ -38,20 +37,28 @@ pub struct Calendar {
     day: Tick,
     /// By how much a time may pass early.
     pub tolerance: Duration,
+    /// A date that a client has chosen has only an end.
+    date_tolerance: Duration,
 }
 
 impl Calendar {
     pub fn new(world: &World) -> Self {
-        let tolerance = match world.may_have_wrong_set_clock() {
-            true => WRONG_CLOCK_TOLERANCE,
-            false => CLOCK_TOLERANCE,
-        };
-        Self { day: to_ticks(world.parameters.config.garbage.lifecycle_day), tolerance }
+        let day = to_ticks(world.parameters.config.garbage.lifecycle_day);
+        if !world.may_have_wrong_set_clock() {
+            return Self { day, tolerance: CLOCK_TOLERANCE, date_tolerance: CLOCK_TOLERANCE };
+        }
+        let elapsed = world.get_timestamp().duration_since(Timestamp(INITIAL_UNIX_TIME_MS));
+        let date_tolerance = WRONG_CLOCK_TOLERANCE + elapsed / SLEW_DIVISOR;
+        let mut tolerance = date_tolerance + WRONG_CLOCK_TOLERANCE;
+        if world.has_had_slow_clock.get() {
+            tolerance += measure_uncounted_time(world).min(elapsed);
+        }
+        Self { day, tolerance, date_tolerance }
     }
 
     /// Returns the calendar for dates that a client has chosen.
     pub fn with_date_tolerance(self) -> Self {
-        Self { tolerance: self.tolerance.min(MAX_DATE_TOLERANCE), ..self }
+        Self { tolerance: self.date_tolerance, ..self }
     }
 
     fn add_days(self, start: Tick, days: u32) -> Tick {
@@ -65,6 +72,21 @@ impl Calendar {
     fn subtract_tolerance(self, tick: Tick) -> Tick {
         tick - to_ticks(self.tolerance)
     }
+}
+
+/// Returns the most that outages have cost the counted time of a set. An age that starts under slow
+/// clocks starts that much too early.
+fn measure_uncounted_time(world: &World) -> Duration {
+    let mut counted_times = BTreeMap::<_, Timestamp>::new();
+    for &node in world.list_installed_nodes() {
+        for set in world.get_endpoint(node).node.cluster.list_active_sets() {
+            let time = counted_times.entry(set.id).or_default();
+            if world.is_alive(node) {
+                *time = set.get_counted_time().time.max(*time);
+            }
+        }
+    }
+    world.get_timestamp().duration_since(counted_times.into_values().min().unwrap_or_default())
 }
 
 pub fn get_expiration_days(rule: &LifecycleRule) -> Option<u32> {

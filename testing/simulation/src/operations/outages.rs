@@ -10,6 +10,8 @@ use crate::model::Key;
 use crate::workload::Workload;
 use crate::world::{Disruption, Disruptions};
 
+/// Exceeds a short retention, but could also be the length of an outage.
+const SMALL_JUMP_MS: i64 = 120_000;
 const YEAR_MS: i64 = 365 * 86_400_000;
 
 /// One node misses a write, and the operator asks for the status as soon as it is back.
@@ -42,7 +44,8 @@ pub async fn delete_during_clock_jump(workload: &Workload<'_>, key: &Key) -> Res
 
 pub async fn delete_with_future_clocks(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let world = workload.world;
-    world.list_installed_nodes().iter().for_each(|&node| world.set_wrong_clock(node, YEAR_MS));
+    let offset_ms = world.random.choose_item(&[SMALL_JUMP_MS, YEAR_MS]);
+    world.list_installed_nodes().iter().for_each(|&node| world.set_wrong_clock(node, offset_ms));
     delete_any_version(workload, key).await?;
     world.correct_clocks();
     Ok(())

@@ -73,6 +73,7 @@ pub struct World {
     pub task_panic: CancellationToken,
     /// In milliseconds, for each node whose clock has ever been wrong.
     clock_offsets: RefCell<BTreeMap<NodeId, i64>>,
+    pub has_had_slow_clock: Cell<bool>,
 }
 
 impl World {
@@ -102,6 +103,7 @@ impl World {
             fault_end: Notify::new(),
             task_panic: CancellationToken::new(),
             clock_offsets: RefCell::default(),
+            has_had_slow_clock: Cell::default(),
             parameters,
             random,
         };
@@ -186,6 +188,7 @@ impl World {
     pub fn set_wrong_clock(&self, node: NodeId, offset_ms: i64) {
         tracing::info!(node = node.0, offset_ms, "a clock is set");
         self.clock_offsets.borrow_mut().insert(node, offset_ms);
+        self.has_had_slow_clock.update(|it| it || offset_ms < 0);
         self.get_endpoint(node).process.set_clock_offset(offset_ms);
     }
 
