@@ -173,6 +173,7 @@ impl Put {
         let policy = gateway.read_policy(key).await?;
         manifest.wait_for_quorum().await?;
         manifest.wait_for_stragglers(self.started_at.elapsed()).await;
+        body.repeat_key_check().await?;
         let receipts = manifest.get_receipts();
         let data = receipts.build_object_data(receipts.get_fence())?;
         let object = summary.into_info(upload_id, attributes.clone(), data);
@@ -275,6 +276,7 @@ impl Put {
                 CompletionStart::Running(upload) => epoch = upload.epoch,
                 CompletionStart::Published(published) => return Ok(published),
             }
+            body.repeat_key_check().await?;
             policy = gateway.read_policy(key).await?;
         }
     }

@@ -36,12 +36,6 @@ impl<'a> UploadSource<'a> {
         self.body.take_failure().unwrap_or_else(|| error.into())
     }
 
-    async fn repeat_key_check(&mut self) -> Result<(), BodyError> {
-        let key_check =
-            self.key_check.as_mut().expect("a request is authorized before its body is read");
-        key_check.repeat_before_write().await.map_err(|failure| self.body.retain_failure(failure))
-    }
-
     /// The store needs the length of a body in advance, so a short one without a length is read here.
     async fn buffer_body(&mut self) -> Result<()> {
         let (content, crc64) =
@@ -108,6 +102,12 @@ impl Body for UploadSource<'_> {
             .await
             .map_err(|failure| self.body.retain_failure(failure))?;
         self.repeat_key_check().await.map(|()| digests)
+    }
+
+    async fn repeat_key_check(&mut self) -> Result<(), BodyError> {
+        let key_check =
+            self.key_check.as_mut().expect("a request is authorized before its body is read");
+        key_check.repeat_before_write().await.map_err(|failure| self.body.retain_failure(failure))
     }
 
     async fn wait_for_disconnect(&mut self, duration: Duration) -> Result<(), BodyError> {

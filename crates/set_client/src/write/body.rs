@@ -20,6 +20,11 @@ pub trait Body: Send {
     /// After the last chunk, verifies the length, signature and checksums.
     async fn finish(&mut self) -> Result<VerifiedDigests, BodyError>;
 
+    /// After [`Self::finish`], fails if the client may no longer write.
+    async fn repeat_key_check(&mut self) -> Result<(), BodyError> {
+        Ok(())
+    }
+
     /// After [`Self::finish`], waits for `duration`, in which a closing connection cancels the request.
     /// Fails if the client may no longer write.
     async fn wait_for_disconnect(&mut self, duration: Duration) -> Result<(), BodyError> {

@@ -9,10 +9,13 @@ use barrow_signature::{CanonicalRequest, Signer, format_timestamp};
 use barrow_testkit::{Cluster, Network, Signal, wait_until};
 use serde_json::json;
 
+use super::access::add_key_with_rights;
 use super::privileges::build_copy;
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
-use crate::{BUCKET, MIB, configure_cluster, start_cluster, start_cluster_with};
+use crate::{
+    BUCKET, MIB, configure_cluster, repeat_until_conclusive, start_cluster, start_cluster_with,
+};
 
 pub const KEY_ID: &str = "leaked";
 const SECRET: &str = "the-secret-of-the-leaked-key";
@@ -319,4 +322,34 @@ async fn slow_copy_and_completion_publish_nothing_after_the_revocation() -> Resu
         assert_eq!(get_code(admin.get_object(BUCKET, key).await), "NoSuchKey");
     }
     Ok(admin.complete_upload(&upload, &parts).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn slow_comparison_of_identical_objects_publishes_nothing_after_the_revocation() -> Result<()>
+{
+    repeat_until_conclusive("the key is revoked during the comparison", async || {
+        let (cluster, admin) = start_small_cluster(&[]).await?;
+        admin.set_versioning(BUCKET, "Enabled").await?;
+        let writer = add_key_with_rights(&cluster, &["write"]).await?;
+        let put_master = || writer.put_object(BUCKET, "master", Content::new(1, 32 * MIB));
+        put_master().await?;
+        cluster.wait_until_healthy().await?;
+        cluster.set_fault("all", "--bandwidth 400KB").await?;
+        let (result, version_count) = tokio::join!(put_master(), async {
+            let has_manifests = || async { Ok(cluster.find_files("manifest").len() >= 21) };
+            wait_until("the second object is stored", has_manifests).await?;
+            // An earlier revocation is refused too, but before the comparison.
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            cluster.run_command(&["admin", "revoke-key", "render"]).await?;
+            let version_count = admin.list_versions(BUCKET, 1000).await?.len();
+            cluster.clear_fault("all").await.map(|()| version_count)
+        });
+        if version_count? > 1 {
+            return Ok(false);
+        }
+        assert_eq!(get_code(result), REFUSAL);
+        assert_eq!(admin.list_versions(BUCKET, 1000).await?.len(), 1);
+        Ok(true)
+    })
+    .await
 }
