@@ -8,27 +8,31 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_disk::{ActivityRecord, Disk, DiskResult, Inventory, UploadActivity};
+use barrow_runtime::{Environment, Stopwatch};
 use barrow_types::UploadRef;
 use barrow_types::encoding::encode_value;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
-use tokio::time::Instant;
 
-#[derive(Default)]
 pub struct IdleTimes {
-    /// The time counted in this opening, and when that last advanced unless the quorum is lost.
-    counted: Mutex<(Duration, Option<Instant>)>,
+    environment: Environment,
+    /// The time counted in this opening, and the time since that last advanced unless the quorum is lost.
+    counted: Mutex<(Duration, Option<Stopwatch>)>,
     /// `None` until it is loaded. Its `uptime` is the value at the opening.
     record: Mutex<Option<ActivityRecord>>,
 }
 
 impl IdleTimes {
+    pub(crate) fn new(environment: Environment) -> Self {
+        Self { environment, counted: Mutex::default(), record: Mutex::default() }
+    }
+
     pub(crate) fn record_quorum_check(&self, has_write_quorum: bool) {
-        let (counted, counted_at) = &mut *self.counted.lock();
-        let now = has_write_quorum.then(Instant::now);
-        if let Some((now, previous)) = now.zip(std::mem::replace(counted_at, now)) {
-            *counted += now - previous;
+        let (counted, stopwatch) = &mut *self.counted.lock();
+        if has_write_quorum && let Some(stopwatch) = stopwatch {
+            *counted += stopwatch.get_elapsed_time();
         }
+        *stopwatch = has_write_quorum.then(|| Stopwatch::new(&self.environment));
     }
 
     /// Returns a lower bound of the time since `disk` last stored an attempt of `upload`, or `None`
@@ -41,10 +45,10 @@ impl IdleTimes {
         let inventory = disk.get_inventory(upload).await?;
         let digest = compute_digest(&inventory);
         let mut record = self.lock_record(disk).await?;
-        let (counted, counted_at) = *self.counted.lock();
+        let (counted, stopwatch) = self.counted.lock().clone();
         let uptime = record.uptime + counted;
         // The next sweep may add the time that precedes this change.
-        let unchanged_since = uptime + counted_at.map_or(Duration::ZERO, |time| time.elapsed());
+        let unchanged_since = uptime + stopwatch.map_or(Duration::ZERO, |it| it.get_elapsed_time());
         let changed = UploadActivity { digest, unchanged_since };
         let activity = record.uploads.entry(upload).or_insert(changed);
         if activity.digest != digest {

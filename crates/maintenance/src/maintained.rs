@@ -29,13 +29,13 @@ impl MaintainedReplica {
     pub fn new(set: SetClient, member: MemberIndex, disk: Disk, gateway: Arc<Gateway>) -> Self {
         let repair_queue = Arc::<RepairQueue>::default();
         Self {
+            idle_times: IdleTimes::new(set.environment.clone()),
             replica: Arc::new(Replica::new(set, member, disk, repair_queue.clone())),
             gateway,
             repair_queue,
             confirmation: Confirmation::default(),
             scrubber: Scrubber::default(),
             backfill: BackfillState::default(),
-            idle_times: IdleTimes::default(),
         }
     }
 }

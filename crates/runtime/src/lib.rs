@@ -4,6 +4,7 @@
 //! runs in production and in a seeded simulation. Monotonic time and timers come from
 //! `tokio::time`, which the simulation pauses and advances. Background loops report to [`Workers`].
 
+mod stopwatch;
 mod workers;
 
 use std::sync::Arc;
@@ -12,13 +13,18 @@ use std::time::{Duration, SystemTime};
 use barrow_types::Timestamp;
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
+use rustix::time::{ClockId, clock_gettime};
 
+pub use stopwatch::Stopwatch;
 pub use workers::{Worker, WorkerStatus, Workers};
 
 /// The sources of nondeterminism of one node.
 pub trait Host: Send + Sync + 'static {
     /// Returns wall-clock time in milliseconds since the Unix epoch. It may jump either way.
     fn get_unix_time_ms(&self) -> u64;
+
+    /// Returns the time of a monotonic clock that NTP does not slew.
+    fn get_raw_uptime(&self) -> Duration;
 
     /// Returns a uniform random number. It is not suitable for secrets.
     fn generate_u64(&self) -> u64;
@@ -111,6 +117,10 @@ struct SystemHost(tokio::runtime::Handle);
 impl Host for SystemHost {
     fn get_unix_time_ms(&self) -> u64 {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    fn get_raw_uptime(&self) -> Duration {
+        clock_gettime(ClockId::MonotonicRaw).try_into().expect("the uptime is not negative")
     }
 
     fn generate_u64(&self) -> u64 {

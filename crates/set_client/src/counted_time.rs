@@ -1,6 +1,6 @@
 //! The counted time of a set, which protects retention and expiry even if every wall clock jumps.
 //!
-//! The gateway chooses its first value. Each node advances it by its monotonic clock, and the
+//! The gateway chooses its first value. Each node advances it by a [`Stopwatch`], and the
 //! members store it in a register. It therefore misses the time in which the whole set was down, and
 //! regains that slowly, or at once if an operator confirms the wall clocks. A small lead of the wall
 //! clocks may be such an outage, unless this node has seen them jump. It ends no period either way.
@@ -10,6 +10,7 @@ use std::time::Duration;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::ReadCountedTime;
 use barrow_protocol::records::{CLOCK_REGISTER, ClockRecord};
+use barrow_runtime::{Environment, Stopwatch};
 use barrow_types::{TimeBounds, Timestamp, mark_rare_branch};
 use tokio::time::Instant;
 
@@ -26,39 +27,42 @@ const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// While the counted time is behind the wall clocks, it runs faster by 1 part in this many.
 const SLEW_DIVISOR: u32 = 1000;
 
-/// A value of the register, and an instant at which it had been written.
-#[derive(Clone, Copy)]
+/// A value of the register, and the time since this node received it.
 pub(crate) struct CountedTime {
     record: ClockRecord,
-    received_at: Instant,
+    age: Stopwatch,
 }
 
 impl CountedTime {
     fn extrapolate_record(&self) -> ClockRecord {
         ClockRecord {
-            time: self.record.time.add_duration(self.received_at.elapsed()),
+            time: self.record.time.add_duration(self.age.get_elapsed_time()),
             ..self.record
         }
     }
 }
 
 /// The time of the wall clocks, without the jumps that they have made since this node first read them.
-#[derive(Clone, Copy)]
 pub(crate) struct ContinuousTime {
     time: Timestamp,
-    updated_at: Instant,
+    age: Stopwatch,
 }
 
 impl ContinuousTime {
     /// Approaches `wall_time` at the rate of the slew, and at once as far as `counted_time`.
-    fn advance_time(&mut self, wall_time: Timestamp, counted_time: Timestamp) -> Timestamp {
-        let elapsed = self.updated_at.elapsed();
+    fn advance_time(
+        &mut self,
+        environment: &Environment,
+        wall_time: Timestamp,
+        counted_time: Timestamp,
+    ) -> Timestamp {
+        let elapsed = self.age.get_elapsed_time();
         let extrapolated = self.time.add_duration(elapsed);
         let limit = extrapolated.add_duration(elapsed / SLEW_DIVISOR).max(counted_time);
         let time = wall_time.clamp(extrapolated, limit);
         // More frequent updates would lose the slew to the rounding of `time`.
         if elapsed >= CLOCK_STORE_INTERVAL {
-            *self = Self { time, updated_at: self.updated_at + elapsed };
+            *self = Self { time, age: Stopwatch::new(environment) };
         }
         time
     }
@@ -90,9 +94,13 @@ impl SetClient {
     /// Returns `wall_time` without the forward jumps that this node has seen, unless `counted_time`
     /// confirms them.
     fn subtract_jumps(&self, wall_time: Timestamp, counted_time: Timestamp) -> Timestamp {
-        let initial = ContinuousTime { time: wall_time, updated_at: Instant::now() };
+        let initial = ContinuousTime { time: wall_time, age: Stopwatch::new(&self.environment) };
         let mut clock = self.clock.lock();
-        let time = clock.continuous.get_or_insert(initial).advance_time(wall_time, counted_time);
+        let time = clock.continuous.get_or_insert(initial).advance_time(
+            &self.environment,
+            wall_time,
+            counted_time,
+        );
         if wall_time.duration_since(time) <= JUMP_TOLERANCE { wall_time } else { time }
     }
 
@@ -127,6 +135,15 @@ impl SetClient {
             _ => counted,
         };
         self.change_counted_time(start).await.map(drop)
+    }
+
+    /// Counts from `time`, unless the counted time is later.
+    pub async fn raise_counted_time(&self, time: Timestamp) -> Result<(), StoreError> {
+        let raise = |counted: ClockRecord, _| ClockRecord {
+            generation: counted.generation.max(1),
+            time: counted.time.max(time),
+        };
+        self.change_counted_time(raise).await.map(drop)
     }
 
     /// Stores the counted time, unless there is none or another node has just done so.
@@ -188,15 +205,15 @@ impl SetClient {
 
     /// Returns generation 0 until this node has read a stored time.
     pub fn get_counted_time(&self) -> ClockRecord {
-        self.clock.lock().counted.map(|it| it.extrapolate_record()).unwrap_or_default()
+        self.clock.lock().counted.as_ref().map(|it| it.extrapolate_record()).unwrap_or_default()
     }
 
     /// Continues from `record` if that is later than this node's count, and returns the count.
     fn merge_counted_time(&self, record: ClockRecord) -> ClockRecord {
         let counted = &mut self.clock.lock().counted;
-        let current = counted.map(|it| it.extrapolate_record()).unwrap_or_default();
+        let current = counted.as_ref().map(|it| it.extrapolate_record()).unwrap_or_default();
         if record > current {
-            *counted = Some(CountedTime { record, received_at: Instant::now() });
+            *counted = Some(CountedTime { record, age: Stopwatch::new(&self.environment) });
         }
         current.max(record)
     }

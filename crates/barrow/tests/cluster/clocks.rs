@@ -200,6 +200,11 @@ fn format_time(seconds_from_now: u64) -> humantime::Rfc3339Timestamp {
 /// Returns the id of a version that is locked for 240 s.
 async fn put_version_with_short_retention(cluster: &Cluster, client: &Client) -> Result<String> {
     cluster.run_command(&["admin", "confirm-clock", &format_time(0).to_string()]).await?;
+    put_locked_version(client).await
+}
+
+/// Like [`put_version_with_short_retention`], without confirming the clocks.
+pub async fn put_locked_version(client: &Client) -> Result<String> {
     enable_default_retention(client).await?;
     let request = Request::for_object(Method::PUT, BUCKET, "master")
         .with_header("x-amz-object-lock-mode", "COMPLIANCE")

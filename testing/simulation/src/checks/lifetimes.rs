@@ -11,10 +11,11 @@ use tokio::time::sleep;
 
 use super::expiry::create_rule;
 use crate::model::Key;
+use crate::operations::delete::delete_version;
 use crate::operations::expiry::start_and_stop_expiry;
 use crate::operations::get::head_version;
 use crate::operations::list::list_key_versions;
-use crate::operations::outages::delete_with_future_clocks;
+use crate::operations::outages::run_with_future_clocks;
 use crate::operations::put::put_object;
 use crate::operations::settings::{Setting, change_object_lock, change_setting};
 use crate::workload::Workload;
@@ -70,10 +71,11 @@ pub async fn check_stalled_replacements(workload: &Workload<'_>, key: &Key) -> R
 pub async fn check_retentions(workload: &Workload<'_>, key: &Key) -> Result<()> {
     change_setting(workload, &key.bucket, Setting::IsVersioningEnabled(true)).await?;
     workload.world.has_had_faults.set(true);
-    for _ in 0..WRITE_COUNT / 2 {
+    for _ in 0..WRITE_COUNT {
         change_object_lock(workload, key).await?;
-        put_object(workload, key).await?;
-        delete_with_future_clocks(workload, key).await?;
+        if let Some(id) = put_object(workload, key).await?.and_then(|object| object.version) {
+            run_with_future_clocks(workload, delete_version(workload, key, id, false)).await?;
+        }
     }
     Ok(())
 }

@@ -37,16 +37,19 @@ pub async fn write_during_partition(workload: &Workload<'_>, key: &Key) -> Resul
 /// Runs only once clocks have been wrong, because that widens the tolerance of all checks of time.
 pub async fn delete_during_clock_jump(workload: &Workload<'_>, key: &Key) -> Result<()> {
     if workload.world.may_have_wrong_set_clock() {
-        delete_with_future_clocks(workload, key).await?;
+        run_with_future_clocks(workload, delete_any_version(workload, key)).await?;
     }
     Ok(())
 }
 
-pub async fn delete_with_future_clocks(workload: &Workload<'_>, key: &Key) -> Result<()> {
+pub async fn run_with_future_clocks<T>(
+    workload: &Workload<'_>,
+    request: impl Future<Output = T>,
+) -> T {
     let world = workload.world;
     let offset_ms = world.random.choose_item(&[SMALL_JUMP_MS, YEAR_MS]);
     world.list_installed_nodes().iter().for_each(|&node| world.set_wrong_clock(node, offset_ms));
-    delete_any_version(workload, key).await?;
+    let result = request.await;
     world.correct_clocks();
-    Ok(())
+    result
 }

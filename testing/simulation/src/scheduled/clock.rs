@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::{DAY_MS, LIFECYCLE_DAY, run_test};
 use crate::checks::expiry::create_rule;
+use crate::checks::lifetimes::check_retentions;
 use crate::client::{Payload, send_request_to};
 use crate::wait::wait_until;
 
@@ -102,6 +103,31 @@ fn only_a_restart_of_all_members_makes_the_time_uncertain() -> Result<()> {
         let bounds = restart_and_read_bounds(&world.nodes).await?;
         assert!(bounds.wall_time.count_seconds_since(bounds.earliest) >= 20, "{bounds:?}");
         assert_eq!(bounds.earliest_after_outage, bounds.wall_time);
+        Ok(())
+    })
+}
+
+#[test]
+fn jump_of_all_clocks_ends_no_short_retention() -> Result<()> {
+    (0..5).try_for_each(|seed| {
+        run_test(seed, &[(3, 4)], async |workload| {
+            check_retentions(workload, &workload.keys[0]).await?;
+            workload.check_replies()
+        })
+    })
+}
+
+#[test]
+fn slew_of_all_clocks_ends_no_period_early() -> Result<()> {
+    run_test(1, &[(3, 4)], async |workload| {
+        let world = workload.world;
+        sleep(Duration::from_secs(20)).await;
+        let expected = world.get_timestamp().add_duration(Duration::from_secs(220));
+        world.nodes.iter().for_each(|&node| world.get_endpoint(node).process.start_slew());
+        sleep(Duration::from_secs(240)).await;
+        let set = world.get_endpoint(world.nodes[0]).node.cluster.get_local_set();
+        let error = set.read_time_bounds().await?.earliest.get_distance(expected);
+        assert!(error < Duration::from_secs(5), "{error:?}");
         Ok(())
     })
 }

@@ -38,6 +38,7 @@ struct ProcessState {
     paused_tasks: Option<Vec<Waker>>,
     resume_time: Option<Instant>,
     clock_offset_ms: i64,
+    slew_start: Option<Instant>,
     /// The size of its future, and its start.
     running_task: Option<(usize, Instant)>,
 }
@@ -106,6 +107,12 @@ impl Process {
         self.state.lock().clock_offset_ms = offset_ms;
     }
 
+    /// Makes the wall clock and the timers gain 1 part in 12 on the raw clock, as NTP can.
+    #[cfg(test)]
+    pub fn start_slew(&self) {
+        self.state.lock().slew_start = Some(Instant::now());
+    }
+
     /// Describes the running task.
     pub fn get_task_type(&self) -> TaskType {
         let (future_size, start) = self.state.lock().running_task.unwrap_or((0, self.start));
@@ -150,6 +157,11 @@ impl Host for Process {
     fn get_unix_time_ms(&self) -> u64 {
         let time_ms = INITIAL_UNIX_TIME_MS + self.run_start.elapsed().as_millis() as u64;
         time_ms.saturating_add_signed(self.state.lock().clock_offset_ms)
+    }
+
+    fn get_raw_uptime(&self) -> Duration {
+        let slew = self.state.lock().slew_start.map(|start| start.elapsed() / 12);
+        self.run_start.elapsed() - slew.unwrap_or_default()
     }
 
     fn generate_u64(&self) -> u64 {
