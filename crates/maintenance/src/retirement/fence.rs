@@ -14,7 +14,7 @@ use barrow_protocol::messages::{
     EraseRetiredData, LockDiskForReset, ResetAttempt, ResetPlan, RetireDisk,
 };
 use barrow_set_client::{CallError, Retry, SetClient};
-use barrow_types::{DiskId, MemberSet, Retirements, SetId, mark_rare_branch};
+use barrow_types::{DiskId, MemberSet, Retirements, SetId, Timestamp, mark_rare_branch};
 use futures::future::join_all;
 
 use super::RetirementError;
@@ -63,7 +63,6 @@ impl Administration {
         attempt: ResetAttempt,
         plan: ResetPlan,
     ) -> Result<(), RetirementError> {
-        let environment = &self.cluster.environment;
         let (generation, is_new_generation) = match plan {
             ResetPlan::LockLost => return Err(RetirementError::LockLost { set: set.id.0 }),
             ResetPlan::NotLost { formatted_count } => {
@@ -74,7 +73,7 @@ impl Administration {
                 (generation, false)
             }
             ResetPlan::Retire { highest_generation } => {
-                let now = environment.get_timestamp();
+                let now = self.read_generation_time(set.id).await?;
                 (highest_generation.generate_successor(now, attempt.0), true)
             }
         };
@@ -87,6 +86,19 @@ impl Administration {
         .await?;
         self.announce_retirements(&Retirements::from_successor(set.id, generation, false)).await;
         Ok(())
+    }
+
+    /// Returns the time that puts a successor of the set `id` above all forgotten generations.
+    async fn read_generation_time(&self, id: SetId) -> Result<Timestamp, StoreError> {
+        let mut retry = Retry::new(&self.cluster.environment, "reading the clocks", LOCK_TIMEOUT);
+        loop {
+            match self.cluster.get_latest_generation(id).read_clock().await {
+                Ok(time) => return Ok(time),
+                // The disks that it has retired tell no time, but a pending generation has its own.
+                Err(_) if self.cluster.get_retirements().is_pending(id) => return Ok(Timestamp(0)),
+                Err(error) => retry.wait_for_next_attempt(error).await?,
+            }
+        }
     }
 
     /// Returns once every node that answers has `retirements`. The others get them by gossip.

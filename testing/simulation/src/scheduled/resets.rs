@@ -10,7 +10,7 @@ use barrow_protocol::records::ExpansionRecord;
 use barrow_types::{NodeId, READ_QUORUM, SET_SIZE, SetId};
 use tokio::time::sleep;
 
-use super::{ONE_SET, drop_calls, run_test};
+use super::{DAY_MS, ONE_SET, drop_calls, run_test};
 use crate::lost_sets::operator::{mount_drives, salvage_drives};
 use crate::operations::membership::expand_cluster;
 use crate::workload::Workload;
@@ -216,6 +216,25 @@ fn salvage_reports_read_errors_that_begin_after_its_listing() -> Result<()> {
         ensure!(node.salvage_records(source).await?.is_some(), "salvage_records reports no error");
         let result = node.salvage_key(source, &workload.keys[0].name).await;
         ensure!(result.is_err(), "salvage_key has returned {result:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn reset_through_a_node_with_a_wrong_clock_outranks_the_forgotten_generation() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        let get_generation = || {
+            let retirements = world.get_endpoint(NodeId(0)).node.cluster.get_retirements();
+            retirements.get_generation(SetId(0))
+        };
+        for offset_ms in [-DAY_MS, DAY_MS, 0] {
+            let forgotten = get_generation();
+            replace_first_set(world).await;
+            world.set_wrong_clock(NodeId(0), offset_ms);
+            reset_first_set(world, NodeId(0)).await?;
+            ensure!(get_generation() > forgotten, "a lower generation with offset_ms={offset_ms}");
+        }
         Ok(())
     })
 }
