@@ -1,11 +1,12 @@
 //! What a set with full disks accepts and refuses.
 
 use anyhow::Result;
-use barrow_client::{Client, Content};
+use barrow_client::{Client, Content, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::repair::{upload_master, verify_master, wait_for_status};
+use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
 
 const CAPACITY: u64 = 32 * MIB;
@@ -153,6 +154,52 @@ async fn set_without_a_reserve_deletes_the_versions_above_inline_ones() -> Resul
     for (id, key) in &markers {
         client.delete_version(BUCKET, key, id).await?;
         client.verify_object(BUCKET, key, content).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn set_without_a_reserve_revokes_a_key() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    add_key(cluster).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    // The registers of this many noncurrent versions take all the space for new ones.
+    let list_keys = || stream::iter(0..1200).map(|index| format!("small{index}"));
+    let puts = list_keys().map(|key| async move { client.put_object(BUCKET, &key, "x").await });
+    puts.buffer_unordered(32).try_collect::<Vec<_>>().await?;
+    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 8).await?;
+    let deletions = list_keys().map(|key| async move { client.delete_object(BUCKET, &key).await });
+    deletions.buffer_unordered(32).try_collect::<()>().await?;
+
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    let read = create_key_client(cluster, 0)?.list_objects(BUCKET, "").await;
+    assert_eq!(get_error_status(read), Some(403));
+    Ok(())
+}
+
+#[tokio::test]
+async fn set_without_a_reserve_releases_and_deletes_held_inline_versions() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let setting = "<C><ObjectLockEnabled>Enabled</ObjectLockEnabled></C>";
+    client.configure_bucket(BUCKET, "object-lock", setting).await?;
+    let set_hold = async |id: &str, status: &str| {
+        let request = Request::for_object(Method::PUT, BUCKET, "small")
+            .with_query("legal-hold", "")
+            .with_query("versionId", id)
+            .with_body(format!("<LegalHold><Status>{status}</Status></LegalHold>"));
+        client.send(&request).await
+    };
+    let mut ids = Vec::new();
+    for index in 0..32 {
+        let id = client.put_version(BUCKET, "small", Content::new(index, 12 * KIB)).await?;
+        set_hold(&id, "ON").await?;
+        ids.push(id);
+    }
+    fill_disks_until(&cluster, &client, 12, RESERVE_BYTES / 8).await?;
+    for id in &ids {
+        set_hold(id, "OFF").await?;
+        client.delete_version(BUCKET, "small", id).await?;
     }
     Ok(())
 }

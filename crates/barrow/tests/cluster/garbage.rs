@@ -13,6 +13,7 @@ use serde_json::Value;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::full_disks::limit_capacity;
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster_with};
 
 const PART_SIZE: u64 = 100 * KIB;
@@ -269,4 +270,22 @@ async fn queued_get_survives_an_overwrite() -> Result<()> {
         client.put_object(BUCKET, "master", content).await
     };
     Ok(tokio::try_join!(other_downloads, download, overwrite).map(drop)?)
+}
+
+#[tokio::test]
+async fn full_disk_without_the_manifest_deletes_replaced_parts_and_becomes_a_holder() -> Result<()>
+{
+    let (cluster, _) = start_cluster_with(configure_garbage("1s")).await?;
+    let client = cluster.create_node_client(1);
+    let upload = client.create_upload(BUCKET, "master").await?;
+    client.upload_part(&upload, 1, Content::new(1, 64 * MIB)).await?;
+    let first_part = client.upload_part(&upload, 1, Content::new(2, PART_SIZE)).await?;
+    cluster.wait_until_healthy().await?;
+    // The shard of the replaced body has 8 MiB, and the reserve 2 MiB.
+    limit_capacity(&cluster, 1, 9 * MIB).await?;
+    let second_part = client.upload_part(&upload, 2, Content::new(3, 8 * MIB)).await?;
+    client.complete_upload(&upload, &[first_part, second_part]).await?;
+
+    wait_for_file_count(&cluster, 3).await?;
+    cluster.wait_until_healthy().await
 }

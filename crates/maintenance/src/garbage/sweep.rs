@@ -68,8 +68,16 @@ impl MaintainedReplica {
     }
 
     async fn sweep_upload(&self, upload: UploadRef) -> Result<(), SweepError> {
-        if !self.is_deletion_pending(upload) && may_have_garbage(self, upload).await? {
-            self.replica.apply_retention(upload, self.set.read_retention(upload).await?).await?;
+        if self.is_deletion_pending(upload) || !may_have_garbage(self, upload).await? {
+            return Ok(());
+        }
+        match self.set.read_retention(upload).await? {
+            // A full disk may need the space of the garbage to become a holder and get the manifest.
+            FileRetention::Manifest(hash) if self.disk.get_report().is_full => {
+                let manifest = self.set.load_manifest(upload, hash).await?;
+                self.disk.trim_to_manifest(upload, hash, &manifest).await?;
+            }
+            retention => self.replica.apply_retention(upload, retention).await?,
         }
         Ok(())
     }
@@ -95,12 +103,14 @@ async fn may_have_garbage(
         (FileRetention::Nothing, _) => true,
         (FileRetention::Manifest(hash), Some(part_count)) => {
             let inventory = replica.disk.get_unsynced_inventory(upload).await?;
-            inventory.manifests.contains(&hash)
-                && (inventory.committed.len() > usize::from(part_count)
-                    || inventory.manifests.len() > 1
-                    || !inventory.corrupt.is_empty()
-                    || !inventory.markers.is_empty()
-                    || !inventory.refusals.is_empty())
+            if !inventory.manifests.contains(&hash) {
+                return Ok(replica.disk.get_report().is_full && !inventory.committed.is_empty());
+            }
+            inventory.committed.len() > usize::from(part_count)
+                || inventory.manifests.len() > 1
+                || !inventory.corrupt.is_empty()
+                || !inventory.markers.is_empty()
+                || !inventory.refusals.is_empty()
         }
         _ => false,
     })

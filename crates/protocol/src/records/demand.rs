@@ -7,6 +7,7 @@ use barrow_types::{MemberSet, ObjectData, ObjectInfo, RegisterId};
 use super::bucket::BucketRecord;
 use super::key::{KeyRecord, Ownership};
 use super::register::decode_record;
+use super::{CLOCK_REGISTER, EXPIRY_REGISTER, REVOCATIONS_REGISTER};
 
 /// What a change adds to its set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,18 +64,29 @@ impl SpaceDemand {
     }
 }
 
-/// Returns whether `payload` announces expiries, or makes an older version of the key of `id` current.
-/// The record then grows by that version's inline object or attributes.
+/// Returns whether `payload` is needed to delete a version or to revoke an access key. A key's record
+/// grows by the inline object or attributes of a version that becomes current or loses its legal hold.
 pub fn is_needed_for_deletion(id: RegisterId, previous: &Payload, payload: &Payload) -> bool {
-    let find_sequence = |payload| {
+    // A set has one of each, and no client can make it grow without a bound.
+    if [EXPIRY_REGISTER, CLOCK_REGISTER, REVOCATIONS_REGISTER].contains(&id) {
+        return true;
+    }
+    let decode_key_record = |payload| {
         let record: KeyRecord = decode_record(payload).ok()?;
         // Without a history, sequences follow the clock, which can go back.
-        let label = record.get_current_label().filter(|_| record.has_history())?;
-        (RegisterId::for_key(record.get_key()) == id).then_some(label.sequence)
+        let sequence = record.get_current_label().filter(|_| record.has_history())?.sequence;
+        (RegisterId::for_key(record.get_key()) == id).then_some((sequence, record))
     };
-    // Every expiry is first announced in this register, whose size is bounded.
-    id == super::EXPIRY_REGISTER
-        || find_sequence(previous).zip(find_sequence(payload)).is_some_and(|(old, new)| new < old)
+    let Some(((old_sequence, old), (new_sequence, new))) =
+        decode_key_record(previous).zip(decode_key_record(payload))
+    else {
+        return false;
+    };
+    let added_updates = new.get_updates().iter().filter(|it| !old.get_updates().contains(it));
+    let mut objects = added_updates.filter_map(|it| it.version.as_ref()?.object.as_ref());
+    new_sequence < old_sequence
+        || (new_sequence == old_sequence
+            && objects.any(|it| it.attributes.lock.legal_hold == Some(false)))
 }
 
 fn count_tag_bytes(object: &ObjectInfo) -> usize {

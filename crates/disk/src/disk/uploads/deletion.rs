@@ -74,6 +74,16 @@ impl Disk {
             Err(DiskError::NotFound) => return Ok(()),
             result => Manifest::from_bytes(&result?)?,
         };
+        self.trim_to_manifest(upload, hash, &manifest).await
+    }
+
+    /// Like [`Self::trim_upload`], with a `manifest` that the disk need not have.
+    pub async fn trim_to_manifest(
+        &self,
+        upload: UploadRef,
+        hash: ManifestHash,
+        manifest: &Manifest,
+    ) -> DiskResult<()> {
         let parts: BTreeSet<_> = manifest.parts.iter().collect();
         let files = self.find_files(upload).await?;
         let is_needed = |file: &UploadFile| match file {
