@@ -167,7 +167,7 @@ impl DiskHandler<ReadFingerprints> for Replica {
 
 impl DiskHandler<VerifyManifest> for Replica {
     async fn handle_call(self: &Arc<Self>, call: VerifyManifest) -> DiskResult<()> {
-        let result = self.disk.read_manifest(call.upload, call.hash).await.map(drop);
+        let result = self.disk.scrub_manifest(call.upload, call.hash, IoClass::Repair).await;
         result.inspect_err(|_| self.report_damage(call.upload))
     }
 }

@@ -184,11 +184,11 @@ async fn scrub_and_probes_find_damage_that_the_page_cache_hides() {
     let path = fixture.root.path().join(UploadFile::Manifest(hash).get_path(UPLOAD));
     let get_inode = || path.metadata().unwrap().ino();
     let inode = get_inode();
-    fixture.disk.scrub_manifest(UPLOAD, hash).await.unwrap();
+    fixture.disk.scrub_manifest(UPLOAD, hash, IoClass::Scrub).await.unwrap();
     assert_eq!(get_inode(), inode);
 
     fixture.interceptor.has_erased_device.store(true, Ordering::SeqCst);
-    fixture.disk.scrub_manifest(UPLOAD, hash).await.unwrap();
+    fixture.disk.scrub_manifest(UPLOAD, hash, IoClass::Scrub).await.unwrap();
     assert_ne!(get_inode(), inode, "the manifest is rewritten");
     assert_eq!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(false));
     assert!(fixture.disk.get_registers().verify_file().await.is_err());

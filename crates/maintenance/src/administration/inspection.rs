@@ -3,11 +3,12 @@
 use barrow_disk::{DiskReport, DiskState, IoClass};
 use barrow_gateway::{LocatedKey, OpenObject};
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{Ping, VerifyManifest, VerifyRegister, VerifyShard};
+use barrow_protocol::messages::{Ping, ReadCopies, VerifyManifest, VerifyRegister, VerifyShard};
+use barrow_protocol::records::HeldObject;
 use barrow_protocol::reports::{
     DiskVerification, Health, Inspection, PartInspection, Verification,
 };
-use barrow_set_client::SetClient;
+use barrow_set_client::{CallError, SetClient};
 use barrow_types::{
     Holders, Manifest, ManifestHash, MemberIndex, MemberSet, ObjectData, ObjectKey, PartNumber,
     READ_QUORUM, SET_SIZE, UploadId, UploadRef, VersionId, WRITE_QUORUM,
@@ -32,7 +33,11 @@ impl Administration {
         let set = &key.set;
 
         let holders = match &object.data {
-            ObjectData::Inline(_) => exclude_outdated_disks(set).await,
+            ObjectData::Inline(_) => {
+                let copies = self.find_inline_copies(&key, version, object.upload_id).await?;
+                let members = exclude_outdated_disks(set).await;
+                members.iter().filter(|&it| !matches!(copies[it], Ok(false))).collect()
+            }
             ObjectData::Sharded { holders, .. } => exclude_replaced_disks(set, holders).await,
         };
         Ok(Inspection {
@@ -90,7 +95,18 @@ impl Administration {
             join_all((0..SET_SIZE).map(|member| verify_disk(set, member, upload, manifest))).await;
         let undecodable_parts = match manifest {
             Some((_, manifest)) => decode_parts(set, upload, manifest, &mut disks).await?,
-            None => Vec::new(),
+            None => {
+                let copies = self.find_inline_copies(&key, version, object.upload_id).await?;
+                for (disk, copy) in disks.iter_mut().zip(copies) {
+                    let error = match copy {
+                        Ok(true) => continue,
+                        Ok(false) => "register: it lacks the object".to_owned(),
+                        Err(error) => format!("register: {error}"),
+                    };
+                    disk.error.get_or_insert(error);
+                }
+                Vec::new()
+            }
         };
 
         let verified = disks.iter().filter(|disk| disk.error.is_none());
@@ -111,6 +127,43 @@ impl Administration {
         };
         Ok(Verification { health, min_intact_shards, undecodable_parts, disks })
     }
+
+    /// Returns by member whether it stores the inline object `upload_id`. Fails if `version` no
+    /// longer names that object, because its absence then proves nothing.
+    async fn find_inline_copies(
+        &self,
+        key: &LocatedKey,
+        version: Option<VersionId>,
+        upload_id: UploadId,
+    ) -> Result<Vec<Result<bool, CallError>>, StoreError> {
+        let upload = key.get_upload_ref(upload_id);
+        let copies = join_all((0..SET_SIZE).map(|it| has_inline_copy(&key.set, it, upload))).await;
+        if copies.iter().any(|it| matches!(it, Ok(false)))
+            && self.gateway.open_version(&key.name, version).await?.info.upload_id != upload_id
+        {
+            return Err(StoreError::Contended);
+        }
+        Ok(copies)
+    }
+}
+
+async fn has_inline_copy(
+    set: &SetClient,
+    member: MemberIndex,
+    upload: UploadRef,
+) -> Result<bool, CallError> {
+    // An object moves only from the first of these registers to the second.
+    for register in [upload.register, upload.get_version_register()] {
+        for (_, state) in set.call_member(member, &ReadCopies(vec![register])).await?.value {
+            let payload = &state.accepted.value.payload;
+            let held = HeldObject::from_payload(payload).unwrap_or_default();
+            let unflushed = HeldObject::list_unflushed(payload).unwrap_or_default();
+            if held.iter().chain(&unflushed).any(|it| it.upload == upload) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Adds each part to the `disks` whose shard of it is wrong. Returns the parts that have 8

@@ -185,7 +185,7 @@ impl Scrub {
         let scrubber = &self.replica.clone().scrubber;
         let inventory = self.replica.disk.get_unsynced_inventory(upload).await?;
         for &hash in &inventory.manifests {
-            if self.replica.disk.scrub_manifest(upload, hash).await.is_err() {
+            if self.replica.disk.scrub_manifest(upload, hash, IoClass::Scrub).await.is_err() {
                 self.replica.report_damage(upload);
             }
         }

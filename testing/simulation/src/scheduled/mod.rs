@@ -11,6 +11,7 @@ mod full_disks;
 mod holder_counts;
 mod hot_keys;
 mod idle_uploads;
+mod inspection;
 mod interrupted_repair;
 mod listing;
 mod parts;

@@ -1,10 +1,11 @@
 //! A set on XFS, whose last blocks another program has taken.
 
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::*;
@@ -93,4 +94,31 @@ async fn read_only_disk_starts_with_seven_others_and_recovers() -> Result<()> {
     cluster.start_nodes(8..12).await?;
     run_script(r#"mount -o remount,rw "$0""#, &mount.0)?;
     cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+#[ignore = "needs root, loop devices and mkfs.xfs"]
+async fn verify_rewrites_a_manifest_that_only_the_page_cache_has() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    cluster.kill_node(0).await?;
+    let mount = XfsMount::replace_directory(&cluster.list_disks()[0].path)?;
+    cluster.start_node(0).await?;
+    upload_master(&client, 0).await?;
+    cluster.wait_until_healthy().await?;
+
+    let mut paths = cluster.find_files("manifest").into_iter();
+    let manifest = fs::read(paths.find(|it| it.starts_with(&mount.0)).context("no manifest")?)?;
+    let image_path = mount.0.with_extension("img");
+    let find_blocks = || -> Result<Vec<u64>> {
+        let image = fs::read(&image_path)?;
+        let blocks = (0..).step_by(4096).zip(image.chunks(4096));
+        Ok(blocks.filter(|(_, it)| it.starts_with(&manifest)).map(|(offset, _)| offset).collect())
+    };
+    let (offsets, image) = (find_blocks()?, fs::File::options().write(true).open(&image_path)?);
+    assert!(!offsets.is_empty());
+    offsets.into_iter().try_for_each(|offset| image.write_all_at(&[0; 4096], offset))?;
+
+    cluster.run_command(&["admin", "verify", "masters/master0"]).await?;
+    assert!(!find_blocks()?.is_empty(), "the device lacks the manifest");
+    Ok(())
 }

@@ -10,10 +10,15 @@ use crate::{Disk, DiskResult, IoClass, OpenMode};
 impl Disk {
     /// Rewrites a manifest that is damaged on the device but still intact in the page cache. Fails
     /// if neither has an intact copy.
-    pub async fn scrub_manifest(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<()> {
+    pub async fn scrub_manifest(
+        &self,
+        upload: UploadRef,
+        hash: ManifestHash,
+        class: IoClass,
+    ) -> DiskResult<()> {
         let path = UploadFile::Manifest(hash).get_path(upload);
         let read_path = path.clone();
-        let stored = self.run_job(IoClass::Scrub, move |_, file_system| {
+        let stored = self.run_job(class, move |_, file_system| {
             let file = file_system.open_file(&read_path, OpenMode::Read)?;
             Ok(file.read_from_device(0, file.get_size()?.min(MAX_RECORD_FILE_SIZE) as usize)?)
         });
