@@ -1,8 +1,10 @@
 //! The audit log's lines for deletions of keys that no S3 request names.
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::Deletion;
+use barrow_protocol::records::{DeleteRequest, Deletion};
 use barrow_types::{ObjectKey, UploadId, VersionId};
+
+use crate::Gateway;
 
 #[derive(Clone, Copy)]
 pub struct AuditedDeletion<'a> {
@@ -36,14 +38,16 @@ impl<'a> AuditedDeletion<'a> {
         Self { upload_id: Some(id), ..Self::new("ExpireUpload", key) }
     }
 
-    /// Runs `deletion`. A rule gets no line for a version that has changed since it was read.
+    /// Runs `request`. A rule gets no line for a version that has changed since it was read.
     pub async fn run_deletion(
         mut self,
-        deletion: impl Future<Output = Result<Deletion, StoreError>>,
+        gateway: &Gateway,
+        request: &DeleteRequest,
     ) -> Result<Deletion, StoreError> {
-        let result = self.run_guarded(deletion).await;
+        let result = self.run_guarded(gateway.delete_object(self.key, request, None)).await;
         let marker = result.as_ref().ok().filter(|deletion| deletion.is_delete_marker);
-        self.version = marker.and_then(|marker| marker.version).or(self.version);
+        let added_marker = marker.filter(|_| request.version.is_none());
+        self.version = added_marker.and_then(|marker| marker.version).or(self.version);
         let is_refused = result.as_ref().is_err_and(StoreError::is_deletion_refusal);
         if self.rule.is_none() || !is_refused {
             self.write_line(result.as_ref().err(), marker.is_some());

@@ -22,8 +22,12 @@ use crate::request::Request;
 use crate::request_id::RequestId;
 use crate::response::Response;
 
-/// Longer text from a client is cut off. A valid key has at most 1,024 bytes.
-const MAX_TEXT_LENGTH: usize = 4096;
+// Longer text from a client is cut off. A byte can take 6 as an escape, and the whole line must
+// stay below the 48 KiB at which the systemd journal splits it.
+const MAX_DOCUMENT_LENGTH: usize = 4096;
+/// Of a key or prefix. It suffices for the longest valid `BUCKET/KEY`.
+const MAX_PATH_LENGTH: usize = 64 + 1024;
+const MAX_TEXT_LENGTH: usize = 128;
 
 pub(crate) struct AuditRecord {
     request_id: RequestId,
@@ -110,7 +114,7 @@ impl AuditRecord {
     pub fn split_off_key(&self, key: &str, version_id: Option<&str>) -> Self {
         let mut fields = self.lock_fields();
         fields.level = AuditLevel::Nothing;
-        let (key, version_id) = (Some(truncate_text(key)), version_id.map(truncate_text));
+        let (key, version_id) = (Some(truncate_path(key)), version_id.map(truncate_text));
         let fields =
             AuditFields { level: AuditLevel::Everything, key, version_id, ..fields.clone() }.into();
         Self { method: self.method.clone(), fields, ..*self }
@@ -157,14 +161,15 @@ impl AuditFields {
             self.operation = Some("Admin");
             self.call = target.key.rsplit('/').next().map(truncate_text);
         } else {
-            let copy_name = |name: &str| (!name.is_empty()).then(|| truncate_text(name));
-            (self.bucket, self.key) = (copy_name(&target.bucket), copy_name(&target.key));
+            [self.bucket, self.key] = [truncate_text(&target.bucket), truncate_path(&target.key)]
+                .map(|name| (!name.is_empty()).then_some(name));
         }
     }
 
     pub fn set_query(&mut self, query: &Query) {
-        [self.version_id, self.upload_id, self.prefix] = ["versionId", "uploadId", "prefix"]
-            .map(|name| query.get_value(name).map(truncate_text));
+        [self.version_id, self.upload_id] =
+            ["versionId", "uploadId"].map(|name| query.get_value(name).map(truncate_text));
+        self.prefix = query.get_value("prefix").map(truncate_path);
     }
 
     pub fn set_claimed_key(&mut self, key_id: Option<&str>) {
@@ -210,7 +215,7 @@ impl AuditFields {
     }
 
     pub fn set_source(&mut self, source: &ObjectKey, version_id: Option<VersionId>) {
-        self.source = Some(truncate_text(&source.to_string()));
+        self.source = Some(truncate_path(&source.to_string()));
         self.source_version_id = version_id.map(|id| id.to_string());
     }
 
@@ -226,7 +231,7 @@ impl AuditFields {
     /// Records the body that states a new setting, or the arguments of an admin call.
     pub fn set_document(&mut self, body: &[u8]) {
         if !self.omits_document && !body.is_empty() {
-            self.document = Some(truncate_text(&String::from_utf8_lossy(body)));
+            self.document = Some(copy_prefix(&String::from_utf8_lossy(body), MAX_DOCUMENT_LENGTH));
         }
     }
 }
@@ -288,5 +293,13 @@ pub(crate) fn audit_unparsed_request(client: SocketAddr, error: &hyper::Error) {
 }
 
 fn truncate_text(text: &str) -> String {
-    text[..text.floor_char_boundary(MAX_TEXT_LENGTH)].to_owned()
+    copy_prefix(text, MAX_TEXT_LENGTH)
+}
+
+fn truncate_path(path: &str) -> String {
+    copy_prefix(path, MAX_PATH_LENGTH)
+}
+
+fn copy_prefix(text: &str, max_length: usize) -> String {
+    text[..text.floor_char_boundary(max_length)].to_owned()
 }

@@ -183,11 +183,10 @@ impl Connection {
             response = self.service.handle_request(request, self.state.clone()) => response,
             never = self.send_interim_responses(), if accepts_interim_responses => match never {},
         };
-        // A response without a body is complete at hyper's next flush. After one that closes the
-        // connection, a new hyper state would parse the unread body as requests.
+        // After a response that closes the connection, a new hyper state would parse the unread
+        // body as requests.
         let is_closing = response.headers().contains_key(CONNECTION);
-        let is_upload_answered = is_large && response.is_end_stream() && !is_closing;
-        self.state.is_upload_answered.store(is_upload_answered, Relaxed);
+        self.state.is_upload_answered.store(is_large && !is_closing, Relaxed);
         self.state.is_flushed.store(false, Relaxed);
         Ok(response.hold_until_sent(ResponseGuard(self.state.clone())))
     }

@@ -122,6 +122,10 @@ impl Cluster {
         self.processes[index].lock().get_resource_usage()
     }
 
+    pub fn get_process_id(&self, index: usize) -> i32 {
+        self.processes[index].lock().pid
+    }
+
     pub fn send_signal(&self, index: usize, signal: Signal) {
         self.processes[index].lock().send_signal(signal);
     }

@@ -25,7 +25,7 @@ pub struct ResourceUsage {
 
 /// A process that is killed on drop.
 pub(crate) struct Process {
-    pid: i32,
+    pub(crate) pid: i32,
     pidfd: OwnedFd,
     child: Option<Child>,
 }

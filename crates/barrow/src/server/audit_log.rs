@@ -87,7 +87,7 @@ impl AuditLog {
     pub fn open(path: Option<PathBuf>) -> Result<Self> {
         let open_destination = |path: PathBuf| {
             let file = open_file(&path).with_context(|| format!("s3.audit_file {path:?}"));
-            file.map(|file| Destination::File(path, file))
+            file.map(|file| Destination::File(path, Some(file)))
         };
         let destination = path.map_or(Ok(Destination::StandardError), open_destination)?;
         let ((queue, changed, needs_reopen), worker) =
@@ -180,10 +180,15 @@ impl AuditLog {
             return write_durably(&mut io::stderr(), batch, offset);
         };
         if self.0.needs_reopen.swap(false, Relaxed) {
-            *file = open_file(path).inspect_err(|_| self.0.needs_reopen.store(true, Relaxed))?;
+            // The descriptor of a removed file keeps the blocks that the next one may need.
+            *file = None;
             // What the previous file has of this batch is not durable.
             *offset = 0;
         }
+        let file = match file {
+            Some(file) => file,
+            None => file.insert(open_file(path)?),
+        };
         if *offset == 0 && ends_within_line(file) {
             file.write_all(b"\n")?;
         }
@@ -205,7 +210,7 @@ impl Write for AuditLog {
 
 enum Destination {
     StandardError,
-    File(PathBuf, File),
+    File(PathBuf, Option<File>),
 }
 
 /// Fails if [`open_file`] would. It creates no file, which would belong to the wrong user.

@@ -96,7 +96,7 @@ impl Administration {
         let (version, upload_id) = (Some(label.get_version_id()), Some(id));
         let result =
             AuditedDeletion { version, upload_id, ..AuditedDeletion::new("DeleteLostObject", key) }
-                .run_deletion(self.gateway.delete_object(key, &request, None))
+                .run_deletion(&self.gateway, &request)
                 .await;
         match result {
             Err(StoreError::Locked | StoreError::RetentionUncertain) => {

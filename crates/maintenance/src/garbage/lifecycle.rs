@@ -312,7 +312,7 @@ impl MaintainedReplica {
                 let version = Some(label.get_version_id());
                 let result =
                     AuditedDeletion { version, rule, ..AuditedDeletion::new("ExpireObject", key) }
-                        .run_deletion(self.gateway.delete_object(key, &request, None))
+                        .run_deletion(&self.gateway, &request)
                         .await;
                 // The state has changed since it was read. The next pass decides again.
                 if result.as_ref().is_err_and(StoreError::is_deletion_refusal) {

@@ -124,7 +124,7 @@ impl Administration {
             upload_id,
             ..AuditedDeletion::new("DeleteOutdatedVersion", key)
         };
-        match audit.run_deletion(self.gateway.delete_object(key, &request, None)).await {
+        match audit.run_deletion(&self.gateway, &request).await {
             Err(StoreError::Locked | StoreError::RetentionUncertain) => Ok(SalvageState::Uncertain),
             result => result.map(|_| SalvageState::Removed),
         }

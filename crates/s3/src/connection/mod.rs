@@ -26,7 +26,7 @@ pub(crate) struct ConnectionState {
     pub needs_continue: AtomicBool,
     /// Set from the response to a large body until the next request.
     pub is_upload_answered: AtomicBool,
-    /// Whether the stream has been flushed since the last response was created.
+    /// Whether all of the last response has been flushed.
     pub is_flushed: AtomicBool,
     /// Set from when hyper has taken the last byte of a response until its next flush.
     pub is_response_buffered: AtomicBool,
@@ -40,8 +40,8 @@ impl ConnectionState {
     }
 
     fn record_flush(&self) {
-        self.is_flushed.store(true, Relaxed);
         if self.is_response_buffered.swap(false, Relaxed) {
+            self.is_flushed.store(true, Relaxed);
             self.slot.set_idle(true);
         }
     }

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use barrow_client::{Content, Method};
+use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Cluster, Signal, wait_until};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -251,6 +251,60 @@ async fn expiry_has_a_line_with_its_rule() -> Result<()> {
         wait_for_line(&cluster, expected).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn expiry_of_a_null_delete_marker_has_that_version_id() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[("garbage.lifecycle_day", "'1s'")]).await?;
+    for status in ["Enabled", "Suspended"] {
+        let setting =
+            format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
+        client.configure_bucket(BUCKET, "versioning", &setting).await?;
+    }
+    client.delete_object(BUCKET, "marker").await?;
+    let rule = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration>\
+        <ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>\
+        </Rule></LifecycleConfiguration>";
+    client.configure_bucket(BUCKET, "lifecycle", rule).await?;
+    let expected = json!({"operation": "ExpireObject", "outcome": "succeeded"});
+    assert_eq!(wait_for_line(&cluster, expected).await?["version_id"], "null");
+    Ok(())
+}
+
+#[tokio::test]
+async fn line_of_control_characters_fits_one_journal_record() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let (key, padding) = ("\u{7f}".repeat(1024), "\u{7f}".repeat(4096));
+    client.put_object(BUCKET, &key, "content").await?;
+    let request = Request::for_object(Method::PUT, BUCKET, &key)
+        .with_query("tagging", "")
+        .with_query("prefix", &padding)
+        .with_body(format!("<!--{padding}--><Tagging><TagSet/></Tagging>"));
+    client.send(&request).await?;
+    wait_for_line(&cluster, json!({"operation": "PutObjectTagging", "key": key})).await?;
+    let max_length = read_logs(&cluster)?.lines().map(str::len).max();
+    assert!(max_length < Some(48 << 10), "{max_length:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn rotated_file_is_closed_even_if_the_next_cannot_be_created() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[("s3.audit_file", "'audit.jsonl'")]).await?;
+    let path = cluster.config_path.with_file_name("audit.jsonl");
+    fs::rename(&path, path.with_extension("old"))?;
+    fs::create_dir(&path)?;
+    let is_closed = || {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", cluster.get_process_id(0)))?;
+        let mut targets = descriptors.flatten().flat_map(|it| fs::read_link(it.path()));
+        anyhow::Ok(!targets.any(|it| it.ends_with("audit.old")))
+    };
+    assert!(!is_closed()?);
+    cluster.send_signal(0, Signal::HUP);
+    wait_until("the rotated file is closed", || async {
+        cluster.create_node_client(0).put_object(BUCKET, "probe", "content").await?;
+        is_closed()
+    })
+    .await
 }
 
 #[tokio::test]

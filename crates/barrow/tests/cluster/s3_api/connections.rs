@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
 use tokio::time::timeout;
@@ -70,6 +70,35 @@ async fn new_connections_replace_the_oldest_idle_ones_and_never_a_busy_one() -> 
     busy.expect_response("HTTP/1.1 200").await?;
     assert!(cluster.get_node_metrics(0).await?.sum_values("barrow_s3_connections") <= 20.0);
     Ok(())
+}
+
+#[tokio::test]
+async fn idle_connections_keep_no_buffer_of_a_large_document() -> Result<()> {
+    const CONNECTION_COUNT: u64 = 256;
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    let document = "<Delete><Object><Key>key</Key></Object></Delete>".to_owned();
+    let document = document + &" ".repeat(MIB as usize);
+    let headers = [("content-length", &*document.len().to_string())];
+    let request = sign_head(&cluster, &format!("POST /{BUCKET}?delete"), &headers)? + &document;
+    let max_bytes = cluster.get_resource_usage(0)?.resident_bytes + CONNECTION_COUNT * 256 * KIB;
+    let mut connections = Vec::new();
+    for _ in 0..CONNECTION_COUNT {
+        let mut connection = RawConnection::open(&cluster, &request).await?;
+        connection.expect_response("</DeleteResult>").await?;
+        connections.push(connection);
+    }
+    wait_until("the read buffers are freed", || async {
+        let resident_bytes = cluster.get_resource_usage(0)?.resident_bytes;
+        ensure!(
+            resident_bytes < max_bytes,
+            "resident_bytes={resident_bytes}, max_bytes={max_bytes}"
+        );
+        Ok(true)
+    })
+    .await?;
+    let mut connection = connections.pop().unwrap();
+    connection.send_bytes(request.as_bytes()).await?;
+    connection.expect_response("</DeleteResult>").await.map(drop)
 }
 
 #[tokio::test]
