@@ -36,7 +36,7 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
         let (mut classifier, mut peers) = (Classifier::default(), None::<(WriteEstimate, Instant)>);
         let mut group_interval = Duration::ZERO;
         while replica.activity.has_recent_shard(IDLE_TIMEOUT)
-            || replica.disk.count_announced_bytes() > 0
+            || replica.disk.count_announced_bytes(Duration::MAX) > 0
         {
             sleep(CHECK_INTERVAL).await;
             let own = replica.disk.get_report().writes;

@@ -1,31 +1,35 @@
 //! Gives the last space of a disk to the oldest uploads.
 //!
 //! If all uploads were refused at once, all clients would abort, and no master would finish. So
-//! only the newest is refused, and the others wait for the space that its abort frees.
+//! only the newest is refused, and the others wait for the space that its abort frees. Announced
+//! bytes may never arrive, so they only make a shard wait, and those of a stalled body do not count.
 
 use std::time::Duration;
 
-use barrow_disk::{DiskError, DiskResult};
+use barrow_disk::{DiskError, DiskResult, MeteredShard};
 use barrow_types::UploadRef;
 use tokio::time::Instant;
 
 use crate::replica::Replica;
 
-/// An upload competes for space for this long after it opened a shard. It covers a client's backoff.
+/// An upload competes for space for this long after it opened a shard, and a shard after its last
+/// frame. It covers a client's backoff.
 const ACTIVITY_RETENTION: Duration = Duration::from_secs(4);
 
 impl Replica {
-    /// Fails unless the disk has room for all announced shards, among them one of `upload`.
-    pub(crate) fn check_space(&self, upload: UploadRef) -> DiskResult<()> {
+    /// Fails unless the disk has room for all announced shards, among them `shard` of `upload`.
+    pub(crate) fn check_space(&self, upload: UploadRef, shard: &MeteredShard) -> DiskResult<()> {
         let report = self.disk.get_report();
         if report.has_ample_space() {
             return Ok(());
         }
         let is_newest = self.record_competing_upload(upload);
-        match (report.has_room(self.disk.count_announced_bytes()), is_newest) {
-            (true, _) => Ok(()),
-            (false, true) => Err(DiskError::Full),
-            (false, false) => Err(DiskError::Overloaded),
+        if report.has_room(self.disk.count_announced_bytes(ACTIVITY_RETENTION)) {
+            Ok(())
+        } else if is_newest && !report.has_room(shard.get_remaining_bytes()) {
+            Err(DiskError::Full)
+        } else {
+            Err(DiskError::Overloaded)
         }
     }
 

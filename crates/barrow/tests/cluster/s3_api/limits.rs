@@ -166,3 +166,18 @@ async fn connections_past_a_limit_of_busy_ones_are_closed_until_others_end() -> 
     })
     .await
 }
+
+#[tokio::test]
+async fn stalled_bodies_do_not_reserve_the_free_space() -> Result<()> {
+    let (cluster, client) = crate::start_cluster().await?;
+    crate::full_disks::limit_capacity(&cluster, 12, 32 << 20).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    // Each announces shards of 20 MiB.
+    let mut stalled =
+        try_join_all([160 << 20; 2].map(|length| start_put(&cluster, length))).await?;
+    for connection in &mut stalled {
+        connection.expect_response(CONTINUE).await?;
+    }
+    client.upload_part(&upload, 1, barrow_client::Content::new(1, 16 << 20)).await?;
+    Ok(())
+}

@@ -29,6 +29,8 @@ const MAX_COMMIT_GAP: Duration = Duration::from_secs(4);
 struct Shard {
     id: u64,
     announced_at: Instant,
+    /// When the shard was announced, or last began or ended a wait for the disk.
+    active_at: Instant,
     /// The bytes that are not known to be on the device.
     remaining_bytes: u64,
     /// The bytes that the writer has accepted, and that `remaining_bytes` still includes.
@@ -139,6 +141,7 @@ impl WriteMeter {
         self.shards.push(Shard {
             id: self.next_id,
             announced_at: now,
+            active_at: now,
             // A file takes whole blocks, and has a footer.
             remaining_bytes: length.saturating_add(barrow_buffer::ALIGNMENT as u64),
             buffered_bytes: 0,
@@ -152,6 +155,7 @@ impl WriteMeter {
         self.advance_time(now);
         let index = self.find_index(id);
         self.shards[index].waits_for_disk = waits_for_disk;
+        self.shards[index].active_at = now;
     }
 
     fn record_append(&mut self, id: u64, size: u64, now: Instant) {
@@ -224,10 +228,13 @@ impl Disk {
         if meter.group_bytes == 0 { Duration::ZERO } else { meter.compute_commit_gap() }
     }
 
-    /// Returns the bytes that the announced shards have yet to write.
-    pub fn count_announced_bytes(&self) -> u64 {
+    /// Returns the bytes that the announced shards have yet to write. It omits those that have
+    /// waited for their gateway for `max_idle_time`.
+    pub fn count_announced_bytes(&self, max_idle_time: Duration) -> u64 {
         let meter = self.0.write_meter.lock();
-        meter.shards.iter().fold(0, |sum, shard| sum.saturating_add(shard.remaining_bytes))
+        let is_active = |it: &&Shard| it.waits_for_disk || it.active_at.elapsed() < max_idle_time;
+        let shards = meter.shards.iter().filter(is_active);
+        shards.fold(0, |sum, shard| sum.saturating_add(shard.remaining_bytes))
     }
 }
 
@@ -239,6 +246,11 @@ impl MeteredShard {
         let output = operation.await;
         meter.lock().set_waiting(self.id, false, Instant::now());
         output
+    }
+
+    pub fn get_remaining_bytes(&self) -> u64 {
+        let meter = self.disk.0.write_meter.lock();
+        meter.shards[meter.find_index(self.id)].remaining_bytes
     }
 
     /// Records that the writer has accepted `size` more bytes.

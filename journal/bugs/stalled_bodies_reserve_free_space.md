@@ -1,0 +1,9 @@
+# Stalled bodies made a part that fitted get 507
+
+- **Found by** the third clients tester, a model, as a lead.
+- **Symptom.** On disks of 160 MiB, four PutObjects of 400 MiB arrived at 1 kB/s. Another client's part of 64 MiB got 507, which no client retries, and one of 8 MiB got `SlowDown` after 50 s.
+- **Cause.** Within 1 GiB of its reserve, a disk counted every announced byte as used.
+- **Fix.** A disk answers that it is full only if the shard itself does not fit. Announced bytes only make it wait, and do not count after 4 s without a frame.
+  Both parts now get 200 within 2 s.
+- **Cost.** When space does run out, the newest upload gets its 507 only once the bodies in flight are stored. A stalled body that resumes can find its space taken.
+- **Test.** `stalled_bodies_do_not_reserve_the_free_space`.
