@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use admission::{Admission, Permit};
 pub use origin::{BodyOrigin, BodyProgress, BodySpeed};
-pub use pool::{Pool, PoolPermit, Requester};
+pub use pool::{Pool, PoolPermit, Requester, TransferablePermit};
 pub use read_credit::{Download, ReadCredits};
 
 #[derive(Clone, Copy, Debug)]

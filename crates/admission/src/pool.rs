@@ -2,6 +2,11 @@
 //!
 //! A slow set or a slow client keeps its permits for long, and would collect all of them. So each
 //! must leave a share free, and a free permit goes to the request whose set and client hold fewest.
+//!
+//! Those shares do not separate the requests of one set and client. So one that is about to wait for
+//! something that the others do not need moves to the *secondary pool*, which has the same limits.
+
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -10,16 +15,20 @@ use std::sync::Arc;
 use barrow_types::SetId;
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::counter::Counter;
 use crate::{Limits, Refusal};
 
+pub use self::transfer::TransferablePermit;
+
 /// A set gets no permit once it holds this many times the free ones: at most 3/4 of all.
 const SET_HELD_PER_FREE: usize = 3;
 /// The same for a client, 7/8. It is higher, so that one slow set does not use up a client's share.
 const CLIENT_HELD_PER_FREE: usize = 7;
+/// The memory that the requests in the queue of a secondary pool may retain.
+const MAX_RETAINED_BYTES: usize = 256 << 20;
 
 /// On whose behalf a request uses a permit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +44,9 @@ pub struct Pool {
     class: &'static str,
     limits: Limits,
     state: Arc<Mutex<State>>,
+    secondary_state: Arc<Mutex<State>>,
+    /// Has a permit for each unused byte of [`MAX_RETAINED_BYTES`].
+    retention_budget: Arc<Semaphore>,
 }
 
 pub struct PoolPermit {
@@ -69,7 +81,13 @@ struct QueueEntry<'a> {
 impl Pool {
     /// `class` labels the pool's metrics.
     pub fn new(class: &'static str, limits: Limits) -> Self {
-        Self { class, limits, state: Arc::default() }
+        Self {
+            class,
+            limits,
+            state: Arc::default(),
+            secondary_state: Arc::default(),
+            retention_budget: Semaphore::new(MAX_RETAINED_BYTES).into(),
+        }
     }
 
     /// Waits for a permit, with a timeout that counts from `arrival`. Dropping the future withdraws
@@ -105,19 +123,6 @@ pub(crate) fn record_refusal(class: &'static str, refusal: Refusal) -> Refusal {
     let labels = [("class", class), ("reason", refusal.get_label())];
     counter!("barrow_pool_refused_total", &labels).increment(1);
     refusal
-}
-
-impl PoolPermit {
-    /// Gives up this permit unless it is for `set`, and then waits for one that is.
-    pub async fn transfer_to_set(self, set: SetId, arrival: Instant) -> Result<Self, Refusal> {
-        let requester = Requester { set: Some(set), ..self.requester };
-        if requester == self.requester {
-            return Ok(self);
-        }
-        let pool = self.pool.clone();
-        drop(self);
-        pool.acquire_permit(requester, arrival).await
-    }
 }
 
 impl Drop for PoolPermit {

@@ -5,7 +5,9 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{Limits, Pool, PoolPermit, ReadCredits, Refusal, Requester};
+use barrow_admission::{
+    Limits, Pool, PoolPermit, ReadCredits, Refusal, Requester, TransferablePermit,
+};
 use barrow_types::SetId;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -98,4 +100,17 @@ async fn an_overloaded_set_serves_started_downloads_promptly_and_stays_busy() {
 async fn a_fast_set_refuses_no_download() {
     let results = run_downloads(vec![0; 400], Duration::from_millis(10)).await;
     assert!(results.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn secondary_pool_frees_primary_permits_and_bounds_the_memory_of_its_queue() {
+    let pool = create_pool(4, 8);
+    let permits = [(); 6].map(|()| std::cell::OnceCell::new());
+    let transfers = permits.iter().map(async |cell| {
+        let permit = try_acquire_permit(&pool, 0, 0).unwrap();
+        let permit = cell.get_or_init(|| TransferablePermit::new(permit, Instant::now()));
+        permit.transfer_to_secondary_pool(100 << 20).await.err()
+    });
+    let [timeout, queue_full] = [Refusal::Timeout, Refusal::QueueFull].map(Some);
+    assert_eq!(join_all(transfers).await, [None, None, None, timeout, timeout, queue_full]);
 }

@@ -6,6 +6,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use barrow_admission::TransferablePermit;
 use barrow_protocol::StoreError;
 use barrow_set_client::{Retry, WriteKind, run_with_deadline};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -28,10 +29,12 @@ pub struct OutageDeadlines {
 impl Gateway {
     /// Repeats `attempt` while it fails transiently, and in between waits for the set that its error
     /// names. `attempt` must recognize its own effect. A cancelled one counts as having had none.
+    /// `permit` moves to its secondary pool before the first repetition.
     pub async fn retry_during_outage<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
         operation: &'static str,
         OutageDeadlines { retry: deadline, cancellation }: OutageDeadlines,
+        permit: Option<&TransferablePermit>,
         attempt: impl Fn() -> F,
     ) -> Result<T, StoreError> {
         let mut retry = Retry::new(&self.environment, operation, deadline - Instant::now());
@@ -54,6 +57,11 @@ impl Gateway {
             may_take_effect |= cause == StoreError::OutcomeUnknown;
             if let Err(error) = retry.wait_for_next_attempt(cause).await {
                 break error;
+            }
+            if let Some(permit) = permit
+                && permit.transfer_to_secondary_pool(0).await.is_err()
+            {
+                break last_cause;
             }
             let wait_for_quorum = async {
                 while let Some(set) = &failed_set

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use barrow_admission::TransferablePermit;
 use barrow_protocol::records::{Invocation, WriteConditions};
 use barrow_types::{
     Checksum, ChecksumAlgorithm, ChecksumType, Md5Digest, ObjectAttributes, ObjectKey, PartInfo,
@@ -86,6 +87,8 @@ pub struct CompleteRequest {
     pub required_creator: Option<String>,
     /// The access key of the request. Nothing is published once it is revoked.
     pub signer: Option<String>,
+    /// Moves to its secondary pool before any shard is rebuilt.
+    pub permit: Option<Arc<TransferablePermit>>,
 }
 
 impl CompleteRequest {
@@ -102,7 +105,14 @@ impl CompleteRequest {
             conditions: WriteConditions::default(),
             required_creator: None,
             signer: None,
+            permit: None,
         }
+    }
+
+    /// Returns the memory of the part list, of which the caller and the gateway each have a copy.
+    pub fn estimate_retained_bytes(&self) -> u32 {
+        const MAX_DIGEST_ALLOCATION: usize = 64;
+        (2 * self.parts.len() * (size_of::<ListedPart>() + MAX_DIGEST_ALLOCATION)) as u32
     }
 }
 

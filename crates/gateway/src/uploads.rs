@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use barrow_admission::Permit;
+use barrow_admission::{Permit, TransferablePermit};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
 use barrow_set_client::{Body, PartRequest, Retry, WriteKind};
@@ -85,7 +85,7 @@ impl BodyWrite for PartWrite<'_> {
 }
 
 impl Gateway {
-    /// Waits until `deadlines` for any set that the upload needs.
+    /// Waits until `deadlines` for any set that the upload needs, in the secondary pool of `permit`.
     pub async fn create_upload(
         &self,
         key: &ObjectKey,
@@ -93,6 +93,7 @@ impl Gateway {
         checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
         creator: &str,
         deadlines: OutageDeadlines,
+        permit: Option<&TransferablePermit>,
     ) -> Result<UploadId, StoreError> {
         let read_settings = || async {
             let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
@@ -103,8 +104,9 @@ impl Gateway {
                 MultipartSettings { bucket_generation, attributes, checksum, creator, created };
             Ok((settings, latest))
         };
-        let (settings, initiated) =
-            self.retry_during_outage("reading the bucket", deadlines, read_settings).await?;
+        let (settings, initiated) = self
+            .retry_during_outage("reading the bucket", deadlines, permit, read_settings)
+            .await?;
         let nonce = UploadId::build_nonce(settings.created, self.environment.generate_u64());
         // Whether the running attempt may have sent the upload to a disk.
         let is_proposed = AtomicBool::new(false);
@@ -123,7 +125,8 @@ impl Gateway {
             is_proposed.store(false, Relaxed);
             Ok(self.verify_storage_full(result, 0, WriteKind::NewUpload).await?.1?)
         };
-        let result = self.retry_during_outage("creating the upload", deadlines, create).await;
+        let result =
+            self.retry_during_outage("creating the upload", deadlines, permit, create).await;
         if is_proposed.into_inner() { Err(StoreError::OutcomeUnknown) } else { result }
     }
 

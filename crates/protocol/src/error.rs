@@ -110,6 +110,9 @@ pub enum StoreError {
          restart of its set; retry in 5 minutes, or run `barrow admin confirm-clock`"
     )]
     RetentionUncertain,
+    /// Only the gateway of a request creates it.
+    #[error("too many requests of this node already wait for rebuilds, disks or contended keys")]
+    NoPermit,
 }
 
 impl StoreError {

@@ -3,7 +3,9 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
-use barrow_admission::{BodyOrigin, Download, Pool, PoolPermit, Refusal, Requester};
+use barrow_admission::{
+    BodyOrigin, Download, Pool, PoolPermit, Refusal, Requester, TransferablePermit,
+};
 use barrow_gateway::{BodyRequest, BodySource, MIN_START_TIMEOUT, OutageDeadlines};
 use barrow_protocol::StoreError;
 use barrow_types::SetId;
@@ -12,7 +14,6 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::error::{Result, S3Error};
 use crate::operation::Operation;
-use crate::pool_permit::TransferablePermit;
 use crate::pools::SHORT_QUEUE_TIMEOUT;
 use crate::protocol::client::{
     ClientKind, can_resend_body, find_attempt_number, get_attempt_number,
@@ -88,7 +89,8 @@ impl Request {
         deadline: OutageDeadlines,
         read: impl Fn() -> F,
     ) -> Result<T> {
-        let reading = Box::pin(self.get_gateway().retry_during_outage("a read", deadline, read));
+        let reading =
+            Box::pin(self.get_gateway().retry_during_outage("a read", deadline, None, read));
         self.run_unless_isolated(reading).await?.map_err(S3Error::from_failed_wait)
     }
 
@@ -121,7 +123,7 @@ impl Request {
 
     /// Waits until `set` can serve a GetObject of `size` bytes without delaying others.
     pub async fn start_download(&self, set: SetId, size: u64) -> Result<Download> {
-        if let Some(permit) = &*self.get_pool_permit() {
+        if let Some(permit) = self.get_pool_permit() {
             permit.transfer_to_set(set).await?;
         }
         let (credits, deadline) =

@@ -27,6 +27,7 @@ impl From<StoreError> for S3Error {
             | StoreError::UnreadableRecord { .. } => InternalError,
             // An old disk can still recover the object, and a 404 would tell a client to forget it.
             StoreError::ObjectLost { .. } => ServiceUnavailable,
+            StoreError::NoPermit => SlowDown,
             StoreError::DamagedInMemory => ServiceUnavailable,
             StoreError::StorageFull { .. } => InsufficientStorage,
             StoreError::DiskUnreachable { .. } => ServiceUnavailable,

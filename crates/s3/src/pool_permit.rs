@@ -1,4 +1,4 @@
-//! Charges a read to the set that it uses.
+//! Charges a read to the set that it uses, and a change that must wait to the secondary pool.
 //!
 //! A request needs a permit before it looks up its key, so that permit is for a guess of the set.
 
@@ -7,42 +7,29 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{PoolPermit, Refusal};
-use barrow_types::SetId;
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep};
+use barrow_admission::TransferablePermit;
+use tokio::time::sleep;
 
 use crate::error::Result;
 use crate::request::Request;
 
 const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(crate) struct TransferablePermit {
-    /// Present until the transfer begins.
-    initial_permit: Mutex<Option<PoolPermit>>,
-    final_permit: OnceCell<PoolPermit>,
-    arrival: Instant,
-}
-
-impl TransferablePermit {
-    pub fn new(permit: PoolPermit, arrival: Instant) -> Self {
-        Self { initial_permit: Some(permit).into(), final_permit: OnceCell::new(), arrival }
-    }
-
-    /// Waits for a permit for `set`. Later calls wait for the permit of the first.
-    pub async fn transfer_to_set(&self, set: SetId) -> Result<(), Refusal> {
-        let transfer = || async {
-            let permit = self.initial_permit.lock().take().ok_or(Refusal::Timeout)?;
-            permit.transfer_to_set(set, self.arrival).await
-        };
-        self.final_permit.get_or_try_init(transfer).await.map(drop)
-    }
-}
-
 impl Request {
-    pub fn get_pool_permit(&self) -> Arc<Option<TransferablePermit>> {
-        self.head.extensions.get().cloned().unwrap_or_default()
+    pub fn get_pool_permit(&self) -> Option<&Arc<TransferablePermit>> {
+        self.head.extensions.get::<Option<_>>()?.as_ref()
+    }
+
+    /// Moves to the secondary pool if a change of the request's key will wait for other nodes or disks.
+    /// `retained_bytes` is the memory of the request's parsed document, if that is large.
+    pub async fn transfer_permit_if_blocked(&self, retained_bytes: u32) -> Result<()> {
+        let key = self.get_gateway().get_last_owner(&self.target, self.get_upload_id().ok());
+        if let Some(permit) = self.get_pool_permit()
+            && (key.set.is_contended(key.register) || key.set.check_known_quorum().is_err())
+        {
+            permit.transfer_to_secondary_pool(retained_bytes).await?;
+        }
+        Ok(())
     }
 
     /// Returns a future that transfers the permit of a read whose lookup waits for a forwarded key's
@@ -52,9 +39,9 @@ impl Request {
             && !self.target.key.is_empty()
             && !self.query.contains("uploadId");
         let target = is_read.then(|| self.target.clone());
-        let (gateway, permit) = (self.get_gateway().clone(), self.get_pool_permit());
+        let (gateway, permit) = (self.get_gateway().clone(), self.get_pool_permit().cloned());
         async move {
-            let (Some(key), Some(permit)) = (target, &*permit) else {
+            let (Some(key), Some(permit)) = (target, permit) else {
                 return pending().await;
             };
             loop {

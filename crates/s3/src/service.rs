@@ -204,7 +204,7 @@ impl Service {
         if exchange.connection.slot.is_reserve_in_use() {
             return Err(ErrorCode::SlowDown.with_message("The node has too many connections."));
         }
-        let permit = Arc::new(request.acquire_pool_permit(operation).await?);
+        let permit = request.acquire_pool_permit(operation).await?.map(Arc::new);
         // An operation that continues after its client has left owns the request, and so the permit.
         request.head.extensions.insert(permit.clone());
         let response = run_operation(operation, request, payload).await?;

@@ -154,14 +154,28 @@ async fn complete_with_late_holder() -> Result<bool> {
 
 /// Returns a set with 10 serving disks, of which 7 have the only part of the upload.
 pub async fn upload_with_seven_holders(content: Content) -> Result<(Cluster, Upload, [Part; 1])> {
+    let (cluster, mut uploads) =
+        create_uploads_with_seven_holders(&["master".into()], content).await?;
+    let (upload, parts) = uploads.remove(0);
+    Ok((cluster, upload, parts))
+}
+
+/// Like [`upload_with_seven_holders`], with one upload for each of `keys`.
+pub async fn create_uploads_with_seven_holders(
+    keys: &[String],
+    content: Content,
+) -> Result<(Cluster, Vec<(Upload, [Part; 1])>)> {
     let (cluster, _) = start_cluster().await?;
     let client = cluster.create_node_client(0);
-    let upload = client.create_upload(BUCKET, "master").await?;
+    let uploads = try_join_all(keys.iter().map(|key| client.create_upload(BUCKET, key))).await?;
     cluster.kill_nodes(9..12).await?;
-    let parts = [client.upload_part(&upload, 1, content).await?];
+    let uploads = try_join_all(uploads.into_iter().map(async |upload| {
+        client.upload_part(&upload, 1, content).await.map(|part| (upload, [part]))
+    }))
+    .await?;
     cluster.kill_nodes(7..9).await?;
     try_join_all((9..12).map(|node| cluster.start_node(node))).await?;
     wait_for_status(&cluster, "10 disks serve", |it| it["sets"][0]["live_disk_count"] == 10)
         .await?;
-    Ok((cluster, upload, parts))
+    Ok((cluster, uploads))
 }

@@ -23,7 +23,7 @@ pub async fn throttle_quorum_disk(cluster: &Cluster, key: &str) -> Result<()> {
     Ok(())
 }
 
-fn create_client_without_retries(cluster: &Cluster) -> Result<Client> {
+pub fn create_client_without_retries(cluster: &Cluster) -> Result<Client> {
     Ok(cluster.create_node_client(0).with_options(|options| options.max_attempts = 1)?)
 }
 

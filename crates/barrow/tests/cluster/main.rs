@@ -38,6 +38,7 @@ mod salvage_changes;
 mod salvage_damage;
 mod scrub_control;
 mod second_format;
+mod secondary_pools;
 mod setup;
 mod slow_readers;
 mod status;

@@ -94,6 +94,12 @@ impl<'a> HolderSearch<'a> {
         retry.wait_for_next_attempt(error).await.map(|()| None)
     }
 
+    /// Returns whether the next round would have to rebuild a shard of `parts`.
+    pub(crate) fn needs_rebuilds(&self, parts: &[ResolvedPart], respondents: MemberSet) -> bool {
+        let candidates = self.choose_candidates(parts, respondents);
+        parts.iter().any(|part| !part.select_missing(candidates).is_empty())
+    }
+
     fn choose_candidates(&self, parts: &[ResolvedPart], respondents: MemberSet) -> MemberSet {
         let health = self.key.set.get_health();
         choose_holders(parts, respondents, self.failed_members, health.slow | health.failed)

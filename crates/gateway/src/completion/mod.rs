@@ -99,16 +99,18 @@ impl Completion {
             Retry::new(&key.set.environment, "completing the upload", CONTENTION_TIMEOUT)
                 .with_min_attempts(MIN_EPOCH_ATTEMPTS);
         loop {
-            match key.change_record_idempotently(begin).await? {
-                Ok(CompletionStart::Published(object)) => return Ok(object),
-                Ok(CompletionStart::Running(upload)) => match self.run_epoch(&upload).await {
-                    Err(StoreError::Contended | StoreError::RetryTimeout { .. }) => {}
-                    result => return result,
-                },
-                Err(KeyError::OtherCompletion(epoch)) => {
+            let result = match key.change_record_idempotently(begin).await {
+                Ok(Ok(CompletionStart::Published(object))) => Ok(object),
+                Ok(Ok(CompletionStart::Running(upload))) => self.run_epoch(&upload).await,
+                Ok(Err(KeyError::OtherCompletion(epoch))) => {
                     self.gateway.wait_for_epoch_end(key, *upload_id, epoch).await?;
+                    Err(StoreError::Contended)
                 }
-                Err(error) => return Err(error.into()),
+                Ok(Err(error)) => return Err(error.into()),
+                Err(error) => Err(error),
+            };
+            if !matches!(result, Err(StoreError::Contended | StoreError::RetryTimeout { .. })) {
+                return result;
             }
             retry.wait_for_next_attempt(StoreError::Contended).await?;
         }
@@ -174,6 +176,7 @@ impl Completion {
         let Self { gateway, key, request, .. } = self;
         let upload = key.get_upload_ref(request.upload_id);
         let mut search = HolderSearch::new(key, upload);
+        let mut primary_permit = request.permit.as_deref();
         loop {
             let mut resolved = key.set.resolve_parts(upload).await?;
             let selected = request.select_parts(&mut resolved)?;
@@ -182,6 +185,15 @@ impl Completion {
                 request.summarize_object(settings, &parts, gateway.environment.get_timestamp())?;
             let manifest = Manifest { key: request.key.clone(), upload_id: upload.id, parts };
             let respondents = resolved.respondents.get_members();
+            if let Some(permit) =
+                primary_permit.take_if(|_| search.needs_rebuilds(&selected, respondents))
+            {
+                // Only a permit covers the memory of an inventory.
+                drop((resolved, selected, manifest));
+                let transfer = permit.transfer_to_secondary_pool(request.estimate_retained_bytes());
+                transfer.await.map_err(|_| StoreError::NoPermit)?;
+                continue;
+            }
             if let Some(stored) = search.run_round(&manifest, &selected, respondents).await? {
                 return Ok((summary, stored));
             }

@@ -58,7 +58,9 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         required_creator,
         min_part_size: request.service.config.min_part_size.as_u64(),
         parts,
+        permit: request.get_pool_permit().cloned(),
     };
+    request.transfer_permit_if_blocked(completion.estimate_retained_bytes()).await?;
     respond_detached(request, None, |request| async move {
         let object = complete_across_outages(&request, completion).await;
         let object = object.map_err(|error| guard.explain_error(error.into()))?;

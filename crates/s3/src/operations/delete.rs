@@ -57,6 +57,7 @@ impl ObjectElement {
 pub async fn delete_object(request: &Request) -> Result<Response> {
     let mut conditions = parse_write_conditions(&request.head.headers)?;
     conditions.request_times = Some(compute_request_times(request));
+    request.transfer_permit_if_blocked(0).await?;
     let deletion =
         delete_key(request, &request.target, request.get_version_id()?, conditions, 0).await?;
     let mut response = respond_with_status(StatusCode::NO_CONTENT);

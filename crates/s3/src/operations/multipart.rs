@@ -41,8 +41,10 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
     {
         return Err(denial);
     }
+    request.transfer_permit_if_blocked(0).await?;
+    let permit = request.get_pool_permit().map(AsRef::as_ref);
     let creation =
-        gateway.create_upload(key, attributes, checksum, &request.access_key.id, deadline);
+        gateway.create_upload(key, attributes, checksum, &request.access_key.id, deadline, permit);
     let upload_id = creation.await.map_err(S3Error::from_failed_wait)?;
     request.audit.lock_fields().upload_id = Some(upload_id.to_string());
 
@@ -113,6 +115,7 @@ pub async fn list_parts(request: &Request) -> Result<Response> {
 pub async fn abort_upload(request: &Request) -> Result<Response> {
     let id = request.get_upload_id()?;
     let creator = find_required_creator(request, &[Right::Overwrite, Right::Delete]);
+    request.transfer_permit_if_blocked(0).await?;
     request.get_gateway().abort_upload_of_creator(&request.target, id, creator).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }

@@ -93,6 +93,7 @@ pub async fn put_retention(request: &Request, payload: Payload) -> Result<Respon
     let [mode, date] = root.split_fields(["Mode", "RetainUntilDate"])?;
     let (mode, date) = (mode.find_token()?, date.find_token()?);
     let retention = parse_retention(request, ("Mode", mode), ("RetainUntilDate", date))?;
+    drop(root);
     let bypasses_governance = parse_bypass(request, &request.target)?;
     require_object_lock(request).await?;
     change_attributes(request, AttributeChange::Retention { retention, bypasses_governance }).await
@@ -109,6 +110,7 @@ pub async fn put_legal_hold(request: &Request, payload: Payload) -> Result<Respo
     let root = parse_document(&payload.read_document(request).await?)?;
     let [status] = root.split_fields(["Status"])?;
     let is_held = status.get_choice(HOLD_STATES)?;
+    drop(root);
     require_object_lock(request).await?;
     change_attributes(request, AttributeChange::LegalHold(is_held)).await
 }

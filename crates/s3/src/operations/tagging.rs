@@ -35,6 +35,7 @@ pub async fn change_attributes(request: &Request, change: AttributeChange) -> Re
     let mut response = Response::default();
     let (invocation, times) =
         (compute_invocation(request, id), Some(compute_request_times(request)));
+    request.transfer_permit_if_blocked(0).await?;
     let version =
         gateway.change_attributes(&request.target, id, &change, invocation, times).await?;
     response.set_optional_header(VERSION_HEADER, version);

@@ -51,6 +51,7 @@ impl Connection {
                 None,
                 "client",
                 create_deadlines(OUTAGE_TIMEOUT),
+                None,
             )
             .await
     }

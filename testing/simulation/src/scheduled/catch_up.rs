@@ -26,6 +26,7 @@ fn catch_up_lists_the_open_uploads_in_pages() -> Result<()> {
                 None,
                 "client",
                 crate::client::create_deadlines(Default::default()),
+                None,
             );
             uploads.insert(UploadRef::new(&key, creation.await?));
         }

@@ -109,7 +109,7 @@ fn drop_calls(world: &World, rule: impl Fn(NodeId, &Envelope) -> bool + Send + '
 /// Makes one attempt, without a client.
 async fn create_upload_on(gateway: &Gateway, key: &ObjectKey) -> Result<UploadId> {
     let deadlines = crate::client::create_deadlines(Duration::ZERO);
-    Ok(gateway.create_upload(key, Default::default(), None, "client", deadlines).await?)
+    Ok(gateway.create_upload(key, Default::default(), None, "client", deadlines, None).await?)
 }
 
 fn delay_method(world: &World, method: &'static str, delay: Duration) -> usize {

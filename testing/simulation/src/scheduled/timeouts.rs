@@ -24,7 +24,7 @@ fn create_is_refused_at_its_deadline() -> Result<()> {
         pause_four_nodes(world);
         let (start, deadlines) = (Instant::now(), create_deadlines(Duration::from_secs(25)));
         let result =
-            gateway.create_upload(key, Default::default(), None, "client", deadlines).await;
+            gateway.create_upload(key, Default::default(), None, "client", deadlines, None).await;
         ensure!(result.as_ref().is_err_and(|error| error.is_transient()), "{result:?}");
         ensure!(start.elapsed().as_secs() == 25, "Create took {:?}", start.elapsed());
         Ok(())

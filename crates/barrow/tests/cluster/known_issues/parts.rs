@@ -1,16 +1,15 @@
 //! Parts and completions whose history no node can know.
 
 use std::fs;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use barrow_client::{Client, Content, Part, Upload};
+use barrow_client::{Client, Part, Upload};
 use barrow_testkit::{Cluster, wait_until};
 use tokio::time::sleep;
 
-use crate::completion_rebuilds::upload_with_seven_holders;
 use crate::s3_api::part_attempts::{finish_part, start_part};
-use crate::{BUCKET, MIB, start_cluster};
+use crate::{BUCKET, start_cluster};
 
 async fn start_upload() -> Result<(Cluster, Client, Upload, Part)> {
     let (cluster, _) = start_cluster().await?;
@@ -106,13 +105,4 @@ async fn part_that_its_client_abandons_at_once_leaves_the_next_body() {
     let expected = client.list_parts(&upload).await.unwrap();
     client.send_once(&abandoned).await.unwrap();
     assert!(client.list_parts(&upload).await.unwrap() == expected, "known issue");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn complete_without_sources_releases_its_permit_within_the_queue_timeout() {
-    let (cluster, upload, parts) = upload_with_seven_holders(Content::new(1, MIB)).await.unwrap();
-    let (client, started_at) = (cluster.create_node_client(0), Instant::now());
-    assert!(client.complete_upload(&upload, &parts).await.unwrap_err().is_retryable());
-    assert!(started_at.elapsed() < Duration::from_secs(25), "known issue");
 }
