@@ -25,4 +25,4 @@ requests, inventories and manifests, and now has.
 | 128 invalid documents of 4 MB | 561 MB |
 
 A request drops each copy of a record as soon as it has compared it, so it rarely holds all 12. In the burst of 512 GETs, the disks' nodes reached their limit of
-unsent replies and dropped some, and 291 GETs got a retryable 503.
+unsent replies and dropped some, and 291 GETs [got a retryable 503](large_record_fails_concurrent_reads.md).

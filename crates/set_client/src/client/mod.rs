@@ -30,6 +30,7 @@ use self::observations::SetObservations;
 use crate::clock::ClockState;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
+use crate::register::read_batches::ReadBatches;
 use crate::resources::Resources;
 
 /// A cheap handle to one set.
@@ -51,6 +52,7 @@ pub struct SetState {
     pub(crate) clock: Mutex<ClockState>,
     /// The keys of other homes that this node has emptied on this set, and not yet returned.
     pub(crate) emptied_keys: Mutex<BTreeSet<ObjectKey>>,
+    pub(crate) read_batches: ReadBatches,
     nodes: NodeClient,
     member_names: [String; SET_SIZE],
     observations: Mutex<SetObservations>,
@@ -107,6 +109,7 @@ impl SetClient {
             ample_space_until: Mutex::default(),
             clock: Mutex::default(),
             emptied_keys: Mutex::default(),
+            read_batches: ReadBatches::default(),
             nodes,
             member_names,
             observations,

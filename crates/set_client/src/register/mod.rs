@@ -3,13 +3,15 @@
 //! This module drives `barrow_consensus` over the network. `phases` sends one message to a set and
 //! waits for a quorum, `contention` chooses ballots and backoff, and the proposer locks serialize this node's
 //! proposers per register and let them skip the prepare phase. `space` refuses what `demand` says
-//! a full set has no room for. `queue` serializes the nodes that contend for one register.
+//! a full set has no room for. `queue` serializes the nodes that contend for one register, and
+//! `read_batches` limits the concurrent reads of one.
 
 mod commit_marks;
 pub(crate) mod contention;
 pub(crate) mod keys;
 pub(crate) mod phases;
 pub(crate) mod queue;
+pub(crate) mod read_batches;
 pub(crate) mod space;
 
 use std::time::Duration;
@@ -89,11 +91,11 @@ impl SetClient {
             (payload, results.len() - 1)
         };
         let mut retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
-        let _urgency = self.resources.contended_registers.extend_timeout(id, &mut retry);
+        let urgency = self.resources.contended_registers.extend_timeout(id, &mut retry);
         let lock = self
             .resources
             .locks
-            .acquire_lock((self.id, self.generation, id), retry.get_deadline())
+            .acquire_lock((self.id, self.generation, id), retry.get_deadline(), urgency.is_some())
             .await?;
         // Only a prepare phase learns of starts before anything is sent. A member that has missed
         // one would accept an outdated result, and the next round would have to adopt it.
@@ -113,7 +115,7 @@ impl SetClient {
     async fn read_payload(&self, id: RegisterId, quorum: usize) -> Result<Payload, StoreError> {
         let mut retry = Retry::new(&self.environment, "reading a register", OPERATION_TIMEOUT);
         for delay_ms in READ_RETRY_DELAYS_MS {
-            if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
+            if let Some(payload) = self.run_batched_read(id, quorum).await? {
                 return Ok(payload);
             }
             let delay = Duration::from_millis(delay_ms);
@@ -125,7 +127,7 @@ impl SetClient {
         let poll_until_settled = async {
             loop {
                 sleep(READ_POLL_INTERVAL).await;
-                if let Ok(Some(payload)) = self.run_read_phase(id, quorum, MemberSet::ALL).await {
+                if let Ok(Some(payload)) = self.run_batched_read(id, quorum).await {
                     return Ok(payload);
                 }
             }
@@ -143,7 +145,7 @@ impl SetClient {
         let _lock = self
             .resources
             .locks
-            .acquire_lock((self.id, self.generation, id), retry.get_deadline())
+            .acquire_lock((self.id, self.generation, id), retry.get_deadline(), false)
             .await?;
         // The previous holder of the lock has probably settled the register.
         if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {

@@ -1,5 +1,6 @@
-//! Lets one proposer of this node work on a register at a time, in order of arrival, and hands
-//! each the round that its predecessor committed.
+//! Lets one proposer of this node work on a register at a time, and hands each the round that its
+//! predecessor committed. The order is that of arrival, but an urgent one waits for at most one other
+//! that is not urgent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,8 @@ pub struct ProposerLocks {
 #[derive(Default)]
 struct Queue {
     mutex: Arc<tokio::sync::Mutex<()>>,
+    /// A proposer that is not urgent needs this before `mutex`.
+    non_urgent_mutex: Arc<tokio::sync::Mutex<()>>,
     /// The holder and the waiters.
     user_count: usize,
 }
@@ -45,7 +48,7 @@ struct CommittedRounds {
 pub struct ProposerLock<'a> {
     locks: &'a ProposerLocks,
     id: LockId,
-    guard: Option<OwnedMutexGuard<()>>,
+    guards: Vec<OwnedMutexGuard<()>>,
 }
 
 impl ProposerLocks {
@@ -53,17 +56,20 @@ impl ProposerLocks {
         &self,
         id: LockId,
         deadline: Instant,
+        is_urgent: bool,
     ) -> Result<ProposerLock<'_>, StoreError> {
-        let mutex = {
+        let mutexes = {
             let mut queues = self.queues.lock();
             let queue = queues.entry(id).or_default();
             queue.user_count += 1;
-            queue.mutex.clone()
+            [(!is_urgent).then(|| queue.non_urgent_mutex.clone()), Some(queue.mutex.clone())]
         };
         // The value exists before the wait, so that a cancelled waiter leaves the queue too.
-        let mut lock = ProposerLock { locks: self, id, guard: None };
-        let guard = timeout_at(deadline, mutex.lock_owned()).await;
-        lock.guard = Some(guard.map_err(|_| StoreError::Contended)?);
+        let mut lock = ProposerLock { locks: self, id, guards: Vec::new() };
+        for mutex in mutexes.into_iter().flatten() {
+            let guard = timeout_at(deadline, mutex.lock_owned()).await;
+            lock.guards.push(guard.map_err(|_| StoreError::Contended)?);
+        }
         Ok(lock)
     }
 }
@@ -109,8 +115,8 @@ mod tests {
             ProposerLocks::default(),
             (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters")),
         );
-        let lock = locks.acquire_lock(id, Instant::now()).await.unwrap();
-        let second = locks.acquire_lock(id, Instant::now()).await;
+        let lock = locks.acquire_lock(id, Instant::now(), false).await.unwrap();
+        let second = locks.acquire_lock(id, Instant::now(), false).await;
         assert_eq!(second.err(), Some(StoreError::Contended));
 
         lock.save_committed_round(Proposal::default());
@@ -123,11 +129,13 @@ mod tests {
     #[tokio::test]
     async fn register_of_another_set_or_generation_has_its_own_lock_and_round() {
         let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
-        let lock =
-            locks.acquire_lock((SetId(0), SetGeneration::FIRST, id), Instant::now()).await.unwrap();
+        let lock = locks
+            .acquire_lock((SetId(0), SetGeneration::FIRST, id), Instant::now(), false)
+            .await
+            .unwrap();
         lock.save_committed_round(Proposal::default());
         for other_id in [(SetId(1), SetGeneration::FIRST, id), (SetId(0), SetGeneration(1), id)] {
-            let other = locks.acquire_lock(other_id, Instant::now()).await.unwrap();
+            let other = locks.acquire_lock(other_id, Instant::now(), false).await.unwrap();
             assert_eq!(other.take_committed_round(), None);
         }
     }

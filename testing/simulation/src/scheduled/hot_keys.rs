@@ -1,13 +1,16 @@
-//! Many nodes that change one key at once.
+//! Many requests for one key at once.
 
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_admission::Limits;
 use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::Propose;
+use barrow_protocol::messages::{Propose, ReadVote};
 use barrow_protocol::records::{
     DeleteRequest, ETagPattern, KeyRecord, MAX_UPLOADS_PER_KEY, WriteConditions,
 };
@@ -16,7 +19,7 @@ use futures::future::{select, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use super::{ONE_SET, delay_method, run_test, run_test_with_parameters};
-use crate::client::{Payload, send_request_to};
+use crate::client::{Payload, create_deadlines, send_request_to};
 use crate::operations::settings::Setting;
 use crate::wait::wait_until;
 use crate::workload::Workload;
@@ -216,5 +219,61 @@ fn puts_that_crashes_have_interrupted_do_not_block_their_key() -> Result<()> {
         });
         ensure!(begin_puts.await?.1);
         workload.put_version(false).await
+    })
+}
+
+#[test]
+fn creates_overtake_the_changes_that_wait_on_their_node() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        workload.prepare_hot_key().await?;
+        delay_method(world, Propose::METHOD, Duration::from_millis(200));
+        workload.run_writers(&world.nodes).await?;
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let changes = (0..160).map(|_| gateway.change_key(key, KeyRecord::fence_expiries));
+        let deadlines = create_deadlines(Duration::from_secs(25));
+        let creation = async {
+            sleep(Duration::from_secs(1)).await;
+            gateway.create_upload(key, Default::default(), None, "client", deadlines, None).await
+        };
+        futures::try_join!(try_join_all(changes), creation)?;
+        ensure!(Instant::now() > deadlines.cancellation, "the changes took under 25 s");
+        Ok(())
+    })
+}
+
+#[test]
+fn concurrent_readers_share_phases_and_see_every_acknowledged_change() -> Result<()> {
+    const READER_COUNT: usize = 500;
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        workload.prepare_hot_key().await?;
+        let (node, call_count) = (world.nodes[0], Arc::new(AtomicUsize::new(0)));
+        let counter = call_count.clone();
+        world.network.rules.add_rule(move |message| {
+            (message.sender == node && message.get_envelope().method == ReadVote::METHOD).then(
+                || {
+                    counter.fetch_add(1, Relaxed);
+                    Disruptions {
+                        reply: Disruption::Delay(Duration::from_secs(2)),
+                        ..Default::default()
+                    }
+                },
+            )
+        });
+        let reader = world.get_endpoint(node).node.gateway.get_last_owner(key, None);
+        let later_read = async {
+            // The shared phase has started, and its replies are delayed.
+            sleep(Duration::from_millis(500)).await;
+            workload.send_deletion(world.nodes[1], DeleteRequest::default()).await?;
+            let record = reader.read_record().await?;
+            ensure!(record.get_object().is_none(), "the read has missed the deletion");
+            Ok(())
+        };
+        let earlier_reads = try_join_all((0..READER_COUNT).map(|_| reader.read_record()));
+        let (records, result) = futures::join!(earlier_reads, later_read);
+        ensure!(records?.iter().all(|it| it.get_object().is_some()));
+        ensure!(call_count.load(Relaxed) < READER_COUNT, "call_count={call_count:?}");
+        result
     })
 }
