@@ -31,6 +31,8 @@ use crate::response::{Response, ResponseExt, respond_with_status};
 use crate::revocation::KeyCheck;
 
 const MAX_KEY_COUNT: usize = 1000;
+/// The most bytes of one object's Key, VersionId and ETag. Parsing and escaping multiply them.
+const MAX_OBJECT_TEXT_SIZE: usize = 2048;
 /// Deletions that run at once share the disks' database commits.
 const CONCURRENT_DELETIONS: usize = 32;
 
@@ -45,10 +47,19 @@ impl ObjectElement {
     fn parse(element: &Element) -> Result<Self> {
         let [key, version_id, etag, size, modified] =
             element.split_fields(["Key", "VersionId", "ETag", "Size", "LastModifiedTime"])?;
+        let (key, version_id, etag) =
+            (key.get_text()?, version_id.find_token()?, etag.find_text()?);
+        let text_size: usize =
+            [Some(key), version_id, etag].into_iter().flatten().map(str::len).sum();
+        if text_size > MAX_OBJECT_TEXT_SIZE {
+            return Err(ErrorCode::MalformedXML.with_message(format!(
+                "Key, VersionId and ETag of an Object have {text_size} bytes, but may have {MAX_OBJECT_TEXT_SIZE}."
+            )));
+        }
         Ok(Self {
-            key: key.get_text()?.to_owned(),
-            version_id: version_id.find_token()?.map(str::to_owned),
-            etag: etag.find_text()?.map(str::to_owned),
+            key: key.to_owned(),
+            version_id: version_id.map(str::to_owned),
+            etag: etag.map(str::to_owned),
             has_unsupported_condition: size.find_token()?.or(modified.find_token()?).is_some(),
         })
     }
@@ -262,4 +273,21 @@ async fn authorize_deletion(
         }
     }
     request.require_right(key, Right::Delete).map(|()| None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oversized_object_element_is_refused() {
+        for (key_size, etag_count, is_valid) in
+            [(1024, 16, true), (1, 2000, false), (4000, 0, false)]
+        {
+            let (key, etags) = ("k".repeat(key_size), "a,".repeat(etag_count));
+            let document =
+                format!("<Delete><Object><Key>{key}</Key><ETag>{etags}</ETag></Object></Delete>");
+            assert_eq!(parse_deletions(document.as_bytes()).is_ok(), is_valid);
+        }
+    }
 }

@@ -51,6 +51,7 @@ pub async fn put_configuration(request: &Request, payload: Payload) -> Result<Re
     state.get_choice([("Enabled", ())])?;
     let default = rule.find_element()?.map(parse_default_retention);
     let lock = ObjectLockSettings { default_retention: default.transpose()? };
+    drop(root);
     change_settings(request, &document, |it| it.set_object_lock(lock)).await?;
     Ok(Response::default())
 }

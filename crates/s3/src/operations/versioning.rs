@@ -32,6 +32,7 @@ pub async fn put_versioning(request: &Request, payload: Payload) -> Result<Respo
         return Err(S3Error::from_unsupported("MfaDelete"));
     }
     let is_enabled = status.get_choice([("Enabled", true), ("Suspended", false)])?;
+    drop(root);
     change_settings(request, &document, |it| it.set_versioning(is_enabled)).await?;
     Ok(Response::default())
 }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use barrow_gateway::OpenObject;
 use barrow_protocol::records::{ETagPattern, WriteConditions};
-use barrow_types::{ETag, PartInfo, Timestamp};
+use barrow_types::{ETag, Md5Digest, PartInfo, Timestamp};
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
@@ -36,9 +36,11 @@ fn parse_weak_etag_pattern(text: &str) -> ETagPattern {
     collect_etags(split_list(text).map(|etag| etag.strip_prefix("W/").unwrap_or(etag)))
 }
 
-/// `*` also counts in quotes, which some clients put around every value.
+/// `*` also counts in quotes, which some clients put around every value. Tags that are too short to
+/// match are dropped, because each would take many times its length in memory.
 fn collect_etags<'a>(etags: impl Iterator<Item = &'a str>) -> ETagPattern {
-    let etags: Vec<_> = etags.map(|etag| unquote_etag(etag).to_owned()).collect();
+    let can_match = |etag: &&str| *etag == "*" || etag.len() >= 2 * size_of::<Md5Digest>();
+    let etags: Vec<_> = etags.map(unquote_etag).filter(can_match).map(str::to_owned).collect();
     if etags.iter().any(|etag| etag == "*") { ETagPattern::Any } else { ETagPattern::OneOf(etags) }
 }
 
@@ -116,4 +118,16 @@ fn is_date_ambiguous(opened: &OpenObject, date: SystemTime) -> bool {
 /// Returns `time` with the precision of an HTTP date.
 fn truncate_to_second(time: Timestamp) -> SystemTime {
     Timestamp(time.0 / 1000 * 1000).to_system_time()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pattern_retains_only_tags_that_can_match() {
+        let etag = "0".repeat(32);
+        let pattern = parse_etag_pattern(&format!("a,b,\"{etag}\",c"));
+        assert_eq!(pattern, ETagPattern::OneOf(vec![etag]));
+    }
 }

@@ -105,8 +105,8 @@ pub fn format_rules(rules: &[CorsRule]) -> XmlWriter {
 pub struct CorsRequest {
     pub origin: String,
     pub method: String,
-    /// In lower case. Only a preflight lists them.
-    pub header_names: Vec<String>,
+    /// A comma-separated list in lower case. Only a preflight has one.
+    pub header_names: String,
 }
 
 impl CorsRequest {
@@ -119,7 +119,7 @@ impl CorsRequest {
         Some(Self {
             origin,
             method: get_text(ACCESS_CONTROL_REQUEST_METHOD).unwrap_or(method.as_str()).to_owned(),
-            header_names: split_list(&names).map(str::to_owned).collect(),
+            header_names: Vec::from_iter(split_list(&names)).join(", "),
         })
     }
 
@@ -128,7 +128,8 @@ impl CorsRequest {
         let rule = rules.iter().find(|rule| {
             matches_any(&rule.allowed_origins, &self.origin)
                 && rule.allowed_methods.contains(&self.method)
-                && self.header_names.iter().all(|name| matches_any(&rule.allowed_headers, name))
+                && split_list(&self.header_names)
+                    .all(|name| matches_any(&rule.allowed_headers, name))
         })?;
         // A browser sends no credentials to a resource that every origin may read.
         let is_public = rule.allowed_origins.iter().any(|origin| origin == "*");
@@ -138,7 +139,7 @@ impl CorsRequest {
             (ACCESS_CONTROL_ALLOW_ORIGIN, origin.to_owned()),
             (ACCESS_CONTROL_ALLOW_CREDENTIALS, credentials.to_owned()),
             (ACCESS_CONTROL_ALLOW_METHODS, rule.allowed_methods.join(", ")),
-            (ACCESS_CONTROL_ALLOW_HEADERS, self.header_names.join(", ")),
+            (ACCESS_CONTROL_ALLOW_HEADERS, self.header_names.clone()),
             (ACCESS_CONTROL_EXPOSE_HEADERS, rule.exposed_headers.join(", ")),
             (ACCESS_CONTROL_MAX_AGE, max_age.unwrap_or_default()),
         ];
