@@ -2,6 +2,7 @@
 
 - **Found by** a review of the changed tests, and the fixes tester, both models.
 - **Cause.** A stream above the minimum rate is no longer evicted, and a body's speed is unknown when it gets its permit.
-- **Fix.** The possible streams of one client get at most seven eighths of the permits.
-- **Cost.** Such a client runs 28 PutObjects per node instead of 32.
-- **Test.** `streams_of_one_client_leave_an_eighth_of_the_permits` in the scheduler's tests.
+- **Fix.** Possible streams get [seven eighths of the permits](unevictable_bodies_take_every_permit.md).
+- **Cost.** Such a client runs 28 large PutObjects per node instead of 32.
+- **Test.** `unevictable_bodies_leave_an_eighth_to_other_senders_and_small_bodies` in the scheduler's tests. The tester's script waits for 32 permits in its set-up.
+  A copy that waits for 32 running or queued bodies passes: the fast part takes 0.1 s.

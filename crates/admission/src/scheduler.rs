@@ -31,6 +31,8 @@ const STOCK_RETRY_COUNT: u32 = 2;
 const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
 /// A sender counts as slow for this long after one of its bodies was, or until one is fast.
 const SLOW_SENDER_RETENTION: Duration = Duration::from_mins(2);
+/// Such a body ends within 16 s at the default minimum rate, so it never needs to be evicted.
+const MAX_SMALL_BODY_SIZE: u64 = 2 << 20;
 
 /// The delay depends on the upload, because that selects the slow disks that a quorum needs.
 type DelayCache = BTreeMap<(SetId, Option<UploadId>), Duration>;
@@ -180,9 +182,9 @@ impl Scheduler {
         let shares = self.granted.values().map(|request| self.get_share(request));
         let mut counts = PermitCounts::new(self.limits.permits, shares);
         let mut delays = DelayCache::new();
-        let has_only_slow_waiters = self.waiting.values().all(|it| {
+        let has_only_slow_waiters = self.waiting.iter().all(|(&ticket, it)| {
             self.get_share(&it.request).0 == Bottleneck::Client
-                || !self.is_within_own_shares(&it.request)
+                || !self.is_within_own_shares(ticket)
         });
         for rank @ Rank { ticket, .. } in self.rank_waiters(now) {
             let Entry { request, eligible_from } = &self.waiting[&ticket];
@@ -193,7 +195,7 @@ impl Scheduler {
                 && counts.can_exceed_share(ticket.can_be_retried(request));
             if now >= *eligible_from
                 && (may_exceed_share || counts.has_room(share, ticket.retry_count, self.sets.len()))
-                && self.is_within_own_shares(request)
+                && self.is_within_own_shares(ticket)
                 && self.is_within_delay_limit(rank, &mut delays)
             {
                 self.grant_permit(ticket, compute_delay_limit(rank), now);
@@ -206,29 +208,34 @@ impl Scheduler {
         }
     }
 
-    fn is_within_own_shares(&self, request: &Request) -> bool {
-        self.is_within_key_share(request) && self.is_within_stream_share(request)
+    fn is_within_own_shares(&self, ticket: Ticket) -> bool {
+        let request = &self.waiting[&ticket].request;
+        self.is_within_key_share(request) && self.is_within_unevictable_share(ticket, request)
     }
 
     /// The writers of a contended key leave three times as many permits free as they hold. Slow ones
     /// wait for their clients and not for the key, so they have the share of slow clients instead.
     fn is_within_key_share(&self, request: &Request) -> bool {
         let key = request.origin.contended_key;
-        let holders = self.list_faster_holders(BodySpeed::Slow);
+        let holders =
+            self.granted.values().filter(|it| it.origin.progress.get_speed() < BodySpeed::Slow);
         let holders = holders.filter(|it| it.origin.contended_key == key);
         key.is_none() || 3 * holders.count() < (self.limits.permits - self.granted.len()).max(1)
     }
 
-    /// A stream above the minimum rate cannot be evicted, so those of one client leave an eighth of the permits.
-    fn is_within_stream_share(&self, request: &Request) -> bool {
-        let (permits, client_id) = (self.limits.permits, request.origin.client_id);
-        let holders = self.list_faster_holders(BodySpeed::BelowMinimum);
-        let streams = holders.filter(|it| !it.can_be_resent() && it.origin.client_id == client_id);
-        request.can_be_resent() || streams.count() < permits - permits / 8
-    }
-
-    fn list_faster_holders(&self, speed: BodySpeed) -> impl Iterator<Item = &Request> {
-        self.granted.values().filter(move |it| it.origin.progress.get_speed() < speed)
+    /// Streams and last attempts cannot be evicted above the minimum rate. So the last eighth of the
+    /// permits goes to a large one only if its sender has none in transfer.
+    fn is_within_unevictable_share(&self, ticket: Ticket, request: &Request) -> bool {
+        let is_unevictable = |ticket: &Ticket, request: &Request| {
+            request.size > MAX_SMALL_BODY_SIZE && !ticket.can_be_retried(request)
+        };
+        let mut holders = self.granted.iter().filter(|(ticket, it)| {
+            is_unevictable(ticket, it)
+                && matches!(it.origin.progress.get_speed(), BodySpeed::Unknown | BodySpeed::Slow)
+        });
+        !is_unevictable(&ticket, request)
+            || holders.clone().count() < self.limits.permits - self.limits.permits / 8
+            || holders.all(|(_, it)| Sender::from_request(it) != Sender::from_request(request))
     }
 
     fn grant_permit(&mut self, ticket: Ticket, delay_limit: Duration, now: Instant) {
@@ -263,7 +270,7 @@ impl Scheduler {
     /// Returns the requests that wait for a permit and not for their set, key or client, in their order.
     fn list_permit_waiters(&self, now: Instant) -> impl Iterator<Item = Ticket> {
         let (ranks, mut delays) = (self.rank_waiters(now).into_iter(), DelayCache::new());
-        let ranks = ranks.filter(|it| self.is_within_own_shares(&self.waiting[&it.ticket].request));
+        let ranks = ranks.filter(|it| self.is_within_own_shares(it.ticket));
         ranks.filter(move |&it| self.is_within_delay_limit(it, &mut delays)).map(|it| it.ticket)
     }
 

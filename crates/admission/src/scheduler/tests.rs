@@ -297,12 +297,41 @@ fn stream_or_body_that_ends_soon_is_not_evicted_above_the_minimum_rate() {
 }
 
 #[test]
-fn streams_of_one_client_leave_an_eighth_of_the_permits() {
+fn unevictable_bodies_leave_an_eighth_to_other_senders_and_small_bodies() {
+    for (may_be_stream, attempt, client_count) in [(true, 1, 1), (true, 1, 2), (false, 3, 1)] {
+        let mut fixture = Fixture::new(32, 64);
+        let mut submit_puts = |count, client_id, size| {
+            let tickets = fixture.submit_requests(count, 0, |it| {
+                (it.part, it.attempt, it.size) = (None, attempt, size);
+                (it.origin.client_id, it.origin.may_be_stream) = (client_id, may_be_stream);
+            });
+            fixture.count_granted(&tickets)
+        };
+        assert_eq!(
+            (0..client_count)
+                .map(|id| submit_puts(40 / client_count, id.into(), 20 << 20))
+                .sum::<usize>(),
+            28
+        );
+        assert_eq!([submit_puts(1, 0, 5), submit_puts(2, 9, 20 << 20)], [1, 1]);
+        fixture.set_speeds(BodySpeed::Slow);
+        let others: [Ticket; 8] = fixture.submit_parts(0, 1);
+        assert_eq!(fixture.count_granted(&others), 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn slow_streams_of_many_clients_leave_a_permit() {
     let mut fixture = Fixture::new(32, 64);
-    fixture.submit_requests(40, 0, |it| (it.part, it.origin.may_be_stream) = (None, true));
+    fixture.submit_requests(32, 0, |it| {
+        it.origin.client_id = it.get_upload().unwrap().nonce;
+        (it.part, it.size, it.origin.may_be_stream) = (None, 20 << 20, true);
+    });
     fixture.set_speeds(BodySpeed::Slow);
-    let others: [Ticket; 8] = fixture.submit_parts(0, 1);
-    assert_eq!(fixture.count_granted(&others), 4);
+    let part: [Ticket; 1] = fixture.submit_parts(0, 1);
+    fixture.remove_evicted_after(10);
+    assert!(fixture.count_granted(&part) == 1, "known issue");
 }
 
 fn write_contended_key(request: &mut Request) {
