@@ -25,7 +25,7 @@ pub use disk::activity::{ActivityRecord, UploadActivity};
 pub use disk::opening::VolumeContents;
 pub use disk::uploads::{
     DamageRecord, Deletion, FailedRead, FailedReadRecord, ObjectFingerprints, ShardWriter,
-    StagedShard,
+    StagedShard, UndecodableParts, UndecodableRecord,
 };
 pub use disk::write_meter::MeteredShard;
 pub use error::{DiskError, DiskResult};

@@ -21,6 +21,7 @@ mod scrub_state;
 mod set_scan;
 mod set_summary;
 mod suspects;
+mod undecodable;
 mod upload_tracker;
 
 pub use administration::Administration;

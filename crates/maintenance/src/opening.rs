@@ -26,6 +26,7 @@ impl Opening for MaintainedReplica {
             self.environment.spawn_scoped(self.clone().run_confirmations()),
             self.environment.spawn_scoped(export_set_gauges(self.clone())),
             self.environment.spawn_scoped(run_scrub(self.clone())),
+            self.environment.spawn_scoped(self.clone().run_decoding_checks()),
             self.environment.spawn_scoped(self.clone().run_sweeps()),
             self.environment.spawn_scoped(self.clone().run_flushes()),
             self.environment.spawn_scoped(self.clone().run_lifecycle()),

@@ -63,7 +63,10 @@ impl SetScan {
 
     /// Returns the live members that are known to have the objects that `missing` describes.
     pub(crate) fn select_holders(&self, missing: &MissingHolders) -> MemberSet {
-        self.audited - missing.lacking - missing.suspected
+        match missing.undecodable_part {
+            Some(_) => MemberSet::EMPTY,
+            None => self.audited - missing.lacking - missing.suspected,
+        }
     }
 
     /// Returns whether the objects are new and safe, and only wait for shards on live members.

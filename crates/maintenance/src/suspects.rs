@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskResult, UndecodableParts};
 use barrow_protocol::messages::{ListSuspectedFiles, SuspectedFiles};
 use barrow_replica::DiskHandler;
 use barrow_set_client::CallError;
-use barrow_types::{Limit, MemberIndex, MemberSet, RegisterId, UploadRef};
+use barrow_types::{
+    Limit, MemberIndex, MemberSet, ObjectData, PartNumber, PartVersion, RegisterId, UploadRef,
+};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -30,6 +32,8 @@ pub(crate) struct Suspects {
     members: MemberSet,
     uploads: BTreeMap<UploadRef, MemberSet>,
     registers: BTreeMap<RegisterId, MemberSet>,
+    /// Those that any member knows.
+    undecodable_parts: UndecodableParts,
 }
 
 impl Suspects {
@@ -41,6 +45,15 @@ impl Suspects {
     /// Returns the members whose shards of the open `upload` are suspected.
     pub(crate) fn select_members(&self, upload: UploadRef) -> MemberSet {
         self.members | self.uploads.get(&upload).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn is_undecodable(
+        &self,
+        upload: UploadRef,
+        attempt: (PartNumber, PartVersion),
+    ) -> bool {
+        let mut parts = self.undecodable_parts.get(&upload).into_iter().flatten();
+        parts.any(|part| (part.number, part.version) == attempt)
     }
 }
 
@@ -57,13 +70,19 @@ impl MaintainedReplica {
         let replies = join_all(members.iter().map(|member| self.fetch_suspected_files(member)));
         let mut suspects = Suspects::default();
         for (member, reply) in members.iter().zip(replies.await) {
-            let Ok(SuspectedFiles { includes_all, uploads, registers }) = reply else { continue };
+            let Ok(SuspectedFiles { includes_all, uploads, registers, undecodable_parts }) = reply
+            else {
+                continue;
+            };
             suspects.respondents.insert(member);
             if includes_all {
                 suspects.members.insert(member);
             }
             for upload in uploads {
                 suspects.uploads.entry(upload).or_default().insert(member);
+            }
+            for (upload, parts) in undecodable_parts {
+                suspects.undecodable_parts.entry(upload).or_default().extend(parts);
             }
             for register in registers {
                 suspects.registers.entry(register).or_default().insert(member);
@@ -111,6 +130,32 @@ impl MaintainedReplica {
         }
         Ok(())
     }
+
+    /// Removes all holders in `scan` from each object that has an undecodable part.
+    pub(crate) async fn exclude_undecodable_objects(
+        &self,
+        scan: &mut SetScan,
+        suspects: &Suspects,
+    ) -> DiskResult<()> {
+        for (&upload, parts) in &suspects.undecodable_parts {
+            for register in upload.list_registers() {
+                let (held, unflushed) = self.read_local_objects(register).await?;
+                let Some(held) = held.into_iter().chain(unflushed).find(|it| it.upload == upload)
+                else {
+                    continue;
+                };
+                let ObjectData::Sharded { manifest, .. } = held.object.data else { continue };
+                for part in parts {
+                    if !self.is_part_omitted(upload, manifest, part).await {
+                        let missing = scan.missing_holders.entry(register).or_default();
+                        missing.undecodable_part = Some(part.number);
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 impl DiskHandler<ListSuspectedFiles> for MaintainedReplica {
@@ -120,9 +165,9 @@ impl DiskHandler<ListSuspectedFiles> for MaintainedReplica {
         let registers = self.repair_queue.list_suspected_registers();
         let includes_all = !self.repair_queue.has_finished_pass()
             || uploads.len() + registers.len() > MAX_LISTED_COUNT.get();
-        Ok(match includes_all {
-            true => SuspectedFiles { includes_all, ..SuspectedFiles::default() },
-            false => SuspectedFiles { includes_all, uploads, registers },
-        })
+        let (uploads, registers) =
+            if includes_all { Default::default() } else { (uploads, registers) };
+        let undecodable_parts = self.disk.list_undecodable_parts();
+        Ok(SuspectedFiles { includes_all, uploads, registers, undecodable_parts })
     }
 }

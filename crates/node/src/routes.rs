@@ -55,6 +55,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<ReadAgreedTime>();
     router.add_disk_call::<Replica, VerifyShard>();
     router.add_disk_call::<Replica, ReportCorruptShard>();
+    router.add_disk_call::<Replica, RecordDecoding>();
     router.add_disk_call::<Replica, ReadFingerprints>();
     router.add_disk_call::<Replica, VerifyManifest>();
     router.add_disk_call::<Replica, VerifyRegister>();

@@ -8,8 +8,8 @@ use barrow_disk::{DiskError, DiskResult, FailedRead, IoClass, ObjectFingerprints
 use barrow_erasure::Fingerprint;
 use barrow_protocol::messages::{
     CheckWrites, DiscardWrongShard, DiskFormatState, ExpectedBlock, Ping, ReadClock,
-    ReadCountedTime, ReadFingerprints, ReadFormatState, ReportCorruptShard, VerifyManifest,
-    VerifyRegister, VerifyShard,
+    ReadCountedTime, ReadFingerprints, ReadFormatState, RecordDecoding, ReportCorruptShard,
+    VerifyManifest, VerifyRegister, VerifyShard,
 };
 use barrow_protocol::records::ClockRecord;
 use barrow_types::{PartInfo, Timestamp, UploadRef, mark_rare_branch};
@@ -153,6 +153,13 @@ impl DiskHandler<ReportCorruptShard> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReportCorruptShard) -> DiskResult<()> {
         self.disk.add_failed_read(FailedRead { upload: call.upload, shard: Some(call.part) });
         Ok(())
+    }
+}
+
+impl DiskHandler<RecordDecoding> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: RecordDecoding) -> DiskResult<()> {
+        self.disk.set_part_undecodable(call.upload, call.part, call.is_undecodable);
+        self.disk.store_undecodable_parts().await
     }
 }
 

@@ -36,8 +36,12 @@ fn find_shard_file(disk: &Disk) -> Option<PathBuf> {
 
 impl Fixture {
     async fn new() -> Result<Self> {
+        Self::with_size(SIZE).await
+    }
+
+    async fn with_size(size: u64) -> Result<Self> {
         let (cluster, client) = start_cluster().await?;
-        let content = Content::new(1, SIZE);
+        let content = Content::new(1, size);
         client.upload_object(BUCKET, KEY, content, SIZE).await?;
         wait_until("the master has 12 holders", || async {
             Ok(cluster.get_holders(BUCKET, KEY).await?.len() == 12)
@@ -262,19 +266,35 @@ async fn scrub_finds_wrong_data_and_parity_shards_in_its_first_and_later_passes(
     Ok(())
 }
 
-/// Returns a cluster whose scrub has failed on a stripe with 5 wrong blocks.
-pub async fn scrub_undecodable_part() -> Result<Cluster> {
-    let fixture = Fixture::new().await?;
+#[tokio::test]
+async fn status_reports_a_part_that_cannot_be_decoded() -> Result<()> {
+    let fixture @ Fixture { cluster, .. } = &Fixture::with_size(128 * KIB).await?;
     (0..5).try_for_each(|shard_index| fixture.falsify_block(shard_index, 0))?;
-    let output = fixture.cluster.try_command(&["admin", "scrub", "--wait"]).await?;
+    let read_shards = || Vec::from_iter(fixture.shards.iter().map(|it| fs::read(&it.0).ok()));
+    let expected_shards = read_shards();
+    let output = cluster.try_command(&["admin", "scrub", "--wait"]).await?;
     let errors = String::from_utf8(output.stderr)?;
     ensure!(!output.status.success() && errors.contains("has not verified every file"), "{errors}");
-    Ok(fixture.cluster)
-}
 
-#[tokio::test]
-async fn scrub_fails_on_shards_that_cannot_be_decoded() -> Result<()> {
-    scrub_undecodable_part().await.map(drop)
+    let is_reported = || async {
+        let output = cluster.try_command(&["admin", "at-risk", "--json"]).await?;
+        let entry = &serde_json::from_slice::<Value>(&output.stdout)?["objects"][0];
+        Ok(entry["availability"] == "unavailable"
+            && entry["repair_error"] == "no shards decode to the MD5 of part 1"
+            && cluster.get_status().await?["health"] == "at_risk")
+    };
+    wait_until("the part is reported", is_reported).await?;
+    cluster.kill_nodes(0..12).await?;
+    cluster.start_nodes(0..12).await?;
+    wait_until("all disks serve", || async {
+        Ok(cluster.get_status().await?["sets"][0]["live_disk_count"] == 12)
+    })
+    .await?;
+    wait_until("the part is reported after a restart", is_reported).await?;
+    ensure!(read_shards() == expected_shards, "a shard has changed");
+
+    cluster.create_client().upload_object(BUCKET, KEY, fixture.content, SIZE).await?;
+    cluster.wait_until_healthy().await
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ use crate::disk::temporary::TemporaryFiles;
 use crate::disk::uploads::{DamageRecord, Uploads};
 use crate::disk::write_meter::WriteMeter;
 use crate::files::{ignore_error, remove_if_present};
-use crate::format::{DATABASE_PATH, FAILED_READS_FILE};
+use crate::format::{DATABASE_PATH, FAILED_READS_FILE, UNDECODABLE_FILE};
 use crate::format::{
     LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
     UPLOADS_DIRECTORY, encode_sealed,
@@ -126,6 +126,10 @@ impl Disk {
             ))
         });
         let (token, initial_damage, failed_reads, space) = preparation.await?;
+        let undecodable = io
+            .run_job(IoClass::Metadata, |it| read_optional_record(it, UNDECODABLE_FILE))
+            .await?
+            .unwrap_or_default();
         let space = Arc::new(SpaceAccount::new(space));
         let is_read_only = token.is_none();
         let label = match expected_contents {
@@ -149,7 +153,7 @@ impl Disk {
             label_size: AtomicU64::new(1),
             probes: Probes::default(),
             space,
-            uploads: Uploads::new(failed_reads.unwrap_or_default()),
+            uploads: Uploads::new(failed_reads.unwrap_or_default(), undecodable),
             initial_damage,
             temporary_files: TemporaryFiles::new(opening_id),
             token,

@@ -22,6 +22,7 @@ pub const FAILED_READS_FILE: &str = "failed-reads";
 pub const RETIRED_DIRECTORY: &str = "retired";
 pub const SCRUB_FILE: &str = "scrub";
 pub const TEMPORARY_DIRECTORY: &str = "tmp";
+pub const UNDECODABLE_FILE: &str = "undecodable";
 pub const UPLOADS_DIRECTORY: &str = "uploads";
 
 const CHECKSUM_NAMES: [(ChecksumAlgorithm, &str); 5] = [
@@ -43,6 +44,7 @@ pub fn is_root_name(name: &str) -> bool {
         RETIRED_DIRECTORY,
         SCRUB_FILE,
         TEMPORARY_DIRECTORY,
+        UNDECODABLE_FILE,
         UPLOADS_DIRECTORY,
         "lost+found",
     ];

@@ -145,6 +145,9 @@ impl Administration {
         } else if let Ok(object) = read_object.await {
             let object = object?;
             entry.availability = set.check_availability(register, &object).await;
+            if entry.has_undecodable_part() {
+                entry.availability = entry.availability.max(Availability::Unavailable);
+            }
             entry.upload_id = Some(object.upload_id.to_string());
         }
         Some(entry)

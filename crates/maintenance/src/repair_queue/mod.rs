@@ -82,6 +82,7 @@ impl Entry {
             is_overdue: recent_uploads.len() < self.deadlines.len() || self.repair_error.is_some(),
             recent_uploads,
             suspected: MemberSet::EMPTY,
+            undecodable_part: None,
         }
     }
 }

@@ -70,6 +70,7 @@ impl MaintainedReplica {
 
         let expected_health = compute_health(&scan, |missing| !scan.is_in_progress(missing));
         self.exclude_suspects(&mut scan, &suspects).await?;
+        self.exclude_undecodable_objects(&mut scan, &suspects).await?;
         let status = SetStatus {
             has_answered: true,
             may_omit_keys: !is_index_current,

@@ -30,6 +30,9 @@ pub(super) fn compute_health(
     is_counted: impl Fn(&MissingHolders) -> bool,
 ) -> Health {
     let get_health = |missing: &MissingHolders| {
+        if missing.undecodable_part.is_some() {
+            return Health::AtRisk;
+        }
         let holders = scan.select_holders(missing);
         Health::from_holders(holders.len(), (scan.live - missing.lacking - holders).len())
     };
@@ -75,7 +78,7 @@ impl Tally {
             let describe_object = |key: &Bytes| DegradedObject {
                 name: ObjectName::from_index_key(key).unwrap_or_default().to_string(),
                 live_holders: self.scan.select_holders(&missing).len(),
-                repair_error: missing.repair_error.clone(),
+                repair_error: missing.describe_error(),
             };
             if self.is_named(&missing) {
                 named.extend(keys.iter().map(describe_object));

@@ -26,6 +26,7 @@ impl MaintainedReplica {
         let is_index_current = self.update_index(barrier).await;
         let mut scan = self.scan_set(suspects.respondents, Some(barrier)).await;
         self.exclude_suspects(&mut scan, &suspects).await?;
+        self.exclude_undecodable_objects(&mut scan, &suspects).await?;
         // With fewer audited members than a write quorum, the page has every object.
         let has_all_keys = is_index_current
             && (scan.audited.len() < WRITE_QUORUM || scan.has_recent_objects(self.member));
@@ -50,7 +51,7 @@ impl MaintainedReplica {
                 ObjectName::from_index_key(&row.key).unwrap_or_default();
             page.objects.push(KeyAtRisk {
                 version_id: version.map(|id| id.to_string()),
-                repair_error: missing.repair_error,
+                repair_error: missing.describe_error(),
                 ..KeyAtRisk::new(&key, set, live_holders)
             });
             true

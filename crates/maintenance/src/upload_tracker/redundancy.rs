@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use barrow_protocol::reports::LATE_THRESHOLD;
+use barrow_protocol::reports::{LATE_THRESHOLD, describe_undecodable_part};
 use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, UploadRef, WRITE_QUORUM};
 use tokio::time::Instant;
 
@@ -82,7 +82,7 @@ impl Tracker {
             });
             let is_lost =
                 |part: &Part| (part.get_sources() | part.pending | !examined).len() < READ_QUORUM;
-            Some(UploadRedundancy {
+            let mut redundancy = UploadRedundancy {
                 key: entry.key.clone(),
                 upload: *upload,
                 live_holders,
@@ -90,7 +90,14 @@ impl Tracker {
                 is_lost: parts.clone().any(is_lost),
                 is_pending: is_repairable || entry.requested_at > entry.examined_at,
                 repair_error: entry.repair_error.clone(),
-            })
+            };
+            if let Some(part) =
+                entry.parts.iter().find(|it| suspects.is_undecodable(*upload, it.attempt))
+            {
+                (redundancy.live_holders, redundancy.unexamined_count) = (0, 0);
+                redundancy.repair_error = Some(describe_undecodable_part(part.attempt.0));
+            }
+            Some(redundancy)
         };
         // A barrier still waits for an ended upload, whose parts may now belong to an object.
         let entries = self.entries.iter().filter(|(_, it)| barrier.is_some() || !it.has_ended);

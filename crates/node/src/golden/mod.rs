@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use barrow_disk::{
     ActivityRecord, DamageRecord, FailedReadRecord, Label, LabelV2, ScrubProgress, ShardFooter,
+    UndecodableRecord,
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
@@ -123,6 +124,7 @@ fn formats_match_the_golden_file() {
     digests.add_file::<Manifest>();
     digests.add_file::<ScrubProgress>();
     digests.add_file::<ShardFooter>();
+    digests.add_file::<UndecodableRecord>();
 
     digests.add_register::<BucketCopy>();
     digests.add_register::<BucketRecord>();

@@ -86,6 +86,20 @@ impl DiskCall for ReportCorruptShard {
     type Reply = ();
 }
 
+/// Tells a disk whether the shards of `part` have given its digest. From cluster version 4.
+#[derive(Serialize, Deserialize)]
+pub struct RecordDecoding {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+    pub is_undecodable: bool,
+}
+
+impl DiskCall for RecordDecoding {
+    const METHOD: &str = "shard.record_decoding";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = ();
+}
+
 /// Asks for the fingerprints that the disk's last scrub computed for an object, by shard index.
 #[derive(Serialize, Deserialize)]
 pub struct ReadFingerprints(pub UploadRef);

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use barrow_disk::{IoClass, STALL_THRESHOLD};
-use barrow_types::{Incarnation, MemberSet, PartInfo, RegisterId, UploadId, UploadRef};
+use barrow_disk::{IoClass, STALL_THRESHOLD, UndecodableParts};
+use barrow_types::{Incarnation, MemberSet, PartInfo, PartNumber, RegisterId, UploadId, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, StreamCall};
+use crate::reports::describe_undecodable_part;
 
 /// A position in the change log of one start of a disk.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -79,6 +80,16 @@ pub struct MissingHolders {
     /// Set by the member that merges the pages, from the replies to [`ListSuspectedFiles`].
     #[serde(skip)]
     pub suspected: MemberSet,
+    /// Set like `suspected`. With such a part, no member counts as a holder.
+    #[serde(skip)]
+    pub undecodable_part: Option<PartNumber>,
+}
+
+impl MissingHolders {
+    /// Returns why the objects cannot get all of their holders.
+    pub fn describe_error(&self) -> Option<String> {
+        self.undecodable_part.map(describe_undecodable_part).or_else(|| self.repair_error.clone())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,12 +127,13 @@ pub struct ListSuspectedFiles;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct SuspectedFiles {
-    /// Whether any file may be missing or damaged. The lists are then empty.
+    /// Whether any file may be missing or damaged. `uploads` and `registers` are then empty.
     pub includes_all: bool,
     /// The open or published uploads with a file whose read has failed.
     pub uploads: BTreeSet<UploadRef>,
     /// The registers for whose objects damage was reported.
     pub registers: BTreeSet<RegisterId>,
+    pub undecodable_parts: UndecodableParts,
 }
 
 impl DiskCall for ListSuspectedFiles {

@@ -78,6 +78,13 @@ pub struct DiskVerification {
     pub error: Option<String>,
 }
 
+const UNDECODABLE_PART_ERROR: &str = "no shards decode to the MD5 of part ";
+
+/// Returns the `repair_error` of an object or open upload whose part `number` is undecodable.
+pub fn describe_undecodable_part(number: PartNumber) -> String {
+    format!("{UNDECODABLE_PART_ERROR}{number}")
+}
+
 /// An object or open upload with fewer than 9 live holders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeyAtRisk {
@@ -94,6 +101,11 @@ pub struct KeyAtRisk {
 }
 
 impl KeyAtRisk {
+    /// The fields of this released message cannot change, so `repair_error` carries the flag.
+    pub fn has_undecodable_part(&self) -> bool {
+        self.repair_error.as_ref().is_some_and(|error| error.starts_with(UNDECODABLE_PART_ERROR))
+    }
+
     pub fn new(ObjectKey { bucket, key }: &ObjectKey, set: SetId, live_holders: usize) -> Self {
         let is_readable = live_holders >= READ_QUORUM;
         Self {

@@ -154,7 +154,7 @@ impl ObjectReader {
         if window.range.end < window.part.size {
             self.hasher = Some(hasher);
         } else if !hasher.matches_part(&window.part).await {
-            return Err(self.set.report_undecodable_part(window.upload, &window.part));
+            return Err(self.set.report_undecodable_part(window.upload, &window.part).await);
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use barrow_disk::IoClass;
 use barrow_erasure::{CHECKSUM_SIZE, STORED_BLOCK_SIZE, ShardSegment};
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{DiscardWrongShard, ExpectedBlock};
+use barrow_protocol::messages::{DiscardWrongShard, ExpectedBlock, RecordDecoding};
 use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef, mark_rare_branch};
 use futures::future::join_all;
 use sha2::{Digest, Sha256};
@@ -48,14 +48,52 @@ impl SetClient {
         class: IoClass,
     ) -> Result<Option<MemberSet>, StoreError> {
         let Some(comparison) = self.find_matching_pass(upload, part, class).await? else {
-            self.report_undecodable_part(upload, part);
+            self.report_undecodable_part(upload, part).await;
             return Ok(None);
         };
+        let wrong = self.discard_differing_shards(upload, part, comparison, class).await;
+        self.record_decoding(upload, part, false).await;
+        Ok(Some(wrong))
+    }
+
+    /// Like [`Self::discard_wrong_shards`], for a `part` whose failure is already logged and counted.
+    /// Returns whether it is still undecodable.
+    pub async fn recheck_undecodable_part(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+    ) -> Result<bool, StoreError> {
+        let comparison = self.find_matching_pass(upload, part, IoClass::Scrub).await?;
+        let is_undecodable = comparison.is_none();
+        if let Some(comparison) = comparison {
+            self.discard_differing_shards(upload, part, comparison, IoClass::Repair).await;
+        }
+        self.record_decoding(upload, part, is_undecodable).await;
+        Ok(is_undecodable)
+    }
+
+    /// Sends the result to all members, and waits briefly for those that have not failed.
+    async fn record_decoding(&self, upload: UploadRef, part: &PartInfo, is_undecodable: bool) {
+        if self.get_write_version() >= 4 {
+            let live_count = (!self.get_health().failed).len();
+            let call = RecordDecoding { upload, part: part.clone(), is_undecodable };
+            self.poll_members(&call, |replies| replies.len() >= live_count).await;
+        }
+    }
+
+    /// Returns the members whose shards differ in `comparison`, which must have a matching MD5.
+    async fn discard_differing_shards(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+        comparison: Comparison,
+        class: IoClass,
+    ) -> MemberSet {
         let wrong: MemberSet = comparison.differences.keys().copied().collect();
         if !wrong.is_empty() && (!comparison.incomplete - wrong).len() < READ_QUORUM {
             let remainder = self.compare_shards(upload, part, wrong, class).await;
             if !remainder.is_ok_and(|comparison| comparison.has_matching_md5) {
-                return Ok(Some(wrong));
+                return wrong;
             }
         }
         let discards = comparison.differences.iter().map(|(&member, expected)| {
@@ -73,11 +111,15 @@ impl SetClient {
         });
         // A shard whose disk does not answer is found again by the next read or scrub.
         join_all(discards).await;
-        Ok(Some(wrong))
+        wrong
     }
 
-    /// Logs and counts that no shards of `part` give its digest, and returns the error for that.
-    pub(crate) fn report_undecodable_part(&self, upload: UploadRef, part: &PartInfo) -> StoreError {
+    /// Logs, counts and records that no shards of `part` give its digest, and returns the error for that.
+    pub(crate) async fn report_undecodable_part(
+        &self,
+        upload: UploadRef,
+        part: &PartInfo,
+    ) -> StoreError {
         mark_rare_branch!("no shards of a part give its digest");
         metrics::counter!("barrow_undecodable_parts_total").increment(1);
         tracing::error!(
@@ -87,6 +129,7 @@ impl SetClient {
             part_number = part.number,
             "a part does not match its MD5, and the wrong shards cannot be identified"
         );
+        self.record_decoding(upload, part, true).await;
         create_undecodable_error(part)
     }
 

@@ -9,7 +9,7 @@ use barrow_protocol::messages::{
     ClaimShard, Propose, ReadInventory, ReadVote, RiskCursor, WriteShard,
 };
 use barrow_protocol::records::DeleteRequest;
-use barrow_protocol::reports::{Availability, ClusterStatus, Health};
+use barrow_protocol::reports::{Availability, ClusterStatus, Health, KeyAtRisk};
 use barrow_types::{MemberIndex, SetId, UploadId, UploadRef, WRITE_QUORUM};
 use tokio::time::{Instant, sleep};
 
@@ -27,17 +27,17 @@ pub(super) async fn sample_status(world: &World) -> Result<ClusterStatus> {
     Ok(status.await?)
 }
 
-/// Returns the number of objects and uploads that `at-risk` lists.
-async fn count_keys_at_risk(world: &World) -> Result<usize> {
-    let mut key_count = 0;
-    for start in [RiskCursor::Object(String::new()), RiskCursor::Upload(None)] {
+/// Returns the objects and uploads that `at-risk` lists.
+pub(super) async fn list_keys_at_risk(world: &World) -> Result<Vec<KeyAtRisk>> {
+    let mut keys = Vec::new();
+    for start in [RiskCursor::Upload(None), RiskCursor::Object(String::new())] {
         let listing = send_request_to(world, world.nodes[0], async |it| {
             it.node.administration.list_keys_at_risk(SetId(0), start).await
         });
         let page = listing.await?.page;
-        key_count += page.objects.len() + page.uploads.len();
+        keys.extend([page.objects, page.uploads].concat());
     }
-    Ok(key_count)
+    Ok(keys)
 }
 
 pub(super) async fn store_part(workload: &Workload<'_>, is_completed: bool) -> Result<UploadId> {
@@ -190,8 +190,9 @@ fn status_and_at_risk_count_no_shard_whose_failed_read_awaits_its_check() -> Res
             drop_shards_from(world, 9);
             let id = store_part(workload, is_completed).await?;
             sleep(35 * SECOND).await;
-            let get_verdicts =
-                async || Ok((sample_status(world).await?.health, count_keys_at_risk(world).await?));
+            let get_verdicts = async || {
+                Ok((sample_status(world).await?.health, list_keys_at_risk(world).await?.len()))
+            };
             let verdicts = run_with_failed_read(workload, (id, 2), get_verdicts()).await?;
             assert_eq!(verdicts, (Health::Unknown, 1), "is_completed={is_completed}");
             assert_eq!(get_verdicts().await?, (Health::Degraded, 0), "is_completed={is_completed}");

@@ -24,6 +24,7 @@ mod repair_order;
 mod resets;
 mod status;
 mod timeouts;
+mod undecodable_parts;
 mod upgrade;
 mod upload_clocks;
 

@@ -28,10 +28,3 @@ async fn status_notices_damage_that_causes_no_event() {
     let is_intact = check_shard_after_unnoticed_damage().await.unwrap();
     assert!(is_intact, "known issue: status counts a damaged shard");
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn status_reports_a_part_that_cannot_be_decoded() {
-    let cluster = crate::integrity::scrub_undecodable_part().await.unwrap();
-    assert!(cluster.wait_until_healthy().await.is_err(), "known issue");
-}

@@ -12,7 +12,7 @@ use barrow_types::encoding::{DecodeError, Versioned};
 
 use self::label::update_label_at_opening;
 use crate::bad_sectors::read_around_bad_sectors;
-use crate::disk::uploads::{DamageRecord, FailedReadRecord};
+use crate::disk::uploads::{DamageRecord, FailedReadRecord, UndecodableRecord};
 use crate::error::{is_out_of_space, is_read_only};
 use crate::files::{
     MAX_RECORD_FILE_SIZE, create_if_missing, create_name_file, ignore_error, remove_if_present,
@@ -20,7 +20,7 @@ use crate::files::{
 use crate::format::DATABASE_PATH;
 use crate::format::{
     ACTIVITY_FILE, DAMAGE_FILE, FAILED_READS_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress,
-    TEMPORARY_DIRECTORY, TOKEN_PREFIX, UPLOADS_DIRECTORY, decode_sealed,
+    TEMPORARY_DIRECTORY, TOKEN_PREFIX, UNDECODABLE_FILE, UPLOADS_DIRECTORY, decode_sealed,
 };
 use crate::registers::{LOG_PATH, check_register_formats, has_member_registers};
 use crate::{
@@ -78,6 +78,7 @@ fn read_label_and_check_formats(file_system: &dyn FileSystem) -> DiskResult<Opti
     read_optional_record::<ActivityRecord>(file_system, ACTIVITY_FILE)?;
     read_optional_record::<DamageRecord>(file_system, DAMAGE_FILE)?;
     read_optional_record::<FailedReadRecord>(file_system, FAILED_READS_FILE)?;
+    read_optional_record::<UndecodableRecord>(file_system, UNDECODABLE_FILE)?;
     check_register_formats(file_system)?;
     Ok(label)
 }

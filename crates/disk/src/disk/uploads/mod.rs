@@ -16,6 +16,7 @@ mod group_commit;
 mod queries;
 pub(crate) mod reader;
 pub(crate) mod records;
+mod undecodable;
 mod writer;
 mod wrong_shards;
 
@@ -33,6 +34,7 @@ pub use damage::DamageRecord;
 pub use deletion::Deletion;
 pub use failed_reads::{FailedRead, FailedReadRecord};
 pub use fingerprints::ObjectFingerprints;
+pub use undecodable::{UndecodableParts, UndecodableRecord};
 pub use writer::ShardWriter;
 
 use crate::{Disk, DiskResult, FileSystem, IoClass};
@@ -41,6 +43,7 @@ use deletion::DeletionDelays;
 use directory::{Directory, DirectoryAccess};
 use extent::BufferedBytes;
 use group_commit::GroupCommit;
+use undecodable::UndecodableState;
 
 /// What a disk keeps in memory about its uploads.
 pub(crate) struct Uploads {
@@ -49,6 +52,7 @@ pub(crate) struct Uploads {
     changes: Mutex<ChangeLog>,
     failed_reads: watch::Sender<BTreeSet<FailedRead>>,
     failed_read_record: Mutex<FailedReadRecord>,
+    undecodable: UndecodableState,
     /// The uploads that another program has changed since their last audit began.
     externally_changed: Mutex<BTreeSet<UploadRef>>,
     /// Which prefix directories are known to be durable.
@@ -60,13 +64,14 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub fn new(failed_read_record: FailedReadRecord) -> Self {
+    pub fn new(failed_read_record: FailedReadRecord, undecodable: UndecodableRecord) -> Self {
         Self {
             directories: Mutex::default(),
             retentions: Mutex::default(),
             changes: Mutex::default(),
             failed_reads: watch::Sender::new(failed_read_record.0.clone()),
             failed_read_record: Mutex::new(failed_read_record),
+            undecodable: UndecodableState::new(undecodable),
             externally_changed: Mutex::default(),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             group_commit: GroupCommit::default(),

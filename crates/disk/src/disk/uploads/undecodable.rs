@@ -1,0 +1,80 @@
+//! The parts whose shards did not give their digest when they were last decoded.
+//!
+//! No shard of such a part is known to be wrong, so all are kept, and only this record tells status.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use barrow_types::encoding::Versioned;
+use barrow_types::{PartInfo, UploadRef};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+
+use crate::format::{UNDECODABLE_FILE, encode_sealed};
+use crate::{Disk, DiskResult};
+
+const FIRST_CLUSTER_VERSION: u16 = 4;
+/// With `MAX_PARTS_PER_UPLOAD`, the record has at most about 3 MB.
+const MAX_UPLOAD_COUNT: usize = 8192;
+/// One part suffices to report its upload.
+const MAX_PARTS_PER_UPLOAD: usize = 4;
+
+pub type UndecodableParts = BTreeMap<UploadRef, BTreeSet<PartInfo>>;
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct UndecodableRecord(UndecodableParts);
+
+impl Versioned for UndecodableRecord {
+    const FORMAT_NAME: &str = "undecodable part record";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+pub struct UndecodableState {
+    parts: watch::Sender<UndecodableParts>,
+    /// Locked while the file is replaced.
+    stored: Mutex<UndecodableRecord>,
+}
+
+impl UndecodableState {
+    pub fn new(stored: UndecodableRecord) -> Self {
+        Self { parts: watch::Sender::new(stored.0.clone()), stored: Mutex::new(stored) }
+    }
+}
+
+impl Disk {
+    /// Changes the list in memory. [`Self::store_undecodable_parts`] makes that durable.
+    pub fn set_part_undecodable(&self, upload: UploadRef, part: PartInfo, is_undecodable: bool) {
+        self.0.uploads.undecodable.parts.send_modify(|uploads| {
+            let mut parts = uploads.remove(&upload).unwrap_or_default();
+            if !is_undecodable {
+                parts.remove(&part);
+            } else if parts.len() < MAX_PARTS_PER_UPLOAD {
+                parts.insert(part);
+            }
+            if !parts.is_empty() && uploads.len() < MAX_UPLOAD_COUNT {
+                uploads.insert(upload, parts);
+            }
+        });
+    }
+
+    /// Replaces the stored record if it differs from the list in memory.
+    pub async fn store_undecodable_parts(&self) -> DiskResult<()> {
+        let mut stored = self.0.uploads.undecodable.stored.lock().await;
+        let record = UndecodableRecord(self.list_undecodable_parts());
+        if record != *stored
+            && self.get_cluster_version().is_some_and(|it| it.write >= FIRST_CLUSTER_VERSION)
+        {
+            self.store_root_file(UNDECODABLE_FILE, encode_sealed(&record)).await?;
+            *stored = record;
+        }
+        Ok(())
+    }
+
+    pub fn list_undecodable_parts(&self) -> UndecodableParts {
+        self.0.uploads.undecodable.parts.borrow().clone()
+    }
+
+    pub async fn wait_for_undecodable_parts(&self) {
+        let mut receiver = self.0.uploads.undecodable.parts.subscribe();
+        receiver.wait_for(|uploads| !uploads.is_empty()).await.expect("the disk has the sender");
+    }
+}
