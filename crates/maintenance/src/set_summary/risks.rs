@@ -92,7 +92,9 @@ impl MaintainedReplica {
         suspects: &Suspects,
     ) -> DiskResult<(MemberSet, Vec<UploadRedundancy>)> {
         loop {
-            let live = self.refresh_uploads(suspects.respondents, Some(barrier)).await?;
+            let (live, _) = self
+                .scan_uploads_and_objects(suspects.respondents, Some(barrier), |live| live)
+                .await?;
             let [uploads, overdue_uploads] = [Some(barrier), None].map(|barrier| {
                 let mut uploads =
                     self.backfill.tracker.lock().list_redundancies(live, barrier, suspects);

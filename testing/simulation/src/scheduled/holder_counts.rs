@@ -18,7 +18,7 @@ use super::{ONE_SET, drop_calls, run_test};
 use crate::client::send_request_to;
 use crate::operations::settings::Setting;
 use crate::workload::Workload;
-use crate::world::{DamageKind, World};
+use crate::world::{DamageKind, Snapshot, World};
 
 pub(super) async fn sample_status(world: &World) -> Result<ClusterStatus> {
     let status = send_request_to(world, world.nodes[0], async |it| {
@@ -289,6 +289,20 @@ fn object_is_not_readable_if_its_eighth_holder_cannot_confirm_its_record() -> Re
                     && call.address.is_some_and(|it| it.member == 7)
             });
         }
+        Ok(())
+    })
+}
+
+#[test]
+fn at_risk_lists_an_open_upload_whose_ninth_holder_has_just_been_emptied() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        drop_shards_from(world, 9);
+        store_part(workload, false).await?;
+        sleep(35 * SECOND).await;
+        ensure!(list_keys_at_risk(world).await?.is_empty());
+        world.sets[0].replace_files(5, Snapshot::new_empty());
+        ensure!(list_keys_at_risk(world).await?.len() == 1, "the emptied disk counts as a holder");
         Ok(())
     })
 }
