@@ -16,7 +16,8 @@ use tokio::time::sleep;
 use super::scrub_wait::{PassState, PassTracker};
 use super::status::has_settled;
 use super::status::{
-    count_pending_uploads, describe_repair, describe_scrub, list_disks, print_status,
+    count_pending_uploads, describe_repair, describe_scrub, fetch_verdict, list_disks,
+    print_verdict,
 };
 use super::{AdminClient, warn_of_failures};
 use crate::ConfigArgument;
@@ -24,6 +25,8 @@ use crate::ConfigArgument;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_REQUESTS: usize = 32;
+/// Only a verdict examines the open uploads that have just changed, so it can reveal more work.
+const MAX_VERDICT_COUNT: usize = 3;
 /// The workers that find what a disk must repair.
 const CHECK_WORKERS: [&str; 5] =
     ["anti-entropy", "confirmation", "inventory", "file-checks", "read-checks"];
@@ -111,8 +114,18 @@ async fn wait_for_scrub(client: &AdminClient, disk_id: Option<String>) -> Result
 }
 
 async fn wait_for_repair(client: &AdminClient) -> Result<ExitCode> {
-    wait_for_work(client, async |status| Ok(get_repair_progress(status))).await?;
-    print_status(client, false).await
+    let mut verdict_count = 0;
+    loop {
+        wait_for_work(client, async |status| Ok(get_repair_progress(status))).await?;
+        let verdict = fetch_verdict(client).await?;
+        verdict_count += 1;
+        if verdict.cluster.health == Health::Healthy
+            || count_pending_uploads(&verdict.cluster) == 0
+            || verdict_count == MAX_VERDICT_COUNT
+        {
+            return print_verdict(&verdict, false);
+        }
+    }
 }
 
 /// Shows the result of `get_progress` until it is `None`.

@@ -33,7 +33,7 @@ use super::v2_reports::{has_v2_report, wait_until_parts_counted};
 #[derive(Serialize)]
 pub struct StatusReport {
     #[serde(flatten)]
-    cluster: ClusterStatus,
+    pub cluster: ClusterStatus,
     headline: Headline,
     /// The most severe first.
     problems: Vec<Problem>,
@@ -82,7 +82,7 @@ pub async fn fetch_status(client: &AdminClient, call: &GetClusterStatus) -> Resu
 }
 
 /// Returns a status that covers everything that was acknowledged before the call.
-async fn fetch_verdict(client: &AdminClient) -> Result<StatusReport> {
+pub async fn fetch_verdict(client: &AdminClient) -> Result<StatusReport> {
     let (barrier, call) = (Instant::now(), GetClusterStatus::default());
     let report = fetch_status(client, &call).await?;
     if report.cluster.health != Health::Healthy || !has_v2_report(&report.cluster, &report.gateways)
@@ -103,7 +103,11 @@ pub async fn print_status(client: &AdminClient, is_json: bool) -> Result<ExitCod
             );
         }
     })?;
-    print_report(&report, is_json, write_status)?;
+    print_verdict(&report, is_json)
+}
+
+pub fn print_verdict(report: &StatusReport, is_json: bool) -> Result<ExitCode> {
+    print_report(report, is_json, write_status)?;
     Ok(report.cluster.health.get_exit_code().into())
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use anyhow::Result;
 use barrow_client::{Content, Part, Upload};
@@ -138,6 +139,12 @@ async fn part_with_four_live_shards_is_at_risk_while_three_disks_are_down() -> R
     Ok(())
 }
 
+fn invert_byte(path: &Path, offset: u64) -> Result<()> {
+    let (file, mut byte) = (fs::File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, offset)?;
+    Ok(file.write_all_at(&[!byte[0]], offset)?)
+}
+
 /// Uploads a part, and leaves the files of 5 disks that have discarded their shards. The bad block
 /// of each is `offset_step` bytes behind that of the previous one.
 async fn discard_five_shards(
@@ -151,10 +158,7 @@ async fn discard_five_shards(
     wait_until("12 shards exist", || async { Ok(cluster.find_files("shard").len() == 12) }).await?;
     cluster.kill_nodes(0..12).await?;
     for (path, index) in cluster.find_files("shard").iter().zip(0..5) {
-        fs::File::options()
-            .write(true)
-            .open(path)?
-            .write_all_at(b"damaged", index * offset_step)?;
+        invert_byte(path, index * offset_step)?;
         fs::rename(path, path.with_extension("corrupt"))?;
     }
     cluster.start_nodes(0..12).await?;
@@ -193,5 +197,10 @@ async fn part_with_five_bad_blocks_in_one_stripe_is_lost() -> Result<()> {
     assert_eq!(client.list_parts(&upload).await?, []);
     let error = client.complete_upload(&upload, &[part]).await.unwrap_err();
     assert_eq!(error.get_code(), "InvalidPart");
+
+    // One of the blocks turns out to have been misread.
+    invert_byte(&cluster.find_files("corrupt")[0], 0)?;
+    cluster.wait_until_healthy().await?;
+    assert_eq!(client.list_parts(&upload).await?.len(), 1);
     Ok(())
 }

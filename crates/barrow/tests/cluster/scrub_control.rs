@@ -125,3 +125,16 @@ async fn waiting_for_repair_ends_beside_a_disk_that_cannot_catch_up() -> Result<
     assert!(!timeout(Duration::from_mins(3), repair).await??.status.success());
     Ok(())
 }
+
+#[tokio::test]
+async fn scrub_waits_for_the_backfill_of_a_damaged_part() -> Result<()> {
+    let (cluster, client) = crate::start_cluster().await?;
+    let upload = client.create_upload(crate::BUCKET, "master").await?;
+    client.upload_part(&upload, 1, "the body of the part").await?;
+    for index in 0..3 {
+        cluster.wait_until_healthy().await?;
+        crate::corruption::overwrite_file(&cluster.find_files("shard")[index], b"damaged")?;
+        cluster.run_command(&["admin", "scrub", "--wait"]).await?;
+    }
+    Ok(())
+}

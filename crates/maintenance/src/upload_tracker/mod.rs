@@ -407,7 +407,9 @@ impl Tracker {
         let rank_upload = |(&upload, entry): (&UploadRef, &Entry)| {
             let examined =
                 entry.respondents & select_continuous(&self.members, entry.examined_poll);
-            let parts = entry.parts.iter().filter(|part| part.get_sources().len() >= READ_QUORUM);
+            // A part that was found lost is tried again, because its blocks may have been misread.
+            let parts =
+                entry.parts.iter().filter(|it| (it.holders | it.corrupt).len() >= READ_QUORUM);
             let copies = parts.map(|part| (part.holders | part.pending) & self.live);
             let common = copies.clone().reduce(|common, members| common & members)?;
             let is_due = entry.rebuild_due_at.is_none_or(|due_at| due_at <= now);
@@ -426,8 +428,12 @@ impl Tracker {
         }
     }
 
+    /// Ignores the uploads with a lost part, on which another coordinator would fail too.
     pub(crate) fn find_repair_error(&self) -> Option<String> {
-        self.entries.values().find_map(|entry| entry.repair_error.clone())
+        let is_repairable = |entry: &&Entry| {
+            entry.parts.iter().all(|it| it.get_sources() == it.holders | it.corrupt)
+        };
+        self.entries.values().filter(is_repairable).find_map(|entry| entry.repair_error.clone())
     }
 
     /// `error` is `Some` if shards were to be rebuilt and none was.
