@@ -12,7 +12,9 @@ wins, and the part is lost and can be sent again. Disks that are replaced one af
 in the same way, so each stores a refusal of it when it catches up.
 
 **What remains.** If no marker survives, or at most 4 markers beside 5 to 7 shards, the files equal those of a replacement that
-failed within the fault model. There the previous body must stay usable, so no rule can serve both.
+failed within the fault model. There the previous body must stay usable, so no rule can serve both. For example, 4 markers beside 7 shards
+remain of an acknowledged body after 5 rollbacks. They also remain if a gateway dies after 9 commits and 4 markers, and 2 other of those disks are emptied.
+Letting that attempt win would lose a part whose acknowledged body has 10 shards.
 
 **Cost.** One empty file per failed attempt on a disk that catches up.
 

@@ -89,6 +89,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, RenewLease>();
     router.add_disk_call::<Replica, CheckLease>();
     router.add_disk_call::<Replica, ListFiles>();
+    router.add_disk_call::<Replica, ListReadableFiles>();
     router.add_disk_call::<Replica, ReadManifest>();
     router.add_stream_call::<Replica, ReadShard>();
 

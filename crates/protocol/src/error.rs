@@ -113,6 +113,11 @@ pub enum StoreError {
     /// Only the gateway of a request creates it.
     #[error("too many requests of this node already wait for rebuilds, disks or contended keys")]
     NoPermit,
+    /// Only the gateway of a ListParts creates it.
+    #[error(
+        "some parts have too few readable shards; retry, or upload the parts {numbers:?} again"
+    )]
+    UnreadableParts { numbers: Vec<PartNumber> },
 }
 
 impl StoreError {
@@ -128,7 +133,15 @@ impl StoreError {
     /// Returns whether the operation had no effect, and may succeed if it is repeated unchanged.
     pub fn is_transient(&self) -> bool {
         use StoreError::{Contended, NoQuorum, RetryTimeout, SetBusy, Timeout};
-        matches!(self, NoQuorum { .. } | SetBusy { .. } | Contended | RetryTimeout { .. } | Timeout)
+        matches!(
+            self,
+            NoQuorum { .. }
+                | SetBusy { .. }
+                | Contended
+                | RetryTimeout { .. }
+                | Timeout
+                | Self::UnreadableParts { .. }
+        )
     }
 }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use barrow_buffer::FileBytes;
 use barrow_disk::{DiskError, DiskResult, Inventory};
 use barrow_protocol::envelope::DiskOutcome;
-use barrow_protocol::messages::{ListFiles, ReadManifest, ReadShard, RenewLease};
+use barrow_protocol::messages::{
+    ListFiles, ListReadableFiles, ReadManifest, ReadShard, RenewLease,
+};
 use barrow_rpc::{MAX_PAYLOAD_SIZE, Stream};
 use barrow_types::encoding::encode_value;
 use bytes::Bytes;
@@ -23,6 +25,19 @@ impl DiskHandler<RenewLease> for Replica {
 impl DiskHandler<ListFiles> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ListFiles) -> DiskResult<Inventory> {
         self.disk.get_inventory(call.0).await
+    }
+}
+
+impl DiskHandler<ListReadableFiles> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: ListReadableFiles) -> DiskResult<Inventory> {
+        if !self.disk.serves_reads() {
+            return Err(DiskError::NotServing(self.disk.get_state()));
+        }
+        if self.is_serving() {
+            // The disk may have been blank at its catch-up.
+            self.copy_deferred_markers(call.0).await?;
+        }
+        self.disk.get_unsynced_inventory(call.0).await
     }
 }
 

@@ -16,6 +16,7 @@ impl From<StoreError> for S3Error {
         let code = match error {
             StoreError::NoQuorum { .. }
             | StoreError::SetBusy { .. }
+            | StoreError::UnreadableParts { .. }
             | StoreError::Contended
             | StoreError::RetryTimeout { .. }
             | StoreError::Timeout

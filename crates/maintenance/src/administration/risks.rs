@@ -50,10 +50,13 @@ impl Administration {
         let set = self.cluster.get_set(id);
         let reporters = Reporters::from_pings(&set).await;
         // This makes the members check the files that other programs have changed.
-        let nodes = reporters.candidates.iter().map(|member| set.disks[member].node);
+        let nodes = (!reporters.unresponsive).iter().map(|member| set.disks[member].node);
         let nodes = join_all(nodes.map(|node| self.get_node_status(node))).await;
         let mut disks = nodes.iter().flat_map(|node| &node.disks).filter(|disk| disk.set == id.0);
-        let has_unwatched_disk = disks.clone().any(|disk| disk.watch_error.is_some());
+        let has_unwatched_disk = disks
+            .clone()
+            .any(|disk| disk.state == DiskState::Serving && disk.watch_error.is_some());
+        let read_only_count = disks.clone().filter(|disk| disk.serves_only_reads).count();
         // Such a holder may lack the last change of a record, and then does not help to read it.
         let may_lack_records = disks.any(|it| {
             it.state == DiskState::Serving && (it.is_behind || it.is_full || it.error.is_some())
@@ -61,11 +64,15 @@ impl Administration {
         let page = reporters.request_report(|_| ListKeysAtRisk(start.clone()), |page| page).await;
         let no_quorum = StoreError::NoQuorum { set: id, available_count: 0, required_count: 1 };
         let (mut page, live_count) = page.ok_or(no_quorum)?;
-        if live_count >= READ_QUORUM {
+        if live_count + read_only_count >= READ_QUORUM {
             let checks = stream::iter(page.objects)
                 .map(|object| self.check_object(&set, object, may_lack_records));
             let objects: Vec<_> = checks.buffered(CHECK_CONCURRENCY).collect().await;
             page.objects = objects.into_iter().flatten().collect();
+            if read_only_count > 0 {
+                let checks = stream::iter(page.uploads).map(|upload| check_upload(&set, upload));
+                page.uploads = checks.buffered(CHECK_CONCURRENCY).collect().await;
+            }
         }
         Ok(RiskListing { page, may_omit_keys: live_count == 0 || has_unwatched_disk })
     }
@@ -152,4 +159,19 @@ impl Administration {
         }
         Some(entry)
     }
+}
+
+/// Also counts the disks that serve only reads, which are no live holders of the open upload `entry`.
+async fn check_upload(set: &SetClient, mut entry: KeyAtRisk) -> KeyAtRisk {
+    let key = ObjectKey::new(&entry.bucket, &entry.key);
+    let id = entry.upload_id.as_deref().and_then(|id| id.parse().ok());
+    if entry.availability == Availability::Unavailable
+        && !entry.has_undecodable_part()
+        && let Some(upload) = id.map(|id| UploadRef::new(&key, id))
+        && set.is_upload_readable(upload).await
+        && set.read_register::<KeyRecord>(upload.register).await.is_ok()
+    {
+        entry.availability = Availability::Readable;
+    }
+    entry
 }

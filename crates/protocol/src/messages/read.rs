@@ -40,6 +40,17 @@ impl DiskCall for ListFiles {
     type Reply = Inventory;
 }
 
+/// Like [`ListFiles`], for a disk that cannot write. The files need not be durable, and the disk need
+/// not have caught up. From cluster version 4.
+#[derive(Serialize, Deserialize)]
+pub struct ListReadableFiles(pub UploadRef);
+
+impl DiskCall for ListReadableFiles {
+    const METHOD: &str = "read.list_readable_files";
+    const ALLOWS_CATCHING_UP: bool = true;
+    type Reply = Inventory;
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct ReadManifest {
     pub upload: UploadRef,

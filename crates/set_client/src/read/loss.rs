@@ -11,14 +11,15 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::ListFiles;
 use barrow_protocol::reports::Availability;
-use barrow_protocol::versions::ResolvedPart;
+use barrow_protocol::versions::{Resolution, ResolvedPart, resolve_versions};
 use barrow_types::{
-    MemberIndex, MemberSet, ObjectData, ObjectInfo, PartInfo, RegisterId, UploadRef,
+    MemberIndex, MemberSet, ObjectData, ObjectInfo, PartInfo, READ_QUORUM, RegisterId, UploadRef,
 };
 use futures::StreamExt;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
+use super::inventories::InventoryKind;
 use super::window::Window;
 use crate::client::SetClient;
 use crate::error::CallError;
@@ -63,8 +64,7 @@ impl SetClient {
             return Availability::Readable;
         };
         let upload = UploadRef { register, id: object.upload_id };
-        let inventories = self.list_member_files(upload).await;
-        let silent = !inventories.keys().copied().collect::<MemberSet>();
+        let (inventories, silent) = self.collect_file_lists(upload, InventoryKind::Readable).await;
         let select_members = |has_file: &dyn Fn(&Inventory) -> bool| -> MemberSet {
             inventories.iter().filter(|(_, it)| has_file(it)).map(|(&member, _)| member).collect()
         };
@@ -123,19 +123,43 @@ impl SetClient {
         }
     }
 
-    /// Members that this node believes failed are asked too, because they may have recovered.
+    /// Returns the durable files of `upload` on each member that answers.
     pub async fn list_member_files(&self, upload: UploadRef) -> BTreeMap<MemberIndex, Inventory> {
+        self.collect_file_lists(upload, InventoryKind::Durable).await.0
+    }
+
+    /// Also returns the members that may have other files than the listed ones. Members that this
+    /// node believes failed are asked too, because they may have recovered.
+    async fn collect_file_lists(
+        &self,
+        upload: UploadRef,
+        required_kind: InventoryKind,
+    ) -> (BTreeMap<MemberIndex, Inventory>, MemberSet) {
         let mut required = !self.get_health().failed;
-        let mut replies = self.call_members(MemberSet::ALL, &ListFiles(upload));
-        let mut inventories = BTreeMap::new();
+        let mut replies = self.request_inventories(&ListFiles(upload), upload, required_kind);
+        let (mut inventories, mut unknown) = (BTreeMap::new(), MemberSet::ALL);
         loop {
             let wait = if required.is_empty() { FAILED_MEMBER_TIMEOUT } else { ListFiles::TIMEOUT };
-            let Ok(Some((member, reply))) = timeout(wait, replies.next()).await else {
-                return inventories;
+            let Ok(Some((member, kind, reply))) = timeout(wait, replies.next()).await else {
+                return (inventories, unknown);
             };
             required.remove(member);
+            if reply.is_ok() && kind == InventoryKind::Durable {
+                unknown.remove(member);
+            }
             inventories.extend(reply.map(|reply| (member, reply.value)));
         }
+    }
+
+    /// Returns whether each part of the open `upload` is known to have 8 shards.
+    pub async fn is_upload_readable(&self, upload: UploadRef) -> bool {
+        let (inventories, _) = self.collect_file_lists(upload, InventoryKind::Readable).await;
+        let inventories = Vec::from_iter(inventories.iter().map(|(&member, it)| (member, it)));
+        if inventories.len() < READ_QUORUM {
+            return false;
+        }
+        let Resolution { winners, undecided, .. } = resolve_versions(&inventories);
+        undecided.is_empty() && winners.values().all(|part| part.holders.len() >= READ_QUORUM)
     }
 
     /// Judges a part of an open upload, as the inventories of `respondents` have shown it.

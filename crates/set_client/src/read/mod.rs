@@ -8,6 +8,7 @@
 
 pub(crate) mod damage;
 pub(crate) mod fetch;
+pub(crate) mod inventories;
 pub(crate) mod lease;
 pub(crate) mod loss;
 pub(crate) mod manifest;

@@ -22,6 +22,7 @@ use tokio::time::{timeout, timeout_at};
 
 use super::streams::{OUTAGE_TIMEOUT, REVIEW_INTERVAL};
 use crate::client::{MemberReplies, SetClient};
+use crate::read::inventories::InventoryKind::{self, Durable, Readable};
 use crate::retry::Retry;
 
 /// How long to wait for another inventory after 9. A member that is left out can cost a rebuild.
@@ -102,12 +103,14 @@ impl SetClient {
     /// Takes the members' inventories of `upload`, and decides the winning attempt of each part. It
     /// omits the parts that provably were never acknowledged and cannot be read.
     pub async fn resolve_parts(&self, upload: UploadRef) -> Result<ResolvedParts, StoreError> {
-        let (mut respondents, mut resolution) = self.resolve_inventories(upload, None).await?;
+        let (mut respondents, mut resolution) =
+            self.resolve_inventories(upload, Durable, None).await?;
         if !resolution.undecided.is_empty() {
             // A part is also undecided for a moment while its members commit. One that the first
             // inventories showed to be absent is newer than this call, and can stay absent.
             let first = resolution;
-            (respondents, resolution) = self.resolve_inventories(upload, Some(&first)).await?;
+            (respondents, resolution) =
+                self.resolve_inventories(upload, Durable, Some(&first)).await?;
             resolution.undecided.retain(|&number, _| first.find_attempt(number).is_some());
         }
         let Resolution { winners: parts, undecided, unreadable, abandoned, .. } = resolution;
@@ -123,13 +126,14 @@ impl SetClient {
         &self,
         upload: UploadRef,
     ) -> Result<Vec<PartInfo>, StoreError> {
-        let (mut respondents, mut resolution) = self.resolve_inventories(upload, None).await?;
+        let (mut respondents, mut resolution) =
+            self.resolve_inventories(upload, Readable, None).await?;
         let mut numbers =
             Vec::from_iter(resolution.winners.keys().chain(resolution.undecided.keys()).copied());
         let mut retry = Retry::new(&self.environment, "listing the parts", COMMIT_TIMEOUT);
         let (mut parts, mut may_change) = (BTreeMap::new(), true);
         loop {
-            let mut cause = describe_missing_inventories(self.id, &respondents);
+            let mut damaged_numbers = Vec::new();
             for number in take(&mut numbers) {
                 match resolution.list_part(number) {
                     PartListing::Listed(part) => _ = parts.insert(number, part.clone()),
@@ -145,23 +149,24 @@ impl SetClient {
                                 may_change |= !part.pending.is_empty();
                                 numbers.push(number);
                                 if !part.corrupt.is_empty() {
-                                    cause = StoreError::NoQuorum {
-                                        set: self.id,
-                                        available_count: part.holders.len(),
-                                        required_count: READ_QUORUM,
-                                    };
+                                    damaged_numbers.push(number);
                                 }
                             }
                         }
                     }
                 }
             }
+            let cause = match damaged_numbers.is_empty() {
+                true => describe_missing_inventories(self.id, &respondents),
+                false => StoreError::UnreadableParts { numbers: damaged_numbers },
+            };
             match (numbers.is_empty(), take(&mut may_change)) {
                 (true, _) => return Ok(parts.into_values().collect()),
                 (false, true) => retry.wait_for_next_attempt(cause).await?,
                 (false, false) => return Err(cause),
             }
-            (respondents, resolution) = self.resolve_inventories(upload, Some(&resolution)).await?;
+            (respondents, resolution) =
+                self.resolve_inventories(upload, Readable, Some(&resolution)).await?;
         }
     }
 
@@ -169,9 +174,10 @@ impl SetClient {
     async fn resolve_inventories(
         &self,
         upload: UploadRef,
+        kind: InventoryKind,
         previous: Option<&Resolution>,
     ) -> Result<(Holders, Resolution), StoreError> {
-        let inventories = self.read_inventories(upload, previous.is_none()).await?;
+        let inventories = self.read_inventories(upload, kind, previous.is_none()).await?;
         let mut resolution = resolve_versions(&inventories.list_replies());
         resolution.defer_unproven_losses(previous.unwrap_or(&Resolution::default()));
         if !resolution.unsettled.is_empty() {
@@ -231,9 +237,10 @@ impl SetClient {
     async fn read_inventories(
         &self,
         upload: UploadRef,
+        kind: InventoryKind,
         skips_late_members: bool,
     ) -> Result<Inventories, StoreError> {
-        let mut replies = self.call_members(MemberSet::ALL, &ReadInventory(upload));
+        let mut replies = self.request_inventories(&ReadInventory(upload), upload, kind);
         let (mut inventories, mut outstanding) = (Inventories::default(), MemberSet::ALL);
         loop {
             let health = self.get_health();
@@ -244,7 +251,7 @@ impl SetClient {
             } else {
                 HEALTHY_MEMBER_TIMEOUT
             };
-            let Ok(Some((member, result))) = timeout(wait, replies.next()).await else { break };
+            let Ok(Some((member, _, result))) = timeout(wait, replies.next()).await else { break };
             outstanding.remove(member);
             if let Ok(reply) = result {
                 inventories.respondents.0[member] = Some(reply.report.incarnation);

@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use barrow_disk::{UploadFile, parse_upload_name};
+use barrow_erasure::{PartLayout, STORED_BLOCK_SIZE};
 use barrow_gateway::ListedPart;
 use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ManifestHash, MemberSet, PartInfo, READ_QUORUM, UploadRef};
+use barrow_types::{
+    Manifest, ManifestHash, MemberSet, PartInfo, PartNumber, READ_QUORUM, UploadRef,
+};
 use tokio::time::Instant;
 
 use crate::world::{DamageKind, DriveSet};
@@ -39,17 +42,41 @@ pub fn count_shards(set: &DriveSet, upload: UploadRef, part: &ListedPart) -> usi
     paths.iter().map(|path| set.find_copies(path).len()).max().unwrap_or(0)
 }
 
-/// Returns whether an attempt of `upload` has under 8 intact shards, and a discarded one with a bad
-/// sector. No node can tell that error from one that ends.
-pub fn depends_on_bad_sector(set: &DriveSet, upload: UploadRef) -> bool {
+/// Returns whether a bad sector in a discarded shard leaves its stripe of part `number` with under 8
+/// readable blocks. No node can tell that error from one that ends.
+pub fn depends_on_bad_sector(set: &DriveSet, upload: UploadRef, number: PartNumber) -> bool {
     let mut files = set.drives.iter().flat_map(|drive| drive.list_files());
     files.any(|(path, file)| {
-        let Some(stem) = path.strip_suffix(".corrupt") else { return false };
-        let shard_path = format!("{stem}.shard");
-        file.damage.is_some_and(|damage| damage.kind == DamageKind::BadSector)
-            && parse_shard_path(upload, &shard_path).is_some()
-            && set.find_copies(&shard_path).len() < READ_QUORUM
+        let (Some(stem), Some(damage)) = (path.strip_suffix(".corrupt"), file.damage) else {
+            return false;
+        };
+        let is_in_block = |part: PartInfo| {
+            part.number == number
+                && (damage.offset as u64) < PartLayout::new(part.size).get_shard_length()
+        };
+        damage.kind == DamageKind::BadSector
+            && parse_shard_path(upload, &format!("{stem}.shard")).is_some_and(is_in_block)
+            && count_intact_blocks(set, stem, damage.offset) < READ_QUORUM
     })
+}
+
+/// Counts the drives whose committed or discarded shard `stem` has an intact block at `offset`.
+fn count_intact_blocks(set: &DriveSet, stem: &str, offset: usize) -> usize {
+    let has_block = |&member: &usize| {
+        let (drive, stripe_index) = (&set.drives[member], offset / STORED_BLOCK_SIZE);
+        let files = drive.list_files();
+        let paths = ["shard", "corrupt"].map(|extension| format!("{stem}.{extension}"));
+        let Some((path, file)) = paths.iter().find_map(|it| files.get_key_value(it)) else {
+            return false;
+        };
+        match file.damage.map(|damage| (damage.kind, damage.offset / STORED_BLOCK_SIZE)) {
+            // A wrong shard is emptied when it is discarded.
+            None => drive.read_file(path).is_some_and(|bytes| bytes.len() > offset),
+            Some((DamageKind::Truncation | DamageKind::LostWrite, index)) => index > stripe_index,
+            Some((_, index)) => index != stripe_index,
+        }
+    };
+    MemberSet::ALL.iter().filter(has_block).count()
 }
 
 fn parse_shard_path(upload: UploadRef, path: &str) -> Option<PartInfo> {

@@ -1,7 +1,8 @@
 //! The parts of open uploads return to 12 disks by themselves.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use barrow_gateway::{ListEntry, ListRequest};
+use barrow_gateway::{ListEntry, ListRequest, ListedPart};
+use barrow_protocol::StoreError;
 use barrow_types::{ObjectKey, READ_QUORUM, SET_SIZE, UploadId, UploadRef, mark_rare_branch};
 
 use super::files::{count_shards, depends_on_bad_sector};
@@ -32,14 +33,39 @@ pub async fn abort_repaired_uploads(
     Ok(result)
 }
 
+/// Lists the parts of the upload `id`, after sending those again that ListParts names as unreadable.
+pub async fn resume_upload(
+    workload: &Workload<'_>,
+    key: &Key,
+    id: UploadId,
+) -> Result<Vec<ListedPart>> {
+    let numbers = match list_parts(workload, key, id).await.result {
+        Err(StoreError::UnreadableParts { numbers }) => numbers,
+        result => return Ok(result?),
+    };
+    let (set, mut expected) = (workload.world.find_set(&key.name, id), Vec::<ListedPart>::new());
+    for number in numbers {
+        ensure!(
+            depends_on_bad_sector(set, UploadRef::new(&key.name, id), number),
+            "ListParts calls part {number} of upload {id} unreadable, but no stripe needs a bad sector"
+        );
+        let (name, payload) = (key.name.clone(), workload.generate_payload());
+        let reply = workload.send_once(async move |it| {
+            it.upload_part(&name, (id, number), 1, it.open_body(payload, true)).await
+        });
+        expected.push((&reply.await.result?).into());
+    }
+    let parts = list_parts(workload, key, id).await.result?;
+    let is_listed =
+        |sent: &ListedPart| parts.iter().any(|it| (it.number, it.md5) == (sent.number, sent.md5));
+    assert!(expected.iter().all(is_listed), "upload {id} lacks a part that was sent again");
+    Ok(parts)
+}
+
 async fn abort_if_repaired(workload: &Workload<'_>, key: &Key, id: UploadId) -> Result<()> {
     let set = workload.world.find_set(&key.name, id);
     let upload = UploadRef::new(&key.name, id);
-    let parts = match list_parts(workload, key, id).await.result {
-        Err(error) if error.is_transient() && depends_on_bad_sector(set, upload) => Vec::new(),
-        result => result?,
-    };
-    for part in parts {
+    for part in resume_upload(workload, key, id).await? {
         // Nothing reads the blocks of an open upload, so its damage may stay unnoticed.
         let count = count_shards(set, upload, &part);
         let damaged_count = set.find_damages(workload.world.start).len();

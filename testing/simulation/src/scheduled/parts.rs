@@ -11,6 +11,7 @@ use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{
     ClaimShard, ReadInventory, StoreManifest, StoreRecord, VerifyShard,
 };
+use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, BodyError, PartRequest, VerifiedDigests};
 use barrow_types::{MemberSet, PartNumber, UploadId, UploadRef};
@@ -18,7 +19,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
 
+use super::holder_counts::list_keys_at_risk;
 use super::{ONE_SET, delay_method, drop_calls, run_test};
+use crate::checks::open_uploads::resume_upload;
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
 use crate::world::{DamageKind, Disruption, Disruptions};
@@ -143,8 +146,18 @@ fn read_errors_on_five_disks_do_not_prove_that_a_part_is_lost() -> Result<()> {
             errors.iter().all(|it| it.as_ref().is_some_and(|it| it.is_transient())),
             "{errors:?}"
         );
-        upload_part(workload, id, 1).await?;
-        ensure!(gateway.list_parts(key, id).await?.parts.len() == 1, "the new body is not listed");
+        ensure!(
+            errors[0].as_ref().is_some_and(|it| it.to_string().contains("parts [1]")),
+            "{errors:?}"
+        );
+        sleep(Duration::from_mins(2)).await;
+        ensure!(
+            list_keys_at_risk(workload.world).await?[0].availability == Availability::Unavailable
+        );
+        ensure!(
+            resume_upload(workload, &workload.keys[0], id).await?.len() == 1,
+            "the new body is not listed"
+        );
         Ok(())
     })
 }

@@ -116,6 +116,21 @@ fn download_survives_an_overwrite_and_a_restart_of_disks_that_have_its_leases() 
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn download_survives_an_overwrite_while_none_of_its_leases_arrives() {
+    let is_finished = run_test(1, ONE_SET, async |workload| {
+        let (world, download) = (workload.world, start_download(workload).await?);
+        // To the disks, this is the same as a gateway that is paused or dead.
+        let rule = drop_calls(world, |_, call| call.method == RenewLease::METHOD);
+        put_object(world, &workload.keys[0].name).await?;
+        sleep(Duration::from_mins(2)).await;
+        world.network.rules.remove_rule(rule);
+        Ok(finish_download(download).await.is_ok())
+    });
+    assert!(is_finished.unwrap(), "known issue");
+}
+
+#[test]
 fn hedges_that_reach_silent_disks_do_not_multiply_their_delays() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let download = start_download(workload).await?;
