@@ -221,6 +221,35 @@ async fn wrong_shard_without_cross_checksums_is_avoided_and_no_other_is_replaced
 }
 
 #[tokio::test]
+async fn errors_that_cancel_in_the_only_spare_shard_are_not_served() -> Result<()> {
+    let fixture = Fixture::with_size(128 * KIB).await?;
+    let ShardFooter { upload, part, .. } = ShardFooter::from_file_tail(&fixture.shards[0].1)?;
+    // Parity shard 8 has data shard `index` with the coefficient 1 / (8 ^ index).
+    let mut wrong_body = fixture.content.to_bytes().to_vec();
+    let block_size = wrong_body.len() / 8;
+    [1, 2].into_iter().for_each(|index| wrong_body[index * block_size] ^= 8 ^ index as u8);
+    let find_node = |shard_index: usize| {
+        let path = Some(fixture.shards[shard_index].0.clone());
+        fixture.cluster.list_disks().iter().position(|disk| find_shard_file(disk) == path).unwrap()
+    };
+    let client = fixture.cluster.create_node_client(find_node(0));
+    fixture.cluster.kill_nodes((9..12).map(find_node)).await?;
+
+    let identity = PartIdentity::new(upload.id, part.number, part.version);
+    let mut encoder = PartEncoder::new(identity).with_cluster_version(2);
+    encoder.push_chunk(wrong_body.into());
+    let segments = encoder.finish();
+    for index in [1, 2] {
+        overwrite_file(&fixture.shards[index].0, &segments[index].concat())?;
+    }
+    wait_until("the GET has detected the errors", || async {
+        let error = client.get_object(BUCKET, KEY).await.err();
+        Ok(error.expect("wrong bytes were served").get_status().map(u16::from) == Some(500))
+    })
+    .await
+}
+
+#[tokio::test]
 async fn shard_whose_read_fails_with_an_io_error_is_rebuilt() -> Result<()> {
     let fixture = Fixture::new().await?;
     let path = &fixture.shards[0].0;

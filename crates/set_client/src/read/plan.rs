@@ -9,7 +9,7 @@ pub struct FetchPlan {
     required: MemberSet,
     /// Healthy holders.
     preferred: MemberSet,
-    /// The members that are worth waiting for to get a ninth shard. Empty if none is needed.
+    /// The members that are worth waiting for to get more than 8 shards. Empty if 8 suffice.
     spare_sources: MemberSet,
     /// Every member that may be asked, best first.
     candidates: Vec<MemberIndex>,
@@ -55,13 +55,17 @@ impl FetchPlan {
         }
     }
 
-    /// Makes the plan get 9 shards, as long as `spare_sources` can supply them on time.
+    /// Makes the plan get the shards of all `spare_sources` that supply them on time.
     pub fn with_spare(self, spare_sources: MemberSet) -> Self {
         Self { spare_sources, ..self }
     }
 
     pub fn is_complete(&self) -> bool {
-        if self.expects_spare() { self.received.len() > READ_QUORUM } else { self.is_decodable() }
+        if self.expects_spare() {
+            self.select_awaited_spares().is_empty()
+        } else {
+            self.is_decodable()
+        }
     }
 
     pub fn is_decodable(&self) -> bool {
@@ -73,7 +77,7 @@ impl FetchPlan {
         let expected = self.received | (self.pending - self.overdue);
         let direct = self.required & self.preferred & self.list_unasked().collect();
         let selected = if self.expects_spare() {
-            self.list_unasked().take((READ_QUORUM + 1).saturating_sub(expected.len())).collect()
+            self.select_awaited_spares() - self.pending
         } else if self.is_sufficient(expected) {
             MemberSet::EMPTY
         } else if (self.required - expected - direct).is_empty() {
@@ -138,8 +142,11 @@ impl FetchPlan {
     }
 
     fn expects_spare(&self) -> bool {
-        let prompt = self.spare_sources - self.overdue - self.unavailable - self.unusable;
-        (self.received | prompt).len() > READ_QUORUM
+        (self.received | self.select_awaited_spares()).len() > READ_QUORUM
+    }
+
+    fn select_awaited_spares(&self) -> MemberSet {
+        self.spare_sources - self.received - self.overdue - self.unavailable - self.unusable
     }
 
     fn finish_read(&mut self, member: MemberIndex) {
@@ -205,15 +212,12 @@ mod tests {
     #[test]
     fn spare_is_awaited_until_no_prompt_member_is_left() {
         let mut plan = create_plan(0..8, SetHealth::default()).with_spare((0..11).collect());
-        assert_eq!(plan.start_reads(), (0..9).collect());
-        (0..8).for_each(|member| plan.record_success(member));
-        plan.record_unusable(8);
-        for member in [9, 10] {
-            assert!(plan.is_decodable() && !plan.is_complete());
-            assert_eq!(plan.start_reads(), MemberSet::from_iter([member]));
-            assert!(plan.can_hedge());
-            plan.mark_overdue();
-        }
+        assert_eq!(plan.start_reads(), (0..11).collect());
+        (0..9).for_each(|member| plan.record_success(member));
+        plan.record_unusable(9);
+        assert!(plan.is_decodable() && !plan.is_complete());
+        assert!(plan.start_reads().is_empty() && plan.can_hedge());
+        plan.mark_overdue();
         assert!(plan.is_complete());
     }
 

@@ -7,8 +7,8 @@
 //! |---|---|
 //! | A whole part that has a CRC | That CRC |
 //! | Any other | The cross-checksums that other shards store |
-//! | If those are absent or differ | A ninth shard |
-//! | Without a ninth shard | The digest of the whole part, through the CRCs of its stripes |
+//! | If those are absent or differ | The agreement of at least 11 shards |
+//! | With fewer shards | The digest of the whole part, through the CRCs of its stripes |
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,6 +28,9 @@ use crate::rebuild::locator::list_present;
 /// Reads 4 MiB from each disk, which a slow one still finishes before the read times out.
 const MAX_PASS_WINDOW_BYTES: usize = 32 << 20;
 
+/// Each spare shard detects one wrong shard, because the errors of more can cancel.
+const MIN_AGREEING_SHARD_COUNT: usize = READ_QUORUM + 3;
+
 /// The CRC of each stripe of a part that has matched its digest.
 pub type StripeCrcs = Arc<[u32]>;
 
@@ -35,7 +38,7 @@ impl SetClient {
     /// Returns the bytes of `request.window`. It reads around wrong shards, and has them repaired.
     ///
     /// The windows of one reader share `uses_cross_checksums`. Once those have failed, as for an
-    /// object of an earlier release, later windows request all 9 shards at once.
+    /// object of an earlier release, later windows request all shards at once.
     pub(crate) async fn fetch_correct_data(
         &self,
         mut request: FetchRequest,
@@ -77,12 +80,15 @@ impl SetClient {
         let window @ Window { part, .. } = &request.window;
         let needs_spare = !has_own_crc(window);
         let mut shards = self.fetch_shards(request, received, needs_spare).await?;
-        let has_spare = needs_spare && list_present(&shards).len() > READ_QUORUM;
+        let shard_count = list_present(&shards).len();
+        let has_spare = needs_spare && shard_count > READ_QUORUM;
         if has_spare && !window.is_codeword(&shards) {
             return Ok(None);
         }
         window.reconstruct_missing(&mut shards);
-        let is_correct = if has_spare {
+        let is_correct = if has_spare
+            && (shard_count >= MIN_AGREEING_SHARD_COUNT || window.matches_cross_checksums(&shards))
+        {
             true
         } else if window.is_whole_part() {
             let mut hasher = PartHasher::new(&self.environment, part);
@@ -104,7 +110,7 @@ impl SetClient {
         self,
         mut request: FetchRequest,
     ) -> Result<Option<StripeCrcs>, StoreError> {
-        mark_rare_branch!("a read without a ninth shard checks the whole part");
+        mark_rare_branch!("a read with too few spare shards checks the whole part");
         metrics::counter!("barrow_read_whole_part_checks_total").increment(1);
         let Window { upload, part, .. } = request.window.clone();
         let _lease = self.hold_lease(upload);
