@@ -203,7 +203,9 @@ impl DiskHandler<ListMissingHolders> for MaintainedReplica {
                 timeout(FLUSH_TIMEOUT, self.confirmation.wait_until_confirmed(barrier)),
             );
             page.has_finished_pass = queue.has_finished_pass();
-            page.is_audited = is_checked == Ok(true) && page.has_finished_pass;
+            // No repair queue has the inline objects that a full or read-only disk could not store.
+            let lacks_records = confirmation.is_err() && self.backlog.lock().has_refused_changes;
+            page.is_audited = is_checked == Ok(true) && page.has_finished_pass && !lacks_records;
             page.has_pending_checks = is_flushed != Ok(true);
             page.is_confirmed = confirmation.is_ok();
             page.is_behind = self.confirmation.is_overdue();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_gateway::ListRequest;
+use barrow_gateway::{ListRequest, PutRequest};
 use barrow_protocol::reports::Availability;
 use barrow_types::{READ_QUORUM, SET_SIZE};
 use tokio::time::sleep;
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::holder_counts::{list_keys_at_risk, store_part};
 use super::parts::{create_upload, upload_part};
 use super::{ONE_SET, create_upload_on, run_test};
-use crate::client::send_request_to;
+use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
 use crate::world::{Snapshot, World};
 
@@ -186,5 +186,27 @@ fn parts_are_listed_from_seven_disks_and_a_read_only_one() -> Result<()> {
             assert_eq!(Vec::from_iter(parts.iter().map(|part| part.md5)), [expected]);
             Ok(())
         })
+    })
+}
+
+#[test]
+fn read_only_disk_is_no_holder_of_an_inline_object_that_it_missed() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        sleep(SETTLING_TIME).await;
+        make_drives_read_only(workload, 1);
+        let request = PutRequest::new(workload.keys[0].name.clone());
+        let payload = Payload::generate_with_size(&world.random, 16);
+        send_request_to(world, world.nodes[1], async |it| it.put_object(request, payload).await)
+            .await?;
+        ensure!(!world.sets[0].drives[1].list_files().keys().any(|it| it.ends_with(".shard")));
+        world.nodes[9..].iter().for_each(|&node| world.kill_node(node));
+        for _ in 0..2 {
+            let keys = list_keys_at_risk(world).await?;
+            assert_eq!(Vec::from_iter(keys.iter().map(|key| key.live_holders)), [8]);
+            assert_eq!(workload.get_status().await?.health.get_exit_code(), 2);
+            sleep(2 * SETTLING_TIME).await;
+        }
+        Ok(())
     })
 }
