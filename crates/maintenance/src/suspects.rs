@@ -47,6 +47,11 @@ impl Suspects {
         self.members | self.uploads.get(&upload).copied().unwrap_or_default()
     }
 
+    /// Omits the files whose checks may still find them intact.
+    pub(crate) fn select_undecodable(&self) -> Self {
+        Self { undecodable_parts: self.undecodable_parts.clone(), ..Self::default() }
+    }
+
     pub(crate) fn is_undecodable(
         &self,
         upload: UploadRef,

@@ -27,7 +27,6 @@ use self::objects::{Tally, compute_health};
 use self::uploads::summarize_uploads;
 use crate::confirmation::get_past_instant;
 use crate::maintained::MaintainedReplica;
-use crate::suspects::Suspects;
 use crate::upload_tracker::UploadRedundancy;
 
 pub(crate) const MAX_NAMED_OBJECTS: usize = 100;
@@ -48,7 +47,7 @@ impl MaintainedReplica {
         }
         let describe_uploads = |live| {
             let tracker = self.backfill.tracker.lock();
-            let lists = [(barrier, &suspects), (None, &Suspects::default())]
+            let lists = [(barrier, &suspects), (None, &suspects.select_undecodable())]
                 .map(|(barrier, suspects)| tracker.list_redundancies(live, barrier, suspects));
             (lists, tracker.has_uploads_before(started_at))
         };
@@ -68,9 +67,9 @@ impl MaintainedReplica {
         let unfinished = uploads.iter().filter(|upload| upload.live_holders < SET_SIZE);
         awaited.extend(unfinished.map(|upload| upload.upload.id));
 
+        self.exclude_undecodable_objects(&mut scan, &suspects).await?;
         let expected_health = compute_health(&scan, |missing| !scan.is_in_progress(missing));
         self.exclude_suspects(&mut scan, &suspects).await?;
-        self.exclude_undecodable_objects(&mut scan, &suspects).await?;
         let status = SetStatus {
             has_answered: true,
             may_omit_keys: !is_index_current,
