@@ -108,7 +108,8 @@ fn find_data_problem(set: &SetStatus) -> Option<Problem> {
             (Critical, "at risk", cause, get_risk_advice(set))
         }
         Health::Unknown if set.has_answered => {
-            let cause = "too many of its disks are still checking their files".to_owned();
+            let cause =
+                "too many of its disks are still checking their files or cannot write".to_owned();
             (Warning, "unknown", cause, "Wait, and stop no other node.")
         }
         _ if set.failing_repair_count > 0 => {
