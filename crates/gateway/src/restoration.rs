@@ -115,6 +115,20 @@ impl Gateway {
         self.list_owner_versions(&owner, &record, excluded).await
     }
 
+    /// Returns the versions of `key` that have [`RetiredVersion::unconfirmed_sources`].
+    pub async fn list_unconfirmed_versions(
+        &self,
+        key: &ObjectKey,
+    ) -> Result<Vec<RetiredVersion>, StoreError> {
+        let (owner, record) = self.locate_key(key).await?;
+        if !record.has_unconfirmed_versions() {
+            return Ok(Vec::new());
+        }
+        let mut versions = self.list_owner_versions(&owner, &record, &[].into()).await?;
+        versions.retain(|version| !version.unconfirmed_sources.is_empty());
+        Ok(versions)
+    }
+
     /// Like [`Self::list_other_versions`], for the `record` that `owner` has.
     pub(crate) async fn list_owner_versions(
         &self,

@@ -18,11 +18,13 @@ use crate::administration::Administration;
 
 impl OldSet<'_> {
     /// Prepends the versions of `key` that were gone before the loss but are still on a few disks,
-    /// and tells the other `versions` what such disks have instead of them.
+    /// and tells the other `versions` what such disks have instead of them. The cluster's
+    /// `unconfirmed` versions stand for the survivors that supplied them, which may be erased or down.
     pub async fn add_outdated_versions(
         &self,
         retirements: &Retirements,
         key: &ObjectKey,
+        unconfirmed: &[RetiredVersion],
         versions: &mut Vec<OldVersion>,
     ) -> Result<(), StoreError> {
         for members in self.list_generations() {
@@ -34,27 +36,35 @@ impl OldSet<'_> {
             }
             let disks = members.iter().map(|member| read_key(slice::from_ref(member), key));
             let disks = try_join_all(disks).await?;
-            if disks.iter().all(|disk| *disk == disks[0]) {
+            let source = (members[0].disk.set, members[0].disk.generation);
+            let inherited =
+                unconfirmed.iter().filter(|it| it.unconfirmed_sources.contains(&source));
+            let mut inherited = Vec::from_iter(inherited.map(|it| it.version.clone()));
+            if inherited.is_empty() && disks.iter().all(|disk| *disk == disks[0]) {
                 continue;
             }
             let (record, latest) = read_key(members, key).await?;
-            let (mut holders, mut readable) = (BTreeMap::new(), MemberSet::EMPTY);
-            for (member, (own_record, copies)) in members.iter().zip(disks) {
-                if member.has_all_records() {
-                    readable.insert(member.disk.member);
-                }
+            inherited.retain(|version| !record.may_precede_version(version.label));
+            let readable = members.iter().filter(|member| member.has_all_records());
+            let readable: MemberSet = readable.map(|it| it.disk.member).collect();
+            let disks = members.iter().map(|it| Some(it.disk.member)).zip(disks);
+            let mut holders = BTreeMap::new();
+            for (member, (own_record, copies)) in
+                disks.chain([(None, (KeyRecord::default(), inherited))])
+            {
+                let writer_record = if member.is_some() { &own_record } else { &record };
                 let pages = read_records(members, record.list_later_pages(&own_record)).await?;
                 for copy in copies {
                     let id = copy.label.upload;
                     match latest.iter().find(|version| version.label.upload == id) {
                         // That may be a failed restoration of a version from an earlier generation.
-                        None if !own_record.is_written_since_reset(copy.label)
+                        None if !writer_record.is_written_since_reset(copy.label)
                             && !record.has_later_removal(&own_record, &pages, copy.label) => {}
-                        None => holders
-                            .entry(id)
-                            .or_insert((copy, MemberSet::EMPTY))
-                            .1
-                            .insert(member.disk.member),
+                        None => {
+                            let (_, holders) =
+                                holders.entry(id).or_insert((copy, MemberSet::EMPTY));
+                            member.into_iter().for_each(|member| holders.insert(member));
+                        }
                         Some(version) if get_tags(version) == get_tags(&copy) => {}
                         Some(_) => {
                             add_outdated_version(versions, &copy, |it| it.label.upload == id)

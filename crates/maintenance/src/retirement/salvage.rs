@@ -287,7 +287,9 @@ impl Administration {
         key: &ObjectKey,
     ) -> Result<Vec<OldVersion>, StoreError> {
         let mut versions = old_set.list_versions(key).await?;
-        old_set.add_outdated_versions(&self.cluster.get_retirements(), key, &mut versions).await?;
+        let unconfirmed = self.gateway.list_unconfirmed_versions(key).await?;
+        let retirements = self.cluster.get_retirements();
+        old_set.add_outdated_versions(&retirements, key, &unconfirmed, &mut versions).await?;
         let known_ids = versions.iter().map(|it| it.retired.version.label.upload).collect();
         for retired in self.gateway.list_other_versions(key, &known_ids).await? {
             let version = OldVersion { retired, is_from_quorum: false, is_outdated: false };

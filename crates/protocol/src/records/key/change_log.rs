@@ -197,9 +197,8 @@ impl KeyRecord {
         pages: &[ChangePage],
         label: VersionLabel,
     ) -> bool {
-        let Some((log, earlier)) = self.changes.as_ref().zip(earlier.changes.as_ref()) else {
-            return false;
-        };
+        let Some(log) = &self.changes else { return false };
+        let earlier = earlier.changes.clone().unwrap_or_default();
         let is_later_removal = |entry: DeletedRange| {
             use VersionChange::{Deletion, Expiry, NoncurrentExpiry};
             entry.has_sequence(label.sequence)
