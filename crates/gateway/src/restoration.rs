@@ -27,9 +27,7 @@ impl Gateway {
         set: &SetClient,
         home: SetId,
     ) -> Result<BTreeSet<ObjectKey>, StoreError> {
-        let names = list_set_names(set, &[&format_claim_scope(Some(home))]).await?;
-        let names = names.iter().filter_map(|name| name.split_once('/'));
-        Ok(names.map(|(bucket, key)| ObjectKey::new(bucket, key)).collect())
+        list_indexed_keys(set, &format_claim_scope(Some(home))).await
     }
 
     /// Makes the new home of `key` forward to `set` if that owns it. Otherwise it keeps `set` from
@@ -258,6 +256,16 @@ impl Gateway {
             }
         }
     }
+}
+
+/// Returns the keys whose `bucket/key` follows `scope` in the index of `set`.
+pub(crate) async fn list_indexed_keys(
+    set: &SetClient,
+    scope: &str,
+) -> Result<BTreeSet<ObjectKey>, StoreError> {
+    let names = list_set_names(set, &[scope]).await?;
+    let names = names.iter().filter_map(|name| name.split_once('/'));
+    Ok(names.map(|(bucket, key)| ObjectKey::new(bucket, key)).collect())
 }
 
 async fn read_view(

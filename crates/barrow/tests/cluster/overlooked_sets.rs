@@ -1,6 +1,7 @@
 //! Added sets that were down and unknown during the reset of the first set.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use barrow_client::{Client, Content};
@@ -61,17 +62,28 @@ async fn added_set_that_a_reset_has_overlooked_gets_its_forwards_back() -> Resul
 
 /// Starts the added nodes, and returns the ids of all versions once the key has left their set.
 async fn wait_for_merge(cluster: &Cluster, expected_count: usize) -> Result<Vec<String>> {
+    start_added_nodes(cluster, expected_count).await?;
+    wait_for_empty_added_set(cluster).await?;
+    list_versions(&cluster.create_node_client(0)).await
+}
+
+/// Returns once the bucket lists `expected_count` versions.
+async fn start_added_nodes(cluster: &Cluster, expected_count: usize) -> Result<()> {
     cluster.start_nodes(4..8).await?;
     let client = &cluster.create_node_client(0);
     let is_merged = || async { Ok(list_versions(client).await?.len() == expected_count) };
-    wait_until("the key has the versions of both sets", is_merged).await?;
-    wait_until("the added set has no shard", || async {
-        let mut disks = cluster.nodes[4..].iter().flat_map(|node| &node.disks);
-        Ok(disks.all(|disk| disk.find_files("shard").is_empty()))
-    })
-    .await?;
-    cluster.wait_until_healthy().await?;
-    list_versions(client).await
+    wait_until("the key has the versions of both sets", is_merged).await
+}
+
+fn list_added_shards(cluster: &Cluster) -> Vec<PathBuf> {
+    let disks = cluster.nodes[4..].iter().flat_map(|node| &node.disks);
+    disks.flat_map(|disk| disk.find_files("shard")).collect()
+}
+
+async fn wait_for_empty_added_set(cluster: &Cluster) -> Result<()> {
+    let is_empty = || async { Ok(list_added_shards(cluster).is_empty()) };
+    wait_until("the added set has no shard", is_empty).await?;
+    cluster.wait_until_healthy().await
 }
 
 #[tokio::test]
@@ -116,7 +128,7 @@ async fn deletion_of_a_key_on_an_overlooked_set_stays_in_effect() -> Result<()> 
 }
 
 /// Like [`reset_without_added_set`], and then writes "later" to the key.
-pub async fn overwrite_key_of_overlooked_set(
+async fn overwrite_key_of_overlooked_set(
     prepare: impl AsyncFnOnce(&Client, &str) -> Result<()>,
 ) -> Result<(Cluster, Client, String)> {
     let (cluster, key) = reset_without_added_set(prepare).await?;
@@ -183,5 +195,45 @@ async fn home_without_space_for_an_overlooked_version_serves_again() -> Result<(
     })
     .await?;
     assert_eq!(wait_for_answer(async || client.get_object(BUCKET, key).await).await??, "later");
-    Ok(())
+
+    cluster.clear_fault("all").await?;
+    wait_for_empty_added_set(cluster).await?;
+    let ids = list_versions(client).await?;
+    Ok(client.verify_version(BUCKET, key, &ids[1], Content::new(1, 64 << 20)).await?)
+}
+
+#[tokio::test]
+async fn key_whose_merge_has_failed_is_not_listed_after_its_deletion() -> Result<()> {
+    let (cluster, client, key) = &overwrite_key_of_overlooked_set(async |_, _| Ok(())).await?;
+    let disks = cluster.nodes[4..6].iter().flat_map(|node| &node.disks);
+    disks.flat_map(|disk| disk.find_files("shard")).try_for_each(fs::remove_file)?;
+    let remaining_shards = list_added_shards(cluster);
+    start_added_nodes(cluster, 2).await?;
+
+    wait_for_answer(async || client.delete_object(BUCKET, key).await).await??;
+    assert!(wait_for_answer(async || client.list_objects(BUCKET, "").await).await??.is_empty());
+    assert!(remaining_shards.iter().all(|path| path.exists()), "a kept version has lost a shard");
+    for version in wait_for_answer(async || client.list_versions(BUCKET, 10).await).await?? {
+        let id = &version.version_id;
+        wait_for_answer(async || client.delete_version(BUCKET, key, id).await).await??;
+    }
+    wait_for_answer(async || client.delete_bucket(BUCKET).await).await??;
+    wait_for_empty_added_set(cluster).await
+}
+
+#[tokio::test]
+async fn suspended_versioning_of_a_namesake_drops_no_overlooked_null_version() -> Result<()> {
+    let (cluster, key) = &reset_without_added_set(async |client, _| {
+        client.set_versioning(BUCKET, "Enabled").await?;
+        Ok(client.enable_object_lock(BUCKET).await?)
+    })
+    .await?;
+    let client = cluster.create_node_client(0);
+    client.create_bucket(BUCKET).await?;
+    client.set_versioning(BUCKET, "Suspended").await?;
+    client.put_object(BUCKET, key, "later").await?;
+
+    let ids = wait_for_merge(cluster, 2).await?;
+    assert_eq!(client.get_object(BUCKET, key).await?, "later");
+    Ok(client.verify_version(BUCKET, key, &ids[1], get_content()).await?)
 }

@@ -1,7 +1,8 @@
 //! Added sets that appear after a reset of all the sets that were known.
 //!
 //! Their keys were absent meanwhile, so clients may have changed some. Those have two owners, and
-//! their earlier versions move to the later one with the steps of a salvage.
+//! their earlier versions move to the later one with the steps of a salvage. If one is unreadable or
+//! does not fit, the overlooked set keeps them all as *detached* versions, and the move is repeated.
 
 use barrow_gateway::ContestedKey;
 use barrow_protocol::StoreError;
@@ -16,6 +17,9 @@ use super::old_set::{OldSet, OldVersion};
 use super::reset::KEY_CONCURRENCY;
 use super::salvage::{SalvageState, Step};
 use crate::administration::Administration;
+
+/// The cluster version from which a key record may have detached versions.
+const DETACHED_KEY_VERSION: u16 = 4;
 
 impl Administration {
     /// Repeats the end of a reset that did not know of some added sets, once those have appeared.
@@ -61,14 +65,25 @@ impl Administration {
         Ok(())
     }
 
-    /// The successors are pending meanwhile, so it fails only if a repetition can succeed.
+    /// Repeats the merge of each key that the overlooked `set` has detached, even if another fails.
+    pub async fn merge_detached_keys(&self, set: &SetClient) -> Result<(), RetirementError> {
+        let mut result = Ok(());
+        for name in self.gateway.list_detached_keys(set).await? {
+            if let Some(key) = self.gateway.read_detached_key(&name, set).await? {
+                result = result.and(self.merge_key(&key).await);
+            }
+        }
+        result
+    }
+
+    /// The successors may be pending meanwhile, so it fails only if a repetition can succeed.
     async fn merge_key(&self, key: &ContestedKey) -> Result<(), RetirementError> {
         use StoreError::{DiskUnreachable, OutcomeUnknown};
         let set = &key.claim.set;
         let replies = self.call_all_disks(set, |it| FindOldDisks(OldVolume::Position(it.index)));
         let disks = OldSet::new(&self.cluster, replies.await?.concat());
         match self.copy_versions(key, &disks).await {
-            Ok(true) => self.gateway.abandon_key(key).await?,
+            Ok(true) => return Ok(self.gateway.release_contested_key(key, true).await?),
             Err(error)
                 if error.is_transient()
                     || matches!(error, DiskUnreachable { .. } | OutcomeUnknown) =>
@@ -81,6 +96,9 @@ impl Administration {
                 error = result.err().map(tracing::field::display),
                 "cannot move all versions of the key, so the set keeps them"
             ),
+        }
+        if self.cluster.versions.get_write_version() >= DETACHED_KEY_VERSION {
+            self.gateway.release_contested_key(key, false).await?;
         }
         Ok(())
     }

@@ -24,6 +24,8 @@ pub(super) struct Extension {
     pub last_shared_date: Option<Timestamp>,
     /// The lowest and the highest sequence that were restored from fewer than 4 disks of a retired set.
     pub unconfirmed_sequences: BTreeMap<(SetId, SetGeneration), (u64, u64)>,
+    /// See [`KeyRecord::detach_key`].
+    pub is_detached: bool,
 }
 
 impl Extension {

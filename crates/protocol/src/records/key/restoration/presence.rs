@@ -129,8 +129,10 @@ impl KeyRecord {
     /// versioning.
     fn has_missed_versioning(&self, retired: &RetiredVersion, changes: &ChangeLog) -> bool {
         let is_unversioned_write = self.history.as_ref().is_none_or(|history| {
-            history.state.versioning.status != VersioningStatus::Suspended
-                && self.find_null_label().is_some()
+            // The suspension of a namesake does not concern the versions of the retired bucket.
+            let is_suspended = history.state.versioning.status == VersioningStatus::Suspended
+                && Some(history.state.generation) == retired.bucket_generation;
+            !is_suspended && self.find_null_label().is_some()
         });
         retired.is_versioning_enabled
             && (changes.emptied_in > retired.generation
