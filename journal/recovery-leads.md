@@ -11,7 +11,7 @@ Tests without a path are in `crates/barrow/tests/cluster/`.
 | A second reset revives deleted versions | [Fixed](bugs/second_reset_revives_deleted_object.md) |
 | A full successor refuses the upload that a salvage needs | By reading, it accepts that while it has 3/4 of its reserve |
 | An unlabelled survivor is retired as generation 0 | It takes the generation from its database: `second_loss_of_the_labels_keeps_the_later_registers` |
-| The fault `--capacity` counts a hard link twice | Not examined. It concerns only injected faults |
+| The fault `--capacity` counts a hard link twice | [Fixed](bugs/capacity_fault_counts_hard_link_twice.md) |
 
 These scripts for 0.2.0 stop in their set-up, because they depend on its reset.
 

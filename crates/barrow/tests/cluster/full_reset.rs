@@ -4,6 +4,8 @@ use anyhow::Result;
 use barrow_client::Content;
 use barrow_testkit::{Cluster, wait_until};
 
+use crate::lost_objects::reset_set;
+use crate::repair::wait_for_status;
 use crate::salvage::{check_salvage, replace_disks};
 use crate::{BUCKET, KIB, start_cluster, wait_for_answer};
 
@@ -74,4 +76,21 @@ async fn reset_stores_the_buckets_in_a_reserve_that_is_too_low_for_new_ones() ->
     wait_for_reset_output(cluster, "serves again").await?;
     assert_eq!(wait_for_answer(async || client.list_objects(BUCKET, "").await).await??.len(), 1);
     Ok(())
+}
+
+#[tokio::test]
+async fn salvaged_shards_take_none_of_an_injected_capacity() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "master", Content::new(1, 64 << 20)).await?;
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..5, "old").await?;
+    reset_set(cluster).await?;
+    check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 1.")).await?;
+    cluster.set_fault("all", "--capacity 64MiB").await?;
+    // The survivor's shard has 8 MiB.
+    wait_for_status(cluster, "the survivor counts its shard once", |status| {
+        let disk = &status["nodes"][11]["disks"][0];
+        disk["total_bytes"] == 64 << 20 && disk["available_bytes"].as_u64() > Some(48 << 20)
+    })
+    .await
 }

@@ -1,5 +1,7 @@
 //! Resets whose survivors were down during a change.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use barrow_client::{Client, Method, Request};
 use barrow_testkit::{Cluster, Disk, wait_until};
@@ -10,7 +12,7 @@ use crate::lost_sets::{LOST_SET, Site};
 use crate::repair::wait_for_status;
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::{check_salvage, replace_disks};
-use crate::{BUCKET, start_cluster};
+use crate::{BUCKET, start_cluster, wait_for_answer};
 
 const RULE: &str = "<LifecycleConfiguration><Rule><ID>rule</ID><Status>Enabled</Status><Filter/>\
                     <Expiration><Days>5</Days></Expiration></Rule></LifecycleConfiguration>";
@@ -156,6 +158,28 @@ async fn revoked_key_neither_resets_the_set_nor_works_afterwards() -> Result<()>
         }
         check_salvage(cluster, old_disks, "--yes", (0, "no version")).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn earlier_generation_closes_no_gap_beside_a_disk_of_a_later_one() -> Result<()> {
+    let (cluster, _) = &start_cluster().await?;
+    add_key(cluster).await?;
+    cluster.wait_until_healthy().await?;
+    let mut old_disks = replace_disks(cluster, 0..8, "first").await?;
+    reset_set(cluster).await?;
+    stop_survivors(cluster).await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    cluster.kill_nodes(0..9).await?;
+    old_disks.extend(replace_disks(cluster, 0..12, "second").await?.split_off(9));
+    // After a loss of all disks, only the clock's seconds order the generations.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    reset_set(cluster).await?;
+
+    check_salvage(cluster, &old_disks, "--yes", (0, "bucket masters")).await?;
+    let key_client = create_key_client(cluster, 0)?;
+    let result = wait_for_answer(async || key_client.list_objects(BUCKET, "").await).await?;
+    assert!(result.is_err_and(|it| it.to_string().contains("is suspended")));
     Ok(())
 }
 

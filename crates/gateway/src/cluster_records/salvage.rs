@@ -8,7 +8,7 @@ use barrow_protocol::records::{
     RevocationRecord,
 };
 use barrow_set_client::SetClient;
-use barrow_types::{SetGeneration, SetId};
+use barrow_types::SetGeneration;
 
 use super::disks::{RecordDisk, list_set_names, read_old_records};
 use super::joining::{JoinableKind, Transfer};
@@ -26,8 +26,8 @@ pub trait OldRecords: Sync {
     /// Returns the survivors of that reset, in all sets.
     fn list_survivors(&self, gap: &RecordGap) -> Vec<&dyn RecordDisk>;
 
-    /// Returns the generations of which the reads so far have found every acknowledged record.
-    fn list_complete_generations(&self) -> Vec<(SetId, SetGeneration)>;
+    /// Returns whether the reads so far have found every acknowledged change that `gap` may hide.
+    fn has_all_changes(&self, gap: &RecordGap) -> bool;
 }
 
 /// A bucket as old disks have it.
@@ -159,12 +159,7 @@ impl Gateway {
         source: &dyn OldRecords,
         gap: &RecordGap,
     ) -> Result<Option<Vec<OldBucket>>, StoreError> {
-        let is_complete = || {
-            let mut complete = source.list_complete_generations().into_iter();
-            complete
-                .any(|(set, it)| gap.generations.get(&set).is_some_and(|range| range.contains(&it)))
-        };
-        if !is_complete() {
+        if !source.has_all_changes(gap) {
             return Ok(None);
         }
         let records = read_old_records(self, &source.list_earlier_disks(gap)).await?;
@@ -177,7 +172,7 @@ impl Gateway {
             record,
         };
         // A database can have failed during those reads.
-        Ok(is_complete().then(|| records.into_iter().map(create_bucket).collect()))
+        Ok(source.has_all_changes(gap).then(|| records.into_iter().map(create_bucket).collect()))
     }
 
     /// Returns the record on the bucket's home, and what `old` changes in it.

@@ -1,7 +1,10 @@
 //! Decides whether old disks have the latest cluster records.
 
+use std::ops::Range;
+
 use barrow_gateway::{OldRecords, RecordDisk};
 use barrow_protocol::StoreError;
+use barrow_protocol::messages::OldDisk;
 use barrow_protocol::records::{RECORD_GAP_VERSION, RETIREMENTS_REGISTER, RecordGap};
 use barrow_set_client::SetClient;
 use barrow_types::{Retirements, SetGeneration, SetId, Successor};
@@ -89,9 +92,26 @@ async fn has_served(members: &[OldMember<'_>]) -> Result<bool, StoreError> {
 
 /// The disks from which a salvage takes the cluster records.
 pub(super) struct RecordSources<'a> {
-    pub old_set: &'a OldSet<'a>,
+    old_set: &'a OldSet<'a>,
     /// What the configured disks of all sets have of earlier generations.
-    pub positioned_disks: &'a OldSet<'a>,
+    positioned_disks: &'a OldSet<'a>,
+    /// The generations of `old_set` that clients may have changed.
+    served_generations: Vec<SetGeneration>,
+}
+
+impl<'a> RecordSources<'a> {
+    pub async fn open(
+        old_set: &'a OldSet<'a>,
+        positioned_disks: &'a OldSet<'a>,
+    ) -> Result<Self, StoreError> {
+        let mut served_generations = Vec::new();
+        for members in old_set.list_generations() {
+            if has_served(members).await? || members.iter().any(OldMember::has_io_error) {
+                served_generations.push(members[0].disk.generation);
+            }
+        }
+        Ok(Self { old_set, positioned_disks, served_generations })
+    }
 }
 
 fn filter_earlier_disks<'a>(
@@ -118,15 +138,20 @@ impl OldRecords for RecordSources<'_> {
         filter_earlier_disks(members.filter(|it| !it.disk.directory.is_empty()), gap)
     }
 
-    fn list_complete_generations(&self) -> Vec<(SetId, SetGeneration)> {
-        let mut generations = self.old_set.list_generations();
-        generations.retain(|members| {
-            self.old_set.is_quorum(collect_members(members))
+    fn has_all_changes(&self, gap: &RecordGap) -> bool {
+        self.old_set.list_generations().into_iter().any(|members| {
+            let OldDisk { set, generation, .. } = members[0].disk;
+            // A reset without survivors cannot know which generation in `range` was the last.
+            let is_last = |range: &Range<SetGeneration>| {
+                range.contains(&generation)
+                    && !self
+                        .served_generations
+                        .iter()
+                        .any(|it| *it > generation && range.contains(it))
+            };
+            gap.generations.get(&set).is_some_and(is_last)
+                && self.old_set.is_quorum(collect_members(members))
                 && count_readable_members(members) >= MIN_DATABASE_COUNT
-        });
-        generations
-            .iter()
-            .map(|members| (members[0].disk.set, members[0].disk.generation))
-            .collect()
+        })
     }
 }

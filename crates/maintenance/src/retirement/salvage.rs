@@ -139,7 +139,7 @@ impl Administration {
                 remove_open_disks(&set, &mut disks).await;
                 let locations = disks.iter().map(|disk| describe_location(cluster, disk)).collect();
                 let old_set = &OldSet::new(cluster, disks.clone());
-                let records = RecordSources { old_set, positioned_disks };
+                let records = RecordSources::open(old_set, positioned_disks).await?;
                 missing_records.extend(self.gateway.describe_missing_records(&records).await?);
                 sources.push(SalvageSource { set: set.id, disks, locations });
             }
@@ -219,7 +219,9 @@ impl Administration {
         let (set, old_set) = &self.open_source(source).await?;
         old_set.restore_change_logs(&self.gateway).await?;
         let positioned_disks = &OldSet::new(&self.cluster, self.search_positions().await.0);
-        self.gateway.salvage_records(&RecordSources { old_set, positioned_disks }).await?;
+        self.gateway
+            .salvage_records(&RecordSources::open(old_set, positioned_disks).await?)
+            .await?;
         Ok(find_read_error(old_set, set))
     }
 

@@ -1,5 +1,6 @@
 //! Passes every operation of a file system through a [`FaultInjector`].
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use barrow_buffer::FileBytes;
 use bytes::Bytes;
 
 use super::{FaultInjector, Operation};
+use crate::format::UPLOADS_DIRECTORY;
 use crate::{File, FileSystem, OpenMode, RootLock, Space};
 
 pub struct FaultyFileSystem {
@@ -20,13 +22,22 @@ impl FaultyFileSystem {
     }
 
     /// Returns the size of the files at or below `path`, ignoring those that vanish meanwhile.
-    fn measure_usage(&self, path: &str) -> u64 {
+    ///
+    /// A salvaged shard is a hard link with the same path below `uploads/` as its retired one.
+    /// `upload_paths` has those that are counted already.
+    fn measure_usage(&self, path: &str, upload_paths: &mut HashSet<String>) -> u64 {
         let Ok(names) = self.inner.list_directory(path) else {
+            if let Some((_, upload_path)) = path.split_once(UPLOADS_DIRECTORY)
+                && path.ends_with(".shard")
+                && !upload_paths.insert(upload_path.to_owned())
+            {
+                return 0;
+            }
             let size = self.inner.get_file_size(path).unwrap_or(0);
             return size.saturating_sub(self.injector.state.lock().usage.count_hole_bytes(path));
         };
         let paths = names.iter().map(|name| format!("{path}/{name}"));
-        paths.map(|path| self.measure_usage(path.trim_start_matches('/'))).sum()
+        paths.map(|path| self.measure_usage(path.trim_start_matches('/'), upload_paths)).sum()
     }
 }
 
@@ -76,7 +87,7 @@ impl FileSystem for FaultyFileSystem {
     fn get_space(&self) -> io::Result<Space> {
         let space = self.begin_operation(Operation::Lookup)?.get_space()?;
         let Some(total_bytes) = self.injector.get_faults().capacity else { return Ok(space) };
-        let used_bytes = self.measure_usage("");
+        let used_bytes = self.measure_usage("", &mut HashSet::new());
         self.injector.state.lock().usage.used_bytes = used_bytes;
         let available_bytes = total_bytes.saturating_sub(used_bytes).min(space.available_bytes);
         Ok(Space { total_bytes, available_bytes })
