@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use barrow_types::{ObjectKey, SetGeneration, Timestamp, VersionId};
+use barrow_types::{ObjectKey, SetGeneration, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::{ChangePage, KeyRecord};
@@ -25,8 +25,15 @@ pub(super) enum VersionChange {
     Tagging = 4,
 }
 
-/// A lower sequence is 0, so the values in between can stand for a [`VersionChange`].
+/// The log has no lower sequence but 0, so the values in between can stand for a [`VersionChange`].
 const MIN_SEQUENCE: u64 = 16;
+
+/// Returns what the log has in place of a sequence that may not be unique. All objects of release
+/// 0.1.0 have 0, and null versions of the same millisecond share one. As a time, it is before 2005.
+fn compute_surrogate_sequence(upload: UploadId) -> u64 {
+    const BASE: u64 = 1 << 39;
+    BASE + (upload.nonce ^ upload.number.rotate_left(20)) % BASE
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct ChangeLog {
@@ -69,7 +76,12 @@ impl DeletedRange {
     }
 
     pub fn has_sequence(&self, sequence: u64) -> bool {
-        self.first == sequence || self.last == sequence
+        self.first == sequence || (self.last == sequence && sequence >= MIN_SEQUENCE)
+    }
+
+    pub fn has_version(&self, label: VersionLabel) -> bool {
+        self.has_sequence(label.sequence)
+            || self.has_sequence(compute_surrogate_sequence(label.upload))
     }
 
     fn is_change(&self, change: VersionChange) -> bool {
@@ -94,10 +106,15 @@ impl ChangeLog {
         self.expired_marker = markers.max_by_key(|marker| marker.sequence);
     }
 
-    /// Returns whether the version with `sequence` has had `change` in a generation above `after`.
-    pub fn has_change(&self, after: SetGeneration, sequence: u64, change: VersionChange) -> bool {
+    /// Returns whether the version `label` has had `change` in a generation above `after`.
+    pub fn has_change(
+        &self,
+        after: SetGeneration,
+        label: VersionLabel,
+        change: VersionChange,
+    ) -> bool {
         self.list_entries()
-            .any(|it| it.deleted_in > after && it.has_sequence(sequence) && it.is_change(change))
+            .any(|it| it.deleted_in > after && it.has_version(label) && it.is_change(change))
     }
 
     pub fn list_entries(&self) -> impl Iterator<Item = DeletedRange> + Clone {
@@ -201,7 +218,7 @@ impl KeyRecord {
         let earlier = earlier.changes.clone().unwrap_or_default();
         let is_later_removal = |entry: DeletedRange| {
             use VersionChange::{Deletion, Expiry, NoncurrentExpiry};
-            entry.has_sequence(label.sequence)
+            entry.has_version(label)
                 && [Deletion, Expiry, NoncurrentExpiry].into_iter().any(|it| entry.is_change(it))
                 && !earlier.deleted_ranges.contains(&entry)
         };
@@ -221,6 +238,12 @@ impl KeyRecord {
 
     pub(super) fn log_deletion(&mut self, id: VersionId) {
         match (id, &mut self.changes) {
+            (VersionId::Unique { sequence: ..MIN_SEQUENCE, upload }, _) => {
+                self.log_version_change(
+                    compute_surrogate_sequence(upload),
+                    VersionChange::Deletion,
+                );
+            }
             (VersionId::Unique { sequence, .. }, _) => {
                 self.log_version_change(sequence, VersionChange::Deletion);
             }
@@ -232,7 +255,10 @@ impl KeyRecord {
     /// Logs `change` unless a client has added `label` since the last reset.
     pub(super) fn log_restored_change(&mut self, label: VersionLabel, change: VersionChange) {
         if !self.is_written_since_reset(label) {
-            self.log_version_change(label.sequence, change);
+            let is_unique = !label.is_null && label.sequence >= MIN_SEQUENCE;
+            let sequence =
+                if is_unique { label.sequence } else { compute_surrogate_sequence(label.upload) };
+            self.log_version_change(sequence, change);
         }
     }
 

@@ -82,7 +82,7 @@ impl RetiredVersion {
 
     /// Must get each page once.
     pub fn add_change_page(&mut self, page: &ChangePage) {
-        let entries = page.entries.iter().filter(|it| it.has_sequence(self.version.label.sequence));
+        let entries = page.entries.iter().filter(|it| it.has_version(self.version.label));
         entries.for_each(|&entry| self.changes.add_entry(entry));
         self.page_count += 1;
     }
@@ -277,7 +277,10 @@ impl KeyRecord {
     /// `label` is that of `retired`. Without a history, sequences follow the clock, and only the dates
     /// of acknowledged writes never fall.
     fn is_newer(&self, retired: &RetiredVersion, label: VersionLabel, other: VersionLabel) -> bool {
-        if label.is_null && other.is_null && !self.has_history() {
+        if label.is_null
+            && other.is_null
+            && (!self.has_history() || label.sequence == other.sequence)
+        {
             return retired.is_outdated(other)
                 || (label.modified, label.upload) > (other.modified, other.upload);
         }

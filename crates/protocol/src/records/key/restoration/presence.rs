@@ -14,7 +14,7 @@ impl RetiredVersion {
     }
 
     fn has_change(&self, changes: &ChangeLog, change: VersionChange) -> bool {
-        changes.has_change(self.generation, self.version.label.sequence, change)
+        changes.has_change(self.generation, self.version.label, change)
     }
 
     fn has_same_lock(&self, changes: &ChangeLog) -> bool {
@@ -54,7 +54,15 @@ impl KeyRecord {
             && (is_unused || is_unissued || has_other_bucket)
         {
             self.observe_generation(SetGeneration(retired.generation.0 + 1));
-            self.current.into_iter().for_each(|label| self.log_write(label));
+            // A reset of 0.2.0 kept the records of its survivors, which may have missed `retired`.
+            let is_inherited = |it: &VersionLabel| {
+                is_unissued
+                    && !has_other_bucket
+                    && it.published < retired.version.label.published
+                    && retired.bucket_generation.is_some_and(|created| created <= it.published.0)
+            };
+            let later_write = self.current.filter(|it| !is_inherited(it));
+            later_write.into_iter().for_each(|label| self.log_write(label));
         }
     }
 

@@ -291,3 +291,34 @@ fn later_removal_of_a_restored_version_is_found_in_a_page() {
         |index: usize| record.has_later_removal(&earlier, &pages, versions[index].version.label);
     assert_eq!([0, 1].map(is_removed), [false, true]);
 }
+
+#[test]
+fn removal_of_an_outdated_version_supersedes_no_other_with_its_sequence() {
+    for sequence in [0, 1000] {
+        let (old, record) = (&mut KeyRecord::default(), &mut create_successor());
+        let [outdated, last] = [1000, 2000].map(|now| {
+            let mut retired = put_object(old, create_policy(false, now));
+            retired.version.label.sequence = sequence;
+            retired
+        });
+        restore_version(record, &outdated);
+        let version = Some(outdated.version.label.get_unique_id());
+        let request = DeleteRequest { version, ..DeleteRequest::default() };
+        let policy = create_policy(false, 9000);
+        record.delete_version(&request, &policy, &ArchiveView::default(), None).unwrap();
+        let outcomes = [&outdated, &last].map(|retired| restore_version(record, retired));
+        assert_eq!(outcomes, [Superseded, Missing], "sequence={sequence}");
+    }
+}
+
+#[test]
+fn record_without_a_new_generation_keeps_only_a_version_that_is_later() {
+    for (now, expected) in [(1000, Missing), (3000, Superseded)] {
+        let (old, record) = (&mut KeyRecord::default(), &mut KeyRecord::default());
+        let [_, mut last] = [1000, 2000].map(|now| put_object(old, create_policy(false, now)));
+        last.bucket_generation = Some(500);
+        put_object(record, create_policy(false, now));
+        record.begin_restoration(&last);
+        assert_eq!(restore_version(record, &last), expected, "now={now}");
+    }
+}
