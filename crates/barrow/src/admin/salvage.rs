@@ -105,7 +105,7 @@ async fn find_sources(client: &AdminClient, directories: &[PathBuf]) -> Result<S
         !found.sources.is_empty(),
         "no disk has data from before a reset; name the directories where old disks are mounted"
     );
-    for SalvageSource { set, disks, locations } in &found.sources {
+    for SalvageSource { set, disks, locations, .. } in &found.sources {
         let member_count = disks.iter().map(|disk| disk.member).collect::<MemberSet>().len();
         eprintln!(
             "Set {} has {member_count} old disks, and an object needs {READ_QUORUM}: {}",

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -119,6 +120,37 @@ async fn disks_without_readable_records_do_not_pass_for_empty() -> Result<()> {
     reset_set(cluster).await?;
     old_disks.iter().try_for_each(corrupt_database)?;
     check_salvage(cluster, &old_disks, "--yes", (2, "the list may lack keys")).await
+}
+
+#[tokio::test]
+async fn disks_without_labels_do_not_pass_for_empty_beside_three_survivors() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "master", Content::new(1, 100 * KIB)).await?;
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..9, "old").await?;
+    reset_set(cluster).await?;
+    old_disks.iter().try_for_each(|disk| flip_bit(&disk.path.join("label"), 3))?;
+    check_salvage(cluster, &old_disks, "--yes", (2, "the list may lack keys")).await
+}
+
+#[tokio::test]
+async fn copy_of_a_serving_disk_supplies_its_shards() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let content = Content::new(1, 100 * KIB);
+    client.put_object(BUCKET, "master", content).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(0..12).await?;
+    let disks = cluster.list_disks();
+    let copy = Disk { path: disks[0].path.with_extension("copy"), ..disks[0].clone() };
+    assert!(Command::new("cp").arg("-a").args([&disks[0].path, &copy.path]).status()?.success());
+    disks[..5].iter().flat_map(|it| it.find_files("shard")).try_for_each(fs::remove_file)?;
+    cluster.start_nodes(0..12).await?;
+    wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
+        .await?;
+
+    check_salvage(cluster, &[copy, disks[1].clone()], "--yes", (0, "Versions restored: 1."))
+        .await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
 }
 
 #[tokio::test]

@@ -60,6 +60,11 @@ impl<'a> OldMember<'a> {
         self.database_error.get()
     }
 
+    /// Makes the disk count as one without records.
+    pub fn skip_database(&self, reason: &str) {
+        _ = self.database_error.set(DiskError::InvalidArgument(reason.into()));
+    }
+
     /// Returns whether the database has failed with an error that may be transient.
     pub fn has_io_error(&self) -> bool {
         matches!(self.get_database_error(), Some(DiskError::Io(_)))

@@ -87,7 +87,7 @@ impl<'a> OldSet<'a> {
         let is_complete = |members: &[OldMember<'_>]| {
             members[0].disk.generation == live_set.generation
                 || count_readable_members(members)
-                    >= MIN_DATABASE_COUNT.min(collect_members(members).len())
+                    >= MIN_DATABASE_COUNT.min(self.count_possible_members(collect_members(members)))
         };
         let generations = self.list_generations();
         generations.is_empty() || !generations.into_iter().all(is_complete)
@@ -128,10 +128,14 @@ impl<'a> OldSet<'a> {
         self.list_generations().into_iter().any(|it| self.is_quorum(collect_members(it)))
     }
 
-    /// A disk of an unknown generation counts for each, like one that has lost its database.
     pub fn is_quorum(&self, members: MemberSet) -> bool {
+        self.count_possible_members(members) >= READ_QUORUM
+    }
+
+    /// A disk of an unknown generation counts for each, like one that has lost its database.
+    fn count_possible_members(&self, members: MemberSet) -> usize {
         let unknown = self.members.iter().filter(|it| !it.disk.has_known_generation());
-        (members | unknown.map(|it| it.disk.member).collect()).len() >= READ_QUORUM
+        (members | unknown.map(|it| it.disk.member).collect()).len()
     }
 
     pub fn list_generations(&self) -> Vec<&[OldMember<'a>]> {

@@ -8,8 +8,8 @@ use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ReadFormatStat
 use barrow_protocol::records::VersionPresence;
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{
-    Limit, MemberSet, NodeId, ObjectData, ObjectKey, RegisterId, SET_SIZE, SetId, UploadRef,
-    mark_rare_branch,
+    Incarnation, Limit, MemberSet, NodeId, ObjectData, ObjectKey, RegisterId, SET_SIZE, SetId,
+    UploadRef, mark_rare_branch,
 };
 use futures::StreamExt;
 use futures::future::join_all;
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::RetirementError;
 use super::files::{FileSearch, ObjectFiles};
 use super::old_files::OldFiles;
-use super::old_member::describe_location;
+use super::old_member::{OldMember, describe_location};
 use super::old_set::{OldSet, OldVersion};
 use super::records::RecordSources;
 use crate::administration::Administration;
@@ -34,6 +34,9 @@ pub struct SalvageSource {
     pub disks: Vec<OldDisk>,
     /// Where each of `disks` is, such as `store7:/mnt/old`.
     pub locations: Vec<String>,
+    /// Those of the set's current members. A disk with one is that member, or a copy of it.
+    #[serde(default)]
+    pub live_incarnations: Vec<Incarnation>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -133,15 +136,15 @@ impl Administration {
 
         let (mut sources, mut missing_records) = (Vec::new(), BTreeSet::new());
         for set in cluster.list_sets() {
-            let mut disks: Vec<_> =
-                disks.iter().filter(|disk| disk.set == set.id).cloned().collect();
+            let disks: Vec<_> = disks.iter().filter(|disk| disk.set == set.id).cloned().collect();
             if !disks.is_empty() {
-                remove_open_disks(&set, &mut disks).await;
+                let live_incarnations = list_incarnations(&set).await;
                 let locations = disks.iter().map(|disk| describe_location(cluster, disk)).collect();
-                let old_set = &OldSet::new(cluster, disks.clone());
+                let source = SalvageSource { set: set.id, disks, locations, live_incarnations };
+                let (_, old_set) = &self.open_source(&source).await?;
                 let records = RecordSources::open(old_set, positioned_disks).await?;
                 missing_records.extend(self.gateway.describe_missing_records(&records).await?);
-                sources.push(SalvageSource { set: set.id, disks, locations });
+                sources.push(source);
             }
         }
         Ok(SalvageSources { sources, missing_records, failures })
@@ -370,7 +373,17 @@ impl Administration {
         if let Some(disk) = source.disks.iter().find(|disk| !is_valid(disk)) {
             return Err(RetirementError::InvalidOldDisk(Box::new(disk.clone())));
         }
-        Ok((set, OldSet::new(&self.cluster, source.disks.clone())))
+        let old_set = OldSet::new(&self.cluster, source.disks.clone());
+        for member @ OldMember { disk, .. } in &old_set.members {
+            // Its database may change while it is read, and the set has its records.
+            if disk.directory.is_empty()
+                && disk.generation == set.generation
+                && source.live_incarnations.contains(&disk.incarnation)
+            {
+                member.skip_database("it is a current member of its set, or a copy of one");
+            }
+        }
+        Ok((set, old_set))
     }
 }
 
@@ -396,11 +409,7 @@ fn get_upload_ref(OldVersion { retired, .. }: &OldVersion) -> UploadRef {
     UploadRef { register: RegisterId::for_key(&retired.key), id: retired.version.label.upload }
 }
 
-/// Removes the current members of `set`, whose files change while they are read.
-async fn remove_open_disks(set: &SetClient, disks: &mut Vec<OldDisk>) {
-    let mut replies = set.call_members(MemberSet::ALL, &ReadFormatState);
-    while let Some((_, reply)) = replies.next().await {
-        let incarnation = reply.ok().map(|reply| reply.report.incarnation);
-        disks.retain(|disk| !disk.directory.is_empty() || Some(disk.incarnation) != incarnation);
-    }
+async fn list_incarnations(set: &SetClient) -> Vec<Incarnation> {
+    let replies: Vec<_> = set.call_members(MemberSet::ALL, &ReadFormatState).collect().await;
+    replies.into_iter().filter_map(|(_, reply)| Some(reply.ok()?.report.incarnation)).collect()
 }
