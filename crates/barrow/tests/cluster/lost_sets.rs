@@ -50,7 +50,7 @@ impl Site {
         self.config.map.get_members(set).map(|disk| disk.node.0 as usize)
     }
 
-    fn list_keys(&self, home: SetId) -> impl Iterator<Item = String> {
+    pub fn list_keys(&self, home: SetId) -> impl Iterator<Item = String> {
         (0..).map(|number| format!("key{number}")).filter(move |key| {
             self.config.map.get_set(RegisterId::for_key(&ObjectKey::new(&self.bucket, key))) == home
         })

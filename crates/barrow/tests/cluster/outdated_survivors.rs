@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use barrow_client::{Client, Method, Request};
 use barrow_testkit::{Cluster, Disk, wait_until};
+use barrow_types::SetId;
 
 use crate::full_reset::wait_for_reset_output;
 use crate::lost_objects::reset_set;
@@ -395,4 +396,54 @@ async fn databases_with_only_the_records_of_their_log_count_as_incomplete() -> R
     wait_for_status(cluster, "all disks serve", |it| it["sets"][0]["live_disk_count"] == 12)
         .await?;
     check_salvage(cluster, &[], "--yes", (2, "the list may lack keys")).await
+}
+
+/// Gives the first `member_count` members of [`LOST_SET`] empty disks, and starts all its nodes.
+async fn replace_and_reset_members(
+    site: &Site,
+    member_count: usize,
+    suffix: &str,
+) -> Result<Vec<Disk>> {
+    let (cluster, nodes, mut old_disks) = (&site.cluster, site.list_nodes(LOST_SET), Vec::new());
+    cluster.kill_nodes(nodes).await?;
+    for &node in &nodes[..member_count] {
+        old_disks.extend(replace_disks(cluster, node..node + 1, suffix).await?);
+    }
+    cluster.start_nodes(nodes[member_count..].to_vec()).await?;
+    site.reset_lost_set().await?;
+    wait_for_status(cluster, "all disks serve", |it| it["sets"][1]["live_disk_count"] == 12)
+        .await?;
+    Ok(old_disks)
+}
+
+#[tokio::test]
+async fn salvage_finds_a_missed_deletion_in_the_pages_on_the_home_of_a_forwarded_key() -> Result<()>
+{
+    let site = &Site::start().await?;
+    let Site { cluster, bucket, .. } = site;
+    let client = &cluster.create_node_client(site.list_nodes(SetId(0))[0]);
+    client.set_versioning(bucket, "Enabled").await?;
+    let mut keys = site.list_keys(SetId(0));
+    let key = &loop {
+        let key = keys.next().unwrap();
+        if cluster.inspect_upload(&client.create_upload(bucket, &key).await?).await?["set"] == 1 {
+            break key;
+        }
+    };
+    client.put_object(bucket, key, "kept").await?;
+    let deleted_id = client.put_version(bucket, key, "deleted").await?;
+    cluster.wait_until_healthy().await?;
+    replace_and_reset_members(site, 5, "first").await?;
+    cluster.wait_until_healthy().await?;
+    cluster.kill_nodes(site.list_nodes(LOST_SET)[9..].to_vec()).await?;
+    // The deletions of absent versions move the first entry to a page.
+    let absent_ids = (100..360).map(|sequence| format!("{sequence:016x}{}", &deleted_id[16..]));
+    for id in [deleted_id.clone()].into_iter().chain(absent_ids) {
+        wait_for_answer(async || client.delete_version(bucket, key, &id).await).await??;
+    }
+    let old_disks = &replace_and_reset_members(site, 9, "second").await?;
+
+    check_salvage(cluster, old_disks, "--yes", (0, "removed: 1")).await?;
+    assert_eq!(client.get_object(bucket, key).await?, "kept");
+    Ok(())
 }

@@ -5,7 +5,8 @@ use std::slice;
 
 use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{DeleteRequest, KeyRecord, RetiredVersion, Version};
+use barrow_protocol::records::{ChangePage, DeleteRequest, KeyRecord, RetiredVersion, Version};
+use barrow_set_client::SetClient;
 use barrow_types::{MemberSet, ObjectKey, RegisterId, Retirements};
 use futures::future::try_join_all;
 
@@ -24,6 +25,7 @@ impl OldSet<'_> {
         &self,
         retirements: &Retirements,
         key: &ObjectKey,
+        home: &SetClient,
         unconfirmed: &[RetiredVersion],
         versions: &mut Vec<OldVersion>,
     ) -> Result<(), StoreError> {
@@ -53,13 +55,25 @@ impl OldSet<'_> {
                 disks.chain([(None, (KeyRecord::default(), inherited))])
             {
                 let writer_record = if member.is_some() { &own_record } else { &record };
-                let pages = read_records(members, record.list_later_pages(&own_record)).await?;
+                let pages = read_pages(members, home, record.list_later_pages(&own_record)).await?;
                 for copy in copies {
                     let id = copy.label.upload;
                     match latest.iter().find(|version| version.label.upload == id) {
                         // That may be a failed restoration of a version from an earlier generation.
                         None if !writer_record.is_written_since_reset(copy.label)
-                            && !record.has_later_removal(&own_record, &pages, copy.label) => {}
+                            && !record.has_later_removal(&own_record, &pages, copy.label) =>
+                        {
+                            let is_listed =
+                                versions.iter().any(|it| it.retired.version.label.upload == id);
+                            if pages.contains(&ChangePage::default()) && !is_listed {
+                                let retired = RetiredVersion::new(copy, &record, &[]);
+                                versions.push(OldVersion {
+                                    retired,
+                                    is_from_quorum: false,
+                                    is_outdated: true,
+                                });
+                            }
+                        }
                         None => {
                             let (_, holders) =
                                 holders.entry(id).or_insert((copy, MemberSet::EMPTY));
@@ -100,6 +114,21 @@ async fn read_key(
     Ok((record, versions))
 }
 
+/// The pages of a forwarded key are on its `home`. One that neither source has is empty.
+async fn read_pages(
+    members: &[OldMember<'_>],
+    home: &SetClient,
+    ids: Vec<RegisterId>,
+) -> Result<Vec<ChangePage>, StoreError> {
+    let mut pages: Vec<ChangePage> = read_records(members, ids.clone()).await?;
+    for (page, id) in pages.iter_mut().zip(ids) {
+        if *page == ChangePage::default() {
+            *page = home.read_register(id).await?;
+        }
+    }
+    Ok(pages)
+}
+
 fn get_tags(version: &Version) -> Option<&BTreeMap<String, String>> {
     version.object.as_ref().map(|object| &object.attributes.tags)
 }
@@ -118,12 +147,16 @@ impl Administration {
     /// Without `is_confirmed`, it only determines the state.
     pub(super) async fn remove_outdated_version(
         &self,
-        RetiredVersion { key, version: Version { label, .. }, .. }: &RetiredVersion,
+        old: &OldVersion,
         is_confirmed: bool,
     ) -> Result<SalvageState, StoreError> {
+        let RetiredVersion { key, version: Version { label, .. }, .. } = &old.retired;
         let (owner, _) = self.gateway.locate_key(key).await?;
         if owner.set.read_version(owner.get_upload_ref(label.upload)).await?.is_none() {
             return Ok(SalvageState::Removed);
+        } else if !old.is_from_quorum {
+            // A lost page of the key's log may have its removal.
+            return Ok(SalvageState::TooFewDisks);
         } else if !is_confirmed {
             return Ok(SalvageState::Outdated);
         }

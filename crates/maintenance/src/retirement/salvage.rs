@@ -259,10 +259,7 @@ impl Administration {
             let old_files = OldFiles::new(old_set, get_upload_ref(&old));
             let deadline = step.as_ref().and_then(|step| step.deadline);
             let result = match old.is_outdated {
-                true => self
-                    .remove_outdated_version(&old.retired, step.is_some())
-                    .await
-                    .map(|it| (it, 0)),
+                true => self.remove_outdated_version(&old, step.is_some()).await.map(|it| (it, 0)),
                 false => self.salvage_version(&old_files, &old, step.as_deref_mut()).await,
             };
             if let Some(step) = step.as_deref_mut().filter(|_| result.is_err()) {
@@ -294,7 +291,10 @@ impl Administration {
         let mut versions = old_set.list_versions(key).await?;
         let unconfirmed = self.gateway.list_unconfirmed_versions(key).await?;
         let retirements = self.cluster.get_retirements();
-        old_set.add_outdated_versions(&retirements, key, &unconfirmed, &mut versions).await?;
+        let home = self.gateway.get_home_set(RegisterId::for_key(key));
+        old_set
+            .add_outdated_versions(&retirements, key, &home, &unconfirmed, &mut versions)
+            .await?;
         let known_ids = versions.iter().map(|it| it.retired.version.label.upload).collect();
         for retired in self.gateway.list_other_versions(key, &known_ids).await? {
             let version = OldVersion { retired, is_from_quorum: false, is_outdated: false };
