@@ -151,6 +151,8 @@ async fn overlooked_set_serves_no_key_before_the_merge() -> Result<()> {
         status["sets"][0]["is_reset_pending"] == true && (4..8).all(has_serving_disks)
     };
     wait_for_status(cluster, "only the merge is missing", is_waiting).await?;
+    let status = String::from_utf8(cluster.try_command(&["admin", "status"]).await?.stdout)?;
+    assert!(!status.contains("it is retired"), "{status}");
     match cluster.create_node_client(4).get_object(BUCKET, key).await {
         Ok(body) => assert!(body == "later", "GET returns the replaced object"),
         Err(error) => assert!(error.is_retryable(), "{error}"),

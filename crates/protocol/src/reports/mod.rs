@@ -286,7 +286,7 @@ pub struct SetStatus {
     pub has_answered: bool,
     /// Whether that disk could not compare its records with its peers', so that counts may be outdated.
     pub may_omit_keys: bool,
-    /// Whether the set is retired, and its successor does not serve yet.
+    /// Whether the set waits for the end of a reset: its own, or one that has overlooked it.
     pub is_reset_pending: bool,
     pub disks: Vec<String>,
     pub live_disk_count: usize,

@@ -9,8 +9,10 @@ use crate::admin::status::list_disks;
 
 /// Replaces the problem of a set that does not answer.
 pub fn find_pending_reset(set: &SetStatus) -> Option<Problem> {
-    let cause = "it is retired, and its successor does not serve yet";
-    let next_step = "Reset any other lost set, or repeat `barrow admin reset-set` for this one.";
+    // An intact set that a reset has overlooked waits too.
+    let cause = "it does not serve until its own reset or that of another set has finished";
+    let next_step = "Start all nodes, and reset any other lost set. If `barrow admin reset-set` has \
+                     failed for a set, repeat it for that one.";
     set.is_reset_pending.then(|| {
         Problem::new(Critical, format!("set {}", set.set), "reset unfinished", cause, next_step)
     })
