@@ -239,3 +239,20 @@ async fn suspended_versioning_of_a_namesake_drops_no_overlooked_null_version() -
     assert_eq!(client.get_object(BUCKET, key).await?, "later");
     Ok(client.verify_version(BUCKET, key, &ids[1], get_content()).await?)
 }
+
+#[tokio::test]
+async fn merge_that_fails_after_its_first_step_is_repeated() -> Result<()> {
+    let (cluster, client, key) = &overwrite_key_of_overlooked_set(async |_, _| Ok(())).await?;
+    // 9 disks suffice for the cluster records, but the merge of a key needs 12.
+    cluster.start_nodes(4..7).await?;
+    wait_until("one node has tried the merge twice", || async {
+        let mut logs = cluster.nodes.iter().map(|node| String::from_iter(node.read_log()));
+        Ok(logs.any(|log| log.matches("needs all 12 disks of set 1").count() >= 2))
+    })
+    .await?;
+    cluster.start_node(7).await?;
+
+    wait_for_empty_added_set(cluster).await?;
+    let ids = list_versions(client).await?;
+    Ok(client.verify_version(BUCKET, key, &ids[1], get_content()).await?)
+}

@@ -11,11 +11,12 @@ use barrow_gateway::RecordDisk;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::{
-    CheckOldDatabase, DiskScan, OldDisk, OldVolume, ReadOldRegisters, ScanOldIndex,
+    CheckOldDatabase, DiskScan, ExchangeRetirements, OldDisk, OldVolume, ReadOldRegisters,
+    ScanOldIndex,
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, Cluster};
-use barrow_types::{Limit, RegisterId};
+use barrow_types::{Limit, RegisterId, Retirements};
 use bytes::Bytes;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
@@ -107,8 +108,10 @@ impl<'a> OldMember<'a> {
         let mut failure_count = 0;
         loop {
             sleep(PROBE_INTERVAL).await;
-            match self.cluster.exchange_retirements(self.disk.node).await {
-                Ok(()) => failure_count = 0,
+            // The retirements of a reset view would activate the successors.
+            let probe = ExchangeRetirements(Retirements::default());
+            match self.cluster.call_node(self.disk.node, &probe).await {
+                Ok(_) => failure_count = 0,
                 Err(error) if failure_count + 1 == MAX_FAILED_PROBES => return error,
                 Err(_) => failure_count += 1,
             }

@@ -46,19 +46,23 @@ impl Administration {
     }
 
     /// Merges the buckets and keys of `set` that clients have created again on `successors`.
+    ///
+    /// `view` has the cluster's reset view. Its retirements are already active, so they must reach no
+    /// register or node before the merge has ended.
     pub(super) async fn merge_overlooked_set(
         &self,
+        view: &Self,
         set: &SetClient,
         successors: &[SetClient],
     ) -> Result<(), RetirementError> {
-        self.gateway.salvage_buckets_of_set(set).await?;
+        view.gateway.salvage_buckets_of_set(set).await?;
         self.gateway.copy_records(std::slice::from_ref(set), successors, &[]).await?;
         for home in successors {
-            let keys = Vec::from_iter(self.gateway.list_claims(set, home.id).await?);
+            let keys = Vec::from_iter(view.gateway.list_claims(set, home.id).await?);
             for batch in keys.chunks(KEY_CONCURRENCY.get()) {
-                let reads = batch.iter().map(|key| self.gateway.read_contested_key(key, set));
+                let reads = batch.iter().map(|key| view.gateway.read_contested_key(key, set));
                 for key in try_join_all(reads).await?.into_iter().flatten() {
-                    self.merge_key(&key).await?;
+                    view.merge_key(&key).await?;
                 }
             }
         }

@@ -167,9 +167,9 @@ impl Administration {
         let cluster = Arc::new(self.cluster.create_reset_view());
         let gateway = Arc::new(Gateway::new(cluster.clone()));
         if retirements.count_required_sets() > 0 {
-            let administration = Administration { cluster, gateway: gateway.clone() };
+            let view = &Administration { cluster, gateway: gateway.clone() };
             for set in sets.iter().filter(|set| retirements.is_overlooked(set.id)) {
-                administration.merge_overlooked_set(set, &successors).await?;
+                self.merge_overlooked_set(view, set, &successors).await?;
             }
         }
         let activated_sets = successors.iter().map(|set| set.id).collect();
