@@ -37,6 +37,7 @@ pub use report::{
     DiskLoad, DiskReport, DiskState, STALL_THRESHOLD, ServiceRate, Space, WriteEstimate,
 };
 pub use retired::parse_retired_directory;
+pub use space::ShardPurpose;
 pub use volume::{
     Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, RunningSyncs, Volume,
 };

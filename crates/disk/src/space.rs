@@ -2,8 +2,10 @@
 //!
 //! | Free part of the reserve | What is refused below it |
 //! |---|---|
-//! | All | Shards; gateways also refuse new uploads, buckets and tags |
+//! | All | New shards; gateways also refuse new uploads, buckets and tags |
 //! | 3/4 | Gateways refuse inline objects of running requests, and registers of absent keys |
+//! | 9/16 | The shards that a Complete rebuilds |
+//! | 1/3 | The replacements of discarded shards |
 //! | 5/16 | Gateways refuse the forwards of new keys to other sets |
 //! | 1/4 | Manifests, and the growth of this disk's registers |
 
@@ -62,6 +64,16 @@ impl DiskReport {
     }
 }
 
+/// Decides how much of the reserve a shard may use.
+#[derive(Clone, Copy)]
+pub enum ShardPurpose {
+    NewData,
+    /// Gives acknowledged parts 9 common holders. Disks that fill up together refuse different parts.
+    Completion,
+    /// Its commit removes the discarded file of the same shard, which frees the space again.
+    Replacement,
+}
+
 pub struct SpaceAccount(Mutex<State>);
 
 #[derive(Default)]
@@ -78,9 +90,14 @@ struct State {
 }
 
 impl State {
-    fn has_room(&self, size: u64) -> bool {
-        let required_bytes = self.writing_bytes + size.max(self.refused_size);
-        self.space.available_bytes > get_reserve(self.space) + required_bytes
+    fn has_room(&self, size: u64, purpose: ShardPurpose) -> bool {
+        let reserve = get_reserve(self.space);
+        let required_bytes = match purpose {
+            ShardPurpose::NewData => reserve + size.max(self.refused_size),
+            ShardPurpose::Completion => reserve / 16 * 9 + size,
+            ShardPurpose::Replacement => reserve / 3 + size,
+        };
+        self.space.available_bytes > required_bytes + self.writing_bytes
     }
 
     /// Charges `size` bytes of metadata, unless they would reach the last quarter of the reserve.
@@ -101,13 +118,17 @@ impl SpaceAccount {
     /// Returns the space, and whether the disk is full.
     pub fn get_usage(&self) -> (Space, bool) {
         let state = self.0.lock();
-        (state.space, !state.has_room(0))
+        (state.space, !state.has_room(0, ShardPurpose::NewData))
+    }
+
+    pub fn has_room_for_shards(&self, purpose: ShardPurpose) -> bool {
+        self.0.lock().has_room(0, purpose)
     }
 
     pub fn set_space(&self, space: Space) {
         let mut state = self.0.lock();
         state.space = space;
-        if state.has_room(0) {
+        if state.has_room(0, ShardPurpose::NewData) {
             (state.refused_size, state.final_growth_bytes) = (0, 0);
         }
     }
@@ -116,10 +137,11 @@ impl SpaceAccount {
     pub fn charge_write(
         &self,
         size: u64,
+        purpose: ShardPurpose,
         write: impl FnOnce() -> DiskResult<()>,
     ) -> DiskResult<()> {
         let mut state = self.0.lock();
-        if !state.has_room(size) {
+        if !state.has_room(size, purpose) {
             state.refused_size = state.refused_size.max(size);
             return Err(DiskError::Full);
         }

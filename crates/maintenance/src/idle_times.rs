@@ -1,13 +1,14 @@
 //! Measures how long an upload has been idle on a disk, without a wall clock.
 //!
-//! An upload is idle for as long as the disk sees the same attempts. That time is counted on the
-//! monotonic clock and stored at every sweep, so it adds up across restarts. Only the time between
-//! two sweeps that both find a write quorum is counted, since no client can upload without one.
+//! An upload is idle for as long as the disk sees the same attempts, and no part begins. That time is
+//! counted on the monotonic clock and stored at every sweep, so it adds up across restarts. Only the time
+//! between two sweeps that both find a write quorum is counted, since no client can upload without one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_disk::{ActivityRecord, Disk, DiskResult, Inventory, UploadActivity};
+use barrow_replica::Replica;
 use barrow_runtime::{Environment, Stopwatch};
 use barrow_types::UploadRef;
 use barrow_types::encoding::encode_value;
@@ -35,23 +36,25 @@ impl IdleTimes {
         *stopwatch = has_write_quorum.then(|| Stopwatch::new(&self.environment));
     }
 
-    /// Returns a lower bound of the time since `disk` last stored an attempt of `upload`, or `None`
+    /// Returns a lower bound of the time since `replica` last got an attempt of `upload`, or `None`
     /// if it is receiving one.
     pub(crate) async fn measure_idle_time(
         &self,
-        disk: &Disk,
+        replica: &Replica,
         upload: UploadRef,
     ) -> DiskResult<Option<Duration>> {
-        let inventory = disk.get_inventory(upload).await?;
+        let inventory = replica.disk.get_inventory(upload).await?;
         let digest = compute_digest(&inventory);
-        let mut record = self.lock_record(disk).await?;
+        let mut record = self.lock_record(&replica.disk).await?;
+        // A part that a full set refuses leaves no file, but its client has not abandoned the upload.
+        let was_attempted = replica.activity.attempted_uploads.lock().remove(&upload);
         let (counted, stopwatch) = self.counted.lock().clone();
         let uptime = record.uptime + counted;
         // The next sweep may add the time that precedes this change.
         let unchanged_since = uptime + stopwatch.map_or(Duration::ZERO, |it| it.get_elapsed_time());
         let changed = UploadActivity { digest, unchanged_since };
         let activity = record.uploads.entry(upload).or_insert(changed);
-        if activity.digest != digest {
+        if was_attempted || activity.digest != digest {
             *activity = changed;
         }
         let idle_time = uptime.saturating_sub(activity.unchanged_since);

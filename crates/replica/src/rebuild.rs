@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::{DiskError, DiskResult};
+use barrow_disk::{DiskError, DiskResult, IoClass, ShardPurpose};
 use barrow_erasure::PartLayout;
 use barrow_protocol::envelope::DiskOutcome;
 use barrow_protocol::messages::{Claim, ClaimShard, LinkRetiredShard, WriteRebuiltShard};
@@ -22,13 +22,16 @@ impl DiskHandler<ClaimShard> for Replica {
         if inventory.committed.contains(&part) {
             return Ok(Claim::Committed);
         }
-        if self.disk.get_report().is_full {
+        let is_unrecorded = |register| self.repair_listener.has_unrecorded_damage(register);
+        if inventory.in_progress.contains(&(part.number, part.version))
+            || upload.list_registers().into_iter().any(is_unrecorded)
+        {
+            return Ok(Claim::Busy);
+        }
+        if self.disk.get_report().is_full && !inventory.corrupt.contains(&part) {
             return Err(DiskError::Full);
         }
-        let is_unrecorded = |register| self.repair_listener.has_unrecorded_damage(register);
-        let is_granted = !inventory.in_progress.contains(&(part.number, part.version))
-            && !upload.list_registers().into_iter().any(is_unrecorded)
-            && self.claims.acquire_claim(upload, part.number);
+        let is_granted = self.claims.acquire_claim(upload, part.number);
         Ok(if is_granted { Claim::Granted } else { Claim::Busy })
     }
 }
@@ -52,8 +55,19 @@ impl Replica {
     ) -> DiskResult<()> {
         let WriteRebuiltShard { upload, part, class } = call;
         let expected_length = PartLayout::new(part.size).get_shard_length();
-        let mut writer =
-            self.create_received_shard(upload, part.number, part.version, expected_length, class)?;
+        let purpose = match self.disk.get_part_inventory(upload, part.number).await {
+            Ok(inventory) if inventory.corrupt.contains(&part) => ShardPurpose::Replacement,
+            _ if class == IoClass::Client => ShardPurpose::Completion,
+            _ => ShardPurpose::NewData,
+        };
+        let mut writer = self.create_received_shard(
+            upload,
+            part.number,
+            part.version,
+            expected_length,
+            class,
+            purpose,
+        )?;
         self.claims.release_claim(upload, part.number);
         let receive_timeout = match self.set.get_write_version() {
             4.. => RECEIVE_TIMEOUT,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use barrow_config::StoreConfig;
-use barrow_disk::{Disk, DiskResult, IoClass, ShardWriter};
+use barrow_disk::{Disk, DiskResult, IoClass, ShardPurpose, ShardWriter};
 use barrow_runtime::Environment;
 use barrow_set_client::{SetClient, Workers};
 use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
@@ -105,8 +105,10 @@ impl Replica {
         version: PartVersion,
         length: u64,
         class: IoClass,
+        purpose: ShardPurpose,
     ) -> DiskResult<ShardWriter> {
-        let writer = self.disk.create_shard(upload, number, version, Some(length), class)?;
+        let writer =
+            self.disk.create_shard(upload, number, version, Some(length), class, purpose)?;
         Ok(if !self.set.protects_payloads() {
             writer.with_block_verification(length)
         } else {

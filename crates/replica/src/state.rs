@@ -55,6 +55,8 @@ pub struct Activity {
     reported_slow_period: Mutex<Option<Range<Instant>>>,
     /// When each upload last opened a shard while space was scarce.
     pub competing_uploads: Mutex<BTreeMap<UploadRef, Instant>>,
+    /// The uploads that have begun a part, stored or not, since their idle time was last measured.
+    pub attempted_uploads: Mutex<BTreeSet<UploadRef>>,
 }
 
 impl Activity {

@@ -5,6 +5,7 @@ use barrow_client::{Client, Content, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::corruption::flip_bit;
 use crate::repair::{upload_master, verify_master, wait_for_status};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_with};
@@ -101,6 +102,25 @@ async fn full_set_refuses_growth_but_reads_completes_aborts_and_deletes() -> Res
     client.abort_upload(&aborted).await?;
     delete_objects(client, &keys).await?;
     wait_until("uploads resume", || async { upload_master(client, 1).await.map(|()| true) }).await
+}
+
+#[tokio::test]
+async fn full_disks_replace_their_discarded_shards() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    upload_master(&client, 0).await?;
+    cluster.wait_until_healthy().await?;
+    let disks = cluster.list_disks();
+    let paths = Vec::from_iter(disks[..3].iter().flat_map(|disk| disk.find_files("shard")));
+    let read_shards = || Vec::from_iter(paths.iter().map(|path| std::fs::read(path).ok()));
+    let expected = read_shards();
+    fill_disks(&cluster, &client, 12).await?;
+    paths.iter().try_for_each(|path| flip_bit(path, 0))?;
+    cluster.try_command(&["admin", "scrub"]).await?;
+    wait_until("every shard is intact", || async { Ok(read_shards() == expected) }).await?;
+    wait_for_status(&cluster, "each object has 12 holders", |status| {
+        status["objects_by_live_holders"][12] == 3
+    })
+    .await
 }
 
 #[tokio::test]

@@ -274,7 +274,14 @@ impl Fixture {
     }
 
     pub fn create_writer(&self, part: &PartInfo) -> DiskResult<ShardWriter> {
-        self.disk.create_shard(UPLOAD, part.number, part.version, None, IoClass::Client)
+        self.disk.create_shard(
+            UPLOAD,
+            part.number,
+            part.version,
+            None,
+            IoClass::Client,
+            crate::ShardPurpose::NewData,
+        )
     }
 
     pub async fn stage_shard(&self, part: &PartInfo, shard: &Bytes) -> DiskResult<StagedShard> {

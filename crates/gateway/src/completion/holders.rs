@@ -102,7 +102,8 @@ impl<'a> HolderSearch<'a> {
 
     fn choose_candidates(&self, parts: &[ResolvedPart], respondents: MemberSet) -> MemberSet {
         let health = self.key.set.get_health();
-        choose_holders(parts, respondents, self.failed_members, health.slow | health.failed)
+        let unhealthy = health.slow | health.failed | self.key.set.list_full_members(0);
+        choose_holders(parts, respondents, self.failed_members, unhealthy)
     }
 
     /// Repeats the inventory during a long round, and returns once 9 members have every part without

@@ -99,8 +99,10 @@ impl<'a> BackfillRound<'a> {
         parts.sort_by_key(|part| (part.holders | part.pending).len());
         let health = self.replica.set.get_health();
         let live = respondents - health.failed;
-        let quorum_members =
-            choose_holders(&parts, live, MemberSet::EMPTY, health.slow) - health.slow;
+        // The reserve of a full member is for Complete, because an open upload may never fit.
+        let part_size = parts.iter().map(|part| part.info.size).fold(0, u64::max);
+        let avoided = health.slow | self.replica.set.list_full_members(part_size);
+        let quorum_members = choose_holders(&parts, live, MemberSet::EMPTY, avoided) - avoided;
         let class = select_quorum_class(self.replica.backfill.tracker.lock().get_write_delay());
         let mut result = self.rebuild_parts(upload, &parts, quorum_members, class).await;
         // A member that cannot be written must not keep the others from getting their shards.

@@ -29,6 +29,7 @@ impl MaintainedReplica {
     pub(crate) async fn expire_uploads(&self, worker: &Worker) -> Result<(), SweepError> {
         let uploads = worker.track_step(list_open_uploads(self.disk.get_registers())).await?;
         let uploads = BTreeSet::from_iter(uploads);
+        self.activity.attempted_uploads.lock().retain(|upload| uploads.contains(upload));
         self.idle_times.record_quorum_check(!uploads.is_empty() && self.has_write_quorum().await);
         let mut result = Ok(());
         for &upload in &uploads {
@@ -117,7 +118,7 @@ impl MaintainedReplica {
     }
 
     async fn is_upload_idle(&self, call: IsUploadIdle) -> DiskResult<bool> {
-        let idle_time = self.idle_times.measure_idle_time(&self.disk, call.upload).await?;
+        let idle_time = self.idle_times.measure_idle_time(&self.replica, call.upload).await?;
         Ok(idle_time.is_some_and(|time| time >= call.duration))
     }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use barrow_disk::{DiskResult, IoClass, ShardWriter, StagedShard};
+use barrow_disk::{DiskResult, IoClass, ShardPurpose, ShardWriter, StagedShard};
 use barrow_erasure::STORED_BLOCK_SIZE;
 use barrow_protocol::messages::ShardTarget;
 use barrow_types::{PartInfo, UploadRef};
@@ -85,8 +85,14 @@ impl<'a> HedgedWriter<'a> {
 impl Hedge<'_> {
     fn create_writer(&self) -> DiskResult<ShardWriter> {
         let ShardTarget { upload, number, version, length, .. } = self.target;
-        let writer =
-            self.replica.create_received_shard(upload, number, version, length, IoClass::Client)?;
+        let writer = self.replica.create_received_shard(
+            upload,
+            number,
+            version,
+            length,
+            IoClass::Client,
+            ShardPurpose::NewData,
+        )?;
         Ok(writer.with_creation_time(self.created_at))
     }
 

@@ -99,6 +99,7 @@ impl ShardReceiver<'_> {
         }
         let (meter, delay) = self.replica.disk.announce_shard(length);
         if self.is_part {
+            self.replica.activity.attempted_uploads.lock().insert(upload);
             self.replica.check_space(upload, &meter)?;
         }
         // The shard is registered before the versions are read, so that of two concurrent attempts

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::IoClass;
+use barrow_disk::{DiskError, IoClass};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Claim, ClaimShard};
 use barrow_protocol::versions::ResolvedPart;
@@ -14,6 +14,7 @@ use futures::StreamExt;
 use tokio::time::sleep;
 
 use crate::client::SetClient;
+use crate::error::CallError;
 
 /// An optional target that takes longer to answer is left out.
 const OPTIONAL_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +31,7 @@ pub struct Rebuild<'a> {
     pub targets: MemberSet,
     /// Members that get their shard only if one of `targets` does, from the same reads.
     pub optional_targets: MemberSet,
+    /// With [`IoClass::Client`], a full target stores its shard in its reserve.
     pub class: IoClass,
 }
 
@@ -85,6 +87,10 @@ impl SetClient {
                 Ok(Claim::Granted) => granted.insert(member),
                 Ok(Claim::Busy) => outcome.busy.insert(member),
                 Ok(Claim::Committed) => {}
+                // Such a disk grants no claim to others either.
+                Err(CallError::Disk(DiskError::Full)) if class == IoClass::Client => {
+                    granted.insert(member)
+                }
                 Err(_) => outcome.failed.insert(member),
             }
         }

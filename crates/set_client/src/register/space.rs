@@ -92,9 +92,12 @@ impl SetClient {
     }
 
     async fn count_full_disks(&self, size: u64) -> usize {
-        let required_bytes = PartLayout::new(size).get_shard_length() * CONCURRENT_PART_COUNT;
-        let scarce_disks = self.find_scarce_disks().await;
-        scarce_disks.iter().filter(|(_, it)| !it.has_room(required_bytes)).count()
+        select_full_members(&self.find_scarce_disks().await, size).len()
+    }
+
+    /// Returns the members whose last report has no room for a few parts of `size` bytes.
+    pub fn list_full_members(&self, size: u64) -> MemberSet {
+        select_full_members(&self.list_scarce_reports(MemberSet::ALL), size)
     }
 
     /// Returns the members without ample space. It may omit a single one.
@@ -141,4 +144,10 @@ impl SetClient {
         }
         replies
     }
+}
+
+fn select_full_members(reports: &[(MemberIndex, DiskReport)], part_size: u64) -> MemberSet {
+    let required_bytes = PartLayout::new(part_size).get_shard_length() * CONCURRENT_PART_COUNT;
+    let full_disks = reports.iter().filter(|(_, report)| !report.has_room(required_bytes));
+    full_disks.map(|&(member, _)| member).collect()
 }

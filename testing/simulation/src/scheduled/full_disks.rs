@@ -1,13 +1,17 @@
-//! A set with two full disks.
+//! Sets with full disks.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use barrow_gateway::CompleteRequest;
 use barrow_protocol::StoreError;
+use barrow_protocol::envelope::{DiskCall, StreamCall};
+use barrow_protocol::messages::{ClaimShard, WriteShard};
 use tokio::time::sleep;
 
-use super::{ONE_SET, delay_calls, run_test};
-use crate::checks::full_sets::SPACE_CHECK_DELAY;
+use super::status::Upload;
+use super::{ONE_SET, delay_calls, drop_calls, run_test};
+use crate::checks::full_sets::{SPACE_CHECK_DELAY, fill_set};
 use crate::client::send_request_to;
 use crate::world::{CAPACITY_BYTES, FULL_DRIVE_FREE_BYTES};
 
@@ -34,5 +38,42 @@ fn full_disks_count_although_their_replies_are_late() -> Result<()> {
             );
         }
         Ok(())
+    })
+}
+
+#[test]
+fn full_set_completes_an_upload_whose_parts_are_on_different_disks() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, upload) = (workload.world, Upload::create(workload).await?);
+        let claim_rule = drop_calls(world, |_, call| call.method == ClaimShard::METHOD);
+        let mut parts = Vec::new();
+        for (number, skipped_members) in [(1, 0..3), (2, 3..6)] {
+            let rule = drop_calls(world, move |_, call| {
+                call.method == WriteShard::METHOD
+                    && call.address.is_some_and(|it| skipped_members.contains(&it.member))
+            });
+            parts.push(upload.send_part(number, workload.generate_payload()).await?);
+            sleep(Duration::from_mins(1)).await;
+            world.network.rules.remove_rule(rule);
+        }
+        fill_set(&world.sets[0], FULL_DRIVE_FREE_BYTES[1]);
+        sleep(SPACE_CHECK_DELAY).await;
+        world.network.rules.remove_rule(claim_rule);
+        let complete_upload = async || {
+            let request = CompleteRequest {
+                min_part_size: 0,
+                ..CompleteRequest::new(workload.keys[0].name.clone(), upload.1, parts.clone())
+            };
+            send_request_to(world, world.nodes[0], async move |it| {
+                it.node.gateway.complete_upload(request).await
+            })
+            .await
+        };
+        let result = complete_upload().await;
+        ensure!(result.as_ref().is_err_and(StoreError::is_transient), "half a reserve: {result:?}");
+
+        fill_set(&world.sets[0], FULL_DRIVE_FREE_BYTES[0]);
+        sleep(SPACE_CHECK_DELAY).await;
+        Ok(complete_upload().await.map(drop)?)
     })
 }

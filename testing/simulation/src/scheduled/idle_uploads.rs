@@ -8,7 +8,8 @@ use tokio::time::sleep;
 
 use super::status::Upload;
 use super::{ONE_SET, run_test_with_parameters};
-use crate::world::{Parameters, World};
+use crate::checks::full_sets::fill_set;
+use crate::world::{CAPACITY_BYTES, FULL_DRIVE_FREE_BYTES, Parameters, World};
 
 const EXPIRY: Duration = Duration::from_mins(3);
 
@@ -44,5 +45,30 @@ fn time_with_four_disks_that_cannot_store_does_not_expire_an_upload() -> Result<
     run_with_outage(|world, member, is_out| {
         let directory = is_out.then(|| "tmp".to_owned());
         world.sets[0].drives[member].change_faults(|it| it.unreadable_directory = directory);
+    })
+}
+
+#[test]
+fn full_set_expires_only_the_upload_whose_client_has_stopped_retrying() -> Result<()> {
+    let set_expiry = |it: &mut Parameters| it.config.garbage.upload_expiry = EXPIRY;
+    run_test_with_parameters(1, ONE_SET, set_expiry, async |workload| {
+        let send_part = async |upload: &Upload<'_>, number| {
+            let result = upload.send_part(number, workload.generate_payload()).await;
+            result.map_err(|error| error.downcast::<StoreError>().expect("a gateway's error"))
+        };
+        let (retried, abandoned) =
+            (Upload::create(workload).await?, Upload::create(workload).await?);
+        let part = send_part(&retried, 1).await?;
+        send_part(&abandoned, 1).await?;
+        let set = &workload.world.sets[0];
+        fill_set(set, FULL_DRIVE_FREE_BYTES[0]);
+        for _ in 0..4 {
+            sleep(EXPIRY / 2).await;
+            let error = send_part(&retried, 2).await.err();
+            assert_eq!(error, Some(StoreError::StorageFull { set: set.id }));
+        }
+        fill_set(set, CAPACITY_BYTES);
+        assert_eq!(send_part(&abandoned, 2).await.err(), Some(StoreError::NoSuchUpload));
+        retried.complete(part).await
     })
 }

@@ -19,7 +19,7 @@ use super::extent::ExtentBuffer;
 use super::group_commit::GroupedWrite;
 use crate::format::UploadFile;
 use crate::io::{Request, Transfer};
-use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode};
+use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode, ShardPurpose};
 
 const MAX_WRITER_COUNT: usize = 4096;
 /// The memory in which the writers of a disk with slow fsyncs collect extents of [`MAX_EXTENT_SIZE`].
@@ -56,12 +56,13 @@ impl TemporaryShard {
         file_system: &dyn FileSystem,
         pages: ExtentBuffer,
         offset: u64,
+        purpose: ShardPurpose,
     ) -> DiskResult<Box<dyn File>> {
         self.exists.store(true, Ordering::Relaxed);
         let file = self.file.lock().take();
         let file = file.map_or_else(|| file_system.open_file(&self.path, OpenMode::Create), Ok)?;
         let write = || Ok(file.write_extent_at(&pages.get_chunks(), offset)?);
-        self.disk.0.space.charge_write(pages.get_size(), write)?;
+        self.disk.0.space.charge_write(pages.get_size(), purpose, write)?;
         Ok(file)
     }
 }
@@ -89,6 +90,7 @@ type PageWrite<'a> = Box<dyn FnOnce() -> DiskResult<Box<dyn File>> + 'a>;
 pub struct ShardWriter {
     shard: Arc<TemporaryShard>,
     class: IoClass,
+    purpose: ShardPurpose,
     created_at: Instant,
     size_hint: Option<u64>,
     buffer: ExtentBuffer,
@@ -107,16 +109,26 @@ impl Disk {
         version: PartVersion,
         size_hint: Option<u64>,
         class: IoClass,
+        purpose: ShardPurpose,
     ) -> DiskResult<ShardWriter> {
         self.check_available()?;
-        if let (_, true) = self.0.space.get_usage() {
+        if !self.0.space.has_room_for_shards(purpose) {
             return Err(DiskError::Full);
         }
         let (uploads, shard) = (&self.0.uploads, self.register_shard(upload, number, version)?);
         let (created_at, buffer) =
             (Instant::now(), ExtentBuffer::new(uploads.buffered_bytes.clone()));
         let (verifier, written_size) = (None, Some(0));
-        Ok(ShardWriter { shard, class, created_at, size_hint, buffer, verifier, written_size })
+        Ok(ShardWriter {
+            shard,
+            class,
+            purpose,
+            created_at,
+            size_hint,
+            buffer,
+            verifier,
+            written_size,
+        })
     }
 
     /// Stages a hard link to the shard of `part` in `directory`, which has the layout of a disk.
@@ -270,11 +282,11 @@ impl ShardWriter {
         let offset = self.get_written_size()?;
         self.written_size = None;
         let (shard, pages) = (self.shard.clone(), self.buffer.take_pages());
-        let size = pages.get_size();
+        let (size, purpose) = (pages.get_size(), self.purpose);
         let request =
             Request { class: self.class, transfer: create_transfer(size), since: self.created_at };
         let job = move |_: &Disk, file_system: &dyn FileSystem| {
-            job(&shard, Box::new(|| shard.write_pages(file_system, pages, offset)))
+            job(&shard, Box::new(|| shard.write_pages(file_system, pages, offset, purpose)))
         };
         let output = self.shard.disk.run_request(request, job).await?;
         self.written_size = Some(offset + size);

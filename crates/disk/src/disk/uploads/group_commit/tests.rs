@@ -100,7 +100,14 @@ async fn one_failed_directory_fsync_fails_the_shards_of_every_upload_in_the_comm
     let (part, shard) = encode_part(1, 0, PART_SIZE);
     let (mut commits, mut requests) = (Vec::new(), Vec::new());
     for upload in uploads {
-        let writer = fixture.disk.create_shard(upload, 1, part.version, None, IoClass::Client);
+        let writer = fixture.disk.create_shard(
+            upload,
+            1,
+            part.version,
+            None,
+            IoClass::Client,
+            crate::ShardPurpose::NewData,
+        );
         let mut writer = writer.unwrap();
         writer.append(shard.clone()).await.unwrap();
         let mut staged = writer.stage(part.clone()).await.unwrap();
