@@ -156,7 +156,7 @@ def test_documents_in_every_form(send_signed, s3, bucket, target):
     retention = b"<Retention><EventHold>ON</EventHold></Retention>"
     assert send_signed("PUT", "/master?retention", body=retention)[0] == 501
     deletion = b"""<Delete><Object><Key>a</Key></Object><Quiet> True </Quiet>
-      <Object><VersionId/><Key>m&#x61;ster</Key></Object></Delete>"""
+      <Object><VersionId> null </VersionId><Size/><Key>m&#x61;ster</Key></Object></Delete>"""
     status, body = send_signed("POST", "?delete", body=deletion)
     assert (status, b"<Deleted>" in body) == (200, False)
     assert get_error_code(s3.get_object, **target) == "NoSuchKey"

@@ -100,7 +100,9 @@ impl DeleteAttempt<'_> {
         let delete = |record: &mut KeyRecord| {
             record.delete_version(self.request, policy, view, confirmed).map(Effect::Deleted)
         };
-        let answer = match (record.apply_once(self.invocation, delete), self.request.version) {
+        let is_unconditional = self.request.conditions.if_match.is_none();
+        let answer = record.apply_and_record(self.invocation, is_unconditional, delete);
+        let answer = match (answer, self.request.version) {
             // A deleted version never returns, so that answer also fits a call that reuses the id.
             (Err(error @ KeyError::OutcomeForgotten), Some(VersionId::Unique { .. })) => {
                 let retry = self.invocation.map(|it| Invocation { has_random_id: true, ..it });

@@ -45,7 +45,7 @@ impl Gateway {
             .then(|| key.set.hold_deferred_lease(key.get_upload_ref(info.upload_id)));
         let previous_date =
             record.get_previous_date().filter(|_| id.is_none_or(|id| id == VersionId::Null));
-        let version = record.has_history().then_some(version);
+        let version = (record.has_history() || id.is_some()).then_some(version);
         let may_share_second = previous_date.is_some() && record.may_share_second(info.modified);
         Ok(OpenObject { key, info, version, previous_date, may_share_second, _lease })
     }

@@ -149,6 +149,7 @@ impl Operation {
             | DeleteObjectTagging
             | PutObjectRetention
             | PutObjectLegalHold => &["if-match", "if-none-match"],
+            DeleteObjects => &["if-match", "if-none-match", "if-unmodified-since"],
             CopyObject => &["x-amz-copy-source-range"],
             _ => &[],
         }

@@ -147,11 +147,12 @@ impl Gateway {
         marker: Option<VersionId>,
         count: usize,
     ) -> Result<Vec<ListEntry<ListedVersion>>, StoreError> {
-        let null_sequence = if let Head::History(it) = &head { it.null_sequence } else { None };
-        let end = match marker {
-            None => u64::MAX,
-            Some(VersionId::Null) => null_sequence.unwrap_or(0),
-            Some(VersionId::Unique { sequence, .. }) => sequence,
+        let end = match (marker, &head) {
+            (None, _) => u64::MAX,
+            // The position of a deleted `null` version is unknown, and any version may follow it.
+            (Some(VersionId::Null), Head::History(it)) => it.null_sequence.unwrap_or(u64::MAX),
+            (Some(VersionId::Null), _) => 0,
+            (Some(VersionId::Unique { sequence, .. }), _) => sequence,
         };
         let versions = match head {
             Head::CommonPrefix => return Ok(vec![ListEntry::CommonPrefix(key.key)]),

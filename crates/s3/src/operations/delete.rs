@@ -25,7 +25,7 @@ use crate::protocol::document::{Element, parse_document};
 use crate::protocol::invocation::{compute_invocation, compute_request_times};
 use crate::protocol::target::check_key_length;
 use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER, parse_version_id};
-use crate::protocol::xml::XmlWriter;
+use crate::protocol::xml::{XmlWriter, is_representable};
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status};
 use crate::revocation::KeyCheck;
@@ -47,8 +47,9 @@ impl ObjectElement {
     fn parse(element: &Element) -> Result<Self> {
         let [key, version_id, etag, size, modified] =
             element.split_fields(["Key", "VersionId", "ETag", "Size", "LastModifiedTime"])?;
-        let (key, version_id, etag) =
-            (key.get_text()?, version_id.find_token()?, etag.find_text()?);
+        let (key, etag) = (key.get_text()?, etag.find_text()?);
+        // An empty id is invalid. As an absent one, it would delete the current object.
+        let version_id = version_id.find_text()?.map(str::trim_ascii);
         let text_size: usize =
             [Some(key), version_id, etag].into_iter().flatten().map(str::len).sum();
         if text_size > MAX_OBJECT_TEXT_SIZE {
@@ -113,7 +114,10 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
                 }
                 xml.add_parent(if result.is_ok() { "Deleted" } else { "Error" }, |xml| {
                     xml.add_key(&object.key);
-                    xml.add_optional("VersionId", object.version_id);
+                    xml.add_optional(
+                        "VersionId",
+                        object.version_id.filter(|id| is_representable(id)),
+                    );
                     match result {
                         Ok(Deletion { version, is_delete_marker: true }) => {
                             xml.add_element("DeleteMarker", true);

@@ -88,3 +88,24 @@ async fn refusal_of_another_request_confirms_no_delayed_deletion() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn invalid_version_id_or_a_conditional_header_deletes_nothing() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.put_object(BUCKET, "object", "content").await?;
+    for id in ["", " ", "&#1;"] {
+        let entry = format!("<Object><Key>object</Key><VersionId>{id}</VersionId></Object>");
+        let deletion = build_request(Method::POST, "")
+            .with_query("delete", "")
+            .with_body(format!("<Delete>{entry}</Delete>"));
+        let text = client.send(&deletion).await?.get_text();
+        assert!(text.contains("<Code>InvalidArgument<"), "{text}");
+        assert!(!text.contains("&#1;") && !text.contains("&#x1;"), "{text}");
+    }
+    for name in ["if-match", "if-none-match", "if-unmodified-since"] {
+        let deletion = build_deletion(&["object"]).with_header(name, "other");
+        assert_eq!(get_code(client.send(&deletion).await), "NotImplemented");
+    }
+    assert_eq!(client.get_object(BUCKET, "object").await?, "content");
+    Ok(())
+}

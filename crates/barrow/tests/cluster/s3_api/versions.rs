@@ -4,6 +4,7 @@ use anyhow::Result;
 use barrow_client::{Method, Request};
 
 use super::access::add_key_with_rights;
+use super::repeats::RequestExt;
 use super::{build_request, get_code, start_small_cluster};
 use crate::BUCKET;
 
@@ -142,5 +143,48 @@ async fn deletion_with_if_match_succeeds_only_once() -> Result<()> {
         assert_eq!(client.list_versions(BUCKET, 1000).await?.len(), version_count);
         client.set_versioning(BUCKET, "Enabled").await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_of_a_conditional_deletion_succeeds_on_a_key_with_many_answers() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let id = client.put_version(BUCKET, "master", "content").await?;
+    for index in 0..70 {
+        let put = build_request(Method::PUT, "master").with_sdk_invocation(format!("put{index}"));
+        client.send(&put).await?;
+    }
+    let deletion = build_deletion(&id).with_header("if-match", "*").with_sdk_invocation("deletion");
+    client.send(&deletion).await?;
+    Ok(client.send(&deletion).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn object_from_before_versioning_is_restored_as_the_null_version() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let copy = build_request(Method::PUT, "master")
+        .with_header("x-amz-copy-source", format!("{BUCKET}/master?versionId=null"));
+    client.send(&copy).await?;
+    assert_eq!(client.list_versions(BUCKET, 1000).await?.len(), 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn listing_after_a_deleted_null_version_omits_no_older_one() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let id = client.put_version(BUCKET, "master", "older").await?;
+    client.set_versioning(BUCKET, "Suspended").await?;
+    client.put_object(BUCKET, "master", "newer").await?;
+    client.delete_version(BUCKET, "master", "null").await?;
+    let listing = build_request(Method::GET, "")
+        .with_query("versions", "")
+        .with_query("key-marker", "master")
+        .with_query("version-id-marker", "null");
+    let text = client.send(&listing).await?.get_text();
+    assert!(text.contains(&id), "{text}");
     Ok(())
 }

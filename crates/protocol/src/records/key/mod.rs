@@ -232,13 +232,24 @@ impl KeyRecord {
         invocation: Option<Invocation>,
         change: impl FnOnce(&mut Self) -> Answer,
     ) -> Answer {
+        self.apply_and_record(invocation, false, change)
+    }
+
+    /// Like [`Self::apply_once`]. With `is_unconditional`, a repeatable answer may not be remembered.
+    pub fn apply_and_record(
+        &mut self,
+        invocation: Option<Invocation>,
+        is_unconditional: bool,
+        change: impl FnOnce(&mut Self) -> Answer,
+    ) -> Answer {
         if let Some(answer) = self.find_answer(invocation) {
             mark_rare_branch!("a repeated invocation gets its logged answer");
             return answer;
         }
         let answer = change(self);
+        let is_repeatable = is_unconditional && self.is_repeatable(&answer);
         if let Some(invocation) = invocation
-            && (self.invocations.has_spare_capacity() || !self.is_repeatable(&answer))
+            && (self.invocations.has_spare_capacity() || !is_repeatable)
             && self.invocations.record_answer(invocation, &answer)
             && let Some(count) = &mut self.extension.current_answer_count
         {
