@@ -144,6 +144,14 @@ impl MaintainedReplica {
         scan
     }
 
+    /// Returns whether `member` is found to have every record that this disk has.
+    pub(crate) async fn has_peer_all_records(&self, member: MemberIndex) -> bool {
+        matches!(
+            timeout(FLUSH_TIMEOUT, self.wait_until_peer_has_registers(member)).await,
+            Ok(Ok(()))
+        )
+    }
+
     /// Returns all pages of `member` as one.
     pub(crate) async fn fetch_queue(
         &self,
@@ -158,9 +166,7 @@ impl MaintainedReplica {
                     // A disk of cluster version 2 cannot confirm its records, so this one does.
                     let has_records = barrier.is_none()
                         || after.is_some()
-                        || timeout(FLUSH_TIMEOUT, self.wait_until_peer_has_registers(member))
-                            .await
-                            .is_ok_and(|result| result.is_ok());
+                        || self.has_peer_all_records(member).await;
                     let reply =
                         self.set.call_member(member, &v2::ListMissingHolders { after }).await?;
                     let mut page = MissingHoldersPage::from(reply.value);

@@ -111,13 +111,19 @@ impl MaintainedReplica {
         }
     }
 
-    /// Removes from the holders in `scan` the suspects whose checks have not ended in time for it.
+    /// Removes from the holders in `scan` the suspects whose checks have not ended in time for it, and
+    /// the members that are behind and lack a record, which may be that of any inline object.
     pub(crate) async fn exclude_suspects(
         &self,
         scan: &mut SetScan,
         suspects: &Suspects,
     ) -> DiskResult<()> {
         scan.audited = scan.audited - (suspects.members & scan.checking);
+        let behind = scan.behind & scan.audited;
+        let results = join_all(behind.iter().map(|member| self.has_peer_all_records(member))).await;
+        for (member, _) in behind.iter().zip(results).filter(|(_, has_records)| !has_records) {
+            scan.audited.remove(member);
+        }
         let uploads = suspects.uploads.iter().flat_map(|(&upload, &members)| {
             upload.list_registers().map(|register| (register, Some(upload), members))
         });

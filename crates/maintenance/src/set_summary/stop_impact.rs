@@ -97,12 +97,17 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
             let objects = list_object_copies(&scan, &awaited);
             let parts = uploads.iter().flat_map(|(_, parts)| parts);
             let copies: Vec<_> = parts.chain(&objects).copied().collect();
-            let is_decided = !copies.iter().any(has_too_few)
+            // Only a confirmed member is known to have every inline object.
+            let confirmed_count = (scan.audited - scan.unconfirmed - call.stopping).len();
+            let awaits_confirmation = confirmed_count < call.min_holders
+                && (scan.audited - call.stopping).len() >= call.min_holders;
+            let is_decided = !(awaits_confirmation || copies.iter().any(has_too_few))
                 || copies.iter().any(|it| is_affected(&call, it.expected, it.possible));
             if is_decided || !has_all_keys || barrier.elapsed() >= PROGRESS_TIMEOUT {
-                let holders = copies.iter().map(|it| it.durable).chain([scan.audited]);
+                let holders =
+                    copies.iter().map(|it| it.durable).chain([scan.audited - scan.unconfirmed]);
                 return Ok(StopImpact {
-                    audited_count: (scan.audited - call.stopping).len(),
+                    audited_count: confirmed_count,
                     has_pending_checks: !has_all_keys,
                     object_count: objects.into_iter().filter(has_too_few).count(),
                     upload_count: uploads.iter().filter(|it| it.1.iter().any(has_too_few)).count(),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_disk::FailedRead;
+use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::{DiskCall, StreamCall};
 use barrow_protocol::messages::{
     ClaimShard, Propose, ReadInventory, ReadVote, RiskCursor, WriteShard,
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::status::{SECOND, Upload, can_stop_node, drop_shards_from, get_health_during};
 use super::{ONE_SET, drop_calls, run_test};
-use crate::client::send_request_to;
+use crate::client::{Payload, send_request_to};
 use crate::operations::settings::Setting;
 use crate::workload::Workload;
 use crate::world::{DamageKind, Snapshot, World};
@@ -47,6 +48,15 @@ pub(super) async fn store_part(workload: &Workload<'_>, is_completed: bool) -> R
         upload.complete(part).await?;
     }
     Ok(upload.1)
+}
+
+pub(super) async fn put_inline_object(workload: &Workload<'_>) -> Result<()> {
+    let (world, request) = (workload.world, PutRequest::new(workload.keys[0].name.clone()));
+    let payload = Payload::generate_with_size(&world.random, 16);
+    send_request_to(world, world.nodes[1], async |it| it.put_object(request, payload).await)
+        .await?;
+    ensure!(!world.sets[0].drives[1].list_files().keys().any(|it| it.ends_with(".shard")));
+    Ok(())
 }
 
 /// Stores a version that stays at 9 holders, and waits until it is overdue.
@@ -303,6 +313,34 @@ fn at_risk_lists_an_open_upload_whose_ninth_holder_has_just_been_emptied() -> Re
         ensure!(list_keys_at_risk(world).await?.is_empty());
         world.sets[0].replace_files(5, Snapshot::new_empty());
         ensure!(list_keys_at_risk(world).await?.len() == 1, "the emptied disk counts as a holder");
+        Ok(())
+    })
+}
+
+#[test]
+fn disk_that_cannot_call_its_peers_is_no_holder_of_an_inline_object() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        ensure!(workload.get_status().await?.health == Health::Healthy);
+        let isolated = world.nodes[11];
+        let rule = drop_calls(world, move |sender, call| {
+            sender == isolated
+                || call.method == Propose::METHOD && call.address.is_some_and(|it| it.member == 11)
+        });
+        put_inline_object(workload).await?;
+        let can_stop = async || {
+            let stopping = world.nodes[1..4].to_vec();
+            send_request_to(world, world.nodes[0], async move |it| {
+                Ok(it.node.administration.check_stop(&stopping, WRITE_QUORUM).await.can_stop)
+            })
+            .await
+        };
+        ensure!(!can_stop().await?, "the object would keep 8 holders");
+        sleep(45 * SECOND).await;
+        ensure!(!can_stop().await? && sample_status(world).await?.objects_by_live_holders[11] == 1);
+        world.network.rules.remove_rule(rule);
+        sleep(45 * SECOND).await;
+        ensure!(can_stop().await?, "the disk does not count after its return");
         Ok(())
     })
 }

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_gateway::{ListRequest, PutRequest};
+use barrow_gateway::ListRequest;
 use barrow_protocol::reports::Availability;
 use barrow_types::{READ_QUORUM, SET_SIZE};
 use tokio::time::sleep;
 
-use super::holder_counts::{list_keys_at_risk, store_part};
+use super::holder_counts::{list_keys_at_risk, put_inline_object, store_part};
 use super::parts::{create_upload, upload_part};
 use super::{ONE_SET, create_upload_on, run_test};
-use crate::client::{Payload, send_request_to};
+use crate::client::send_request_to;
 use crate::workload::Workload;
 use crate::world::{Snapshot, World};
 
@@ -195,11 +195,7 @@ fn read_only_disk_is_no_holder_of_an_inline_object_that_it_missed() -> Result<()
         let world = workload.world;
         sleep(SETTLING_TIME).await;
         make_drives_read_only(workload, 1);
-        let request = PutRequest::new(workload.keys[0].name.clone());
-        let payload = Payload::generate_with_size(&world.random, 16);
-        send_request_to(world, world.nodes[1], async |it| it.put_object(request, payload).await)
-            .await?;
-        ensure!(!world.sets[0].drives[1].list_files().keys().any(|it| it.ends_with(".shard")));
+        put_inline_object(workload).await?;
         world.nodes[9..].iter().for_each(|&node| world.kill_node(node));
         for _ in 0..2 {
             let keys = list_keys_at_risk(world).await?;
