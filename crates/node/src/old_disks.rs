@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use barrow_consensus::AcceptorState;
+use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::{
     DiskError, DiskIo, DiskResult, DiskState, Inventory, Label, ReadOnlyDisk, ShardFooter, Volume,
     parse_retired_directory,
@@ -203,8 +203,11 @@ impl NodeHandler<ScanOldIndex> for Node {
 }
 
 impl NodeHandler<CheckOldDatabase> for Node {
-    async fn handle_call(self: &Arc<Self>, call: CheckOldDatabase) -> DiskResult<bool> {
-        self.open_old_disk(&call.0).await?.has_complete_registers().await
+    async fn handle_call(
+        self: &Arc<Self>,
+        call: CheckOldDatabase,
+    ) -> DiskResult<Option<StartVector>> {
+        self.open_old_disk(&call.0).await?.read_starts().await
     }
 }
 

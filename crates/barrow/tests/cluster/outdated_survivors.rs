@@ -447,3 +447,27 @@ async fn salvage_finds_a_missed_deletion_in_the_pages_on_the_home_of_a_forwarded
     assert_eq!(client.get_object(bucket, key).await?, "kept");
     Ok(())
 }
+
+#[tokio::test]
+async fn disks_that_were_replaced_earlier_neither_close_a_gap_nor_outvote_a_deletion() -> Result<()>
+{
+    let (cluster, client) = &start_cluster().await?;
+    client.configure_bucket(BUCKET, "lifecycle", RULE).await?;
+    client.put_object(BUCKET, "deleted", "content").await?;
+    let mut old_disks = Vec::new();
+    for nodes in [0..3, 3..5] {
+        cluster.wait_until_healthy().await?;
+        old_disks.extend(replace_disks(cluster, nodes, "earlier").await?);
+    }
+    let client = &stop_survivors(cluster).await?;
+    delete_rules(client, BUCKET).await?;
+    client.delete_object(BUCKET, "deleted").await?;
+    let later_disks = replace_other_disks_and_reset(cluster).await?;
+
+    check_salvage(cluster, &old_disks, "--yes", (2, "its replacement has the later ones")).await?;
+    assert!(read_setting(client, BUCKET, "lifecycle").await.contains("Disabled"));
+    old_disks.extend(later_disks);
+    check_salvage(cluster, &old_disks, "--yes", (0, "removed: 1")).await?;
+    assert_eq!(read_setting(client, BUCKET, "lifecycle").await, "NoSuchLifecycleConfiguration");
+    Ok(())
+}

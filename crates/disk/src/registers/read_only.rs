@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use barrow_consensus::AcceptorState;
+use barrow_consensus::{AcceptorState, StartVector};
 use barrow_types::RegisterId;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -102,10 +102,11 @@ impl ReadOnlyDisk {
         .await
     }
 
-    /// Returns false if the disk lost its registers, and has not finished a catch-up since.
-    pub async fn has_complete_registers(&self) -> DiskResult<bool> {
+    /// Returns `None` if the disk lost its registers, and has not finished a catch-up since.
+    pub async fn read_starts(&self) -> DiskResult<Option<StartVector>> {
         self.access_registers(move |registers, file_system| {
-            registers.access_database(file_system, |it| Ok(!it.get_member_state().is_blank))
+            let state = registers.access_database(file_system, |it| Ok(it.get_member_state()))?;
+            Ok((!state.is_blank).then_some(state.starts))
         })
         .await
     }

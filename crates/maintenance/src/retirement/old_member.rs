@@ -1,10 +1,10 @@
 //! Calls one old disk, which may have bad sectors, a lost database or transient errors.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_consensus::AcceptorState;
+use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::registers::IndexRow;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_gateway::RecordDisk;
@@ -18,6 +18,7 @@ use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, Cluster};
 use barrow_types::{Limit, RegisterId, Retirements};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
@@ -36,18 +37,25 @@ pub(super) struct OldMember<'a> {
     /// Once it is set, the disk counts as one without records.
     database_error: OnceLock<DiskError>,
     /// The reply to [`CheckOldDatabase`], which precedes the first read of a record.
-    is_complete: OnceCell<DiskResult<bool>>,
+    starts: OnceCell<DiskResult<Option<StartVector>>>,
+    /// The merged `starts` of all disks of this generation that have been read.
+    latest_starts: Arc<Mutex<StartVector>>,
     /// If set, an I/O error of the database fails the call instead of setting `database_error`.
     pub is_required: bool,
 }
 
 impl<'a> OldMember<'a> {
-    pub fn new(cluster: &'a Cluster, disk: OldDisk) -> Self {
+    pub fn new(
+        cluster: &'a Cluster,
+        disk: OldDisk,
+        latest_starts: Arc<Mutex<StartVector>>,
+    ) -> Self {
         Self {
             cluster,
             disk,
             database_error: OnceLock::new(),
-            is_complete: OnceCell::new(),
+            starts: OnceCell::new(),
+            latest_starts,
             is_required: false,
         }
     }
@@ -73,7 +81,16 @@ impl<'a> OldMember<'a> {
 
     /// Returns whether the reads so far have found every record that the disk's member has accepted.
     pub fn has_all_records(&self) -> bool {
-        self.get_database_error().is_none() && self.is_complete.get() != Some(&Ok(false))
+        self.get_database_error().is_none()
+            && self.starts.get() != Some(&Ok(None))
+            && !self.is_replaced()
+    }
+
+    /// Returns whether the reads so far show a later start of another disk at this one's position.
+    pub fn is_replaced(&self) -> bool {
+        let Some(Ok(Some(starts))) = self.starts.get() else { return false };
+        let member = self.disk.member;
+        starts.get_start_number(member) < self.latest_starts.lock().get_start_number(member)
     }
 
     /// The inner error means that the data is missing or damaged. The outer one means that the disk
@@ -128,12 +145,15 @@ impl<'a> OldMember<'a> {
         }
         let check_database = || async {
             match self.cluster.versions.get_write_version() {
-                ..4 => Ok(Ok(true)),
+                ..4 => Ok(Ok(Some(StartVector::default()))),
                 _ => self.call_disk(CheckOldDatabase).await,
             }
         };
-        let result = match self.is_complete.get_or_try_init(check_database).await? {
-            Ok(_) => self.call_disk(create_call).await?,
+        let result = match self.starts.get_or_try_init(check_database).await? {
+            Ok(starts) => {
+                starts.iter().for_each(|starts| self.latest_starts.lock().merge(starts));
+                self.call_disk(create_call).await?
+            }
             Err(error) => Err(error.clone()),
         };
         match result {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use barrow_consensus::AcceptorState;
 use barrow_disk::DiskState;
@@ -43,7 +44,12 @@ pub(super) struct OldSet<'a> {
 impl<'a> OldSet<'a> {
     pub fn new(cluster: &'a Cluster, mut disks: Vec<OldDisk>) -> Self {
         disks.sort_by_key(|disk| Reverse(disk.generation));
-        Self { members: disks.into_iter().map(|disk| OldMember::new(cluster, disk)).collect() }
+        let mut latest_starts = BTreeMap::new();
+        let create_member = |disk: OldDisk| {
+            let starts = Arc::clone(latest_starts.entry((disk.set, disk.generation)).or_default());
+            OldMember::new(cluster, disk, starts)
+        };
+        Self { members: disks.into_iter().map(create_member).collect() }
     }
 
     pub fn list_record_disks(&self) -> impl Iterator<Item = &dyn RecordDisk> {
@@ -71,6 +77,7 @@ impl<'a> OldSet<'a> {
         let describe_member = |member: &OldMember<'_>| {
             let reason = match member.get_database_error() {
                 Some(error) => error.to_string(),
+                None if member.is_replaced() => "its replacement has the later ones".to_owned(),
                 None if !member.has_all_records() => {
                     "some were lost with an earlier database".to_owned()
                 }

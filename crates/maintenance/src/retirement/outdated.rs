@@ -7,7 +7,7 @@ use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ChangePage, DeleteRequest, KeyRecord, RetiredVersion, Version};
 use barrow_set_client::SetClient;
-use barrow_types::{MemberSet, ObjectKey, RegisterId, Retirements};
+use barrow_types::{MemberSet, ObjectKey, RegisterId, Retirements, UploadId};
 use futures::future::try_join_all;
 
 use super::old_member::OldMember;
@@ -47,21 +47,16 @@ impl OldSet<'_> {
             }
             let (record, latest) = read_key(members, key).await?;
             inherited.retain(|version| !record.may_precede_version(version.label));
-            let readable = members.iter().filter(|member| member.has_all_records());
-            let readable: MemberSet = readable.map(|it| it.disk.member).collect();
-            let disks = members.iter().map(|it| Some(it.disk.member)).zip(disks);
-            let mut holders = BTreeMap::new();
-            for (member, (own_record, copies)) in
-                disks.chain([(None, (KeyRecord::default(), inherited))])
-            {
-                let writer_record = if member.is_some() { &own_record } else { &record };
-                let pages = read_pages(members, home, record.list_later_pages(&own_record)).await?;
-                for copy in copies {
+            let (mut removed, inherited) = (BTreeMap::new(), (KeyRecord::default(), inherited));
+            let sources = disks.iter().map(|disk| (&disk.0, disk)).chain([(&record, &inherited)]);
+            for (writer_record, (own_record, copies)) in Vec::from_iter(sources) {
+                let pages = read_pages(members, home, record.list_later_pages(own_record)).await?;
+                for copy in copies.iter().cloned() {
                     let id = copy.label.upload;
                     match latest.iter().find(|version| version.label.upload == id) {
                         // That may be a failed restoration of a version from an earlier generation.
                         None if !writer_record.is_written_since_reset(copy.label)
-                            && !record.has_later_removal(&own_record, &pages, copy.label) =>
+                            && !record.has_later_removal(own_record, &pages, copy.label) =>
                         {
                             let is_listed =
                                 versions.iter().any(|it| it.retired.version.label.upload == id);
@@ -74,11 +69,7 @@ impl OldSet<'_> {
                                 });
                             }
                         }
-                        None => {
-                            let (_, holders) =
-                                holders.entry(id).or_insert((copy, MemberSet::EMPTY));
-                            member.into_iter().for_each(|member| holders.insert(member));
-                        }
+                        None => _ = removed.entry(id).or_insert(copy),
                         Some(version) if get_tags(version) == get_tags(&copy) => {}
                         Some(_) => {
                             add_outdated_version(versions, &copy, |it| it.label.upload == id)
@@ -86,11 +77,8 @@ impl OldSet<'_> {
                     }
                 }
             }
-            for (id, (version, holders)) in holders {
-                // Otherwise the request that removed it has not been acknowledged.
-                if holders.len() < MIN_DATABASE_COUNT
-                    && (readable - holders).len() >= MIN_DATABASE_COUNT
-                {
+            for (id, version) in removed {
+                if may_be_acknowledged_removal(members, &disks, id) {
                     versions.retain(|old| old.retired.version.label.upload != id);
                     add_outdated_version(versions, &version, |it| {
                         it.label.is_null && version.label.is_null
@@ -103,6 +91,24 @@ impl OldSet<'_> {
         }
         Ok(())
     }
+}
+
+/// An acknowledged removal of the upload `id` leaves it on at most 3 members. `disks` has the key as
+/// each of `members` has it.
+fn may_be_acknowledged_removal(
+    members: &[OldMember<'_>],
+    disks: &[(KeyRecord, Vec<Version>)],
+    id: UploadId,
+) -> bool {
+    let (mut holders, mut non_holders) = (MemberSet::EMPTY, MemberSet::EMPTY);
+    for (member, (_, copies)) in members.iter().zip(disks).filter(|(it, _)| !it.is_replaced()) {
+        if copies.iter().any(|copy| copy.label.upload == id) {
+            holders.insert(member.disk.member);
+        } else if member.has_all_records() {
+            non_holders.insert(member.disk.member);
+        }
+    }
+    (holders - non_holders).len() < MIN_DATABASE_COUNT && non_holders.len() >= MIN_DATABASE_COUNT
 }
 
 async fn read_key(

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use barrow_consensus::AcceptorState;
+use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::{DiskResult, Inventory};
 use barrow_types::{
     Incarnation, ManifestHash, MemberIndex, NodeId, PartInfo, RegisterId, SetGeneration, SetId,
@@ -69,14 +69,15 @@ impl NodeCall for ScanOldIndex {
     type Reply = DiskResult<DiskScan>;
 }
 
-/// Returns false if the disk's database has only part of the registers that its member has accepted.
+/// Returns the starts that the disk knows, or `None` if its database has only part of the registers
+/// that its member has accepted.
 #[derive(Serialize, Deserialize)]
 pub struct CheckOldDatabase(pub OldDisk);
 
 impl NodeCall for CheckOldDatabase {
     const METHOD: &str = "salvage.check_database";
     const TIMEOUT: Duration = OLD_DISK_TIMEOUT;
-    type Reply = DiskResult<bool>;
+    type Reply = DiskResult<Option<StartVector>>;
 }
 
 /// Returns one state for each id.
