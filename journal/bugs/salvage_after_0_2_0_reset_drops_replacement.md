@@ -2,10 +2,12 @@
 
 **Found by:** the operator tester, a model.
 
-**Symptom:** The survivors of that reset had missed a replacement. After the upgrade, salvage called it `superseded`.
+**Symptom:** The survivors of that reset had missed a replacement or a Complete. After the upgrade, salvage called those objects `superseded`.
 
-**Cause:** Such a reset chose no new generation. Salvage detected it, but took whatever the key had for a later write.
+**Cause:** Such a reset chose no new generation. Salvage detected it only by an upload number that the key had not issued, and then took
+whatever the key had for a later write.
 
-**Fix:** A version is no later write if it was published between the creation of the old bucket and the old version, and its key has not issued that one's upload number.
+**Fix:** It also detects it by an upload that the key shows as open or aborted. A version is no later write if it was published between the
+creation of the old bucket and the old version.
 
-**Test:** `record_without_a_new_generation_keeps_only_a_version_that_is_later` in `crates/protocol/src/records/key/restoration/tests.rs`.
+**Tests:** The two `record_without_a_new_generation_…` in `crates/protocol/src/records/key/restoration/tests.rs`.

@@ -164,6 +164,7 @@ impl KeyRecord {
         self.merge_changes(Some(&retired.changes));
         self.restoration_count += 1;
         self.reserve_upload_number(label.upload);
+        self.uploads.retain(|upload| upload.id != label.upload);
         self.record_unconfirmed_sources(retired);
 
         let is_newest = self.current.is_none_or(|current| self.is_newer(retired, label, current));

@@ -47,16 +47,17 @@ impl KeyRecord {
     pub fn detect_earlier_format(&mut self, retired: &RetiredVersion) {
         let id = retired.version.label.upload;
         let is_unused = self.last_upload_number == 0 && self.get_ownership() == Ownership::Initial;
-        let is_unissued = self.issues_numbers_like(id) && id.number > self.last_upload_number;
+        let is_unpublished = self.issues_numbers_like(id)
+            && (id.number > self.last_upload_number || self.has_missed_publication(retired));
         let states = self.history.as_ref().map(|history| history.state).zip(retired.versioning);
         let has_other_bucket = states.is_some_and(|(a, b)| a.generation != b.generation);
         if self.find_later_changes(retired).is_none()
-            && (is_unused || is_unissued || has_other_bucket)
+            && (is_unused || is_unpublished || has_other_bucket)
         {
             self.observe_generation(SetGeneration(retired.generation.0 + 1));
             // A reset of 0.2.0 kept the records of its survivors, which may have missed `retired`.
             let is_inherited = |it: &VersionLabel| {
-                is_unissued
+                is_unpublished
                     && !has_other_bucket
                     && it.published < retired.version.label.published
                     && retired.bucket_generation.is_some_and(|created| created <= it.published.0)
@@ -64,6 +65,16 @@ impl KeyRecord {
             let later_write = self.current.filter(|it| !is_inherited(it));
             later_write.into_iter().for_each(|label| self.log_write(label));
         }
+    }
+
+    /// Returns whether this record, which has no log, shows the upload of `retired` as open or aborted.
+    fn has_missed_publication(&self, retired: &RetiredVersion) -> bool {
+        let id = retired.version.label.upload;
+        let is_multipart = retired.version.object.iter().any(|it| it.etag.part_count.is_some());
+        let is_aborted = is_multipart
+            && id.number > self.last_forgotten_number
+            && !self.completions.has_upload(id);
+        self.changes.is_none() && (self.find_upload(id).is_some() || is_aborted)
     }
 
     /// `view` must have the register of the version, and `retired` the pages of the log.

@@ -322,3 +322,13 @@ fn record_without_a_new_generation_keeps_only_a_version_that_is_later() {
         assert_eq!(restore_version(record, &last), expected, "now={now}");
     }
 }
+
+#[test]
+fn record_without_a_new_generation_takes_the_version_of_its_open_upload() {
+    let retired = put_object(&mut KeyRecord::default(), create_policy(false, 1000));
+    let (record, conditions) = (&mut KeyRecord::default(), &WriteConditions::default());
+    record.begin_put(&retired.key, 1000, Timestamp(1000), NodeId(0), conditions).unwrap();
+    record.begin_restoration(&retired);
+    assert_eq!(restore_version(record, &retired), Missing);
+    assert!(record.get_uploads().is_empty());
+}
