@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_admission::TransferablePermit;
+use barrow_gateway::MIN_START_TIMEOUT;
 use tokio::time::sleep;
 
 use crate::error::Result;
@@ -27,7 +28,9 @@ impl Request {
         if let Some(permit) = self.get_pool_permit()
             && (key.set.is_contended(key.register) || key.set.check_known_quorum().is_err())
         {
+            let mut key_check = self.record_key_check();
             permit.transfer_to_secondary_pool(retained_bytes).await?;
+            self.read_with_timeout(MIN_START_TIMEOUT, key_check.repeat_before_write()).await?;
         }
         Ok(())
     }
