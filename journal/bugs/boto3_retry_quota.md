@@ -23,10 +23,14 @@ Neither run failed a master in that time.
 
 No order can sustain that load. By Little's law a part takes 118 s on average. Two attempts take at most about 110 s: two timeouts, a backoff and the write delay.
 A first attempt that succeeds earns one token, so five of those (59 s) pay for one third attempt (160 s), which averages only 76 s. More would need
-a wait past the timeout or the client's 60 s, or reading bodies without a permit.
+a wait past the timeout or the client's 60 s, reading bodies without a permit, or longer write delays.
 
 The script's scaled default is beyond the same bound, and failed a master after 182 s. It keeps 30 s in flight, and two attempts take at most 28 s:
 two timeouts of 10 s, a backoff of 1 s and a write delay of 7 s.
+
+Longer write delays were tried and not kept. With limits of up to 22 s for second attempts and 31 s for third ones, the scaled script passed without any third attempt.
+With default settings and 118 s, 276 of 921 parts still needed one in 850 s. No master failed in that time, but by calculation that rate exhausts the quota in about 45 minutes.
+A queue timeout and such a delay also add up to more than 60 s.
 
 **Cost:** In the model with 250 s in flight, goodput is 84 to 90% over four seeds, instead of 86 to 93%.
 

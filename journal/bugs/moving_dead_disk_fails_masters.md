@@ -34,6 +34,10 @@ These are single runs of development builds, on a machine with a load of about 5
 | Also backfill that yields | 0, 0, 0, and 38 while the load was 175 |
 | That, after a starting disk began to fence every open upload | 58, 123, 68, from Complete |
 | Also the repetition of Complete | 9, 0, 1, 1 |
+| Also a [secondary pool](unavailable_completes_take_every_permit.md) for Completes that rebuild | 0, 0 while the load fell from 90 to 20; 10 to 225 in 7 runs at higher loads |
+
+The result depends mostly on the CPU time that the nodes get. In simultaneous runs of optimized builds at a load of 350, 118 and 131 masters failed
+without the last change, and 118 and 148 with it. None of these 13 runs lost a finished master.
 
 **What remains.** Third attempts of parts get `SlowDown`. The set reaches 55% of its roofline, with about 5,000 rebuilt shards. So the
 76 s in flight take about 140 s, which three queue timeouts barely cover. Avoiding those rebuilds needs a handoff of missed shards.

@@ -7,4 +7,5 @@
 - **Fix.** An urgent change also overtakes the others on its node, which get one turn between the urgent ones. Complete repeats both steps.
   In one run through 12 nodes and one through 2, no call failed twice.
 - **Cost.** The key's rate of changes does not rise, so the wait moves to Complete: up to 142 s. Its timeout is 6 hours, and stock AWS clients get an early 200.
+  307 uploads finished instead of 389, but the machine had three times the load.
 - **Test.** `creates_overtake_the_changes_that_wait_on_their_node` in the simulation's `scheduled/hot_keys.rs`.

@@ -28,4 +28,7 @@ All 8 uploads had 12 holders again after 433 s, with 905 rebuilt shards.
 40 s / 0.125 = 320 s. It passes with `duration=440`, where the earlier builds would have rebuilt under a third of the shards.
 120 s would take a third of the disk from clients.
 
+**Objects have the same share.** With `parts=30`, the masters complete during the outage. In one run each, 395 of their shards were rebuilt in 205 s, and 417 of open uploads in 208 s.
+The objects were still degraded after 120 s too.
+
 **Tests.** `many_parts_regain_their_twelfth_shard_while_clients_saturate_the_disks` and `small_repair_reads_beside_clients_are_limited_by_bytes`.

@@ -6,6 +6,7 @@
   and clients. Long rebuilds, the changes of a contended key, and Creates that waited for a ninth disk held their permits in the same way.
 - **Fix.** Such a request moves to a secondary pool before it waits. A Complete drops its inventories first, and the part lists in that queue are bounded in bytes.
   In the script, the intact Complete and Abort now take under 1 s. The wait of 44 s stays, because without it far more masters failed.
+  A request checks its access key again after that queue. A developer, a model, found that omission by reading, and it has no test.
 - **Cost.** A Complete that rebuilds takes one more inventory. A node can run 128 more Completes, with their inventories and up to 556 MiB of part lists.
 - **Not covered.** The requests of a secondary pool still compete with each other. ListParts and DeleteObjects keep their permits.
 - **Tests.** The cluster tests in `secondary_pools.rs`, and `secondary_pool_frees_primary_permits_and_bounds_the_memory_of_its_queue`.
