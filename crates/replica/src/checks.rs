@@ -12,7 +12,7 @@ use barrow_protocol::messages::{
     VerifyManifest, VerifyRegister, VerifyShard,
 };
 use barrow_protocol::records::ClockRecord;
-use barrow_types::{PartInfo, Timestamp, UploadRef, mark_rare_branch};
+use barrow_types::{ObjectData, PartInfo, Timestamp, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use tokio::time::sleep;
 
@@ -181,6 +181,14 @@ impl DiskHandler<VerifyManifest> for Replica {
 
 impl DiskHandler<VerifyRegister> for Replica {
     async fn handle_call(self: &Arc<Self>, call: VerifyRegister) -> DiskResult<()> {
-        self.disk.get_registers().read_local(call.upload.register).await.map(drop)
+        for register in call.upload.list_registers() {
+            let (held, unflushed) = self.read_local_objects(register).await?;
+            let object = held.iter().chain(&unflushed).find(|it| it.upload == call.upload);
+            // A cache may have answered, and the database does not tell which pages have the object.
+            if object.is_some_and(|it| matches!(it.object.data, ObjectData::Inline(_))) {
+                return self.disk.get_registers().verify_file().await;
+            }
+        }
+        Ok(())
     }
 }

@@ -165,6 +165,30 @@ async fn scrub_command_replaces_a_corrupt_register_database() -> Result<()> {
 }
 
 #[tokio::test]
+async fn verify_command_reads_an_inline_object_from_the_device() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let body = "the body of an inline object";
+    client.put_object(BUCKET, "note", body).await?;
+    cluster.wait_until_healthy().await?;
+    // A restart moves the object from the log to the database.
+    cluster.kill_node(0).await?;
+    cluster.start_node(0).await?;
+    cluster.wait_until_healthy().await?;
+    let arguments = ["admin", "verify", "masters/note"];
+    assert_eq!(get_exit_code(&cluster, &arguments).await?, Some(0));
+
+    let path = cluster.list_disks()[0].path.join("registers.redb");
+    let file = fs::File::options().write(true).open(&path)?;
+    for (offset, window) in (0..).zip(fs::read(&path)?.windows(body.len())) {
+        if window == body.as_bytes() {
+            std::os::unix::fs::FileExt::write_all_at(&file, b"T", offset)?;
+        }
+    }
+    assert_eq!(get_exit_code(&cluster, &arguments).await?, Some(1));
+    Ok(())
+}
+
+#[tokio::test]
 async fn verify_command_reports_damage_and_triggers_repair() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     upload_master(&client, 0).await?;

@@ -1,5 +1,7 @@
 //! Where one object or upload is stored, and whether its shards are intact.
 
+use std::time::Duration;
+
 use barrow_disk::{DiskReport, DiskState, IoClass};
 use barrow_gateway::{LocatedKey, OpenObject};
 use barrow_protocol::StoreError;
@@ -8,7 +10,7 @@ use barrow_protocol::records::HeldObject;
 use barrow_protocol::reports::{
     DiskVerification, Health, Inspection, PartInspection, Verification,
 };
-use barrow_set_client::{CallError, SetClient};
+use barrow_set_client::{CallError, Retry, SetClient};
 use barrow_types::{
     Holders, Manifest, ManifestHash, MemberIndex, MemberSet, ObjectData, ObjectKey, PartNumber,
     READ_QUORUM, SET_SIZE, UploadId, UploadRef, VersionId, WRITE_QUORUM,
@@ -22,6 +24,7 @@ use super::Administration;
 const VERIFICATION_CONCURRENCY: usize = 2;
 /// Parts that are decoded at a time, which fills SIMD lanes with their MD5 computations.
 const DECODING_CONCURRENCY: usize = 8;
+const INLINE_COPY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Administration {
     pub async fn inspect_object(
@@ -137,7 +140,8 @@ impl Administration {
         upload_id: UploadId,
     ) -> Result<Vec<Result<bool, CallError>>, StoreError> {
         let upload = key.get_upload_ref(upload_id);
-        let copies = join_all((0..SET_SIZE).map(|it| has_inline_copy(&key.set, it, upload))).await;
+        let copies =
+            join_all((0..SET_SIZE).map(|it| wait_for_inline_copy(&key.set, it, upload))).await;
         if copies.iter().any(|it| matches!(it, Ok(false)))
             && self.gateway.open_version(&key.name, version).await?.info.upload_id != upload_id
         {
@@ -147,13 +151,28 @@ impl Administration {
     }
 }
 
+/// One read can miss an object that is arriving, or that moves between its two registers.
+async fn wait_for_inline_copy(
+    set: &SetClient,
+    member: MemberIndex,
+    upload: UploadRef,
+) -> Result<bool, CallError> {
+    let mut retry =
+        Retry::new(&set.environment, "reading the copy", INLINE_COPY_TIMEOUT).with_min_attempts(5);
+    while !has_inline_copy(set, member, upload).await? {
+        if retry.wait_for_next_attempt(StoreError::Contended).await.is_err() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 async fn has_inline_copy(
     set: &SetClient,
     member: MemberIndex,
     upload: UploadRef,
 ) -> Result<bool, CallError> {
-    // An object moves only from the first of these registers to the second.
-    for register in [upload.register, upload.get_version_register()] {
+    for register in upload.list_registers() {
         for (_, state) in set.call_member(member, &ReadCopies(vec![register])).await?.value {
             let payload = &state.accepted.value.payload;
             let held = HeldObject::from_payload(payload).unwrap_or_default();

@@ -121,7 +121,8 @@ impl DiskCall for VerifyManifest {
     type Reply = ();
 }
 
-/// Fails if the disk cannot read its copy of the upload's register.
+/// Fails if the disk cannot read its copy of the upload's register. For an inline object, it reads
+/// the whole database from the device.
 #[derive(Serialize, Deserialize)]
 pub struct VerifyRegister {
     pub upload: UploadRef,
@@ -129,5 +130,6 @@ pub struct VerifyRegister {
 
 impl DiskCall for VerifyRegister {
     const METHOD: &str = "register.verify";
+    const TIMEOUT: Duration = VerifyShard::TIMEOUT;
     type Reply = ();
 }
